@@ -8,7 +8,7 @@ the draft, and one on a recipient removed two. With a suspended client, text ent
 **Fix.** The page ignores the second and later clicks of a series on every button. A conversation is inert while another one is opening.
 
 A model that tested the fix found the same mistake in the search: with 3,000 stored texts, typing a name and pressing Enter twice opened the
-first entry of the previous list. The list is now inert until it matches the query.
+first entry of the previous list. Another found it in the dialog that adds a recipient. Both lists are now inert until they match their query.
 
 **Tests.** Those of double-clicks, the slow search and the suspended client in `composing.test.js`.
 

@@ -47,6 +47,33 @@ export function ignoreRepeatedClicks() {
 }
 
 /**
+ * Makes Enter in `search` focus the first button of `results`, which are inert from each change of the query on.
+ * Returns the function to call once they match it again.
+ * @param {HTMLInputElement} search
+ * @param {HTMLElement} results
+ */
+export function bindSearchResults(search, results) {
+  let isFocusPending = false;
+  const focusFirstResult = () => {
+    isFocusPending = results.inert;
+    if (document.activeElement === search) results.querySelector("button")?.focus();
+  };
+  search.addEventListener("input", () => {
+    [results.inert, isFocusPending] = [true, false];
+  });
+  search.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || event.isComposing) return;
+    // The form's default action would select the first result unseen.
+    event.preventDefault();
+    focusFirstResult();
+  });
+  return () => {
+    results.inert = false;
+    if (isFocusPending) focusFirstResult();
+  };
+}
+
+/**
  * Leaves equal text untouched, so that a live region does not repeat it.
  * @param {string} id
  * @param {string} text

@@ -3,6 +3,7 @@
 import { searchContacts, searchMessages } from "./api.js";
 import { describeTrust, findNotice } from "./contact.js";
 import {
+  bindSearchResults,
   createElement,
   createTime,
   findButton,
@@ -23,8 +24,7 @@ const EXCERPT_LENGTH = 100;
 const EXCERPT_OFFSET = 12;
 
 const search = getTypedElement("search", HTMLInputElement);
-/** Whether the user has submitted a query whose results are not shown yet. */
-let isFocusPending = false;
+const enableEntries = bindSearchResults(search, getElement("entries"));
 
 /**
  * @param {Conversation[]} conversations
@@ -49,15 +49,7 @@ export async function renderList(conversations, unreadableSenders, openId) {
     ? describeSearch(contacts.length, results.length)
     : describeList(contacts.length, conversations.length);
   setText("list-hint", hint);
-  getElement("entries").inert = false;
-  if (isFocusPending) focusFirstEntry();
-}
-
-/** Moves the focus from the query to its first result, as soon as that is shown. */
-function focusFirstEntry() {
-  const entries = getElement("entries");
-  isFocusPending = entries.inert;
-  if (document.activeElement === search) entries.querySelector("button")?.focus();
+  enableEntries();
 }
 
 /**
@@ -156,15 +148,8 @@ function createEntry(contact, conversation, openId) {
  */
 export function listenToList(onSearch, onSelect) {
   const entries = getElement("entries");
-  search.addEventListener("input", () => {
-    // The entries of the previous query must not be selected for this one.
-    [entries.inert, isFocusPending] = [true, false];
-    onSearch();
-  });
-  getElement("search-form").addEventListener("submit", (event) => {
-    event.preventDefault();
-    focusFirstEntry();
-  });
+  search.addEventListener("input", onSearch);
+  getElement("search-form").addEventListener("submit", (event) => event.preventDefault());
   entries.addEventListener("click", ({ target }) => {
     const button = findButton(target);
     if (!button) return;

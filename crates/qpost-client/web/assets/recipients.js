@@ -2,11 +2,21 @@
 
 import { getContact, searchContacts } from "./api.js";
 import { findNotice } from "./contact.js";
-import { createElement, findButton, getElement, getTypedElement, setText, showDialog, updateChildren } from "./dom.js";
+import {
+  bindSearchResults,
+  createElement,
+  findButton,
+  getElement,
+  getTypedElement,
+  setText,
+  showDialog,
+  updateChildren,
+} from "./dom.js";
 
 const SEARCH_LIMIT = 6;
 
 const search = getTypedElement("recipient-search", HTMLInputElement);
+const enableMatches = bindSearchResults(search, getElement("recipient-matches"));
 
 /** @type {Map<number, string>} */
 const namesById = new Map();
@@ -44,6 +54,7 @@ async function renderMatches(onChange) {
     return button;
   });
   getElement("recipient-matches").replaceChildren(...buttons);
+  enableMatches();
   setText("recipient-hint", query && contacts.length === 0 ? "No contact has this name." : "");
 }
 
@@ -57,12 +68,6 @@ export function listenToRecipients(onChange) {
     onChange(Number(button.value), false);
   });
   search.addEventListener("input", showMatches);
-  search.addEventListener("keydown", (event) => {
-    if (event.key !== "Enter") return;
-    // The form's default action would add the first match unseen.
-    event.preventDefault();
-    getElement("recipient-matches").querySelector("button")?.focus();
-  });
   getElement("add-recipient").addEventListener("click", async () => {
     search.value = "";
     await showMatches();

@@ -124,6 +124,22 @@ test("Enter selects no entry of the previous query while a search is slow", asyn
   await page.locator(".entry:focus", { hasText: "Cem" }).waitFor();
 });
 
+test("Enter adds no recipient of the previous query while a search is slow", async () => {
+  const page = await openConversation("Cem");
+  await getButton(page, "Add a recipient").click();
+  await page.getByRole("searchbox", { name: "Name" }).fill("Ana");
+  await page.locator("#recipient-matches").getByText("Ana", { exact: true }).waitFor();
+  daemon.kill("SIGSTOP");
+  try {
+    await page.getByRole("searchbox", { name: "Name" }).fill("Ben");
+    for (let count = 0; count < 2; count++) await page.keyboard.press("Enter");
+  } finally {
+    daemon.kill("SIGCONT");
+  }
+  assert.equal(await page.getByText("Also to").count(), 0);
+  await page.locator("#recipient-matches :focus", { hasText: "Ben" }).waitFor();
+});
+
 test("a double-click on Unblock does not send the draft, which stays readable during the block", async () => {
   const page = await openConversation("Ana");
   await writeDraft(page, "Not ready");
