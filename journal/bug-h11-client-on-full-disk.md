@@ -14,3 +14,6 @@ of a restore, which the next one replaces.
 `read_succeeds_although_a_concurrent_write_fails`.
 
 **Cost.** The repeated read delays commits of mail.
+
+**Still open.** A model that tested the fix found that `client run` exits on a full disk if it must store a new proxy setting, as after a restore
+(`daemon_waits_for_space_to_store_its_proxy`). That write lies outside the retry loop.

@@ -11,3 +11,6 @@ because it could make all servers forget the same rows at once.
 **Test.** `segment_that_cannot_be_opened_counts_as_missing_and_is_replaced`.
 
 **Cost.** The repair of up to 14 MB per segment.
+
+**Still open.** A model that tested the fix found that a server exits, naming the file, if that segment is the newest. Writes and the restoration of adjacent
+rows open it directly (`newest_segment_that_cannot_be_opened_prevents_no_start`).

@@ -26,3 +26,7 @@ between the two headers with a damaged page. It also cut off only the ratchet ke
 gives the length. A mirror with another header is still used if it has every authentic page of the primary, and is rebuilt only
 from a primary whose records are all readable. Tests: `truncation_of_an_open_file_does_not_destroy_its_mirror`,
 `damaged_page_is_repaired_after_a_crash_between_the_two_headers`, `key_file_without_its_ratchet_keys_is_repaired_or_reported`.
+
+**A regression, found by a model that tested the fix.** If a page was damaged before the store had a mirror, the mirror stayed empty, and the manual's
+remedy copied it over the store. A mirror without a header is now always rebuilt, and one that cannot be is removed
+(`mirror_that_is_enabled_after_damage_has_every_intact_page`).

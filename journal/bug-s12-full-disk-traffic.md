@@ -19,3 +19,6 @@ mail leaves.
 **Open.** A request is still late if a commit of mail delays the fsyncs of `requests.state` by nearly 0.08 rounds:
 `traffic_is_independent_of_delayed_writes_of_the_request_file` is expected to fail. No fix was tried. A request must follow its
 durable reservation, so an earlier reservation would raise the bound but not remove it.
+
+**Still open.** A model that tested the fix let 1,020 mailboxes join while the disk was full. The directory outgrew the reserve, and the restarted
+client downloaded 449 KB instead of 83 (`traffic_on_a_full_disk_is_unchanged_while_many_clients_join`). Sizing the reserve by the client capacity has not been tried.

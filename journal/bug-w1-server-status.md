@@ -11,3 +11,6 @@ status at each commit lacks that commit's rows.
 **Test.** `server_does_not_help_while_it_refuses_clients_or_answers_no_polls`.
 
 **Cost.** A new server of the reference network helps only after its repair, about an hour, and not after two rounds.
+
+**Still open.** Any attempt counts as an answer. A model that slowed all servers' dropbox reads saw a message unread for 23 rounds, while about half of
+the samples said "helping", and two thirds "delivering mail" (`server_does_not_help_while_its_poll_attempts_answer_nobody`). The status must count replies.

@@ -290,12 +290,26 @@ mod tests {
 
         let mut status = create_healthy_status();
         assert_finding(find_poll_problem(&status, Some(10)).as_slice(), true, "answers no polls");
-        let (pipeline, leader, waits) = (Pipeline::Poll, None, Vec::new());
+        let (pipeline, leader, waits) = (Pipeline::Poll, Some(status.id), Vec::new());
         status.attempts.push(qpost_server::AttemptTrace { pipeline, round: 9, index: 0, leader, waits });
         status.missing_row_count = 1;
         assert_eq!(find_poll_problem(&status, Some(9)), None);
         for last_complete_round in [None, Some(8)] {
             assert_finding(find_poll_problem(&status, last_complete_round).as_slice(), true, "repair is incomplete");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "a failed attempt counts as an answer")]
+    fn server_does_not_help_while_its_poll_attempts_answer_nobody() {
+        let (mut status, pipeline) = (create_healthy_status(), Pipeline::Poll);
+        status.attempts.push(qpost_server::AttemptTrace {
+            pipeline,
+            round: 9,
+            index: 0,
+            leader: None,
+            waits: Vec::new(),
+        });
+        assert!(find_poll_problem(&status, Some(10)).is_some(), "a failed attempt counts as an answer");
     }
 }

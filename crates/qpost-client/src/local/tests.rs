@@ -255,3 +255,15 @@ fn client_that_has_run_survives_a_damaged_first_block() {
     }
     assert_eq!(client.search_messages("text", 9).unwrap().len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "the daemon exits on a full disk")]
+fn daemon_waits_for_space_to_store_its_proxy() {
+    let directory = create_directory();
+    LocalClient::new(directory.path()).get_status().unwrap();
+    std::os::unix::fs::symlink("/dev/full", directory.path().join("reserved-space")).unwrap();
+    let options = DaemonOptions { socks5_address: Some("127.0.0.1:1".into()), ..DaemonOptions::default() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let result = runtime.block_on(run_daemon(directory.path(), options, async {}));
+    assert!(result.is_ok(), "the daemon exits on a full disk: {result:?}");
+}

@@ -246,3 +246,13 @@ fn outage_of_the_volume_forgets_no_row_whenever_it_ends() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the dropbox does not open")]
+fn newest_segment_that_cannot_be_opened_prevents_no_start() {
+    let disk = MemoryDisk::new();
+    let dropbox = open_dropbox(&disk);
+    [0..2, 2..4].into_iter().for_each(|rows| write_range(&dropbox, rows).unwrap());
+    disk.set_open_error(&GEOMETRY.get_segment_name(0), std::io::ErrorKind::PermissionDenied);
+    assert!(open_codes(&disk).is_ok(), "the dropbox does not open");
+}

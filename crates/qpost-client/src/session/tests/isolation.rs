@@ -199,6 +199,18 @@ fn traffic_on_a_full_disk_is_that_of_an_idle_client_and_no_mail_is_lost() {
 
 #[test]
 fn traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client() {
+    compare_traffic_after_a_restart_on_a_full_disk(0);
+}
+
+#[test]
+#[should_panic(expected = "a restart on a full disk changes the traffic")]
+fn traffic_on_a_full_disk_is_unchanged_while_many_clients_join() {
+    compare_traffic_after_a_restart_on_a_full_disk(400);
+}
+
+/// Three times while the disk is full, one running client and `offline_count` others join.
+fn compare_traffic_after_a_restart_on_a_full_disk(offline_count: usize) {
+    let offline_clients = crate::testing::create_clients(10 + 3 * offline_count).1.split_off(10);
     let [idle, full] = [false, true].map(|is_full| {
         let mut network = create_network().0;
         let disk = network.simulation.get_disk(network.clients[1].host);
@@ -206,11 +218,17 @@ fn traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client() {
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(2.0);
         disk.set_capacity(is_full.then(|| disk.get_used_bytes()));
-        for _ in 0..3 {
+        for index in 0..3 {
             let queue_text = async |client: &Client| client.queue_message("client0", &"x".repeat(2000)).await;
             while is_full && network.call_client(1, queue_text).is_ok() {}
             network.start_epoch();
             network.add_client();
+            network.servers.lock().page_length += offline_count / 3;
+            network
+                .servers
+                .lock()
+                .directory
+                .extend_from_slice(&offline_clients[index * offline_count..][..offline_count]);
             network.run_rounds(6.0);
         }
         network.simulation.restart_host(network.clients[1].host);

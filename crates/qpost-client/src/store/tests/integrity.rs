@@ -369,3 +369,17 @@ fn backup_with_a_proxy_needs_no_further_choice() {
     run_call(alice.client.set_proxy_address(Some("proxy.invalid:1".to_owned())));
     run_call(restore_party(&run_call(alice.client.create_backup())).client.check_proxy_setting());
 }
+
+#[test]
+fn mirror_that_is_enabled_after_damage_has_every_intact_page() {
+    let original = create_conversation().0.disk.copy_contents();
+    let content = original.read_file(DATABASE_FILE).unwrap().unwrap();
+    for offset in (4096 + 4136..content.len()).step_by(4136).filter(|&offset| content[offset..][..8] != [0; 8]) {
+        let disk = original.copy_contents();
+        disk.open_file(DATABASE_FILE).unwrap().write_at(offset as u64, b"damage").unwrap();
+        enable_mirrors(&disk).unwrap();
+        drop(open_client(&disk));
+        let mirror = disk.read_file(&format!("{DATABASE_FILE}.mirror")).unwrap();
+        assert!(mirror == disk.read_file(DATABASE_FILE).unwrap(), "offset is {offset}");
+    }
+}
