@@ -57,11 +57,12 @@ pub fn attach_database_mirror(
         [None, Some(_)] if (1..count_pages(&*file.primary)?).any(has_equal_copies) => {}
         [None, _] => return Ok(file.primary),
         // The mirror may be the only intact copy.
-        [Some(_), _] if file.verify_primary_database(environment).is_err() => return Ok(file.primary),
+        [Some(_), Some(_)] if file.verify_primary_database(environment).is_err() => return Ok(file.primary),
         [Some(_), _] => {
             if let Err(error) = file.rebuild_database_mirror() {
                 tracing::warn!("the store has no mirror until the next start: {error}");
-                let _ = file.mirror.set_length(0);
+                // A user could copy an empty mirror over the store.
+                let _ = disk.remove_file(DATABASE_MIRROR_FILE);
                 return Ok(file.primary);
             }
         }

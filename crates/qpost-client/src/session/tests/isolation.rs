@@ -205,7 +205,7 @@ fn traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client() {
 #[test]
 #[should_panic(expected = "a restart on a full disk changes the traffic")]
 fn traffic_on_a_full_disk_is_unchanged_while_many_clients_join() {
-    compare_traffic_after_a_restart_on_a_full_disk(400);
+    compare_traffic_after_a_restart_on_a_full_disk(1000);
 }
 
 /// Three times while the disk is full, one running client and `offline_count` others join.
