@@ -1,0 +1,19 @@
+# What the fixes after 0.2.0 cost a healthy network
+
+Three alternating runs of each build, on 32 idle AMD EPYC cores, with the data on a tmpfs. The newer build has the fixes up to "Select no entry of
+the previous query".
+
+```sh
+qpost-lab workload --servers 40 --clients 300 --rounds 10 --seed 5 --absent-fraction 0 --burst-probability 0 --output W
+qpost-lab run --workload W --dir D --round-seconds 3 --history H --report R
+```
+
+| per round: median (range) | 0.2.0 | with the fixes |
+|---|---|---|
+| Busiest server, MB | 7.84 (7.83 to 7.87) | 7.86 (7.84 to 7.88) |
+| Client, bytes | 61,445 | 61,447 |
+| Median server's CPU, s | 0.284 (0.277 to 0.285) | 0.283 (0.280 to 0.288) |
+| Deadline to commit, p50, s | 0.267 (0.262 to 0.268) | 0.267 (0.260 to 0.267) |
+
+Every run read all 143 messages. A tmpfs hides the added fsyncs, the lab's clients have no mirrors, and the dropbox is too small for long fetches,
+so those costs are not in these figures. Each bug's file states them.
