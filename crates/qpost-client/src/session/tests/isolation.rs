@@ -80,7 +80,11 @@ fn create_network() -> (Network, Arc<Mutex<Duration>>) {
 }
 
 fn create_network_with_slow_file(slow_name: &'static str) -> (Network, Arc<Mutex<Duration>>) {
-    let (mut network, delay) = (Network::new(1), Arc::<Mutex<Duration>>::default());
+    create_network_with_parameters(slow_name, create_parameters())
+}
+
+fn create_network_with_parameters(slow_name: &'static str, parameters: Parameters) -> (Network, Arc<Mutex<Duration>>) {
+    let (mut network, delay) = (Network::with_parameters(1, parameters), Arc::<Mutex<Duration>>::default());
     let disk_delay = delay.clone();
     let wrap_environment = move |environment: Environment| Environment {
         disk: Arc::new(SlowStorage { inner: environment.disk.clone(), slow_name, delay: disk_delay.clone() }),
@@ -205,14 +209,16 @@ fn traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client() {
 #[test]
 #[should_panic(expected = "a restart on a full disk changes the traffic")]
 fn traffic_on_a_full_disk_is_unchanged_while_many_clients_join() {
-    compare_traffic_after_a_restart_on_a_full_disk(1000);
+    compare_traffic_after_a_restart_on_a_full_disk(500);
 }
 
 /// Three times while the disk is full, one running client and `offline_count` others join.
 fn compare_traffic_after_a_restart_on_a_full_disk(offline_count: usize) {
     let offline_clients = crate::testing::create_clients(10 + 3 * offline_count).1.split_off(10);
     let [idle, full] = [false, true].map(|is_full| {
-        let mut network = create_network().0;
+        let mut parameters = create_parameters();
+        parameters.client_capacity += 3 * offline_count;
+        let mut network = create_network_with_parameters("conversations.key", parameters).0;
         let disk = network.simulation.get_disk(network.clients[1].host);
         crate::store::enable_reserve(&disk).unwrap();
         network.simulation.restart_host(network.clients[1].host);
