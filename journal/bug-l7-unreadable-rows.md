@@ -13,3 +13,5 @@ from its searches and cells. A mailbox that the complete directory lacks is igno
 and `delivered_message_in_a_voided_row_is_resent_and_the_row_is_no_longer_read`.
 
 **Cost.** A client with several mailboxes opens the directory once more per fetch.
+
+The finder's script requires `sign` to print 0 discarded rows, but `sign` now counts the voided row. With 1 as the expected count, the script passes.
