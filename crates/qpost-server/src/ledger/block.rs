@@ -1,5 +1,6 @@
 //! What the ledger records.
 
+use qpost_field::Fp;
 use qpost_mpc::{BodyLayout, MailboxLayout, ShuffledLayout};
 use qpost_protocol::admission::{ClientAdmission, Departure, KeyAnnouncement, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainKeyAnnouncement, EpochCertificate};
@@ -87,6 +88,19 @@ pub enum ActionKind {
     Commit(Commit),
     /// Fixes the shuffled cells and the mailboxes. Their submissions are never shuffled again.
     Round(RoundResult),
+    /// The same under protocol 3, with the cell identifier of each accepted submission, in ascending order of submission.
+    /// The identifiers that exceed a block are omitted.
+    IdentifiedRound(RoundResult, Vec<Fp>),
+}
+
+impl ActionKind {
+    /// Returns the result of a round that has a single decision.
+    pub fn find_result(&self) -> Option<&RoundResult> {
+        match self {
+            Self::Round(result) | Self::IdentifiedRound(result, _) => Some(result),
+            Self::Seal(_) | Self::Commit(_) => None,
+        }
+    }
 }
 
 /// A finished shuffle and delivery.

@@ -68,7 +68,7 @@ impl LedgerState {
         if let Some(action) = &block.action {
             match (&action.kind, state.sealed.take()) {
                 _ if action.stage != state.stage => return Err(InvalidBlock::WrongStage),
-                (ActionKind::Round(result), _) if find_last_round(result) > MAX_RESULT_ROUND => {
+                (kind, _) if kind.find_result().is_some_and(|result| find_last_round(result) > MAX_RESULT_ROUND) => {
                     return Err(InvalidBlock::RoundTooLarge);
                 }
                 (ActionKind::Seal(seal), None) => state.apply_seal(action, seal),
