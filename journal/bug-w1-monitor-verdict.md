@@ -5,10 +5,10 @@
 **Cause.** The verdict looked only at commits.
 
 **Fix.** Reports also state whether the certified epoch is refused, whether recent rows are missing, and the age of the latest
-agreement on polls. Each gives a critical alert and the verdict "not delivering".
+round whose polls the server [answered in time](bug-w1-server-status.md#attempts-counted-as-answers). Each gives a critical alert and the verdict "not delivering".
 
-**Alternatives and limits.** Counting replies at gateways was rejected, because it would show clients' activity. Polls that fail
-after their manifest are therefore not detected.
+**Alternatives and limits.** Counting replies at gateways was rejected, because it would show clients' activity. Replies that
+are sent in time but do not decode are therefore not detected.
 
 **Tests.** `network_that_commits_but_serves_no_client_is_not_delivering_mail`,
 `monitor_reports_an_outage_while_the_epoch_cannot_be_certified`.

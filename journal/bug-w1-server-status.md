@@ -12,5 +12,13 @@ status at each commit lacks that commit's rows.
 
 **Cost.** A new server of the reference network helps only after its repair, about an hour, and not after two rounds.
 
-**Still open.** Any attempt counts as an answer. A model that slowed all servers' dropbox reads saw a message unread for 23 rounds, while about half of
-the samples said "helping", and two thirds "delivering mail" (`server_does_not_help_while_its_poll_attempts_answer_nobody`). The status must count replies.
+## Attempts counted as answers
+
+A model that slowed all servers' dropbox reads saw a message unread for 23 rounds, while about half of the samples said "helping", and two
+thirds "delivering mail". Any attempt counted as an answer.
+
+A server now records a round only once it has sent a share of a reply while clients still wait for it. A round in which it holds no fetch
+counts too, so the status shows no client's activity. The status and the monitor both use that record.
+
+`status_counts_rounds_whose_replies_are_too_late_but_not_rounds_without_clients` delays every scan by two rounds.
+`server_does_not_help_while_its_poll_attempts_answer_nobody` covers the finding. A server does not learn whether a gateway could decode its share.

@@ -46,5 +46,6 @@ pub fn create_healthy_status() -> ServerStatus {
         attempts: Vec::new(),
         sent_bytes_by_step: [("shuffle".to_owned(), 600)].into(),
         received_repair_bytes: 0,
+        idle_poll_round_count: 1,
     }
 }

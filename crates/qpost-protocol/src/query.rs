@@ -143,7 +143,7 @@ pub struct HealthReport {
     pub lacks_recent_rows: bool,
     /// The fewest servers whose replies answer a poll.
     pub reply_quorum: usize,
-    /// The rounds since the latest one in which the server agreed with a quorum on the polls.
+    /// The rounds since the latest one whose polls the server answered in time.
     pub idle_poll_round_count: u64,
     /// Whether it refuses the latest certified epoch, because a later one lacks its certificate.
     pub is_certified_epoch_refused: bool,

@@ -154,6 +154,9 @@ pub struct ServerStatus {
     /// Payload bytes received for repair.
     #[serde(default)]
     pub received_repair_bytes: u64,
+    /// The rounds since the latest one whose polls this server answered in time. A round without fetches counts as answered.
+    #[serde(default)]
+    pub idle_poll_round_count: u64,
     /// The attempts of the latest round of each pipeline.
     #[serde(default)]
     pub attempts: Vec<AttemptTrace>,

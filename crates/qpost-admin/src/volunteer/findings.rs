@@ -110,10 +110,14 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
 pub(super) fn find_poll_problem(status: &ServerStatus, last_complete_round: Option<u64>) -> Option<Finding> {
     let is_recent = |round: u64, max_age| round.abs_diff(status.round) <= max_age;
     let mut polls = status.attempts.iter().filter(|attempt| attempt.pipeline == Pipeline::Poll);
+    // A round's polls are answered in the next one.
+    let is_idle =
+        status.idle_poll_round_count > STALE_ROUNDS + 1 || !polls.any(|attempt| is_recent(attempt.round, STALE_ROUNDS));
     if status.missing_row_count > 0 && !last_complete_round.is_some_and(|round| is_recent(round, 1)) {
         Some(create_problem("the server's repair is incomplete", "keep it running; if this lasts, tell the organizer"))
-    } else if status.rounds_served > STALE_ROUNDS && !polls.any(|attempt| is_recent(attempt.round, STALE_ROUNDS)) {
-        Some(create_problem("the server answers no polls", "check this machine's clock, then restart the server"))
+    } else if status.rounds_served > STALE_ROUNDS && is_idle {
+        let action = "check this machine's clock, disk speed and CPU load, then restart the server";
+        Some(create_problem("the server answers no polls", action))
     } else {
         None
     }
@@ -300,7 +304,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a failed attempt counts as an answer")]
     fn server_does_not_help_while_its_poll_attempts_answer_nobody() {
         let (mut status, pipeline) = (create_healthy_status(), Pipeline::Poll);
         status.attempts.push(qpost_server::AttemptTrace {
@@ -310,6 +313,7 @@ mod tests {
             leader: None,
             waits: Vec::new(),
         });
+        status.idle_poll_round_count = 5;
         assert!(find_poll_problem(&status, Some(10)).is_some(), "a failed attempt counts as an answer");
     }
 }

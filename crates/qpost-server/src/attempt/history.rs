@@ -66,6 +66,8 @@ pub struct AttemptHistory {
     lagging_round: Mutex<Option<Round>>,
     /// The rounds that allow for silent servers, from the latest in which an attempt failed for lack of receivers.
     failure_rounds: Mutex<Range<Round>>,
+    /// The latest round for which this server sent its shares of the poll replies in time, or had none to send.
+    pub answered_poll_round: Mutex<Option<Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.
     pub(super) silent_servers: Mutex<ServerSet>,

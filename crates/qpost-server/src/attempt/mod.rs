@@ -65,7 +65,7 @@ pub struct AttemptDriver {
     topic: Topic,
     pub inbox: AttemptInbox,
     evidence: Arc<EvidenceStore>,
-    history: Arc<AttemptHistory>,
+    pub history: Arc<AttemptHistory>,
     /// The attempts that have failed after their manifest since the last one that succeeded.
     failure_count: Mutex<u32>,
 }

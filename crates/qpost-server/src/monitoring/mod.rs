@@ -19,7 +19,7 @@ pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
 pub use self::status::{build_status, report_status, run_status_reports};
 pub use self::survey::fetch_proven_summary;
-use crate::attempt::{AttemptHistory, Pipeline};
+use crate::attempt::AttemptHistory;
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
 use crate::ledger::LedgerState;
@@ -37,8 +37,7 @@ pub struct Monitoring {
     pub contacts: Mutex<Contacts>,
     history: Mutex<CommitHistory>,
     attempts: Arc<AttemptHistory>,
-    /// The latest round whose polls had a manifest, or else the round of the start.
-    last_poll_round: Mutex<Round>,
+    start_round: Round,
 }
 
 impl Monitoring {
@@ -48,19 +47,13 @@ impl Monitoring {
         dropbox: Dropbox,
         attempts: Arc<AttemptHistory>,
     ) -> Self {
-        let (contacts, history, last_poll_round) = (Mutex::default(), Mutex::default(), context.get_round().into());
-        Self { context, epoch_keys, dropbox, contacts, history, attempts, last_poll_round }
+        let (contacts, history, start_round) = (Mutex::default(), Mutex::default(), context.get_round());
+        Self { context, epoch_keys, dropbox, contacts, history, attempts, start_round }
     }
 
-    /// Updates `last_poll_round`, and returns its age. The traces cover one round, so this must run in each.
+    /// Returns the rounds since the latest one whose polls this server answered in time, or else since the start.
     fn count_idle_poll_rounds(&self) -> u64 {
-        let (traces, round, mut last_round) =
-            (self.attempts.list_traces(), self.context.get_round(), self.last_poll_round.lock());
-        let agreed = traces
-            .iter()
-            .filter(|trace| trace.pipeline == Pipeline::Poll && trace.leader.is_some() && trace.round <= round);
-        *last_round = agreed.map(|trace| trace.round).fold(round.min(*last_round), Round::max);
-        round - *last_round
+        self.context.get_round().saturating_sub(self.attempts.answered_poll_round.lock().unwrap_or(self.start_round))
     }
 
     /// Returns whether clients cannot know an epoch that this server accepts in `round`.

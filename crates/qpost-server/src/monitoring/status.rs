@@ -81,6 +81,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         received_repair_bytes: (monitoring.context.traffic.get_topic_totals().into_iter())
             .find_map(|(topic, totals)| (topic == Topic::Repair as u8).then_some(totals.bytes_received))
             .unwrap_or(0),
+        idle_poll_round_count: monitoring.count_idle_poll_rounds(),
         attempts: monitoring.attempts.list_traces(),
     }
 }
@@ -89,7 +90,6 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
 async fn report_periodically(monitoring: &Monitoring) -> Infallible {
     loop {
         report_status(monitoring);
-        monitoring.count_idle_poll_rounds();
         let round = monitoring.context.get_round();
         let is_past_middle = monitoring.context.environment.clock.get_unix_millis()
             >= monitoring.context.parameters.get_round_time(round, STATUS_TIME);

@@ -8,7 +8,7 @@ use qpost_protocol::{ClientId, Round};
 use qpost_server::Observer;
 
 use crate::bad_clients::start_cluster;
-use crate::cluster::ROUND;
+use crate::cluster::{Cluster, ROUND};
 use crate::crafted_client::Malformation;
 
 const SHORT_CLIENT: ClientId = ClientId(0);
@@ -64,4 +64,28 @@ fn abandoned_long_scans_delay_no_short_reply_and_produce_no_share() {
     assert_eq!(count_long_replies(10, 2 * ROUND), 0);
     assert_eq!(count_long_replies(10, 100 * ROUND), 0);
     assert_eq!(count_long_replies(2, 100 * ROUND), 5);
+}
+
+#[test]
+fn status_counts_rounds_whose_replies_are_too_late_but_not_rounds_without_clients() {
+    struct ShortScanDelayer;
+
+    impl Observer for ShortScanDelayer {
+        fn get_scan_delay(&self, _: u32) -> Option<Duration> {
+            Some(2 * ROUND)
+        }
+    }
+
+    let mut cluster = Cluster::start_network(1, 10, Default::default());
+    let list_idle_counts =
+        |cluster: &Cluster| Vec::from_iter((0..10).map(|server| cluster.get_status(server).idle_poll_round_count));
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(ShortScanDelayer)));
+    cluster.run_rounds(8);
+    assert!(list_idle_counts(&cluster).iter().all(|&count| count > 5), "{:?}", list_idle_counts(&cluster));
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+    for is_online in [true, false] {
+        (0..2).filter(|_| !is_online).for_each(|client| cluster.stop_client(client));
+        cluster.run_rounds(6);
+        assert_eq!(list_idle_counts(&cluster), [1; 10], "is_online is {is_online}");
+    }
 }

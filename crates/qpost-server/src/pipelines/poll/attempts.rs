@@ -20,7 +20,7 @@ use super::manifest::{
     FETCH_GROUP, PollDetails, PollReport, Quorums, build_report, check_manifest, compare_fetches, lacks_holders,
     select_poll_inputs,
 };
-use super::scans::{Scan, answer_short_windows};
+use super::scans::{Scan, answer_short_windows, record_answered_round};
 use super::senders::SenderRank;
 use crate::attempt::{Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, wait_for_due_attempt};
 use crate::inputs::{ManifestFault, Selection};
@@ -190,6 +190,11 @@ impl AttemptPipeline for PollPipeline<'_> {
         let work = async { prepare_scan(self.polls, &attempt, &self.update_fetches(&view.state, round)).await };
         let result = attempt.run_work(work).await;
         drop(attempt);
+        // The status must not show whether clients are online.
+        let has_no_fetch = self.opened_fetches.borrow().as_ref().is_some_and(|opened| opened.fetches.is_empty());
+        if has_no_fetch && matches!(result, Ok(_) | Err(AttemptError::LeftOut(_))) {
+            record_answered_round(self.polls, round);
+        }
         match result {
             Ok(Some(scan)) => {
                 self.wait_for_commit(round).await;

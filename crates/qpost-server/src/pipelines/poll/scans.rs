@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
+use qpost_protocol::Round;
 use qpost_protocol::schedule::LONG_SCAN_END_TIME;
 
 use super::fetches::OpenedFetches;
@@ -34,6 +35,14 @@ fn get_tier(fetch: &PlannedFetch) -> u32 {
     ratio.checked_ilog(TIER_RATIO).map_or(0, |exponent| exponent + 1)
 }
 
+/// Records for the status that this server has answered the polls of `round`, unless their clients no longer wait.
+pub fn record_answered_round(polls: &Polls, round: Round) {
+    if polls.context.get_round() <= round + REPLY_ROUNDS {
+        let mut answered_round = polls.driver.history.answered_poll_round.lock();
+        *answered_round = answered_round.max(Some(round));
+    }
+}
+
 async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
     let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
     #[cfg(feature = "lab")]
@@ -44,6 +53,7 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
     let scan_tier = move || scan_windows(&shared.plan, &shared.selectors, |fetch| get_tier(fetch) == tier, &reader);
     let replies =
         if tier == 0 { environment.run_blocking(scan_tier).await } else { environment.run_idle(scan_tier).await };
+    let has_share = replies.iter().any(Option::is_some);
     let replies = scan.plan.get_fetches().iter().zip(replies).filter(|(fetch, _)| get_tier(fetch) == tier);
     let planned = BTreeSet::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client));
     let deferred = scan.opened.fetches.keys().filter(|client| tier == 0 && !planned.contains(client));
@@ -51,6 +61,9 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
         .map(|(fetch, share)| (fetch.id.client, None, share))
         .chain(deferred.map(|&client| (client, None, None)));
     send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.threshold as u16), Some(&scan.rank), shares);
+    if has_share {
+        record_answered_round(polls, scan.opened.round);
+    }
     let millis_after_deadline = polls.context.get_millis_after_deadline(scan.opened.round);
     tracing::debug!(round = scan.opened.round, tier, millis_after_deadline, "polls answered");
 }
