@@ -8,8 +8,8 @@ By calculation, 100 of 500 lower k from 72 to 1.
 **Cause.** t stays after departures, so no code met the condition on error correction, and k fell to 1. The budget was at once
 counted in that code, and nothing bounded the re-encoding.
 
-**Fix.** The budget is counted in the widest code so far in which the members can answer polls, which a fifth of absent servers
-never changes. A narrower code is the widest tolerable one, starts only if all copies fit half of the budget, and is given up at
+**Fix.** The budget is counted in the widest code so far, which absent servers never change.
+A narrower code is the widest tolerable one, starts only if all copies fit half of the budget, and is given up at
 three quarters. The activation derives the budget code of a network whose k has already fallen.
 
 **Rejected or failed.** Waiting for hours before k falls only postpones the loss. A check of the budget at the start of a
@@ -19,10 +19,23 @@ re-encoding alone misses traffic that grows afterwards. Neither was built.
 processes were upgraded when healthy, with a fallen k, stalled, and before a restart order. Each read its old and new mail.
 
 **Cost.** A shrunken network with a large dropbox keeps its wide code. With 400 of 500 members, a fetch needs 342 of them, and a
-narrow one corrects 59 wrong shares instead of 80 or more. A larger budget restores that. Below the reply quorum, k must still
-fall, and the budget then expires rows older than 7 days.
+narrow one corrects 59 wrong shares instead of 80 or more. A larger budget restores that.
+`shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth` is expected to fail, and shows that. It has no fix in this
+code: correcting 80 of 400 needs k = 36, which takes twice the bytes, so a dropbox above half of its budget would overrun it or
+expire rows. With 100 of 500 down and not yet removed, a narrow fetch corrects 59 too.
 
-**What remains.** A model that tested the fix shrank a network until its code needed every member, and then lost mail in a brief
-outage of one. The budget now expires nothing for a day after its code becomes unusable, and refuses mail if it is full. The code
-returns with the servers. A longer outage still expires rows, which `outage_of_a_shrunken_network_for_two_days_expires_no_row`
-shows as an expected failure.
+## A further outage of a shrunken network
+
+**Found by.** A model that tested the fix. It shrank a network until its code needed every member, and stopped one more.
+
+**Cause.** The budget code fell with the members, so the same rows counted twice. A first repair suspended expiry for a day, and
+refused mail meanwhile.
+
+**Fix.** Absence never changes the budget code. The members use a fallback code that the budget does not count. It becomes the
+budget code when the organizer lowers t, which bounds the overrun. Even then, earlier rows keep their earlier size in the count.
+
+**Tests.** `outage_of_a_shrunken_network_for_two_days_expires_no_row` failed before.
+`outage_below_the_reply_quorum_expires_no_row_and_refuses_no_mail_with_or_without_a_lower_threshold` covers 5 to 1,000 members.
+
+**Cost.** The dropbox exceeds its budget for as long as the outage lasts, by calculation up to 4 times. The re-encoding had the
+same peak before. Rows that fill the budget cannot be readable by fewer servers and also fit it.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use qpost_field::Fp;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet};
@@ -15,14 +16,23 @@ use super::block::{Block, Transaction};
 use super::holders::RowReport;
 use super::state::LedgerState;
 
+/// The round of a submission, and the identifier of its cell.
+type CellRecord = (Round, Fp);
+
 /// The state that 0.2.0 lacks. Until the activation it has its default value, and is neither hashed nor stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Activation {
     is_activated: bool,
-    /// The lanes of the code in which the storage budget is counted.
+    /// The lanes of the code in which the storage budget is counted, and of the widest target.
     pub budget_lanes: usize,
-    /// The budget lanes that have become unusable within the last day, and the round at which they did.
-    pub suspended_budget: Option<(usize, Round)>,
+    /// The lanes of the widest target while the members are too few for `budget_lanes`.
+    pub fallback_lanes: Option<usize>,
+    /// The threshold at the latest update of `budget_lanes`.
+    pub budget_threshold: usize,
+    /// For each decrease of `budget_lanes`, oldest first: the row count at that time, and the previous lanes.
+    pub earlier_budgets: Vec<(u64, usize)>,
+    /// Whether the open epochs and their outcomes exceeded their part of a snapshot at the latest commit.
+    pub is_snapshot_full: bool,
     /// The latest report of each member.
     pub row_reports: BTreeMap<ServerId, RowReport>,
     /// The members and departed servers that have held all rows at some time.
@@ -47,6 +57,8 @@ pub struct Activation {
     pub online_key_cutoff_unix_millis: u64,
     /// The time at which each registered online key was issued.
     pub online_key_times: BTreeMap<VerifyingKey, u64>,
+    /// The rounds and cell identifiers of the latest committed submissions of each client, in ascending order of round.
+    pub cell_ids: Arc<BTreeMap<ClientId, Box<[CellRecord]>>>,
 }
 
 impl LedgerState {
@@ -77,6 +89,7 @@ impl LedgerState {
         self.activation = Activation {
             is_activated: true,
             budget_lanes: self.derive_budget_lanes(),
+            budget_threshold: self.threshold,
             revocation_rounds: Arc::new(self.revoked_clients.iter().map(|id| (id, self.round)).collect()),
             ..Activation::default()
         };

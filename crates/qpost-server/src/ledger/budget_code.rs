@@ -1,7 +1,8 @@
 //! How the storage budget limits k from below.
 //!
-//! The budget is counted in the *budget code*: the widest target so far in which the members can still answer polls.
-//! Servers use a narrower code only while it fits beside that one, so absent servers neither expire nor refuse mail.
+//! The budget is counted in the *budget code*: the widest target so far. Absent servers never change it, so they neither
+//! expire nor refuse mail. Servers use a narrower code only while it fits beside that one, or while they are too few
+//! to answer polls in it.
 
 use qpost_protocol::code::Code;
 
@@ -11,8 +12,6 @@ use super::state::LedgerState;
 const MAX_START_PERCENT: u64 = 50;
 /// The percentage at which the budget code becomes the target again. The rest is for the rows that arrive meanwhile.
 const MAX_KEEP_PERCENT: u64 = 75;
-/// The time for which the budget expires no row after its code has become unusable, since the servers may return.
-const SUSPENSION_MILLIS: u64 = 24 * 3600 * 1000;
 
 impl LedgerState {
     /// Returns the code in which the storage budget is counted.
@@ -31,38 +30,60 @@ impl LedgerState {
         earlier_lanes.max(self.codes.polled_lanes).max(self.codes.target_lanes)
     }
 
-    /// Returns whether the stored codes, the budget code and `lanes` together fit `percent` of the budget.
+    /// Returns whether the stored codes, the widest target and `lanes` together fit `percent` of the budget.
     fn fits_budget(&self, lanes: usize, percent: u64) -> bool {
         let mut all_lanes = self.codes.stored_lanes.clone();
-        all_lanes.extend([lanes, self.activation.budget_lanes]);
+        all_lanes.extend([lanes, self.get_widest_lanes()]);
         let row_bytes: u64 = all_lanes.into_iter().map(|lanes| Code::from_lanes(lanes).get_row_bytes()).sum();
         (self.rows.end - self.rows.start).saturating_mul(row_bytes)
             <= self.get_parameters().storage_budget_bytes / 100 * percent
     }
 
+    /// Returns the widest code that may become the target.
+    fn get_widest_lanes(&self) -> usize {
+        self.activation.fallback_lanes.unwrap_or(self.activation.budget_lanes)
+    }
+
+    /// Returns the bytes that the rows from `first_row` on take of the storage budget. A row is never counted in a
+    /// narrower code than the budget code of its commit.
+    pub(super) fn count_budget_bytes(&self, mut first_row: u64) -> u64 {
+        let (budget_code, mut bytes) = (self.get_budget_code(), 0u64);
+        for (end_row, lanes) in self.activation.earlier_budgets.iter().copied().chain([(self.rows.end, 0)]) {
+            let row_bytes = Code::from_lanes(lanes).max(budget_code).get_row_bytes();
+            bytes = bytes.saturating_add(end_row.saturating_sub(first_row).saturating_mul(row_bytes));
+            first_row = first_row.max(end_row);
+        }
+        bytes
+    }
+
+    /// Selects a fallback code while the members cannot answer polls in the budget code. It becomes the budget code of
+    /// later rows only when the organizer lowers t, since the absent servers may return until then.
+    fn update_budget_code(&mut self, preferred_lanes: usize) {
+        let (member_count, threshold, rows) = (self.members.len(), self.threshold, self.rows.clone());
+        let replier_count = self.get_round_quorum().min(member_count);
+        let is_usable = |lanes: &usize| Code::from_lanes(*lanes).is_usable(member_count, threshold);
+        let find_fallback = || Code::find_widest(|code| code.is_usable(replier_count, threshold)).get_lanes();
+        let activation = &mut self.activation;
+        activation.budget_lanes = activation.budget_lanes.max(preferred_lanes);
+        activation.fallback_lanes = (!is_usable(&activation.budget_lanes))
+            .then(|| activation.fallback_lanes.filter(is_usable).unwrap_or_else(find_fallback).max(preferred_lanes));
+        let is_threshold_lowered = threshold < std::mem::replace(&mut activation.budget_threshold, threshold);
+        if let Some(lanes) = activation.fallback_lanes.take_if(|_| is_threshold_lowered) {
+            activation.earlier_budgets.push((rows.end, std::mem::replace(&mut activation.budget_lanes, lanes)));
+        }
+        activation.earlier_budgets.retain(|&(end_row, _)| end_row > rows.start);
+    }
+
     /// Updates the budget code, and returns the target lanes: `preferred_lanes`, if the budget allows them.
     pub(super) fn limit_target_lanes(&mut self, preferred_lanes: usize) -> usize {
-        let (member_count, threshold, target_lanes) = (self.members.len(), self.threshold, self.codes.target_lanes);
-        let (round, max_rounds) = (self.round, SUSPENSION_MILLIS / self.get_parameters().round_millis);
-        let is_usable = |lanes| Code::from_lanes(lanes).is_usable(member_count, threshold);
-        if let Some((lanes, _)) = self.activation.suspended_budget.take_if(|(lanes, _)| is_usable(*lanes)) {
-            self.activation.budget_lanes = lanes;
-        }
-        self.activation.suspended_budget.take_if(|(_, start_round)| round - *start_round > max_rounds);
-        if !self.get_budget_code().is_usable(member_count, threshold) {
-            self.activation.suspended_budget.get_or_insert((self.activation.budget_lanes, round));
-            let replier_count = self.get_round_quorum().min(member_count);
-            self.activation.budget_lanes =
-                Code::find_widest(|code| code.is_usable(replier_count, threshold)).get_lanes();
-        }
-        self.activation.budget_lanes = self.activation.budget_lanes.max(preferred_lanes);
-        let budget_lanes = self.activation.budget_lanes;
+        self.update_budget_code(preferred_lanes);
+        let (widest_lanes, target_lanes) = (self.get_widest_lanes(), self.codes.target_lanes);
         if self.fits_budget(preferred_lanes, MAX_START_PERCENT) {
             preferred_lanes
-        } else if preferred_lanes.max(target_lanes) < budget_lanes && self.fits_budget(target_lanes, MAX_KEEP_PERCENT) {
+        } else if preferred_lanes.max(target_lanes) < widest_lanes && self.fits_budget(target_lanes, MAX_KEEP_PERCENT) {
             target_lanes
         } else {
-            budget_lanes
+            widest_lanes
         }
     }
 }

@@ -21,9 +21,9 @@ use super::state::LedgerState;
 pub const MAX_LEDGER_LAG_ROUNDS: Round = 60;
 /// The fewest commits, also under a shorter retention, after which absent servers count as gone for good.
 pub(super) const MIN_ABSENCE_SEALS: u64 = 1440;
-/// Bounds the size of the state. It exceeds the 964 epochs that the rate limit allows in a default retention period.
+/// Only required epochs go beyond this number. It exceeds the 964 that the rate limit allows in a default retention period.
 const MAX_EARLIER_EPOCHS: usize = 1024;
-/// The newest superseded epochs, which stay open whatever their size.
+/// The number of superseded epochs up to which no size limit applies.
 pub(super) const MIN_EARLIER_EPOCHS: usize = 32;
 /// The part of a snapshot that is not for open epochs, and the part for each client.
 const RESERVED_SNAPSHOT_BYTES: usize = 32 << 20;
@@ -136,13 +136,25 @@ impl LedgerState {
     }
 
     /// Closes each superseded epoch in which no saved, valid submission can be pending. Only a commit calls it, so that
-    /// neither a running shuffle nor a sealed round loses its epoch.
+    /// neither a running shuffle nor a sealed round loses its epoch. While the others exceed their part of a snapshot,
+    /// submissions are refused, which stops the growth of the outcomes.
     pub(super) fn close_epochs(&mut self) {
         let mut epochs = std::mem::take(&mut self.earlier_epochs);
         epochs.retain(|open| !open.is_closable(self));
-        epochs.drain(..epochs.len().saturating_sub(MAX_EARLIER_EPOCHS));
         self.earlier_epochs = epochs;
-        self.limit_open_epochs(self.get_max_open_bytes());
+        let max_bytes = self.get_max_open_bytes();
+        if self.is_activated() {
+            self.activation.is_snapshot_full = self.exceeds_open_bytes(max_bytes)
+                && (!self.merge_overdue_outcomes() || self.exceeds_open_bytes(max_bytes));
+        } else {
+            self.earlier_epochs.drain(..self.earlier_epochs.len().saturating_sub(MAX_EARLIER_EPOCHS));
+            self.limit_open_epochs(max_bytes);
+        }
+    }
+
+    fn exceeds_open_bytes(&self, max_bytes: usize) -> bool {
+        self.earlier_epochs.len() > MIN_EARLIER_EPOCHS
+            && encode(&(&self.earlier_epochs, &self.delivered, &self.rejected)).len() > max_bytes
     }
 
     /// Returns the part of a snapshot that is for the superseded epochs and the outcomes.
@@ -152,7 +164,7 @@ impl LedgerState {
     }
 
     /// Returns whether the open epochs are below 31/32 of their limits. Beyond that, an epoch that still works is not
-    /// replaced, because its successor would close the oldest one with its saved submissions.
+    /// replaced, which leaves the rest for the epochs that orders and failures require.
     pub(super) fn has_room_for_epoch(&self) -> bool {
         let is_below = |value: usize, limit: usize| value < limit - limit / 32;
         let measure_bytes = || encode(&(&self.earlier_epochs, self.delivered.union(&self.rejected))).len();
@@ -173,11 +185,9 @@ impl LedgerState {
     }
 
     /// Makes the superseded epochs and all outcomes take at most `max_bytes` of a snapshot. Only if merging the outcomes
-    /// does not suffice, it closes the oldest epochs.
+    /// does not suffice, it closes the oldest epochs. Only the replay of blocks before the activation uses it.
     pub(super) fn limit_open_epochs(&mut self, max_bytes: usize) {
-        while self.earlier_epochs.len() > MIN_EARLIER_EPOCHS
-            && encode(&(&self.earlier_epochs, &self.delivered, &self.rejected)).len() > max_bytes
-        {
+        while self.exceeds_open_bytes(max_bytes) {
             if !(self.is_upgraded() && self.merge_overdue_outcomes()) {
                 self.earlier_epochs.remove(0);
                 self.remove_obsolete_outcomes();

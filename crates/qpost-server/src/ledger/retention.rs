@@ -33,8 +33,7 @@ impl LedgerState {
     }
 
     fn is_over_budget(&self) -> bool {
-        self.count_pollable_rows().saturating_mul(self.get_budget_code().get_row_bytes())
-            >= self.get_parameters().storage_budget_bytes
+        self.count_budget_bytes(self.find_first_pollable_row(self.round)) >= self.get_parameters().storage_budget_bytes
     }
 
     fn get_checkpoint_interval(&self) -> u64 {
@@ -48,7 +47,7 @@ impl LedgerState {
     pub fn is_storage_full(&self) -> bool {
         let slack_rounds = self.get_checkpoint_interval() + EXPIRY_DELAY_ROUNDS;
         let min_row_count = self.get_parameters().get_min_retention_rounds().saturating_add(slack_rounds);
-        self.is_over_budget() && self.count_pollable_rows() > min_row_count
+        self.activation.is_snapshot_full || (self.is_over_budget() && self.count_pollable_rows() > min_row_count)
     }
 
     /// Returns the rounds of rows that the storage budget holds, at the mean rate of the stored ones.
@@ -98,7 +97,6 @@ impl LedgerState {
         let first_row = self.find_first_pollable_row(self.round);
         let &(round, row_count) = self.row_checkpoints.iter().find(|&&(_, row_count)| row_count > first_row)?;
         let is_old = self.round - round > self.get_parameters().get_min_retention_rounds();
-        let is_enforced = self.is_upgraded() && self.activation.suspended_budget.is_none();
-        (is_enforced && self.is_over_budget() && is_old).then_some(row_count)
+        (self.is_upgraded() && self.is_over_budget() && is_old).then_some(row_count)
     }
 }

@@ -102,7 +102,6 @@ fn stall_of_over_1024_epoch_lifetimes_closes_no_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "the size limit has closed an epoch with a saved submission")]
 fn over_1024_orders_within_a_retention_period_close_no_epoch() {
     let mut state = create_genesis_state(10);
     for _ in 0..1025 {
@@ -114,4 +113,20 @@ fn over_1024_orders_within_a_retention_period_close_no_epoch() {
         state.is_submission_pending(0, get_submission(0)),
         "the size limit has closed an epoch with a saved submission"
     );
+}
+
+/// With this capacity, the directory leaves about 100 KB of a snapshot for the open epochs.
+#[test]
+fn open_epochs_beyond_their_part_of_a_snapshot_refuse_submissions_until_they_close() {
+    let mut state = create_state_with_parameters(10, Parameters { client_capacity: 98_204, ..create_parameters(10) });
+    for _ in 0..200 {
+        state.round += 2;
+        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(None)))).unwrap();
+    }
+    state.run_rounds(1, &create_set(0..10));
+    assert!(state.is_submission_pending(0, get_submission(0)), "the size limit has closed an epoch");
+    assert!(state.is_storage_full());
+    state.earlier_epochs[1..].iter_mut().for_each(|open| open.released = create_set(0..10));
+    state.run_rounds(1, &create_set(0..10));
+    assert!(state.is_submission_pending(0, get_submission(0)) && !state.is_storage_full());
 }

@@ -122,7 +122,69 @@ fn brief_outage_of_a_shrunken_network_expires_no_row() {
 }
 
 #[test]
-#[should_panic(expected = "the outage has expired rows")]
 fn outage_of_a_shrunken_network_for_two_days_expires_no_row() {
     assert_outage_of_shrunken_network_expires_no_row(48);
+}
+
+/// Returns a network that has shrunk from `count` members to the fewest that answer polls in its code, with a dropbox
+/// at 90% of the budget. Returns `None` if rounds stop before that.
+fn shrink_to_reply_quorum(count: u16, mut state: LedgerState) -> Option<(u16, LedgerState)> {
+    state.apply_activation();
+    let code = Code::from_lanes(state.codes.polled_lanes);
+    let quorum = code.get_reply_quorum(state.threshold, code.get_fetch_lanes());
+    (qpost_protocol::parameters::get_round_quorum(quorum - 1, state.threshold) < quorum).then(|| {
+        state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..count));
+        (0..6).for_each(|_| state.commit_rows(1, &create_set(0..quorum as u16)));
+        (quorum as u16, state)
+    })
+}
+
+#[test]
+fn outage_below_the_reply_quorum_expires_no_row_and_refuses_no_mail_with_or_without_a_lower_threshold() {
+    let mut network_count = 0;
+    for (count, shrunken) in iter_genesis_states().filter_map(|(count, state)| shrink_to_reply_quorum(count, state)) {
+        network_count += 1;
+        for is_threshold_lowered in [false, true] {
+            let mut state = shrunken.clone();
+            for day in 7..30 {
+                if is_threshold_lowered && day == 20 {
+                    state.apply_parameters(&state.sign_next_parameters(Some(state.threshold - 1)));
+                }
+                state.commit_rows(100, &create_set(0..count - 1));
+                let result = (state.find_first_pollable_row(state.round), state.is_storage_full());
+                assert_eq!(result, (0, false), "count is {count}, day is {day}");
+                assert!(Code::from_lanes(state.codes.polled_lanes).is_usable(state.members.len(), state.threshold));
+            }
+        }
+    }
+    assert!(network_count > 0);
+}
+
+#[test]
+fn restart_with_a_lower_threshold_counts_only_later_rows_in_the_narrower_code() {
+    let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 60).unwrap();
+    state.apply_activation();
+    state.commit_rows(BUDGET_ROWS / 2, &create_set(0..60));
+    let mut state = state.force_restart(&state.create_restart(create_set(0..10), 2)).unwrap();
+    (0..10).for_each(|_| state.commit_rows(1, &create_set(0..10)));
+    assert_eq!((state.codes.polled_lanes, state.find_first_pollable_row(state.round)), (1, 0));
+    // Each row with one lane takes six times the bytes.
+    state.commit_rows(BUDGET_ROWS / 12, &create_set(0..10));
+    assert_eq!((state.find_first_pollable_row(state.round), state.is_storage_full()), (BUDGET_ROWS / 2, false));
+}
+
+/// A code that corrects a fifth takes twice the bytes, so it would overrun the budget or expire rows.
+#[test]
+#[should_panic(expected = "a narrow fetch corrects 59 wrong shares of 400")]
+fn shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth() {
+    let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 500).unwrap();
+    state.apply_activation();
+    state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..500));
+    (0..20).for_each(|_| state.commit_rows(1, &create_set(0..400)));
+    let (code, member_count) = (Code::from_lanes(state.codes.polled_lanes), state.members.len());
+    let corrected_count = (member_count - code.get_reply_quorum(state.threshold, code.get_stripe_lanes())) / 2;
+    assert!(
+        5 * corrected_count >= member_count,
+        "a narrow fetch corrects {corrected_count} wrong shares of {member_count}"
+    );
 }
