@@ -57,6 +57,8 @@ pub enum Entry {
     Confirmed { round: u64, id: u64 },
     /// The client has told its user of expired or undecryptable cells. Only a run with a client restore has these.
     Missed { round: u64, client: usize },
+    /// The sender cancelled or deleted the message. Without `may_arrive`, its client said that no cell had left.
+    Withdrawn { round: u64, id: u64, may_arrive: bool },
     /// The recipient's client returned a text with the hash `sha256`.
     Read { round: u64, from: usize, to: usize, sha256: String },
     /// What a client that was online throughout the round sent, with the bytes at its sockets.
@@ -94,6 +96,7 @@ impl Entry {
             | Self::Delivered { round, .. }
             | Self::Confirmed { round, .. }
             | Self::Missed { round, .. }
+            | Self::Withdrawn { round, .. }
             | Self::Read { round, .. }
             | Self::Traffic { round, .. }
             | Self::Round { round, .. }

@@ -10,6 +10,8 @@ use crate::workload::{Action, Corruption, Event};
 const RECOVERY_ROUNDS: usize = 3;
 /// The rounds that a network gets to exclude a corrupt server.
 const EXCLUSION_ROUNDS: usize = 5;
+/// The largest error of its clock that a client corrects.
+const MAX_CLIENT_CLOCK_ERROR_MILLIS: u64 = 3_600_000;
 /// The servers on which one fetch depends: its gateway, and the leaders of the round's shuffle and polls.
 const FETCH_ROLE_COUNT: i32 = 3;
 
@@ -17,6 +19,13 @@ const FETCH_ROLE_COUNT: i32 = 3;
 /// wrong replies, and a server that corrupts every message to every receiver is excluded.
 fn can_lose_fetches(Corruption { steps, receivers, .. }: &Corruption) -> bool {
     steps.iter().any(|step| step == "poll forward" || step == "manifest") || (steps.is_empty() && !receivers.is_empty())
+}
+
+/// Adds `millis` to the clock error of `node`, and returns whether an error remains.
+fn add_clock_step(errors: &mut BTreeMap<usize, i64>, node: usize, millis: i64) -> bool {
+    let error = errors.entry(node).or_default();
+    *error = error.saturating_add(millis);
+    *error != 0
 }
 
 /// Which rounds the injected faults affect.
@@ -36,7 +45,7 @@ impl Health {
         for event in history.iter_events() {
             events_by_round.entry(event.round).or_default().push(event);
         }
-        let size = history.header.servers;
+        let mut size = history.header.servers;
         let mut health = Self {
             is_healthy: vec![true; round_count],
             has_outage: vec![false; round_count],
@@ -45,13 +54,19 @@ impl Health {
         };
         let (mut stopped, mut corrupt, mut disruptive) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut join_count, mut is_partitioned, mut partitioned_clients) = (0, false, BTreeSet::new());
+        let (mut server_clock_errors, mut client_clock_errors) = (BTreeMap::new(), BTreeMap::new());
         for round in 0..round_count {
-            let is_outage = |stopped: &BTreeSet<usize>, corrupt: &BTreeSet<usize>, join_count: usize| {
+            let is_outage = |stopped: &BTreeSet<usize>, corrupt: &BTreeSet<usize>, size: usize, join_count: usize| {
                 stopped.union(corrupt).count() > size / 5 + join_count
             };
-            let mut has_outage = is_partitioned || is_outage(&stopped, &corrupt, join_count);
+            let mut has_outage = is_partitioned || is_outage(&stopped, &corrupt, size, join_count);
             let (mut failure_count, mut return_count) = (0, 0);
-            health.partitioned_clients.push(partitioned_clients.clone());
+            let exceeds_tolerance =
+                |(_, millis): &(&usize, &i64)| millis.unsigned_abs() > MAX_CLIENT_CLOCK_ERROR_MILLIS;
+            let unsynchronized_clients = client_clock_errors.iter().filter(exceeds_tolerance).map(|(client, _)| client);
+            health
+                .partitioned_clients
+                .push(partitioned_clients.iter().chain(unsynchronized_clients).copied().collect());
             for event in events_by_round.remove(&(round as u64)).unwrap_or_default() {
                 match event.action {
                     Action::ServerKill { server, .. }
@@ -74,10 +89,28 @@ impl Health {
                         partitioned_clients.extend(&partition.clients);
                         health.partitioned_clients[round].extend(&partition.clients);
                     }
+                    // A server with a wrong clock counts as stopped. A client may miss the round of the step.
+                    Action::ClockStep { ref servers, ref clients, millis } => {
+                        for &server in servers {
+                            if add_clock_step(&mut server_clock_errors, server, millis) {
+                                failure_count += usize::from(stopped.insert(server));
+                            } else {
+                                return_count += usize::from(stopped.remove(&server));
+                            }
+                        }
+                        for &client in clients {
+                            add_clock_step(&mut client_clock_errors, client, millis);
+                        }
+                        health.partitioned_clients[round].extend(clients);
+                    }
+                    Action::NetworkRestart { .. } => {
+                        size = (size + join_count).saturating_sub(stopped.len());
+                        (stopped, join_count) = Default::default();
+                    }
                     Action::NetworkHeal => (is_partitioned, partitioned_clients) = Default::default(),
                     _ => {}
                 }
-                has_outage |= is_partitioned || is_outage(&stopped, &corrupt, join_count);
+                has_outage |= is_partitioned || is_outage(&stopped, &corrupt, size, join_count);
             }
             health.has_outage[round] = has_outage;
             let faulty_count = failure_count + return_count + disruptive.len();

@@ -18,6 +18,17 @@ pub(crate) struct Message<'a> {
     pub delivered: Option<u64>,
     pub read: Option<u64>,
     pub restores: Restores,
+    /// Whether the sender has erased the message. It is `Some(false)` if its client said that it cannot arrive.
+    may_arrive: Option<bool>,
+    /// Whether the message is saved, and no resend has followed.
+    is_saved: bool,
+}
+
+impl Message<'_> {
+    /// Returns whether the sender erased the message while it was not saved, so that it need not arrive.
+    pub fn is_withdrawn(&self) -> bool {
+        self.may_arrive.is_some() && !self.is_saved && self.delivered.is_none()
+    }
 }
 
 /// The messages of each sender and recipient, in send order.
@@ -42,6 +53,8 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                 delivered: None,
                 read: None,
                 restores: Restores::default(),
+                may_arrive: None,
+                is_saved: false,
             });
         }
     }
@@ -57,14 +70,21 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                     verdict.add_violation(Promise::Consistency, format!("message {id} was never queued"));
                     continue;
                 };
+                message.is_saved = true;
                 let state =
                     if matches!(entry, Entry::Saved { .. }) { &mut message.saved } else { &mut message.delivered };
                 state.get_or_insert(round);
             }
-            Entry::Confirmed { id, .. } => {
-                if let Some((pair, index)) = indices.get(&id) {
-                    conversations.entry(*pair).and_modify(|messages| messages[*index].restores.is_confirmed = true);
-                }
+            Entry::Confirmed { id, .. } | Entry::Resend { id, .. } | Entry::Withdrawn { id, .. } => {
+                let Some((pair, index)) = indices.get(&id) else { continue };
+                conversations.entry(*pair).and_modify(|messages| {
+                    let message = &mut messages[*index];
+                    match *entry {
+                        Entry::Withdrawn { may_arrive, .. } => _ = message.may_arrive.get_or_insert(may_arrive),
+                        Entry::Resend { .. } => message.is_saved = false,
+                        _ => message.restores.is_confirmed = true,
+                    }
+                });
             }
             Entry::Queued { id, from, .. } => {
                 _ = backups.entry(from).and_modify(|(_, ids): &mut (_, Vec<u64>)| ids.push(id))
@@ -147,8 +167,14 @@ pub(super) fn check_loss(
             let exemption = find_exemption(history, health, presence, to, message);
             has_gap |= is_abandoned;
             verdict.messages_queued += 1;
-            if message.read.is_some() {
+            if let Some(round) = message.read {
                 verdict.messages_read += 1;
+                if message.may_arrive == Some(false) {
+                    let detail = format!("in round {round}, client {to} read the cancelled message {}", message.id);
+                    verdict.add_violation(Promise::Authenticity, detail);
+                }
+            } else if message.is_withdrawn() {
+                verdict.messages_withdrawn += 1;
             } else if is_abandoned {
                 verdict.messages_unsaved_sender_absent += 1;
             } else if exemption == Some(Exemption::Unsaved) {

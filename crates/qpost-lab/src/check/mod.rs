@@ -41,7 +41,7 @@ pub enum Promise {
     ExactlyOnce,
     /// The messages of a sender and recipient are read in send order.
     Order,
-    /// Every read text was sent by its stated sender to its reader.
+    /// Every read text was sent by its stated sender to its reader, and not cancelled before it left.
     Authenticity,
     /// A saved message is delivered within [`MAX_DELIVERY_ROUNDS`] healthy rounds.
     Latency,
@@ -70,6 +70,8 @@ pub struct Verdict {
     pub messages_queued: usize,
     /// The messages that their recipients read.
     pub messages_read: usize,
+    /// Unread messages that their senders cancelled or deleted while they were not saved.
+    pub messages_withdrawn: usize,
     /// Unread messages that are retrievable, and whose recipient never returned.
     pub messages_delivered_recipient_absent: usize,
     /// Messages that were never saved, and whose sender never returned.
@@ -114,6 +116,7 @@ impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} of {} messages read", self.messages_read, self.messages_queued)?;
         for (count, label) in [
+            (self.messages_withdrawn, "withdrawn before they were saved"),
             (self.messages_delivered_recipient_absent, "delivered to an absent recipient"),
             (self.messages_unsaved_sender_absent, "unsaved with an absent sender"),
             (self.messages_unsaved_sender_restored, "unsaved with a restored sender"),

@@ -187,7 +187,7 @@ pub(super) fn check_read_latency(
     for (&(_, to), messages) in pairs {
         // The round from which the message and all of its predecessors are retrievable.
         let mut delivered = 0;
-        for message in messages {
+        for message in messages.iter().filter(|message| message.read.is_some() || !message.is_withdrawn()) {
             // `no_loss` judges a message that is never read.
             let Some(read) = message.read else { break };
             delivered = delivered.max(message.delivered.unwrap_or(read));

@@ -493,3 +493,19 @@ fn resend_of_a_saved_message_needs_a_fault() {
         assert_eq!(list_broken_promises(&history), expected);
     }
 }
+
+#[test]
+fn withdrawal_excuses_only_a_message_that_is_not_saved() {
+    let withdraw = |may_arrive| Entry::Withdrawn { round: 2, id: 0, may_arrive };
+    let mut history = build_history(&["a"], &[]);
+    history.entries.push(withdraw(true));
+    assert_eq!(list_broken_promises(&history), [Promise::NoLoss]);
+    replace_entry(&mut history, Entry::Delivered { round: 2, id: 0 }, None);
+    assert_eq!(list_broken_promises(&history), [Promise::NoLoss]);
+    replace_entry(&mut history, Entry::Saved { round: 1, id: 0 }, None);
+    assert_eq!(list_broken_promises(&history), []);
+
+    let mut history = build_history(&["a"], &["a"]);
+    history.entries.push(withdraw(false));
+    assert_eq!(list_broken_promises(&history), [Promise::Authenticity]);
+}

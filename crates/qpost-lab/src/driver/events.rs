@@ -4,7 +4,7 @@ use anyhow::Result;
 use qpost_admin::ParameterChanges;
 
 use super::{Cluster, Driver};
-use crate::node::client::ClientCommand;
+use crate::node::client::{ClientCommand, Withdrawal};
 use crate::node::server::FaultPlan;
 use crate::record::{Observation, Shard};
 use crate::workload::{Action, DiskState, Event};
@@ -89,7 +89,15 @@ impl<F: Cluster> Driver<'_, F> {
             Action::ClientCrash { client } if self.offline_clients.insert(client) => {
                 self.cluster.apply_fault(&event.action)?;
             }
-            Action::ClientBackup { .. } => self.cluster.apply_fault(&event.action)?,
+            Action::ClientBackup { .. } | Action::ClockStep { .. } | Action::NetworkRestart { .. } => {
+                self.cluster.apply_fault(&event.action)?
+            }
+            Action::ClientCancel { client } => {
+                self.cluster.command_client(client, ClientCommand::Withdraw(Withdrawal::Cancel))?
+            }
+            Action::ClientDelete { client, peer } => {
+                self.cluster.command_client(client, ClientCommand::Withdraw(Withdrawal::Delete { peer }))?
+            }
             Action::ClientRestore { client } => {
                 self.offline_clients.insert(client);
                 self.cluster.apply_fault(&event.action)?;

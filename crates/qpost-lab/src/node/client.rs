@@ -1,13 +1,14 @@
 //! Runs one real client under the driver's commands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::Either;
 use qpost_admin::format_client_name;
-use qpost_client::{Client, Event, KeyApproval};
+use qpost_client::{Client, ClientError, Event, KeyApproval};
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::Environment;
 use qpost_server::ByteCounts;
@@ -28,6 +29,17 @@ pub(crate) enum ClientCommand {
     Start,
     /// Goes offline once the client has reported the traffic of `previous_round`, or after `timeout_millis`.
     Stop { previous_round: Round, timeout_millis: u64 },
+    /// Erases messages, once those of the earlier commands are queued.
+    Withdraw(Withdrawal),
+}
+
+/// A way to erase queued messages.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Withdrawal {
+    /// Cancels the latest message, unless it is saved or erased.
+    Cancel,
+    /// Deletes the conversation with `peer`.
+    Delete { peer: usize },
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +54,8 @@ struct State {
     /// Indexed by the client's own message identifier.
     messages: Vec<Message>,
     queued_count: usize,
+    /// The withdrawals that have not started, each with the number of messages that precede it.
+    withdrawals: VecDeque<(usize, Withdrawal)>,
     /// The fields of the `Stop` command that is in effect.
     stop: Option<(Round, u64)>,
     /// The latest round whose traffic each mailbox has reported.
@@ -67,6 +81,7 @@ impl ClientNode {
     pub fn apply_command(&self, command: ClientCommand) {
         self.state.send_modify(|state| match command {
             ClientCommand::Send { id, to, bytes } => state.messages.push(Message { id, to, bytes }),
+            ClientCommand::Withdraw(withdrawal) => state.withdrawals.push_back((state.messages.len(), withdrawal)),
             ClientCommand::Start => state.stop = None,
             ClientCommand::Stop { previous_round, timeout_millis } => {
                 state.stop = Some((previous_round, timeout_millis))
@@ -118,10 +133,43 @@ impl ClientNode {
     async fn queue_messages(&self, client: &Client) -> Result<Infallible> {
         let mut index = self.state.borrow().queued_count;
         loop {
-            let Message { id, to, bytes } = self.wait_for_state(|state| state.messages.get(index).copied()).await;
-            client.queue_message(&format_client_name(to), &generate_text(self.text_seed, id, bytes)).await?;
-            index += 1;
+            let select_command = |state: &State| match state.withdrawals.front() {
+                Some(&(message_count, withdrawal)) if message_count <= index => Some(Either::Right(withdrawal)),
+                _ => state.messages.get(index).copied().map(Either::Left),
+            };
+            match self.wait_for_state(select_command).await {
+                Either::Left(Message { id, to, bytes }) => {
+                    client.queue_message(&format_client_name(to), &generate_text(self.text_seed, id, bytes)).await?;
+                    index += 1;
+                }
+                Either::Right(withdrawal) => {
+                    self.state.send_modify(|state| _ = state.withdrawals.pop_front());
+                    self.withdraw_messages(client, withdrawal, index).await?;
+                }
+            }
         }
+    }
+
+    /// Applies `withdrawal` to the first `message_count` messages, and reports each that it erases.
+    async fn withdraw_messages(&self, client: &Client, withdrawal: Withdrawal, message_count: usize) -> Result<()> {
+        let messages = self.state.borrow().messages[..message_count].to_vec();
+        match withdrawal {
+            Withdrawal::Cancel => {
+                let Some(Message { id, .. }) = messages.last().copied() else { return Ok(()) };
+                match client.cancel_message(message_count as u64 - 1).await {
+                    Ok(may_arrive) => (self.sink)(Observation::Withdrawn { id, may_arrive }),
+                    Err(ClientError::UnknownMessage(_) | ClientError::NotCancellable { .. }) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            Withdrawal::Delete { peer } => {
+                client.delete_conversation(ClientId(peer as u32), u64::MAX).await?;
+                for Message { id, .. } in messages.into_iter().filter(|message| message.to == peer) {
+                    (self.sink)(Observation::Withdrawn { id, may_arrive: true });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Accepts a contact when the client says that its mail cannot be read otherwise, as a user would.

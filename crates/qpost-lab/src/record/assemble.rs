@@ -94,6 +94,7 @@ impl Record {
             }
             Observation::Resend { id } => Entry::Resend { round, id },
             Observation::Confirmed { id } => Entry::Confirmed { round, id },
+            Observation::Withdrawn { id, may_arrive } => Entry::Withdrawn { round, id, may_arrive },
             Observation::Missed { client } => Entry::Missed { round, client },
             Observation::Saved { id, .. } => Entry::Saved { round, id },
             Observation::Read { from, to, ref sha256 } => Entry::Read { round, from, to, sha256: sha256.clone() },

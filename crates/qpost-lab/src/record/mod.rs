@@ -159,6 +159,11 @@ pub(crate) enum Observation {
         polls_sent: usize,
         bytes: ByteCounts,
     },
+    /// The sender has cancelled or deleted the message.
+    Withdrawn {
+        id: u64,
+        may_arrive: bool,
+    },
 }
 
 /// An observation and its Unix time.

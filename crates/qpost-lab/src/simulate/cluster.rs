@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use qpost_admin::restart::{RestartOptions, Survey, survey_network};
 use qpost_admin::{
-    Network, ParameterChanges, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_network,
+    Network, OrderFile, ParameterChanges, ProvisionOptions, ServerHost, StartTime, format_client_name,
+    provision_network,
 };
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Environment, MemoryDisk, Rng};
@@ -67,6 +69,8 @@ pub(super) struct SimulatedCluster {
     disconnected_pairs: Vec<[usize; 2]>,
     loss_per_mille: u32,
     stall: Stall,
+    /// A finished survey, with the threshold of the restart that it is for.
+    survey: Arc<Mutex<Option<(Survey, usize)>>>,
     /// The start of the current step.
     unix_millis: Arc<Mutex<u64>>,
     observations: Arc<Mutex<Vec<TimedObservation>>>,
@@ -127,6 +131,7 @@ impl SimulatedCluster {
             disconnected_pairs: Vec::new(),
             loss_per_mille: 0,
             stall: Stall::default(),
+            survey: Arc::default(),
             unix_millis: Arc::new(Mutex::new(genesis_unix_millis)),
             observations: Arc::default(),
         };
@@ -226,6 +231,36 @@ impl SimulatedCluster {
         }
     }
 
+    fn start_submission(&mut self, order: OrderFile) {
+        let serial =
+            self.network.organizer.get_registry().parameters.as_ref().map_or(0, |parameters| parameters.serial);
+        let host = self.simulation.add_host(&format!("order{serial}"));
+        self.simulation.start_program(host, move |environment| submit_with_retries(environment, order.clone()));
+    }
+
+    fn start_survey(&mut self, min_threshold: usize) -> Result<()> {
+        let (request, survey) = (Arc::new(self.network.organizer.request_survey()?), self.survey.clone());
+        let host = self.simulation.add_host(&format!("survey{}", self.simulation.get_unix_millis()));
+        self.simulation.start_program(host, move |environment| {
+            let (request, survey) = (request.clone(), survey.clone());
+            async move {
+                survey_network(&environment, &request)
+                    .await
+                    .map(|result| *survey.lock() = Some((result, min_threshold)))
+            }
+        });
+        Ok(())
+    }
+
+    fn sign_surveyed_restart(&mut self) -> Result<()> {
+        let Some((survey, min_threshold)) = self.survey.lock().take() else { return Ok(()) };
+        let options = RestartOptions { min_threshold: Some(min_threshold), ..RestartOptions::default() };
+        let (order, plan) = self.network.organizer.restart_network(&survey, &options)?;
+        tracing::info!(?plan, "signed a restart");
+        self.start_submission(order);
+        Ok(())
+    }
+
     fn list_hosts(&self, select: impl Fn(usize) -> bool) -> Vec<HostId> {
         (0..self.servers.len()).filter(|&server| select(server)).map(|server| self.servers[server].host).collect()
     }
@@ -241,6 +276,7 @@ impl Cluster for SimulatedCluster {
         while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {
             set_log_time(self.genesis_timeline.to_workload_time(self.get_unix_millis()));
             self.update_stopped_servers();
+            self.sign_surveyed_restart()?;
             self.simulation.run_for(step_duration.min(Duration::from_millis(remaining_millis)))?;
             *self.unix_millis.lock() = self.get_unix_millis();
             let step_observations = std::mem::take(&mut *self.observations.lock());
@@ -328,10 +364,7 @@ impl Cluster for SimulatedCluster {
 
     fn order_changes(&mut self, changes: &ParameterChanges) -> Result<()> {
         let order = self.network.organizer.set_parameters(changes)?;
-        let serial =
-            self.network.organizer.get_registry().parameters.as_ref().map_or(0, |parameters| parameters.serial);
-        let host = self.simulation.add_host(&format!("order{serial}"));
-        self.simulation.start_program(host, move |environment| submit_with_retries(environment, order.clone()));
+        self.start_submission(order);
         Ok(())
     }
 
@@ -373,6 +406,12 @@ impl Cluster for SimulatedCluster {
                 self.simulation.heal_partitions();
                 self.block_partitioned_paths();
             }
+            Action::ClockStep { servers, clients, millis } => {
+                let mut hosts = self.list_hosts(|server| servers.contains(&server));
+                hosts.extend(clients.iter().map(|&client| self.clients[client].0));
+                hosts.into_iter().for_each(|host| self.simulation.step_clock(host, *millis));
+            }
+            Action::NetworkRestart { min_threshold } => self.start_survey(*min_threshold)?,
             Action::NetworkStall(stall) => self.stall = stall.clone(),
             _ => bail!("{action:?} is not a simulated fault"),
         }

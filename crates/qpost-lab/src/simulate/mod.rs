@@ -27,7 +27,7 @@ pub use self::trace::{ReadTrace, TracedCell, TracedFetch, simulate_traced_worklo
 use crate::driver::{DriverOptions, replay_workload};
 use crate::node::instrumentation::Instrumentation;
 use crate::record::{Record, Shard};
-use crate::workload::{GeneratorOptions, Load, Workload, generate_workload};
+use crate::workload::{GeneratorOptions, Load, Scenario, Workload, generate_scenario, generate_workload};
 
 /// The rounds that run even if all mail is read, so that a late duplicate is observed.
 const MIN_DRAIN_ROUNDS: u64 = 2;
@@ -49,7 +49,10 @@ pub struct SimulationOptions {
     /// The virtual length of a round
     #[arg(long, default_value_t = Self::default().round_seconds)]
     pub round_seconds: u64,
-    /// The kinds of random faults; none if the list is empty [default: all, or none with --workload]
+    /// Generate each seed's workload with this fault schedule, which also sets the number of rounds
+    #[arg(long, value_enum, conflicts_with_all = ["workload", "rounds"])]
+    pub scenario: Option<Scenario>,
+    /// The kinds of random faults; none if the list is empty [default: all, or none with --workload or --scenario]
     #[arg(long, value_enum, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Fault>>,
     /// The most rounds after the workload's last
@@ -70,6 +73,7 @@ impl Default for SimulationOptions {
             clients: 12,
             rounds: 12,
             round_seconds: 20,
+            scenario: None,
             faults: None,
             max_drain_rounds: 40,
             links: LinkOptions::default(),
@@ -80,7 +84,11 @@ impl Default for SimulationOptions {
 
 impl SimulationOptions {
     fn get_faults(&self, base: Option<&Workload>) -> &[Fault] {
-        self.faults.as_deref().unwrap_or(if base.is_some() { &[] } else { Fault::value_variants() })
+        self.faults.as_deref().unwrap_or(if base.is_some() || self.scenario.is_some() {
+            &[]
+        } else {
+            Fault::value_variants()
+        })
     }
 }
 
@@ -89,9 +97,12 @@ pub fn build_workload(base: Option<&Workload>, options: &SimulationOptions, seed
     let SimulationOptions { servers, clients, rounds, round_seconds, .. } = *options;
     ensure!((1..=3600).contains(&round_seconds), "--round-seconds is {round_seconds}, expected 1 to 3600");
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut workload = match base {
-        Some(workload) => workload.clone(),
-        None => generate_workload(&GeneratorOptions {
+    let mut workload = match (base, options.scenario) {
+        (Some(workload), _) => workload.clone(),
+        (None, Some(scenario)) => {
+            generate_scenario(scenario, &GeneratorOptions::from_sizes(servers, clients, 0, seed))?
+        }
+        (None, None) => generate_workload(&GeneratorOptions {
             load: if rng.random_bool(SATURATED_LOAD_PROBABILITY) { Load::Saturated } else { Load::Typical },
             burst_probability: 0.3,
             absent_fraction: 0.3,

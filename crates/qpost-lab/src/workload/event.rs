@@ -118,6 +118,14 @@ pub enum Action {
     ClientBackup { client: usize },
     /// Simulation only: the client stops, and its directory is replaced by its latest copy.
     ClientRestore { client: usize },
+    /// Simulation only: the client cancels its latest message, unless that is saved.
+    ClientCancel { client: usize },
+    /// Simulation only: the client deletes its conversation with the client `peer`.
+    ClientDelete { client: usize, peer: usize },
+    /// Simulation only: the wall clocks of `servers` and `clients` move forward by `millis`, or back if it is negative.
+    ClockStep { servers: Vec<usize>, clients: Vec<usize>, millis: i64 },
+    /// Simulation only: the organizer restarts the network among the servers that answer, with `min_threshold`.
+    NetworkRestart { min_threshold: usize },
     /// Splits the network until it heals.
     NetworkPartition(Partition),
     /// Simulation only: everything that `servers` send takes `millis` longer.
@@ -163,6 +171,8 @@ impl Action {
             | Self::CommitteeKill { client, .. }
             | Self::ClientBackup { client }
             | Self::ClientRestore { client }
+            | Self::ClientCancel { client }
+            | Self::ClientDelete { client, .. }
             | Self::ClientCrash { client } => Some(client),
             _ => None,
         }
@@ -184,6 +194,10 @@ impl Action {
             Self::ClientCrash { .. }
                 | Self::ClientBackup { .. }
                 | Self::ClientRestore { .. }
+                | Self::ClientCancel { .. }
+                | Self::ClientDelete { .. }
+                | Self::ClockStep { .. }
+                | Self::NetworkRestart { .. }
                 | Self::NetworkDelay { .. }
                 | Self::NetworkLoss { .. }
         )

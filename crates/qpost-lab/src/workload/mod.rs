@@ -2,6 +2,7 @@
 
 mod event;
 mod generate;
+mod random_scenarios;
 mod resize;
 mod scenario;
 mod stall;
@@ -23,6 +24,7 @@ pub use self::stall::Stall;
 use crate::json_lines::{parse_header, parse_lines, write_line};
 
 const MAX_SERVERS: usize = 10_000;
+const MAX_CLOCK_STEP_MILLIS: u64 = 365 * 86_400_000;
 pub(crate) const MAX_CLIENTS: usize = 1_000_000;
 pub(crate) const MAX_ROUNDS: u64 = 1_000_000;
 
@@ -120,6 +122,15 @@ impl Header {
                     "stop_millis is {stop_millis}, expected less than period_millis ({period_millis})"
                 );
                 servers.extend(group);
+            }
+            Action::ClientDelete { peer, .. } => clients.push(*peer),
+            Action::ClockStep { servers: server_group, clients: client_group, millis } => {
+                ensure!(
+                    millis.unsigned_abs() <= MAX_CLOCK_STEP_MILLIS,
+                    "millis is {millis}, expected at most {MAX_CLOCK_STEP_MILLIS} in either direction"
+                );
+                servers.extend(server_group);
+                clients.extend(client_group);
             }
             Action::NetworkDelay { servers: group, .. } => servers.extend(group),
             _ => {}

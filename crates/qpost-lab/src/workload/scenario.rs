@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::random_scenarios::{FILL_ROUNDS, RandomSchedule};
 use super::resize::add_resize_events;
 use super::{Action, Corruption, DiskState, Event, GeneratorOptions, Header, Load, Partition, Stall, Workload};
 
@@ -31,6 +32,7 @@ const CLUSTER_PASS_ROUNDS: f64 = 20.0;
 /// Longer than a graceful leave.
 const STOP_ROUNDS: f64 = 2.2;
 const WAITING_MESSAGE_COUNT: usize = 10;
+const STALL_EPOCH_ROUNDS: u64 = 8;
 const SOAK_ROUNDS: u64 = 900;
 const SOAK_RETENTION_ROUNDS: u64 = 100;
 /// The client whose mail the turnover and the committee kill test, and which has none in a soak.
@@ -59,6 +61,25 @@ pub enum Scenario {
     Resize,
     /// A long run under churn and stalls, with short retention and one client without mail.
     Soak,
+    /// Rounds stall for 45 to 65 rounds, over several epochs, while mail is queued.
+    LongStall,
+    /// A sender cancels messages and deletes the conversation while they are in transit, also during outages.
+    Withdrawals,
+    /// The clocks of up to 40% of the servers and a quarter of the clients step by up to 2 days, and are corrected.
+    ClockSteps,
+    /// After saturated load, the cluster grows up to threefold within 3 rounds and loses a fifth of its founders, while mail waits for an absent recipient.
+    FastGrowth,
+    /// After saturated load, 20% of the servers are lost for good, while mail waits for an absent recipient.
+    LastingLoss,
+    /// 40% of the servers are lost for good and the organizer restarts the network, while mail waits for an absent recipient.
+    NetworkRestart,
+}
+
+impl Scenario {
+    /// Returns whether mail from round 0 waits for [`TESTED_CLIENT`], which is absent until the faults have ended.
+    fn has_waiting_mail(self) -> bool {
+        matches!(self, Self::Turnover | Self::Resize | Self::FastGrowth | Self::LastingLoss | Self::NetworkRestart)
+    }
 }
 
 /// Returns generated traffic with the faults of `scenario`. If `options.rounds` is 0, the workload ends
@@ -70,7 +91,9 @@ pub fn generate_scenario(scenario: Scenario, options: &GeneratorOptions) -> Resu
     let min_rounds = events.iter().map(|event| event.round + 1).max().unwrap_or(1);
     let mut options = options.clone();
     match scenario {
-        Scenario::MassKill | Scenario::MassPause => options.load = Load::Saturated,
+        Scenario::MassKill | Scenario::MassPause | Scenario::FastGrowth | Scenario::LastingLoss => {
+            options.load = Load::Saturated
+        }
         // An absence of half the run would outlast the retention and every resend.
         Scenario::Soak => options.absent_fraction = 0.0,
         _ => {}
@@ -101,7 +124,8 @@ pub fn generate_scenario(scenario: Scenario, options: &GeneratorOptions) -> Resu
                 )
             });
         }
-        Scenario::Turnover | Scenario::Resize | Scenario::CommitteeKill => {
+        Scenario::LongStall => workload.header.epoch_rounds = Some(STALL_EPOCH_ROUNDS),
+        _ if scenario.has_waiting_mail() || scenario == Scenario::CommitteeKill => {
             workload.events.retain(|event| event.action.get_client() != Some(TESTED_CLIENT));
         }
         _ => {}
@@ -121,7 +145,7 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
     let kill_server = |server| Action::ServerKill { server, phase: None };
     let get_pass_time = |index: usize| index as f64 * CLUSTER_PASS_ROUNDS / server_count as f64;
     let client = TESTED_CLIENT;
-    if matches!(scenario, Scenario::Turnover | Scenario::Resize) {
+    if scenario.has_waiting_mail() {
         add_event(-FAULT_TIME, Action::ClientOffline { client });
         for from in (1..client_count).cycle().take(WAITING_MESSAGE_COUNT) {
             add_event(-FAULT_TIME, Action::Send { from, to: client, bytes: CELL_TEXT_BYTES });
@@ -212,6 +236,27 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
         Scenario::Soak => {
             let stall = Stall { servers: servers[..server_count / 5].to_vec(), stop_millis: 200, period_millis: 3000 };
             add_event(-FAULT_TIME, Action::NetworkStall(stall));
+        }
+        Scenario::LongStall
+        | Scenario::Withdrawals
+        | Scenario::ClockSteps
+        | Scenario::FastGrowth
+        | Scenario::LastingLoss
+        | Scenario::NetworkRestart => {
+            ensure!(client_count >= 3, "clients is {client_count}, but this scenario needs 3");
+            let mut schedule =
+                RandomSchedule { rng: &mut rng, servers: &servers, client_count, add_event: &mut add_event };
+            let end_time = match scenario {
+                Scenario::LongStall => schedule.add_long_stall(),
+                Scenario::Withdrawals => schedule.add_withdrawals(),
+                Scenario::ClockSteps => schedule.add_clock_steps(),
+                Scenario::FastGrowth => schedule.add_growth(),
+                Scenario::LastingLoss => schedule.add_lasting_loss(FILL_ROUNDS),
+                _ => schedule.add_network_restart(),
+            };
+            if scenario.has_waiting_mail() {
+                add_event(end_time, Action::ClientOnline { client });
+            }
         }
     }
     Ok(events)

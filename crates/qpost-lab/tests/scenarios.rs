@@ -1,0 +1,70 @@
+//! Runs the scenarios whose faults are drawn from the seed.
+
+use std::ops::Range;
+
+use qpost_lab::check::{Promise, Verdict, check_history};
+use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
+use qpost_lab::workload::Scenario;
+
+fn simulate_scenario(scenario: Scenario, seeds: Range<u64>) -> Vec<(u64, Verdict)> {
+    let options = SimulationOptions { scenario: Some(scenario), clients: 6, ..SimulationOptions::default() };
+    let results = simulate_seeds(seeds, None, &options, |_, _, record| Ok(check_history(&record?.assemble_history())));
+    Vec::from_iter(
+        results
+            .into_iter()
+            .map(|(seed, result)| (seed, result.unwrap_or_else(|error| panic!("seed {seed}: {error:#}")))),
+    )
+}
+
+fn assert_all_read(seed: u64, verdict: &Verdict) {
+    assert!(verdict.violations.is_empty(), "seed {seed}: {:#?}", verdict.violations);
+    assert!(verdict.messages_read > 0, "seed {seed}: {verdict}");
+    assert_eq!(verdict.messages_read + verdict.messages_withdrawn, verdict.messages_queued, "seed {seed}: {verdict}");
+}
+
+fn assert_promises(scenario: Scenario, seeds: Range<u64>) {
+    simulate_scenario(scenario, seeds).iter().for_each(|(seed, verdict)| assert_all_read(*seed, verdict));
+}
+
+#[test]
+fn long_stall_with_queued_mail_keeps_every_promise() {
+    assert_promises(Scenario::LongStall, 0..3);
+}
+
+#[test]
+fn withdrawals_in_transit_keep_every_promise() {
+    for (seed, verdict) in simulate_scenario(Scenario::Withdrawals, 0..3) {
+        assert_all_read(seed, &verdict);
+        assert!(verdict.messages_withdrawn > 0, "seed {seed}: {verdict}");
+    }
+}
+
+#[test]
+fn fast_growth_keeps_every_promise() {
+    assert_promises(Scenario::FastGrowth, 0..2);
+}
+
+#[test]
+fn lasting_loss_keeps_every_promise() {
+    assert_promises(Scenario::LastingLoss, 0..2);
+}
+
+#[test]
+fn network_restart_keeps_every_promise() {
+    assert_promises(Scenario::NetworkRestart, 0..3);
+}
+
+/// The next test checks the traffic.
+#[test]
+fn clock_steps_keep_the_promises_about_mail() {
+    for (seed, mut verdict) in simulate_scenario(Scenario::ClockSteps, 0..3) {
+        verdict.violations.remove(&Promise::UniformTraffic);
+        assert_all_read(seed, &verdict);
+    }
+}
+
+#[test]
+#[should_panic(expected = "UniformTraffic")]
+fn client_skips_no_round_after_that_of_a_clock_step() {
+    assert_promises(Scenario::ClockSteps, 0..6);
+}
