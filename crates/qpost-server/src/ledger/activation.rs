@@ -51,6 +51,8 @@ pub struct Activation {
     pub restarts: Vec<RestartRecord>,
     /// The invitation keys of the revoked operator grants.
     pub revoked_operator_keys: BTreeSet<VerifyingKey>,
+    /// The keys of the revoked invitations, which admit nobody new.
+    pub revoked_invitation_keys: BTreeSet<VerifyingKey>,
     /// Whether the current epoch precedes the latest restart.
     pub is_epoch_number_stale: bool,
     /// The online keys that were issued before this time are revoked.
