@@ -12,5 +12,6 @@ because it could make all servers forget the same rows at once.
 
 **Cost.** The repair of up to 14 MB per segment.
 
-**Still open.** A model that tested the fix found that a server exits, naming the file, if that segment is the newest. Writes and the restoration of adjacent
-rows open it directly (`newest_segment_that_cannot_be_opened_prevents_no_start`).
+**Second test.** A model that tested the fix found that a server exited if that segment was the newest, because writes and the start opened it
+directly. They now share `Segment::open_or_remove` with the reads. The tests are `newest_segment_that_cannot_be_opened_prevents_no_start` and
+`segment_that_cannot_be_opened_prevents_no_write_rebuild_or_removal`.

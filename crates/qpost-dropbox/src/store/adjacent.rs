@@ -59,7 +59,8 @@ pub(super) fn restore_adjacent_rows(disk: &dyn Disk, geometry: Geometry) -> io::
     let contents: RowContents = decode_record(ADJACENT_ROWS_VERSION, &record).unwrap_or_default();
     for (segment_index, rows) in list_segments(disk, geometry)? {
         for (&row, content) in contents.range(rows) {
-            let (segment, mut is_intact) = (Segment::open(disk, geometry, segment_index)?, false);
+            let Some(segment) = Segment::open_or_remove(disk, geometry, segment_index)? else { break };
+            let mut is_intact = false;
             segment.visit_slots(row..row + 1, |_, content| is_intact = content.is_some());
             let elements = Vec::from_iter(decode_row(content));
             if !is_intact && elements.len() == geometry.get_row_elements() {

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_runtime::Disk;
+use rangemap::RangeSet;
 
 use super::adjacent::save_adjacent_rows;
 use super::geometry::Geometry;
 use super::index::Index;
-use super::segment::{Segment, decode_row, list_segments, remove_segments_before, split_rows};
+use super::segment::{Segment, decode_row, list_segments, probe_volume, remove_segments_before, split_rows};
 use crate::DropboxError;
 
 /// This server's shares of the dropbox rows in one code.
@@ -55,14 +56,13 @@ impl CodeStore {
     ) -> Result<(), DropboxError> {
         let Self { disk, geometry, index, has_files, .. } = self;
         let (mut has_files, row_elements) = (has_files.lock(), geometry.get_row_elements());
-        let mut updated_index = index.lock().clone();
         let (mut segments, mut writes) = (BTreeMap::new(), Vec::new());
         for (first_row, elements) in ranges {
             if !elements.len().is_multiple_of(row_elements) {
                 return Err(DropboxError::InvalidRowLength { found: elements.len(), expected: row_elements });
             }
             let rows = first_row..first_row.saturating_add((elements.len() / row_elements) as u64);
-            let gaps = updated_index.find_retained_gaps(rows).into_iter();
+            let gaps = index.lock().find_retained_gaps(rows).into_iter();
             for (segment_index, part) in gaps.flat_map(|gap| split_rows(gap, geometry.get_segment_rows())) {
                 let [start, end] = [part.start, part.end].map(|row| (row - first_row) as usize * row_elements);
                 writes.push((segment_index, part, &elements[start..end]));
@@ -72,14 +72,17 @@ impl CodeStore {
             return Ok(());
         }
         *has_files = true;
+        for &(segment_index, ..) in &writes {
+            if let Entry::Vacant(entry) = segments.entry(segment_index) {
+                let create_segment = || Segment::open(&**disk, *geometry, segment_index);
+                entry.insert(self.open_or_forget_segment(segment_index)?.map_or_else(create_segment, Ok)?);
+            }
+        }
+        let mut updated_index = index.lock().clone();
         let written_rows = Vec::from_iter(writes.iter().map(|(_, part, _)| part.clone()));
         save_adjacent_rows(&**disk, *geometry, &updated_index, &written_rows)?;
         for (segment_index, part, elements) in writes {
-            let segment = match segments.entry(segment_index) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(Segment::open(&**disk, *geometry, segment_index)?),
-            };
-            segment.write_rows(part.start, elements)?;
+            segments[&segment_index].write_rows(part.start, elements)?;
         }
         // The index lists a row only after the row is durable.
         segments.values().try_for_each(Segment::sync)?;
@@ -121,7 +124,10 @@ impl CodeStore {
             });
             if let Some(row) = corrupt_row {
                 tracing::warn!(row, "a dropbox row is unreadable or fails its checksum");
-                self.forget_corrupt_rows(&segment, segment_index * segment_rows..(segment_index + 1) * segment_rows);
+                _ = self.forget_corrupt_rows(
+                    segment_index,
+                    segment_index * segment_rows..(segment_index + 1) * segment_rows,
+                );
                 return Err(DropboxError::CorruptRow(row));
             }
             *self.open_segment.lock() = Some((segment_index, segment));
@@ -129,44 +135,37 @@ impl CodeStore {
         Ok(elements)
     }
 
-    /// Opens a segment. If that fails because of the file, removes it and forgets its rows, so that repair replaces them.
+    /// Opens a segment for reading. If that fails because of the file, its rows count as missing.
     fn open_held_segment(&self, segment_index: u64) -> io::Result<Segment> {
-        let open_segment = || Segment::open(&*self.disk, self.geometry, segment_index);
-        if let Ok(segment) = open_segment() {
-            return Ok(segment);
-        }
-        let (_has_files, segment_rows) = (self.has_files.lock(), self.geometry.get_segment_rows());
-        self.probe_volume()?;
-        let error = match open_segment() {
-            Err(error) if !matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::OutOfMemory) => error,
-            result => return result,
-        };
-        tracing::warn!(%error, "removing a dropbox segment that cannot be opened");
-        self.index.lock().held_rows.remove(segment_index * segment_rows..(segment_index + 1) * segment_rows);
-        self.disk.remove_file(&self.geometry.get_segment_name(segment_index))?;
-        Err(error)
+        Segment::open(&*self.disk, self.geometry, segment_index).or_else(|error| {
+            let _has_files = self.has_files.lock();
+            self.open_or_forget_segment(segment_index)?.ok_or(error)
+        })
     }
 
-    /// Fails during an outage of the whole volume, after which its rows are intact. The caller locks `has_files`.
-    fn probe_volume(&self) -> io::Result<()> {
-        let index = self.index.lock().clone();
-        match index.save(&*self.disk, self.geometry) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
-            result => result,
+    /// Applies [`Segment::open_or_remove`], and forgets the rows of a removed segment. The caller locks `has_files`.
+    fn open_or_forget_segment(&self, segment_index: u64) -> io::Result<Option<Segment>> {
+        let segment = Segment::open_or_remove(&*self.disk, self.geometry, segment_index)?;
+        if segment.is_none() {
+            let segment_rows = self.geometry.get_segment_rows();
+            self.index.lock().held_rows.remove(segment_index * segment_rows..(segment_index + 1) * segment_rows);
+            *self.open_segment.lock() = None;
         }
+        Ok(segment)
     }
 
-    fn forget_corrupt_rows(&self, segment: &Segment, rows: Range<u64>) {
+    /// Forgets those of a segment's `rows` that are corrupt between two successful probes of the volume.
+    fn forget_corrupt_rows(&self, segment_index: u64, rows: Range<u64>) -> io::Result<()> {
         // Without the lock, a row that is written meanwhile would be forgotten.
         let _has_files = self.has_files.lock();
-        if self.probe_volume().is_err() {
-            return;
-        }
-        segment.visit_slots(rows, |row, content| {
-            if content.is_none() {
-                self.index.lock().held_rows.remove(row..row + 1);
-            }
-        });
+        probe_volume(&*self.disk, self.geometry)?;
+        // A handle from before an outage keeps failing after the volume is mounted again.
+        let Some(segment) = self.open_or_forget_segment(segment_index)? else { return Ok(()) };
+        let mut corrupt_rows = RangeSet::new();
+        segment.visit_slots(rows, |row, content| corrupt_rows.extend(content.is_none().then_some(row..row + 1)));
+        probe_volume(&*self.disk, self.geometry)?;
+        corrupt_rows.into_iter().for_each(|rows| self.index.lock().held_rows.remove(rows));
+        Ok(())
     }
 
     /// Returns whether this server holds all of `rows`.
@@ -213,8 +212,10 @@ impl CodeStore {
         // Neither the copy of adjacent rows nor a rebuilt index may bring a row back.
         save_adjacent_rows(&**disk, *geometry, &updated_index, &[])?;
         for (segment_index, rows) in list_segments(&**disk, *geometry)? {
-            if rows.end > first_row {
-                Segment::open(&**disk, *geometry, segment_index)?.truncate_slots(first_row.max(rows.start))?;
+            if rows.end > first_row
+                && let Some(segment) = self.open_or_forget_segment(segment_index)?
+            {
+                segment.truncate_slots(first_row.max(rows.start))?;
             }
         }
         Ok(())

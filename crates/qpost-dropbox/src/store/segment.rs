@@ -24,6 +24,28 @@ impl Segment {
         Ok(Self { file: disk.open_file(&geometry.get_segment_name(segment_index))?, geometry })
     }
 
+    /// Like [`Self::open`], but if that fails because of the file, removes it and returns `None`, so that repair replaces
+    /// its rows. The caller must exclude other writers.
+    pub fn open_or_remove(disk: &dyn Disk, geometry: Geometry, segment_index: u64) -> io::Result<Option<Self>> {
+        let open_segment = || match Self::open(disk, geometry, segment_index) {
+            Err(error) if !matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::OutOfMemory) => {
+                Ok(Err(error))
+            }
+            result => result.map(Ok),
+        };
+        if let Ok(segment) = open_segment()? {
+            return Ok(Some(segment));
+        }
+        probe_volume(disk, geometry)?;
+        let error = match open_segment()? {
+            Ok(segment) => return Ok(Some(segment)),
+            Err(error) => error,
+        };
+        probe_volume(disk, geometry)?;
+        tracing::warn!(%error, "removing a dropbox segment that cannot be opened");
+        disk.remove_file(&geometry.get_segment_name(segment_index)).map(|()| None)
+    }
+
     fn get_slot_offset(&self, row: u64) -> u64 {
         row % self.geometry.get_segment_rows() * self.geometry.get_slot_bytes() as u64
     }
@@ -67,6 +89,15 @@ impl Segment {
                 visit(row, is_intact.then_some(content));
             }
         }
+    }
+}
+
+/// Fails during an outage of the whole volume, after which its rows are intact.
+pub(super) fn probe_volume(disk: &dyn Disk, geometry: Geometry) -> io::Result<()> {
+    let name = geometry.get_directory() + "probe";
+    match disk.replace_file(&name, &[1]) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+        result => result.and_then(|()| disk.remove_file(&name)),
     }
 }
 

@@ -248,11 +248,42 @@ fn outage_of_the_volume_forgets_no_row_whenever_it_ends() {
 }
 
 #[test]
-#[should_panic(expected = "the dropbox does not open")]
 fn newest_segment_that_cannot_be_opened_prevents_no_start() {
     let disk = MemoryDisk::new();
     let dropbox = open_dropbox(&disk);
     [0..2, 2..4].into_iter().for_each(|rows| write_range(&dropbox, rows).unwrap());
     disk.set_open_error(&GEOMETRY.get_segment_name(0), std::io::ErrorKind::PermissionDenied);
     assert!(open_codes(&disk).is_ok(), "the dropbox does not open");
+}
+
+#[test]
+fn segment_that_cannot_be_opened_prevents_no_write_rebuild_or_removal() {
+    let operations: [fn(&MemoryDisk, &CodeStore); 3] = [
+        |_, dropbox| write_range(dropbox, 4..6).unwrap(),
+        |_, dropbox| dropbox.remove_rows_from(2).unwrap(),
+        |disk, _| disk.list_files("").unwrap().iter().take(2).for_each(|name| disk.remove_file(name).unwrap()),
+    ];
+    for run_operation in operations {
+        let disk = MemoryDisk::new();
+        let dropbox = open_dropbox(&disk);
+        write_range(&dropbox, 0..4).unwrap();
+        disk.set_open_error(&GEOMETRY.get_segment_name(0), std::io::ErrorKind::PermissionDenied);
+        run_operation(&disk, &dropbox);
+        let dropbox = open_dropbox(&disk);
+        assert_eq!(dropbox.count_missing_rows(0..4), 4);
+        write_range(&dropbox, 0..6).and_then(|()| check_range(&dropbox, 0..6)).unwrap();
+    }
+}
+
+#[test]
+fn index_of_a_volume_that_is_mounted_over_an_open_dropbox_is_not_overwritten() {
+    let (disk, volume) = (MemoryDisk::new(), MemoryDisk::new());
+    write_range(&open_dropbox(&volume), 0..4).unwrap();
+    let dropbox = open_dropbox(&disk);
+    for name in volume.list_files("").unwrap() {
+        disk.replace_file(&name, &volume.read_file(&name).unwrap().unwrap()).unwrap();
+    }
+    assert!(matches!(write_range(&dropbox, 4..6), Err(DropboxError::Disk(_))), "the write ignored the other index");
+    let dropbox = open_dropbox(&disk);
+    write_range(&dropbox, 4..6).and_then(|()| check_range(&dropbox, 0..6)).unwrap();
 }

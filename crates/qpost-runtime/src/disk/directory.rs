@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use super::volume::{MountPointTest, check_volume, create_unmounted_error, is_mount_point};
 use super::{Disk, File, create_lock_error, validate_name};
 use crate::add_context;
 
@@ -13,21 +14,46 @@ use crate::add_context;
 const RECOVERY_DIRECTORY: &str = "lost+found";
 const TEMPORARY_SUFFIX_BYTES: usize = 6;
 
-/// A [`Disk`] whose files and new directories only their owner can access.
+/// A [`Disk`] whose files and new directories only their owner can access. An operation fails while a volume on its path
+/// is not mounted.
 pub struct DirectoryDisk {
     root: PathBuf,
+    is_root_mount_point: bool,
+    is_mount_point: MountPointTest,
 }
 
 impl DirectoryDisk {
     /// Opens `directory`, and creates it if it is absent.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let root = std::path::absolute(directory)?;
-        run_operation("create directory", &root, create_directory)?;
-        Ok(Self { root })
+        Self::open_with_test(directory, is_mount_point)
     }
 
-    fn get_path(&self, name: &str) -> io::Result<PathBuf> {
-        validate_name(name).map(|()| self.root.join(name))
+    pub(super) fn open_with_test(directory: &Path, is_mount_point: MountPointTest) -> io::Result<Self> {
+        let root = std::path::absolute(directory)?;
+        run_operation("create directory", &root, create_directory)?;
+        Ok(Self { is_root_mount_point: run_operation("open", &root, is_mount_point)?, root, is_mount_point })
+    }
+
+    /// Checks the root, and each directory that ends at a slash of `name`.
+    fn check_volumes(&self, name: &str) -> io::Result<()> {
+        let is_mounted = ignore_absence((self.is_mount_point)(&self.root))?;
+        if is_mounted.is_none_or(|is_mounted| self.is_root_mount_point && !is_mounted) {
+            return Err(create_unmounted_error(&self.root, ", or that directory was removed"));
+        }
+        let mut directories = name.match_indices('/').map(|(length, _)| self.root.join(&name[..length]));
+        directories.try_for_each(|directory| check_volume(&directory, self.is_mount_point))
+    }
+
+    /// Runs `operation` between two checks of the volumes of `name`, so that its result is from those volumes.
+    fn run_on_volumes<T>(&self, name: &str, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.check_volumes(name)?;
+        let result = operation();
+        self.check_volumes(name).and(result)
+    }
+
+    fn run_on_file<T>(&self, verb: &str, name: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        validate_name(name)?;
+        run_operation(verb, &self.root.join(name), |path| self.run_on_volumes(name, || operation(path)))
     }
 
     /// Appends the names that start with `prefix` under `directory`, which is empty or ends with a slash. They include
@@ -41,7 +67,7 @@ impl DirectoryDisk {
                 let is_listed = validate_name(&name).is_ok() && component != RECOVERY_DIRECTORY;
                 let subdirectory = name + "/";
                 if is_listed && (subdirectory.starts_with(prefix) || prefix.starts_with(&subdirectory)) {
-                    self.collect_names(&subdirectory, prefix, names)?;
+                    self.run_on_volumes(&subdirectory, || self.collect_names(&subdirectory, prefix, names))?;
                 }
             } else if name.starts_with(prefix) {
                 names.push(name);
@@ -52,7 +78,9 @@ impl DirectoryDisk {
 
     fn list_names(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        run_operation("list", &self.root, |_| self.collect_names("", prefix, &mut names))?;
+        run_operation("list", &self.root, |_| {
+            self.run_on_volumes(prefix, || self.collect_names("", prefix, &mut names))
+        })?;
         Ok(names)
     }
 }
@@ -62,18 +90,18 @@ fn run_operation<T>(verb: &str, path: &Path, operation: impl FnOnce(&Path) -> io
     operation(path).map_err(|error| add_context(error, format_args!("cannot {verb} {}", path.display())))
 }
 
-fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
 }
 
-fn get_parent(path: &Path) -> &Path {
+pub(super) fn get_parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
     fs::File::open(get_parent(path))?.sync_all()
 }
 
@@ -113,7 +141,7 @@ fn erase_path(path: &Path) -> io::Result<()> {
 
 impl Disk for DirectoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        run_operation("open", &self.get_path(name)?, |path| {
+        self.run_on_file("open", name, |path| {
             create_directory(get_parent(path))?;
             let mut options = fs::OpenOptions::new();
             let (file, write_error) =
@@ -139,11 +167,11 @@ impl Disk for DirectoryDisk {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        run_operation("read", &self.get_path(name)?, |path| ignore_absence(fs::read(path)))
+        self.run_on_file("read", name, |path| ignore_absence(fs::read(path)))
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        run_operation("write", &self.get_path(name)?, |path| {
+        self.run_on_file("write", name, |path| {
             create_directory(get_parent(path))?;
             let mut temporary = tempfile::Builder::new()
                 .prefix(&get_temporary_prefix(path))
@@ -157,11 +185,11 @@ impl Disk for DirectoryDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        run_operation("remove", &self.get_path(name)?, remove_path)
+        self.run_on_file("remove", name, remove_path)
     }
 
     fn erase_file(&self, name: &str) -> io::Result<()> {
-        run_operation("erase", &self.get_path(name)?, |path| {
+        self.run_on_file("erase", name, |path| {
             // A crash during `replace_file` leaves a temporary copy of the secret.
             let temporary_prefix = get_temporary_prefix(path);
             for entry in ignore_absence(fs::read_dir(get_parent(path)))?.into_iter().flatten() {

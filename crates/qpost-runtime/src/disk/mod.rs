@@ -3,6 +3,7 @@
 mod directory;
 mod memory;
 mod pages;
+mod volume;
 mod write_back;
 
 use std::io;

@@ -35,7 +35,8 @@ struct TrackedDisk(Arc<dyn Disk>, DiskTracker);
 
 impl Disk for TrackedDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(TrackedFile { file: self.0.open_file(name)?, name: name.to_owned(), tracker: self.1.clone() }))
+        let file = self.1.record_result(name, self.0.open_file(name))?;
+        Ok(Arc::new(TrackedFile { file, name: name.to_owned(), tracker: self.1.clone() }))
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -47,7 +48,7 @@ impl Disk for TrackedDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.0.remove_file(name)
+        self.1.record_result(name, self.0.remove_file(name))
     }
 
     fn erase_file(&self, name: &str) -> io::Result<()> {
@@ -55,7 +56,7 @@ impl Disk for TrackedDisk {
     }
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
-        self.0.list_files(prefix)
+        self.1.record_result(prefix, self.0.list_files(prefix))
     }
 
     fn erase_temporary_files(&self) -> io::Result<()> {
