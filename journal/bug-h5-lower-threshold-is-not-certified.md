@@ -16,10 +16,26 @@ members that have missed a [probe](bug-h6-replacement-during-stall.md), if round
 **Cost.** By calculation, 500 servers hand over after 34 replacements instead of 50. A signer set of 0.2.0 that has already lost
 its quorum needs a restart. An order in the first 6 rounds of a stall removes nobody, and may have to be signed again.
 
-**Still open.** A signer is dropped after one missed commit. A model that tested the fix let two of 13 servers return and four others
-fail, which left a consensus quorum that could not certify (`member_that_misses_a_few_commits_stays_a_signer`).
+## A signer was dropped after one missed commit
 
-**Tried and undone.** Signer sets that follow the membership fixed that, but a retired server then stayed a signer for five commits. Another
-model retired two of 10 servers and wiped two others, and all clients were refused for good. That is worse, since the first fault ends when
-servers return, and it needed looser timing in two tests. `member_that_announces_its_departure_stops_being_a_signer` guards against it. A fix
-of both must let the ledger replace a pending statement, which has not been tried.
+**Found by.** A model that tested the fix. Two of 13 servers returned as four others failed, which left a consensus quorum that
+could not certify.
+
+**Tried and undone.** Signer sets that follow the membership. Another model retired two of 10 servers and wiped two others, and
+all clients were refused for good. Replacing the pending statement would not help: 6 of 10 keys certify nothing.
+
+**Cause.** No set with equal weights survives both the return and the loss of its absent members.
+
+**Fix.** Absent members stay in the set at half the weight of the active ones, whose keys are listed twice. The bound on corrupt
+keys doubles, so any two quorums still share an honest signer, and verifiers are unchanged. An absent member that has announced no
+key keeps its current one, with which it has not signed the handover. A server therefore signs a handover only once it has caught up.
+
+**Tests.** `member_that_misses_a_few_commits_stays_a_signer` failed before.
+`certificate_survives_the_return_and_the_loss_of_an_absent_fifth_but_has_no_rival`,
+`returning_servers_sign_in_place_of_others_that_fail_at_that_moment` and
+`chain_continues_if_two_servers_lose_their_disks_while_two_are_absent` cover both faults.
+`every_consensus_quorum_of_a_shrinking_network_can_certify` now compares weights instead of servers.
+
+**Cost.** For up to 5 commits, a certificate needs one more active signer per four absent ones: 276 instead of 251 with 100 of 500
+absent. Such an element has up to twice the bytes, and the departure of the absent members can cause one more handover. A server
+that gives notice of its departure is still dropped at once, and signs again one handover after its return.

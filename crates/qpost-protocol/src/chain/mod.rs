@@ -40,14 +40,14 @@ impl ChainPosition {
     }
 }
 
-/// The keys that certify epochs. Each belongs to another server, and is in no other set.
+/// The keys that certify epochs, one per server. Only the key of an absent server can also be in the next set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignerSet {
     /// The position in the chain.
     pub position: ChainPosition,
-    /// t, the number of `keys` that may be corrupt.
+    /// The number of `keys` that may be corrupt: t, or 2t if some are listed twice.
     pub threshold: usize,
-    /// The public keys, in ascending order of their servers' identifiers.
+    /// The public keys, in ascending order of their servers' identifiers. Those of double weight then follow again.
     pub keys: Vec<VerifyingKey>,
 }
 

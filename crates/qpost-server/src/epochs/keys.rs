@@ -2,7 +2,7 @@
 
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::codec::DecodeError;
-use qpost_protocol::keys::{Secret, Signature, SigningKey};
+use qpost_protocol::keys::{Secret, Signature, SigningKey, VerifyingKey};
 use qpost_runtime::Environment;
 
 use crate::ServerError;
@@ -15,10 +15,35 @@ const KEY_DIRECTORY: &str = "chain-keys/";
 
 /// Returns the stored key for the set at `position`. A damaged key counts as lost. Blocks.
 pub fn read_chain_key(environment: &Environment, position: ChainPosition) -> Result<Option<SigningKey>, ServerError> {
-    match read_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position), KEY_VERSION) {
+    Ok(read_seed(environment, &get_position_name(KEY_DIRECTORY, position))?.map(|seed| SigningKey::from_seed(&seed)))
+}
+
+fn read_seed(environment: &Environment, name: &str) -> Result<Option<Secret>, ServerError> {
+    match read_record(&*environment.disk, name, KEY_VERSION) {
         Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => Ok(None),
-        seed => Ok(seed?.map(|seed| SigningKey::from_seed(&seed))),
+        seed => seed,
     }
+}
+
+/// Stores the private half of `listed_key` for `position`, if it is the key of an earlier set. The ledger lists that key
+/// again for a server that was absent at a handover. Blocks.
+pub fn carry_over_chain_key(
+    environment: &Environment,
+    position: ChainPosition,
+    listed_key: VerifyingKey,
+) -> Result<(), ServerError> {
+    let current_name = get_position_name(KEY_DIRECTORY, position);
+    for name in environment.disk.list_files(KEY_DIRECTORY)? {
+        // A signature or a temporary file has a longer name.
+        if name < current_name
+            && name.len() == current_name.len()
+            && let Some(seed) = read_seed(environment, &name)?
+            && SigningKey::from_seed(&seed).get_verifying_key() == listed_key
+        {
+            return write_record(&*environment.disk, &current_name, KEY_VERSION, &seed);
+        }
+    }
+    Ok(())
 }
 
 /// Returns the key for the set at `position`, after generating and fsyncing it if there is none. Blocks.

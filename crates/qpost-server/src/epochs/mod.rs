@@ -12,8 +12,8 @@ use qpost_protocol::keys::{Signature, SigningKey, VerifyingKey};
 use qpost_protocol::wire::Refusal;
 use tokio::time::{Instant, sleep};
 
+use self::keys::{carry_over_chain_key, erase_obsolete_keys, replace_key_with_signature, restore_handover_signature};
 pub use self::keys::{ensure_chain_key, read_chain_key};
-use self::keys::{erase_obsolete_keys, replace_key_with_signature, restore_handover_signature};
 use self::signatures::SignaturePool;
 use crate::ServerError;
 use crate::context::Context;
@@ -67,18 +67,19 @@ struct Signer {
 impl Signer {
     async fn load_keys(chain: &Chain, state: &LedgerState) -> Result<Self, ServerError> {
         let (environment, position) = (chain.context.environment.clone(), state.chain.get_position());
+        let listed_key = state.chain.iter_signers().find(|&(id, _)| id == chain.context.id).map(|(_, key)| *key);
         let read_keys = move || -> Result<_, ServerError> {
+            if let Some(listed_key) = listed_key {
+                carry_over_chain_key(&environment, position, listed_key)?;
+            }
             let signature = restore_handover_signature(&environment, position)?;
             let next_key = ensure_chain_key(&environment, position.get_successor())?;
             Ok((signature, read_chain_key(&environment, position)?, next_key))
         };
         let (last_signature, current_key, next_key) = chain.context.environment.run_blocking(read_keys).await?;
-        let is_listed = |key: &SigningKey| {
-            state.chain.iter_signers().any(|signer| signer == (chain.context.id, &key.get_verifying_key()))
-        };
         Ok(Self {
             position,
-            current_key: current_key.filter(is_listed),
+            current_key: current_key.filter(|key| Some(key.get_verifying_key()) == listed_key),
             next_key: next_key.get_verifying_key(),
             announcement_time: Instant::now() + chain.context.timeouts.step / 8,
             has_elements: false,
@@ -97,6 +98,10 @@ impl Signer {
             let message = state.chain.get_signers().compute_message(state.network, statement);
             let signature = (statement.height, key.sign_bytes(&message));
             if statement.successor_digest.is_some() {
+                // A handover that this server only replays may have carried its key over.
+                if !chain.context.ledger.is_caught_up() {
+                    return Ok(());
+                }
                 let (environment, position) = (chain.context.environment.clone(), self.position);
                 chain
                     .context
@@ -137,12 +142,12 @@ pub async fn run_signer(chain: &Chain) -> Result<Infallible, ServerError> {
     loop {
         let view = chain.context.get_view();
         let (state, position) = (&view.state, view.state.chain.get_position());
+        if signer.position != position {
+            signer = Signer::load_keys(chain, state).await?;
+        }
         if erased_at.replace((position, state.stage)) != Some((position, state.stage)) {
             let (environment, view) = (chain.context.environment.clone(), view.clone());
             chain.context.environment.run_blocking(move || erase_obsolete_keys(&environment, &view.state)).await?;
-        }
-        if signer.position != position {
-            signer = Signer::load_keys(chain, state).await?;
         }
         if !signer.has_elements {
             let (chain_store, element) = (chain.chain_store.clone(), state.chain.element.clone());

@@ -48,17 +48,22 @@ impl SignaturePool {
         entries.retain(|id, _| state.members.contains_key(id) || chain.signer_ids.contains(*id));
         let (statement, quorum) = (chain.pending.as_ref()?.statement, chain.get_signers().get_quorum());
         let is_candidate = |entry: &Entry| entry.height == statement.height && entry.is_valid != Some(false);
-        if entries.values().filter(|entry| is_candidate(entry)).count() < quorum {
+        if chain.get_max_weight() * entries.values().filter(|entry| is_candidate(entry)).count() < quorum {
             return None;
         }
-        let (message, mut valid_count) = (chain.get_signers().compute_message(state.network, &statement), 0);
-        let signatures = chain.iter_signers().map(|(id, key)| {
-            let entry = entries.get_mut(&id).filter(|entry| valid_count < quorum && is_candidate(entry))?;
-            let is_valid = *entry.is_valid.get_or_insert_with(|| key.verify_bytes(&message, &entry.signature));
-            valid_count += usize::from(is_valid);
-            is_valid.then_some(entry.signature)
-        });
-        let signatures = signatures.collect();
-        (valid_count == quorum).then_some(EpochCertificate { statement, signatures })
+        let (signers, mut weights) = (chain.get_signers(), BTreeMap::<_, usize>::new());
+        signers.keys.iter().for_each(|key| *weights.entry(key).or_default() += 1);
+        let (message, mut valid_weight) = (signers.compute_message(state.network, &statement), 0);
+        let mut signatures = BTreeMap::new();
+        for (id, key) in chain.iter_signers() {
+            if let Some(entry) = entries.get_mut(&id).filter(|entry| valid_weight < quorum && is_candidate(entry))
+                && *entry.is_valid.get_or_insert_with(|| key.verify_bytes(&message, &entry.signature))
+                && signatures.insert(key, entry.signature).is_none()
+            {
+                valid_weight += weights[key];
+            }
+        }
+        let signatures = signers.keys.iter().map(|key| signatures.get(key).copied()).collect();
+        (valid_weight >= quorum).then_some(EpochCertificate { statement, signatures })
     }
 }

@@ -53,6 +53,9 @@ pub struct Activation {
     pub revoked_operator_keys: BTreeSet<VerifyingKey>,
     /// The keys of the revoked invitations, which admit nobody new.
     pub revoked_invitation_keys: BTreeSet<VerifyingKey>,
+    /// The extensions of the invitations that discarded blocks may have admitted, oldest first: the expiries that are
+    /// extended to the end of the range, and the exclusive bounds of the server and the client identifiers.
+    pub invitation_extensions: Vec<(std::ops::Range<u64>, u32, u32)>,
     /// Whether the current epoch precedes the latest restart.
     pub is_epoch_number_stale: bool,
     /// The online keys that were issued before this time are revoked.

@@ -1,6 +1,6 @@
 //! When the ledger issues an epoch statement or a handover, and how it records their certificates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qpost_protocol::chain::{
@@ -24,6 +24,11 @@ const HANDOVER_BURST: u64 = 10;
 
 /// The blocks after a certified state at which the next statement is issued. A snapshot includes those blocks.
 pub(super) const STATEMENT_INTERVAL_BLOCKS: u64 = 64;
+
+/// Returns the failures that consensus among `server_count` servers survives.
+fn count_tolerated_failures(server_count: usize) -> usize {
+    server_count.saturating_sub(1) / 3
+}
 
 /// A statement, and the number of its epoch.
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,6 +89,20 @@ impl ChainState {
         self.signer_ids.iter().zip(&self.get_signers().keys)
     }
 
+    /// Returns how often the current set lists the key of a signer that was active at its handover: 1 or 2.
+    pub fn get_max_weight(&self) -> usize {
+        1 + usize::from(self.get_signers().keys.len() > self.signer_ids.len())
+    }
+
+    /// Returns the signers whose keys the current set lists once, if it lists others twice.
+    fn get_half_weight_signers(&self) -> ServerSet {
+        let repeated = BTreeSet::from_iter(self.get_signers().keys.iter().skip(self.signer_ids.len()));
+        self.iter_signers()
+            .filter(|(_, key)| !repeated.is_empty() && !repeated.contains(key))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
     pub fn is_awaiting(&self, statement: &EpochStatement) -> bool {
         self.pending.as_ref().is_some_and(|pending| pending.statement == *statement)
     }
@@ -142,33 +161,57 @@ impl LedgerState {
         self.chain.pending.is_none() && self.chain.certified.as_ref().is_none_or(is_old)
     }
 
+    /// Returns the members that have missed the latest commit without a notice of departure. Consensus counts them.
+    fn get_absent_members(&self) -> ServerSet {
+        let absent = self.members.iter().filter(|(_, member)| !member.is_active() && member.departure_round.is_none());
+        absent.filter(|_| self.is_activated()).map(|(&id, _)| id).collect()
+    }
+
     /// Returns the next signer set if the current one has another threshold, has too few spare signers, or differs from
     /// the active members by 10%. With a new epoch 5% suffice, since one certificate then serves both.
     fn build_successor(&self, is_epoch_new: bool) -> Option<(SignerSet, ServerSet)> {
-        let chain = &self.chain;
+        let (chain, absent, max_weight) = (&self.chain, self.get_absent_members(), self.chain.get_max_weight());
         let active: ServerSet =
             self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id).collect();
-        let announcements = chain.announcements.values().filter(|announcement| active.contains(announcement.server));
-        let candidates: ServerSet = announcements.clone().map(|announcement| announcement.server).collect();
+        let candidates = active.intersection(&chain.announcements.keys().copied().collect());
         let has_key = |id: &ServerId| chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
         let usable: ServerSet = chain.signer_ids.intersection(&active).iter().filter(has_key).collect();
-        let change_count = (chain.signer_ids.len() - usable.len()).max(candidates.difference(&usable).len());
+        let half_weight = chain.get_half_weight_signers();
+        let unchanged = usable.difference(&half_weight).union(&half_weight.intersection(&absent));
+        let change_count = (chain.signer_ids.len() - unchanged.len()).max(candidates.difference(&unchanged).len());
         let is_within_rate =
             chain.refill_round.saturating_sub(self.round) <= (HANDOVER_BURST - 1) * HANDOVER_INTERVAL_ROUNDS;
         // A certificate must survive the failures that consensus survives, or no order could end the stall after them.
-        let tolerated_count = active.len().saturating_sub(1) / 3;
+        let usable_weight = max_weight * usable.len() - usable.intersection(&half_weight).len();
         let is_fragile = self.is_activated()
             && change_count > 0
-            && usable.len() < chain.get_signers().get_quorum() + tolerated_count;
+            && usable_weight < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(active.len());
         let is_outdated = (is_within_rate
             && (is_fragile || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()))
-            || chain.get_signers().threshold != self.threshold;
+            || chain.get_signers().threshold != max_weight * self.threshold;
         let has_enough_keys = candidates.len() >= get_product_quorum(self.threshold, 1)
             && (10 * candidates.len() >= 9 * active.len() || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);
-        (is_outdated && has_enough_keys).then(|| {
-            let keys = announcements.map(|announcement| announcement.key).collect();
-            (SignerSet { position: chain.get_position().get_successor(), threshold: self.threshold, keys }, candidates)
-        })
+        (is_outdated && has_enough_keys).then(|| self.build_signers(&candidates, &absent))
+    }
+
+    /// Returns the set of the `active` members, which have announced keys, and the `absent` ones. Unless the latter are
+    /// few, they get half the weight: a certificate must survive both their return in place of others, and their loss.
+    fn build_signers(&self, active: &ServerSet, absent: &ServerSet) -> (SignerSet, ServerSet) {
+        // An absent server has not signed this handover, so it still has its current key.
+        let mut keys: BTreeMap<_, _> = self.chain.iter_signers().map(|(id, key)| (id, *key)).collect();
+        keys.extend(self.chain.announcements.iter().map(|(&id, announcement)| (id, announcement.key)));
+        // The active members without any t of them remain a quorum.
+        let max_absent_count = 2 * (active.len() - 3 * self.threshold) - 1;
+        let absent: ServerSet = absent.iter().filter(|id| keys.contains_key(id)).take(max_absent_count).collect();
+        let (ids, position) = (active.union(&absent), self.chain.get_position().get_successor());
+        let mut signers =
+            SignerSet { position, threshold: self.threshold, keys: ids.iter().map(|id| keys[&id]).collect() };
+        let is_fragile = active.len() < signers.get_quorum() + count_tolerated_failures(active.len());
+        if !absent.is_empty() && (is_fragile || 20 * absent.len() >= ids.len()) {
+            signers.keys.extend(active.iter().map(|id| keys[&id]));
+            signers.threshold *= 2;
+        }
+        (signers, ids)
     }
 
     /// Issues a statement if none is pending, and the epoch is new, the certificate old, or a handover due.

@@ -11,7 +11,7 @@ use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
-use super::transactions::require_condition;
+use super::transactions::{ANNOUNCEMENT_ROUNDS, require_condition};
 
 /// The consecutive commits that a server may miss before it leaves the membership.
 const DEPARTURE_COMMITS: u32 = 5;
@@ -24,7 +24,7 @@ pub struct Member {
     pub epoch_key: ExchangeKey,
     /// The round of the latest key announcement.
     pub announcement_round: Option<Round>,
-    /// The round of the latest notice of departure.
+    /// The round of the latest notice of departure, until the server is active and the notice too old for a replay.
     pub departure_round: Option<Round>,
     /// Whether the server has lost its key of the current epoch.
     pub is_current_key_lost: bool,
@@ -197,8 +197,12 @@ impl LedgerState {
 
     /// Removes the members that have been silent for too long.
     pub(super) fn record_participation(&mut self, participants: &ServerSet) {
+        let (is_activated, first_recent_round) = (self.is_activated(), self.round.saturating_sub(ANNOUNCEMENT_ROUNDS));
         for (&id, member) in &mut self.members {
             member.missed_commit_count = if participants.contains(id) { 0 } else { member.missed_commit_count + 1 };
+            if is_activated && member.is_active() {
+                member.departure_round.take_if(|round| *round < first_recent_round);
+            }
         }
         self.remove_members(|_, member| member.missed_commit_count >= DEPARTURE_COMMITS);
         let first_retained_round = self.round.saturating_sub(self.get_parameters().retention_rounds);

@@ -135,3 +135,31 @@ fn restart_replaces_a_signer_set_that_has_lost_its_quorum() {
     cluster.submit_order(order).unwrap();
     cluster.assert_all_read(10);
 }
+
+#[test]
+fn returning_servers_sign_in_place_of_others_that_fail_at_that_moment() {
+    let mut cluster = start_short_epochs(8, 10);
+    cluster.run_rounds(2);
+    for server in 0..2 {
+        cluster.crash_servers(server..server + 1);
+        cluster.run_rounds(2);
+    }
+    assert_eq!(cluster.list_files(9, "chain/").len(), 3, "each absence has caused one handover");
+    cluster.crash_servers(2..5);
+    (0..2).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(16);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(10);
+}
+
+#[test]
+fn chain_continues_if_two_servers_lose_their_disks_while_two_are_absent() {
+    let mut cluster = start_short_epochs(9, 10);
+    cluster.run_rounds(2);
+    cluster.crash_servers(0..2);
+    cluster.run_rounds(2);
+    (2..4).for_each(|server| cluster.wipe_server(server));
+    cluster.run_rounds(16);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(10);
+}

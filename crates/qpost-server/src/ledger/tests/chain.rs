@@ -1,9 +1,12 @@
 //! When the ledger hands over to a new signer set, and how a server stores and serves the elements.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use qpost_protocol::chain::{
     ChainElement, ChainKeyAnnouncement, ChainVerifier, Checkpoint, EpochCertificate, EpochProof,
 };
 use qpost_protocol::epoch::ThresholdBound;
+use qpost_protocol::keys::VerifyingKey;
 use qpost_runtime::{Disk, MemoryDisk};
 
 use super::*;
@@ -27,10 +30,28 @@ impl LedgerState {
     }
 
     pub fn sign_pending_statement(&self, signer_count: usize) -> EpochCertificate {
+        self.sign_pending_statement_by(&self.chain.signer_ids.iter().take(signer_count).collect())
+    }
+
+    fn sign_pending_statement_by(&self, servers: &ServerSet) -> EpochCertificate {
         let (statement, position) = (self.chain.pending.as_ref().unwrap().statement, self.chain.get_position());
         let message = self.chain.get_signers().compute_message(get_network(), &statement);
-        let sign = |(index, id)| (index < signer_count).then(|| get_chain_key(id, position).sign_bytes(&message));
-        EpochCertificate { statement, signatures: self.chain.signer_ids.iter().enumerate().map(sign).collect() }
+        let sign = |(id, key): (ServerId, &VerifyingKey)| {
+            let mut keys =
+                (0..=position.index).rev().map(|index| get_chain_key(id, ChainPosition { index, ..position }));
+            (*key, keys.find(|private| private.get_verifying_key() == *key).unwrap().sign_bytes(&message))
+        };
+        let signatures =
+            BTreeMap::from_iter(self.chain.iter_signers().filter(|(id, _)| servers.contains(*id)).map(sign));
+        let signatures = self.chain.get_signers().keys.iter().map(|key| signatures.get(key).copied()).collect();
+        EpochCertificate { statement, signatures }
+    }
+
+    /// Returns whether `servers` have the weight for a certificate of the current set.
+    fn has_signer_quorum(&self, servers: &ServerSet) -> bool {
+        let signers = self.chain.iter_signers().filter(|(id, _)| servers.contains(*id));
+        let (keys, set) = (BTreeSet::from_iter(signers.map(|(_, key)| key)), self.chain.get_signers());
+        set.keys.iter().filter(|key| keys.contains(key)).count() >= set.get_quorum()
     }
 
     fn try_certify(&mut self, signer_count: usize) -> Result<(), InvalidBlock> {
@@ -182,14 +203,15 @@ fn every_consensus_quorum_of_a_shrinking_network_can_certify() {
             state.run_rounds(5, &create_set(0..member_count));
             state.hand_over_chain();
             let failed_count = usize::from(member_count - 1) / 3;
-            let signer_count = state.chain.signer_ids.intersection(&state.get_member_set()).len() - failed_count;
-            assert!(signer_count >= state.chain.get_signers().get_quorum(), "{member_count} of {server_count}");
+            let signers = state.chain.signer_ids.intersection(&state.get_member_set());
+            // The first members have never been absent, so they have the greatest weight.
+            let survivors = signers.iter().skip(failed_count).collect();
+            assert!(state.has_signer_quorum(&survivors), "{member_count} of {server_count}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "briefly absent members are no signers")]
 fn member_that_misses_a_few_commits_stays_a_signer() {
     let mut state = create_certified_state(15);
     state.hand_over_chain();
@@ -213,4 +235,43 @@ fn member_that_announces_its_departure_stops_being_a_signer() {
         state.try_certify(13).unwrap();
     }
     assert_eq!(state.chain.signer_ids, create_set(0..13), "retired servers are still signers");
+}
+
+/// A fifth of the members becomes absent in two steps, so the second handover lacks new keys of the first half.
+#[test]
+fn certificate_survives_the_return_and_the_loss_of_an_absent_fifth_but_has_no_rival() {
+    for count in (5..=40).chain([60, 100]) {
+        let mut state = create_certified_state(count);
+        state.hand_over_chain();
+        let (threshold, absent_count) = (state.threshold as u16, count / 5);
+        for active in [create_set(0..count - absent_count / 2), create_set(0..count - absent_count)] {
+            state.run_rounds(1, &active);
+            for _ in 0..2 {
+                while state.chain.pending.is_some() {
+                    let certificate = Box::new(state.sign_pending_statement_by(&active));
+                    state.try_transaction(Transaction::CertifyStatement(certificate)).unwrap();
+                }
+                let announced = state.chain.announcements.keys().copied().collect();
+                state.announce_chain_keys(&active.difference(&announced), &ServerSet::default());
+            }
+            assert!(state.chain.pending.is_none(), "handovers among {count} members do not end");
+        }
+        assert!(state.has_signer_quorum(&create_set((count - 1) / 3..count)), "return, count is {count}");
+        assert!(state.has_signer_quorum(&create_set(threshold..count - absent_count)), "loss, count is {count}");
+        // The smallest quorums without and with the absent members, each against all others and t Byzantine signers.
+        let first_end = (0..=count).find(|&end| state.has_signer_quorum(&create_set(0..end))).unwrap();
+        let last_start = (0..count).rfind(|&start| state.has_signer_quorum(&create_set(start..count))).unwrap();
+        assert!(!state.has_signer_quorum(&create_set(first_end - threshold..count)), "count is {count}");
+        assert!(!state.has_signer_quorum(&create_set(0..last_start + threshold)), "count is {count}");
+    }
+}
+
+#[test]
+fn earlier_notice_of_departure_does_not_drop_an_absent_signer() {
+    let mut state = create_certified_state(15);
+    state.try_leave(14).unwrap();
+    state.run_rounds(4, &create_set(0..15));
+    state.run_rounds(1, &create_set(0..13));
+    state.hand_over_chain();
+    assert_eq!((state.chain.get_position().index, &state.chain.signer_ids), (1, &create_set(0..15)));
 }
