@@ -27,45 +27,58 @@ pub const COMMON_INDICES: usize = 1470;
 pub const MAX_SELECTOR_LENGTH: usize = 2 * DIGIT_VALUES - COMMON_INDICES;
 /// The most rows of a window: 7 days of 5,000 clients. With their index pages they fit [`MAX_SELECTOR_LENGTH`].
 pub const MAX_WINDOW_ROWS: u64 = 4_500_000;
-/// The most rows of a [`Sample`]. While two rounds publish no more, as with 5,000 clients, samples cover every row.
-pub const SAMPLE_ROWS: u64 = 860;
-/// The distance between the rows of a [`Sample`]. It is prime, so that daily sessions see every residue.
-pub const SAMPLE_STRIDE: u64 = 1009;
-/// The stride divided by the golden ratio, so that any run of passes covers a proportional part of a round's rows.
-const RESIDUE_STEP: u64 = 623;
+/// The most rows of a [`Sample`]. While two rounds publish at most 860, as with 5,000 clients, samples cover every row with
+/// each of the [`SAMPLE_STRIDES`].
+pub const SAMPLE_ROWS: u64 = 2606;
+/// The distances between the rows of a [`Sample`]. Each in turn is used once for each of its residues. Their sum is prime,
+/// so that daily sessions see every residue.
+pub const SAMPLE_STRIDES: [u64; 3] = [333, 337, 339];
+/// Each stride divided by the golden ratio, so that any run of passes covers a proportional part of a round's rows. Each is
+/// coprime to its stride.
+const RESIDUE_STEPS: [u64; 3] = [206, 208, 209];
 
 /// Evenly spaced rows before a window, whose residue changes after every two rounds and is the same for all clients.
 ///
 /// A fetch reads one cell per column, so consecutive rows must be scanned as often as their fullest column has cells.
-/// Samples separate the cells of a burst, and read nearly all with one scan of each row.
+/// Samples separate the cells of a burst. Cells of one column that share a sample of one stride share none of the next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sample {
-    /// Each row divided by [`SAMPLE_STRIDE`].
+    /// Each row divided by the stride.
     pub indices: Range<u64>,
+    stride: u64,
     residue: u64,
 }
 
 impl Sample {
     /// Returns the row that has `index`.
     pub fn get_row(&self, index: u64) -> u64 {
-        index * SAMPLE_STRIDE + self.residue
+        index * self.stride + self.residue
     }
 
     /// Returns whether `row` is in the sample.
     pub fn has_row(&self, row: u64) -> bool {
-        row % SAMPLE_STRIDE == self.residue && self.indices.contains(&(row / SAMPLE_STRIDE))
+        row % self.stride == self.residue && self.indices.contains(&(row / self.stride))
     }
 
     /// Returns the indices of the sample's rows that are in `rows`.
     pub fn intersect_rows(&self, rows: &Range<u64>) -> Range<u64> {
-        let [start, end] = [rows.start, rows.end].map(|row| count_earlier_rows(row, self.residue));
+        let [start, end] = [rows.start, rows.end].map(|row| count_earlier_rows(row, self.stride, self.residue));
         Window::from(self.indices.clone()).intersect_rows(&(start..end))
     }
 }
 
-/// Returns the number of rows below `end_row` that have `residue`.
-fn count_earlier_rows(end_row: u64, residue: u64) -> u64 {
-    end_row.saturating_sub(residue).div_ceil(SAMPLE_STRIDE)
+/// Returns the number of rows below `end_row` that have `residue` modulo `stride`.
+fn count_earlier_rows(end_row: u64, stride: u64, residue: u64) -> u64 {
+    end_row.saturating_sub(residue).div_ceil(stride)
+}
+
+/// Returns the stride and the residue of the samples of `round`.
+fn get_sample_spacing(round: Round) -> (u64, u64) {
+    let (mut pass, mut index) = (round / 2 % SAMPLE_STRIDES.iter().sum::<u64>(), 0);
+    while pass >= SAMPLE_STRIDES[index] {
+        (pass, index) = (pass - SAMPLE_STRIDES[index], index + 1);
+    }
+    (SAMPLE_STRIDES[index], pass * RESIDUE_STEPS[index] % SAMPLE_STRIDES[index])
 }
 
 /// The rows that a fetch covers. Those that the dropbox does not store read as zeros.
@@ -123,9 +136,9 @@ impl Window {
 
     /// Returns the sample of a fetch in `round`. It is empty unless `has_sample` is set.
     pub fn get_sample(self, round: Round) -> Sample {
-        let residue = round / 2 % SAMPLE_STRIDE * RESIDUE_STEP % SAMPLE_STRIDE;
-        let end = count_earlier_rows(self.start, residue);
-        Sample { indices: end.saturating_sub(self.get_sample_length())..end, residue }
+        let (stride, residue) = get_sample_spacing(round);
+        let end = count_earlier_rows(self.start, stride, residue);
+        Sample { indices: end.saturating_sub(self.get_sample_length())..end, stride, residue }
     }
 
     /// Returns the entry of the sample's first row, which follows the last index page.
@@ -137,7 +150,7 @@ impl Window {
     pub fn find_row_entry(self, code: Code, round: Round, row: u64) -> Option<u64> {
         let sample = self.get_sample(round);
         if sample.has_row(row) {
-            return Some(self.get_first_sample_entry(code) + row / SAMPLE_STRIDE - sample.indices.start);
+            return Some(self.get_first_sample_entry(code) + row / sample.stride - sample.indices.start);
         }
         self.get_rows().contains(&row).then(|| row - self.start)
     }
@@ -219,20 +232,25 @@ mod tests {
     }
 
     #[test]
-    fn samples_of_a_moving_window_cover_each_row_in_two_rounds() {
-        let (rows, mut counts) = (1_000_000..1_003_000, [0; 3000]);
+    fn samples_of_a_moving_window_cover_each_row_in_two_rounds_with_each_stride() {
+        let (rows, mut strides) = (1_000_000..1_003_000, vec![Vec::new(); 3000]);
         for round in 0..5000 {
-            let start = round * SAMPLE_ROWS / 2;
+            let start = round * 430;
             let sample = Window { start, end: start + 9, has_sample: true }.get_sample(round);
-            sample.intersect_rows(&rows).for_each(|index| counts[(sample.get_row(index) - rows.start) as usize] += 1);
+            for index in sample.intersect_rows(&rows) {
+                strides[(sample.get_row(index) - rows.start) as usize].push(sample.stride);
+            }
         }
-        assert_eq!(counts, [2; 3000]);
+        for (row, strides) in rows.zip(strides) {
+            let counts = SAMPLE_STRIDES.map(|stride| strides.iter().filter(|&&other| other == stride).count());
+            assert!(counts.iter().all(|&count| count >= 2) && strides.len() <= 8, "row {row} has {counts:?}");
+        }
     }
 
     #[test]
     fn rows_pages_and_the_sample_have_distinct_entries_within_the_selector() {
         let (code, window) = (Code::from_lanes(72), Window { start: 900_000, end: 900_300, has_sample: true });
-        let rows = (0..window.end + 2 * SAMPLE_STRIDE).filter_map(|row| window.find_row_entry(code, 77, row));
+        let rows = (0..window.end + 2 * SAMPLE_STRIDES[2]).filter_map(|row| window.find_row_entry(code, 77, row));
         let pages =
             std::collections::BTreeSet::from_iter(window.get_rows().map(|row| window.get_page_entry(code, row)));
         let mut entries = Vec::from_iter(rows.chain(pages));

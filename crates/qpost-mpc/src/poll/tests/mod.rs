@@ -6,7 +6,7 @@ use std::ops::Range;
 use qpost_field::{Fp, get_party_point};
 use qpost_protocol::poll::{FetchHeader, FetchScheme, PollTarget};
 use qpost_protocol::window::{
-    MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, SAMPLE_ROWS, SAMPLE_STRIDE, Window, get_entry_pair,
+    MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, SAMPLE_ROWS, SAMPLE_STRIDES, Window, get_entry_pair,
 };
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 
@@ -141,8 +141,8 @@ fn expansion_keeps_several_lanes_after_the_loss_of_a_fifth() {
 async fn sampled_row_is_read_through_short_and_long_windows_from_the_servers_that_hold_it() {
     let (mut scenario, row) = (Scenario::new(20), STORED_ROWS.start + 5);
     let first_window = Window { start: row + 1, end: row + 1, has_sample: true };
-    let round = (0..2 * SAMPLE_STRIDE).find(|&round| first_window.get_sample(round).has_row(row)).unwrap();
-    let last_start = row + SAMPLE_ROWS * SAMPLE_STRIDE;
+    let round = (0..2 * SAMPLE_STRIDES[0]).find(|&round| first_window.get_sample(round).has_row(row)).unwrap();
+    let last_start = row + SAMPLE_ROWS * SAMPLE_STRIDES[0];
     for (start, row_count) in [(row + 1, 10), (row + 5000, 50_000), (last_start, 300), (last_start + 1, 300)] {
         let window = Window { start, end: start + row_count, has_sample: true };
         let mut targets = [(start <= last_start).then_some(PollTarget::Cell(row)); 6];
