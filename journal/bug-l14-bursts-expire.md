@@ -24,7 +24,45 @@ rejected on paper, because an overload would then enlarge itself.
 peak stays at 77%. Servers read their whole dropbox in 6 passes of 11 instead of 1. The overload of a mass return lasts 44 hours
 instead of 40. None of this was measured on real servers.
 
-**Open.** Even the whole budget does not read 5,000 cells, so `standard_profile_reads_a_burst_of_5000` is expected to fail. The long
-profile and further mailboxes do. Mail beyond 6 cells per round for a whole retention period cannot be read at a fixed rate. The
-recipient counts it as expired, and its sender resends it twice, and again after each cell from the recipient. The sender is not told
-of the expiry itself, since the recipient does not know who sent an unread cell.
+## Denser samples
+
+A pass reads one cell of each column, so 18% of a burst of 5,000 shared a sample with another cell and were left to 28 sweeps. A
+sample now has 2,606 rows instead of 860, over the same span, and its stride cycles through 333, 337 and 339. Each row is sampled three
+times, each time with other rows.
+
+| burst, with 1% of the replies lost and 3 seeds | 5,000 | 6,000 | 7,000 | 8,000 | 10,000 | 20,000 |
+|---|---|---|---|---|---|---|
+| expired cells | 0 | 0 | 8 to 16 | 104 to 118 | 601 to 679 | 7,336 to 7,469 |
+
+**Test.** `standard_profile_reads_a_burst_of_5000`, which was expected to fail.
+
+**Cost.** With 5,000 clients online, a short window holds 20 rounds instead of 24. A burst of 40 takes a mean of 16.9 rounds instead of
+14.5, and the slowest of 200 takes 426 instead of 136. One of 100 takes a median of 358 instead of 113, and one of 400 takes 1,130 instead
+of 2,045. Servers read three times as many single rows for samples. With fewer clients
+online and over 200,000 rows, a short window has up to 35% more rows. All of this is from the model or calculated. The last cells of 5,000
+still need more full sweeps than the 5 of the earlier schedule, so the budget's limit stays at 50%.
+
+| rejected on paper | reason |
+|---|---|
+| The same rows over three times the span, for about 15,000 cells | Ordinary fetches would lose the shares of 6% of the servers, which still repair, instead of 2%. |
+| The long profile for all, which alone reaches the fixed rate | It takes 60 times the budget. |
+
+## Resends without a limit
+
+The sender stopped after two resends. It now resends until a receipt arrives, at intervals that double from the fourth copy on. The
+copies of any set of messages thus fall below any reading rate, and a contact that blocks the sender or has not accepted it polls at
+most 7 copies in 52 retention periods. Nothing depends on the recipient's choice, which stays hidden. The outbox shows the message as
+unconfirmed from its first timeout, which is no later than the expiry of its first copy (`is_receipt_overdue`).
+
+**Tests.** `message_to_a_silent_recipient_is_resent_at_doubling_intervals_until_it_is_confirmed` and
+`receipt_is_overdue_from_the_first_timeout_until_it_arrives`. `a_message_without_a_receipt_is_suspended_after_two_resends` asserted that no
+further resend follows, and now asserts that one does.
+
+**Cost.** Up to 7 copies instead of 3 in the first 52 periods, and 16 scans of all conversations per period.
+
+## Open
+
+Between 7,000 cells and the fixed rate's 60,480, part of a burst expires, and arrives only through resends.
+`standard_profile_reads_a_burst_of_10000` is expected to fail. The search after an overflow during a long absence is as slow as before.
+Mail beyond 6 cells per round for a whole retention period cannot be read at a fixed rate, so it needs a sender that returns. The shared
+case has such a burst, and its sender never returns.

@@ -87,9 +87,16 @@ pub struct Delivery {
     pub saved_part_count: usize,
     /// Whether the message is not sent, because its recipient is revoked, replaced or blocked.
     pub is_held: bool,
-    /// Whether the message has been sent three times without an answer. It may have been read, or have expired unread.
-    /// It is confirmed or sent again when the recipient answers.
+    /// Whether the message has been sent three times without an answer. It is still resent, at doubling intervals, and at
+    /// once if the recipient answers without confirming it.
     pub is_unconfirmed: bool,
+    /// Whether the message has had no receipt for up to a retention period since its first delivery. It may have been read,
+    /// or have expired unread.
+    #[serde(default)]
+    pub is_receipt_overdue: bool,
+    /// The number of times that the message was queued again after it had been saved.
+    #[serde(default)]
+    pub resend_count: u64,
 }
 
 /// A message in the inbox.

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::MessageState;
 
-/// The number of times that a message is resent for lack of a receipt, while its recipient sends nothing.
+/// The resends for lack of a receipt for which a silent recipient waits. Further ones back off exponentially.
 const MAX_RETENTION_RESENDS: u8 = 2;
 /// The outbox identifier of a message that the user has erased, but for which the recipient may wait. It has no text.
 pub const ERASED_OUTBOX_ID: u64 = u64::MAX;
@@ -46,7 +46,7 @@ pub struct Progress {
     pub saved_count: usize,
     /// Whether a fragment waits to be submitted.
     pub is_queued: bool,
-    /// Whether it is not resent until the peer answers.
+    /// Whether its resends back off until the peer answers.
     pub is_suspended: bool,
 }
 
@@ -63,7 +63,7 @@ struct Message {
     header: MessageHeader,
     /// The latest submission of each fragment, or `None` while the fragment is queued.
     cells: Vec<Option<(Stage, Round)>>,
-    /// Above [`MAX_RETENTION_RESENDS`], the message is suspended.
+    /// The timeouts since the peer's latest answer. Above [`MAX_RETENTION_RESENDS`], the message is suspended.
     retention_resend_count: u8,
 }
 
@@ -74,6 +74,11 @@ impl Message {
 
     fn is_suspended(&self) -> bool {
         self.retention_resend_count > MAX_RETENTION_RESENDS
+    }
+
+    /// Returns whether the message is suspended, and no resend of it is in progress.
+    fn is_backing_off(&self) -> bool {
+        self.is_suspended() && self.get_stage() == Some(Stage::Delivered)
     }
 
     fn is_erased(&self) -> bool {
@@ -94,7 +99,6 @@ impl Message {
         if self.is_erased() && !self.is_tombstone() {
             (self.header.fragment_count, self.cells) = (FLOOR_UPDATE_FRAGMENT_COUNT, vec![None]);
         }
-        self.retention_resend_count = self.retention_resend_count.min(MAX_RETENTION_RESENDS);
         self.create_transition(MessageState::Resending)
     }
 
@@ -109,7 +113,7 @@ impl Message {
     /// Returns the round from which retention counts. It is `None` while a fragment is queued, because
     /// queueing the earlier fragments again could keep the message from ever being complete.
     fn find_retention_start(&self) -> Option<Round> {
-        self.get_stage().and(self.iter_rounds().min()).filter(|_| !self.is_suspended())
+        self.get_stage().and(self.iter_rounds().min())
     }
 
     fn create_transition(&self, state: MessageState) -> Transition {
@@ -244,7 +248,7 @@ impl Outgoing {
 
     /// Returns the lowest sequence number for which the recipient should wait.
     pub fn get_floor(&self) -> u64 {
-        let first = self.messages.values().find(|message| !message.is_suspended() && !message.is_floor_update());
+        let first = self.messages.values().find(|message| !message.is_backing_off() && !message.is_floor_update());
         first.map_or(self.next_sequence, |message| message.header.sequence)
     }
 
@@ -284,9 +288,18 @@ impl Outgoing {
         (message.cells.get(usize::from(index))?.as_ref()?.1 == round).then_some(message.outbox_id)
     }
 
-    /// Returns the round of the oldest submission of the completely submitted messages.
+    /// Returns the round of the oldest submission of the completely submitted messages that are not backing off.
     pub fn find_oldest_round(&self) -> Option<Round> {
-        self.messages.values().filter_map(Message::find_retention_start).min()
+        self.messages
+            .values()
+            .filter(|message| !message.is_backing_off())
+            .filter_map(Message::find_retention_start)
+            .min()
+    }
+
+    /// Returns whether a suspended message waits for its timeout, and no fragment is queued.
+    pub fn is_backing_off(&self) -> bool {
+        self.messages.values().any(Message::is_backing_off) && self.find_queued_message().is_none()
     }
 
     /// Returns as many of the first queued fragments as fit into one cell, and marks them as submitted in `round`.
@@ -368,8 +381,9 @@ impl Outgoing {
 
     /// Resends each completely submitted message whose timeout has ended in `round`.
     ///
-    /// After the last resend, a message is suspended and keeps its state. Silence does not show that it has expired: a
-    /// peer that has read it may not have accepted the sender, or may have been offline in each of the sender's slots.
+    /// The timeout after [`MAX_RETENTION_RESENDS`] resends only suspends a delivered message, and each later one resends it.
+    /// Silence does not show that it has expired: a peer that has read it may not have accepted the sender, or may have been
+    /// offline in each of the sender's slots.
     pub fn apply_retention(&mut self, round: Round, timeouts: ResendTimeouts) -> Vec<Transition> {
         let mut transitions = Vec::new();
         for message in self.messages.values_mut() {
@@ -377,17 +391,18 @@ impl Outgoing {
             if message.find_retention_start().is_none_or(|start| start.saturating_add(timeout_rounds) > round) {
                 continue;
             }
-            message.retention_resend_count += 1;
-            if !message.is_suspended() || message.get_stage() < Some(Stage::Saved) {
+            let was_suspended = message.is_suspended();
+            message.retention_resend_count = message.retention_resend_count.saturating_add(1);
+            if was_suspended || !message.is_backing_off() {
                 transitions.push(message.requeue_all_fragments());
             }
         }
         transitions
     }
 
-    /// Gives every message all of its resends again, and queues the suspended ones, because the peer has answered.
+    /// Resets the timeouts of every message, and queues those that are backing off, because the peer has answered.
     pub fn resume_messages(&mut self) -> Vec<Transition> {
-        let suspended = self.messages.values_mut().filter(|message| message.is_suspended());
+        let suspended = self.messages.values_mut().filter(|message| message.is_backing_off());
         let transitions = suspended.map(Message::requeue_all_fragments).collect();
         self.messages.values_mut().for_each(|message| message.retention_resend_count = 0);
         transitions

@@ -30,13 +30,15 @@ impl ResendTimeouts {
         retention_rounds.div_ceil(2).max(MIN_TIMEOUT_ROUNDS).min(retention_rounds)
     }
 
-    /// Returns the timeout of a message that has been resent `resend_count` times. The three span at least three
-    /// retention periods.
-    pub(super) fn get_timeout_rounds(self, resend_count: u8) -> u64 {
-        match resend_count {
+    /// Returns the timeout of a message after `timeout_count` earlier ones. The first three span at least three retention
+    /// periods. Later ones double, so the resends of any set of messages fall below the rate of any recipient.
+    pub(super) fn get_timeout_rounds(self, timeout_count: u8) -> u64 {
+        let long_timeout_rounds = self.retention_rounds.saturating_add(2 * self.jitter_rounds);
+        match timeout_count {
             0 => self.retention_rounds - self.jitter_rounds,
-            1 => self.retention_rounds.saturating_add(2 * self.jitter_rounds),
-            _ => self.retention_rounds,
+            1 => long_timeout_rounds,
+            2 => self.retention_rounds,
+            _ => long_timeout_rounds.saturating_mul(2u64.saturating_pow(u32::from(timeout_count) - 2)),
         }
     }
 }

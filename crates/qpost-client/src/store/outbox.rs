@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use qpost_protocol::ClientId;
 use redb::ReadableTable;
 
+use super::sending::REQUEUED_MESSAGES;
 use super::task_index::Task;
 use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES};
 use crate::conversation::{Progress, count_fragments};
@@ -58,11 +59,14 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             }
         };
         let (progress, part_count) = (progress.get(&record.id), count_fragments(record.byte_count));
+        let resends = self.get(REQUEUED_MESSAGES, (record.id, 0, 0))?.unwrap_or_default();
         Ok(Delivery {
             part_count,
             saved_part_count: progress.map_or(part_count, |progress| progress.saved_count),
             is_held: *is_held && progress.is_some_and(|progress| progress.is_queued),
             is_unconfirmed: progress.is_some_and(|progress| progress.is_suspended),
+            is_receipt_overdue: progress.is_some_and(|progress| progress.is_suspended || resends.has_timed_out),
+            resend_count: resends.resend_count,
         })
     }
 

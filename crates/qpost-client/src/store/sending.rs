@@ -4,11 +4,11 @@ use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-use super::task_index::Task;
+use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
 use super::{
-    COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Table,
-    Transaction,
+    ALL_KEYS, COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, PEERS, SAVED_MESSAGES,
+    SINGLE_KEY, Table, Transaction,
 };
 use crate::client::Context;
 use crate::conversation::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Frame, ResendTimeouts, Transition};
@@ -19,7 +19,11 @@ use crate::identity::Identity;
 use crate::{Event, MessageState, OutboxRecord};
 
 /// By outbox identifier, for each message that was queued again after it had been saved.
-pub(super) const REQUEUED_MESSAGES: Table<()> = Table::new(72);
+pub(super) const REQUEUED_MESSAGES: Table<ResendRecord> = Table::new(75);
+/// The round of the latest scan for messages that are backing off. [`Task::CheckRetention`] omits them, because their
+/// peers would be due in every round.
+const BACKOFF_SCAN_ROUND: Table<Round> = Table::new(76);
+const BACKOFF_SCANS_PER_RETENTION: u64 = 16;
 /// The generation of the latest restart of the network that the outbox and the backlog reflect.
 const RESTART_GENERATION: Table<u64> = Table::new(73);
 /// Exceeds the cells that a client sends in one round.
@@ -36,6 +40,14 @@ pub struct Counters {
     pub(super) reported_expired_count: u64,
     next_outbox_id: u64,
     pub(super) next_inbox_index: u64,
+}
+
+/// The resends of a message since it was first saved.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ResendRecord {
+    pub resend_count: u64,
+    /// Whether a timeout has ended while the message was delivered.
+    pub has_timed_out: bool,
 }
 
 /// What a real submission carries.
@@ -186,19 +198,32 @@ impl Transaction<'_> {
     /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`. Those of a held
     /// peer keep their state, because it may have them, and they would be shown as not sent.
     pub fn apply_timeouts(&mut self, context: &Context, round: Round, retention_rounds: u64) -> Result<()> {
-        let ids = self.remove_held_peers(context, self.list_timeout_peers(round, retention_rounds)?)?;
+        let ids = self.take_timeout_peers(round, retention_rounds)?;
+        let ids = self.remove_held_peers(context, ids)?;
         self.apply_peer_timeouts(&context.identity, ids, round, retention_rounds)
     }
 
     /// The same for all peers.
     #[cfg(test)]
     pub fn apply_retention(&mut self, identity: &Identity, round: Round, retention_rounds: u64) -> Result<()> {
-        self.apply_peer_timeouts(identity, self.list_timeout_peers(round, retention_rounds)?, round, retention_rounds)
+        let ids = self.take_timeout_peers(round, retention_rounds)?;
+        self.apply_peer_timeouts(identity, ids, round, retention_rounds)
     }
 
-    fn list_timeout_peers(&self, round: Round, retention_rounds: u64) -> Result<Vec<ClientId>> {
+    /// Returns the peers for which a timeout may have ended in `round`.
+    fn take_timeout_peers(&mut self, round: Round, retention_rounds: u64) -> Result<Vec<ClientId>> {
         let last_due_round = round.checked_sub(ResendTimeouts::get_min_timeout_rounds(retention_rounds));
-        last_due_round.map_or(Ok(Vec::new()), |round| self.list_due_peers(Task::CheckRetention, round))
+        let mut ids =
+            last_due_round.map_or(Ok(Vec::new()), |round| self.list_due_peers(Task::CheckRetention, round))?;
+        if round.abs_diff(self.get_single(BACKOFF_SCAN_ROUND)?) >= retention_rounds / BACKOFF_SCANS_PER_RETENTION {
+            self.insert(BACKOFF_SCAN_ROUND, SINGLE_KEY, &round)?;
+            for Peer { contact, conversation, .. } in self.list_values(PEERS, ALL_KEYS, usize::MAX)? {
+                ids.extend(
+                    (conversation.outgoing.is_backing_off() && !ids.contains(&contact.id)).then_some(contact.id),
+                );
+            }
+        }
+        Ok(ids)
     }
 
     fn apply_peer_timeouts(
@@ -212,9 +237,21 @@ impl Transaction<'_> {
             let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
             let transitions =
                 self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.apply_retention(round, timeouts)))?;
-            self.apply_transitions(identity.get_id(), transitions.unwrap_or_default())?;
+            let transitions = transitions.unwrap_or_default();
+            for Transition { outbox_id, .. } in &transitions {
+                if self.get(OUTBOX, (*outbox_id, 0, 0))?.is_some_and(|record| record.state == MessageState::Delivered) {
+                    self.update_resend_record(*outbox_id, |record| record.has_timed_out = true)?;
+                }
+            }
+            self.apply_transitions(identity.get_id(), transitions)?;
         }
         Ok(())
+    }
+
+    fn update_resend_record(&mut self, outbox_id: u64, function: impl FnOnce(&mut ResendRecord)) -> Result<()> {
+        let mut record = self.get(REQUEUED_MESSAGES, (outbox_id, 0, 0))?.unwrap_or_default();
+        function(&mut record);
+        self.insert(REQUEUED_MESSAGES, (outbox_id, 0, 0), &record)
     }
 
     fn remove_held_peers(&self, context: &Context, ids: Vec<ClientId>) -> Result<Vec<ClientId>> {
@@ -262,7 +299,7 @@ impl Transaction<'_> {
                     (counters.unsent_count + u64::from(state.is_unsent())).saturating_sub(was_unsent.into());
             })?;
             if state.is_unsent() && !was_unsent {
-                self.insert(REQUEUED_MESSAGES, (id, 0, 0), &())?;
+                self.update_resend_record(id, |record| record.resend_count += 1)?;
             }
             match state {
                 MessageState::Saved => self.insert(SAVED_MESSAGES, (id, 0, 0), &())?,

@@ -29,7 +29,7 @@ import { sendRequest } from "./session.js";
  *
  * @typedef {"queued" | "resending" | "saved" | "delivered" | "read" | "expired"} MessageState
  * @typedef {{direction: "incoming", missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
- * @typedef {{part_count: number, saved_part_count: number, is_held: boolean, is_unconfirmed: boolean}} Delivery
+ * @typedef {{part_count: number, saved_part_count: number, is_held: boolean, is_receipt_overdue: boolean}} Delivery
  * @typedef {{direction: "outgoing", id: number, state: MessageState} & Delivery} Outgoing
  * @typedef {{position: number, unix_millis: number, text: string} & (Incoming | Outgoing)} Message
  * @typedef {{peer_id: number, name: string} & Message} SearchResult

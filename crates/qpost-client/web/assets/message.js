@@ -9,14 +9,14 @@ const STATES = {
   held: ["Held, not sent", "The recipient is revoked or blocked."],
   saved: ["Saved", "Some servers have it. Stay online until it is delivered."],
   delivered: ["Delivered", "It is in the recipient's mailbox."],
-  unconfirmed: ["Delivered, never confirmed", "It may have expired unread. Any answer confirms or resends it."],
+  unconfirmed: ["Delivered, never confirmed", "It may have expired unread. It is resent until it is confirmed."],
   read: ["On their device", "The recipient's device has fetched it. You are not told whether anybody has opened it."],
   expired: ["Expired, never confirmed", "It is not sent again. Send it anew if it still matters."],
 };
 
 /** @param {import("./api.js").Outgoing} message */
-function createProgress({ id, state, is_held, is_unconfirmed, part_count, saved_part_count }) {
-  const shownState = (is_held && "held") || (is_unconfirmed && "unconfirmed") || state;
+function createProgress({ id, state, is_held, is_receipt_overdue, part_count, saved_part_count }) {
+  const shownState = (is_held && "held") || (is_receipt_overdue && state === "delivered" && "unconfirmed") || state;
   const [label, title] = STATES[shownState];
   const nodes = [createElement("span", { class: "state", "data-state": shownState, title }, label)];
   if (state !== "queued" && state !== "resending") return nodes;

@@ -28,3 +28,56 @@ fn gap_that_a_receipt_reveals_is_filled_at_once() {
     assert_eq!(exchange_cells(&alice, &bob, 50..100), 3);
     assert!(alice.is_everything_read() && bob.list_texts() == ["later", "missed"]);
 }
+
+/// So short that it has no jitter.
+const RETENTION_ROUNDS: u64 = 16;
+
+/// Runs the timeouts of `sender` in each of `rounds`, and returns the cells that it delivers.
+fn run_timeouts(sender: &Party, rounds: std::ops::Range<Round>) -> Vec<Cell> {
+    let run_round = |round| {
+        sender.update(|records| records.apply_timeouts(&sender.client.context, round, RETENTION_ROUNDS));
+        sender.submit_cell(round, CellResult::Delivered)
+    };
+    rounds.filter_map(run_round).collect()
+}
+
+#[test]
+fn message_to_a_silent_recipient_is_resent_at_doubling_intervals_until_it_is_confirmed() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "text", 0);
+    let cells = run_timeouts(&alice, 1..600);
+    assert_eq!(Vec::from_iter(cells.iter().map(|cell| cell.0)), [16, 32, 64, 128, 256, 512]);
+    let delivery = run_call(alice.client.get_outbox_message(0)).delivery;
+    assert!(delivery.is_unconfirmed && delivery.resend_count == 6);
+
+    bob.receive_cell(&alice, &cells[5], None);
+    assert_eq!((bob.list_texts(), exchange_cells(&alice, &bob, 600..650)), (vec!["text".to_owned()], 0));
+    bob.accept_contact(&alice);
+    exchange_cells(&alice, &bob, 650..700);
+    assert!(alice.is_everything_read() && run_timeouts(&alice, 5000..5010).is_empty());
+}
+
+#[test]
+fn receipt_is_overdue_from_the_first_timeout_until_it_arrives() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let is_overdue = || run_call(alice.client.get_outbox_message(0)).delivery.is_receipt_overdue;
+    alice.send_message(&bob, "text", 0);
+    assert!(run_timeouts(&alice, 1..RETENTION_ROUNDS).is_empty() && !is_overdue());
+    let cells = run_timeouts(&alice, RETENTION_ROUNDS..20);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "unrelated", 20), None);
+    assert!(is_overdue());
+    bob.receive_cell(&alice, &cells[0], None);
+    exchange_cells(&alice, &bob, 21..60);
+    assert!(!is_overdue());
+}
+
+#[test]
+fn suspended_message_is_not_resent_while_its_recipient_is_blocked() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "text", 0);
+    run_timeouts(&alice, 1..60);
+    run_call(alice.client.set_blocked(bob.contact.id, true));
+    assert!(run_timeouts(&alice, 60..100).is_empty() && alice.list_states() == [MessageState::Delivered]);
+    run_call(alice.client.set_blocked(bob.contact.id, false));
+    assert_eq!(run_timeouts(&alice, 100..110).len(), 1);
+}

@@ -62,10 +62,12 @@ pub fn run_cancel(CancelArgs { directory, id }: CancelArgs) -> Result<()> {
 
 /// Returns what the user should know about `message` beside its state.
 pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
-    let Delivery { part_count, saved_part_count, is_held, is_unconfirmed } = message.delivery;
+    let Delivery { part_count, saved_part_count, is_held, is_receipt_overdue, .. } = message.delivery;
     Some(match message.state {
         _ if is_held => "HELD, because the recipient is revoked or blocked; `qpost cancel` removes it".to_owned(),
-        _ if is_unconfirmed => "unconfirmed: it may have expired unread; any answer confirms or resends it".to_owned(),
+        _ if is_receipt_overdue => {
+            "unconfirmed: it may have expired unread; the client resends it until it is confirmed".to_owned()
+        }
         MessageState::Expired => "the recipient never confirmed it; send it again if it still matters".to_owned(),
         state if state.is_unsent() && part_count > 1 => format!("{saved_part_count} of {part_count} parts saved"),
         _ => return None,
