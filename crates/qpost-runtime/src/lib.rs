@@ -69,15 +69,24 @@ impl Environment {
         if self.clock.is_virtual() || !cfg!(target_os = "linux") {
             return self.run_blocking(function).await;
         }
-        // A thread cannot raise its priority again, so it must not return to the pool.
-        let thread = std::thread::spawn(move || {
+        self.run_blocking(move || run_on_idle_thread(std::thread::Builder::new(), function)).await
+    }
+}
+
+/// Runs `function` on a new thread with the lowest priority, or on this one if the system refuses to create that.
+fn run_on_idle_thread<T: Send>(builder: std::thread::Builder, function: impl FnOnce() -> T + Send) -> T {
+    let mut function = Some(function);
+    // A thread cannot raise its priority again, so it must not return to the pool.
+    let output = std::thread::scope(|scope| {
+        let thread = builder.spawn_scoped(scope, || {
             if let Err(error) = rustix::process::setpriority_process(None, IDLE_NICENESS) {
                 tracing::warn!(%error, "cannot set the niceness of a thread to {IDLE_NICENESS}");
             }
-            function()
+            function.take().map(|function| function())
         });
-        self.run_blocking(move || thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
-    }
+        thread.ok()?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    });
+    output.or_else(|| function.map(|function| function())).expect("one of the two threads takes the function")
 }
 
 const IDLE_NICENESS: i32 = 19;
@@ -95,6 +104,12 @@ fn add_context(error: io::Error, context: impl std::fmt::Display) -> io::Error {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn function_runs_although_no_thread_can_be_created() {
+        let builder = std::thread::Builder::new().stack_size(1 << 60);
+        assert_eq!(run_on_idle_thread(builder, || std::thread::current().id()), std::thread::current().id());
+    }
 
     #[tokio::test]
     async fn only_the_idle_thread_has_the_lowest_priority() {

@@ -114,8 +114,12 @@ impl Process {
     async fn start_listening(environment: Environment, options: ServerOptions) -> Result<Self, ServerError> {
         let identity = Identity::read_identity(&environment)?;
         let bootstrap = [options.bootstrap, identity.bootstrap.clone()].concat();
-        if bootstrap.is_empty() {
-            check_first_start(&environment, &identity)?;
+        // The server outlasts a disk failure, such as a volume that is mounted after its start.
+        if bootstrap.is_empty()
+            && let Err(error) = check_first_start(&environment, &identity)
+            && !error.is_disk_failure()
+        {
+            return Err(error);
         }
         let (id, traffic) = (identity.admission.get_id(), Traffic::default());
         let instance: Arc<RwLock<Weak<Instance>>> = Arc::default();
