@@ -24,3 +24,15 @@ refusal. The argument is sent whole.
 `end_of_file_key_before_the_prompt_ends_the_text`. It also piped a text into a shell function that passes a text argument. The
 pipe is still ignored there, because the process has the same input and parent as in a `while read` loop, which must keep
 working. `text_argument_is_refused_with_a_pipe_into_a_shell_function` is expected to fail.
+
+**Why no rule can tell the two apart.** Let `f() { read t; qpost send ana "$t"; }`, and compare:
+
+```sh
+printf 'a\nb\n' | { f; }      # b is dropped, so send should refuse
+printf 'a\nb\n' | { f; f; }   # b is the next message, so send must succeed
+```
+
+Until the first `send` exits, both have the same processes, descriptors, arguments, environment and pipe content. They differ only in what the
+shell will do later. `send` must answer both alike. Refusing would fail all but the last message of every released `while read` loop, and
+those rarely check the exit status, so it would lose more mail than it saves. The accepted argument is always sent whole. The caller's count of
+bytes read, in `/proc`, would separate the test's script from a loop, but not these two, nor a function that has run any other command.

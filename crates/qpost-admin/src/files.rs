@@ -86,6 +86,7 @@ pub struct OutputFile {
     temporary_file: NamedTempFile,
     directory: File,
     path: PathBuf,
+    is_new: bool,
 }
 
 impl OutputFile {
@@ -97,7 +98,7 @@ impl OutputFile {
                 path.display()
             )));
         }
-        Self::create_replacement(path)
+        Ok(Self { is_new: true, ..Self::create_replacement(path)? })
     }
 
     /// Prepares to write `path`, whether or not it exists.
@@ -108,15 +109,20 @@ impl OutputFile {
             temporary_file,
             directory: File::open(parent).with_path("open directory", parent)?,
             path: path.to_owned(),
+            is_new: false,
         })
     }
 
-    /// Writes and fsyncs `content`, gives the file its name, and fsyncs its directory.
+    /// Writes and fsyncs `content`, gives the file its name, and fsyncs its directory. A failure removes a new file.
     pub fn commit_content(mut self, content: &str) -> Result<(), AdminError> {
         self.temporary_file.write_all(content.as_bytes()).with_path("write", &self.path)?;
         self.temporary_file.as_file().sync_all().with_path("write", &self.path)?;
         self.temporary_file.persist(&self.path).map_err(io::Error::from).with_path("write", &self.path)?;
-        self.directory.sync_all().with_path("sync the directory of", &self.path)
+        let result = self.directory.sync_all();
+        if result.is_err() && self.is_new {
+            _ = fs::remove_file(&self.path);
+        }
+        result.with_path("sync the directory of", &self.path)
     }
 }
 
@@ -152,5 +158,6 @@ mod tests {
         // The fsync of a pipe fails with EINVAL.
         let output = OutputFile { directory: std::os::fd::OwnedFd::from(io::pipe().unwrap().0).into(), ..output };
         assert!(output.commit_content("content").unwrap_err().to_string().contains("sync the directory"));
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0, "the failed command left its output");
     }
 }

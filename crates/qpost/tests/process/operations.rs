@@ -69,6 +69,10 @@ fn check_status_page(root: &Path) {
     assert!(fetch_page(&format!("{url}0")).starts_with("HTTP/1.0 404"));
     let port = url.split(['/', ':']).nth(4).expect("the URL has a port");
     assert_failure(root, &format!("network status-page monitor.txt --port {port}"), "in use");
+
+    let mut idle_stream = TcpStream::connect(format!("127.0.0.1:{port}")).expect("the page listens");
+    idle_stream.set_read_timeout(Some(Duration::from_secs(120))).expect("the timeout is set");
+    idle_stream.read_to_end(&mut Vec::new()).expect("the page closes an idle connection");
 }
 
 fn check_clock_offset(root: &Path) {

@@ -204,3 +204,17 @@ fn text_argument_is_refused_with_a_pipe_into_a_shell_function() {
     let output = run_script(directory.path(), "send_note() { SEND note || exit 1; }; echo report | send_note");
     assert!(!output.status.success(), "the piped text is ignored");
 }
+
+#[test]
+fn backup_fails_if_its_directory_cannot_be_synced() {
+    let directory = create_stopped_client();
+    // A directory without read permission accepts the file, but cannot be opened for the fsync.
+    let script = r#"mkdir -m 300 output
+        capabilities=-dac_override,-dac_read_search
+        [ "$(id -u)" != 0 ] || prefix="setpriv --bounding-set=$capabilities --inh-caps=$capabilities"
+        $prefix "$0" client backup --dir client output/backup
+        chmod 700 output"#;
+    let output = run_script(directory.path(), script);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write output/backup"), "{output:?}");
+    assert_eq!(fs::read_dir(directory.path().join("output")).unwrap().count(), 0);
+}
