@@ -12,10 +12,22 @@ its round, which exceeds every earlier number. Servers remove the rows of discar
 again. Clients of a restarted network download the directory by the ledger's counts.
 
 **Alternatives and limits.** A proof alone would leave two current members and five former ones without a restart, hence the
-readmission. A revocation by an online key that neither a server nor the organizer still has cannot be repeated.
+readmission.
 
-Nor can one whose key has since been revoked. A model that tested the fix showed that, and that a restart by 0.2.0 has no record.
+A model that tested the fix showed that a restart by 0.2.0 has no record.
 After such a restart, a returning server now removes its rows from the last row checkpoint that both ledgers have.
+
+**Online revocations.** `revoke-online` now logs its signed orders in the user's state directory before it submits them. The survey adds
+that log, and `sign` verifies it, prints it, and puts it before the revocations of keys. The ledger applies each within the key's permit. The
+tests are `restart_keeps_an_online_revocation_that_only_lost_servers_recorded` and `restart_keeps_an_online_revocation_whose_key_was_revoked_since`.
+The log names the revoked clients, like the members file on the same machine.
+
+If the log is lost too, neither a server nor the organizer has a record, so no order can include it. Clients that had learned of the revocation
+keep it, but have no signed order to submit. `restart_keeps_an_online_revocation_whose_servers_and_log_are_lost` is expected to fail.
+
+**Unproven reports.** A model that read the survey found that it accepted the state of a majority of the answers without a proof. If only one
+known server answered, that could invent members, and get their keys signed as the new root. The majority must now also exceed t
+(`coalition_that_answers_alone_must_prove_its_state`). A survey of at most t servers therefore always downloads the chain.
 
 **Tests.** `returning_servers_replace_the_rows_that_a_released_restart_order_discarded`,
 `two_current_members_and_five_former_ones_restart_from_the_latest_state`,

@@ -1,10 +1,21 @@
-# Replaced invitations and monitoring credentials stay valid (open)
+# S13: replaced invitations and monitoring credentials stayed valid
 
-**Found.** The manual stated both. The organizer also never reuses a server id (H16).
+**Found.** The manual stated both. A stolen revocation key also holds such a credential, and so kept listing all names after its revocation.
 
-**Cause.** Signing is offline, and no order tells the ledger of a replaced token.
+**Cause.** Signing is offline, and no order told the ledger of a replaced token.
 
-**Fix.** None was attempted.
+**Fix for invitations.** `reissue` records the earlier key, and every later revocation order has a `RevokeInvitation` for it until it expires.
+`revoke` needs no target for that. Whoever has already joined stays admitted. An order is unavoidable, because the servers see nothing of an
+offline `reissue`, so the test now submits one.
 
-**Tests.** The expected failures `reissue_voids_the_earlier_invitation`, `monitoring_credential_can_be_revoked` and
-`expired_server_ids_are_reused`.
+**Fix for credentials.** Each credential has a signed time of issue, which its queries carry. `revoke --online-keys` ends those before its own
+time, and those of earlier releases, which have none. A list of keys was rejected, because an old copy of the directory would miss some.
+
+**Tests.** `reissue_voids_the_earlier_invitation` and `monitoring_credential_can_be_revoked`.
+
+**Cost.** After `revoke --online-keys` the monitor needs a new credential, and an earlier order that was not submitted must be signed again. Orders
+have token version 4, and a query has 105 more bytes.
+
+**Open (H16).** The organizer never reuses a server id, and `expired_server_ids_are_reused` is expected to fail. The offline directory cannot tell
+an expired invitation from a used one without an import, and the ledger keeps each used id for its revocations and for the return of its server.
+Reuse would need a new rule for both, and was not attempted. Operator grants reuse their slots.

@@ -79,6 +79,7 @@ pub fn describe_order(order: &Order) -> String {
         Order::RevokeOnlineKey(_) => "the revocation of an online key".into(),
         Order::RevokeOnlineKeysBefore(_) => "the revocation of every earlier online key".into(),
         Order::RevokeOperatorKey(_) => "the revocation of an operator grant".into(),
+        Order::RevokeInvitation(_) => "the revocation of a replaced invitation".into(),
         Order::RegisterOnlineKey(..) => "the registration of the revocation key".into(),
         _ => "the order".into(),
     }
@@ -185,7 +186,10 @@ pub async fn list_remaining_namesakes(environment: &Environment, file: &OrderFil
         match &order.value {
             Order::RevokeClientGrant(target, _) => _ = client_keys.insert(compute_name_key(&target.name)),
             Order::RevokeServerGrant(target) => _ = operators.insert(&target.name),
-            Order::RevokeOnlineKey(_) | Order::RevokeOnlineKeysBefore(_) | Order::RevokeOperatorKey(_) => {}
+            Order::RevokeOnlineKey(_)
+            | Order::RevokeOnlineKeysBefore(_)
+            | Order::RevokeOperatorKey(_)
+            | Order::RevokeInvitation(_) => {}
             _ => return Ok(Vec::new()),
         }
     }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use qpost_net::{Credentials, Traffic, connect};
-use qpost_protocol::admission::{Endpoint, ServerAdmission};
+use qpost_protocol::admission::{Endpoint, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::code::Code;
-use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::codec::{decode, decode_record, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
 use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::restart::{Holdings, LedgerSummary, MAX_VOIDED_RANGES, ServerReport, SurveyPermit};
@@ -24,7 +24,8 @@ use qpost_server::fetch_proven_summary;
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
-use crate::token::Token;
+use crate::revocation_key::read_logged_orders;
+use crate::token::{RELEASED_VERSION, Token};
 
 const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time in which a server must send the chain of signer sets and its snapshot.
@@ -43,10 +44,18 @@ pub struct SurveyRequest {
     pub permit: Signed<SurveyPermit>,
     /// The confirmed servers.
     pub bootstrap: Vec<Endpoint>,
+    /// The latest privacy threshold that the organizer knows. This many servers may agree on a false report.
+    pub threshold: usize,
 }
 
 impl Token for SurveyRequest {
     const KIND: &'static str = "survey-request";
+    const VERSION: u8 = 3;
+
+    fn decode_released(record: &[u8]) -> Result<Self, qpost_protocol::codec::DecodeError> {
+        let (network, permit, bootstrap): (_, _, Vec<_>) = decode_record(RELEASED_VERSION, record)?;
+        Ok(Self { network, permit, threshold: get_threshold(bootstrap.len()), bootstrap })
+    }
 }
 
 /// The state of the ledger, and what the reachable members hold of it.
@@ -60,6 +69,8 @@ pub struct Survey {
     pub holdings: BTreeMap<ServerId, Holdings>,
     /// The former members that answered, if the members alone are too few to decide a block that admits them.
     pub returning_servers: Vec<ServerAdmission>,
+    /// The orders of `revoke-online` on the surveying machine, oldest first. The ledger may have lost them.
+    pub online_orders: Vec<Signed<Order>>,
 }
 
 impl Token for Survey {
@@ -93,13 +104,19 @@ async fn request_reports(
     results.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
 }
 
-/// Returns the state that more than half of `reports` name.
-fn find_agreed_summary(reports: &BTreeMap<ExchangeKey, (Endpoint, ServerReport)>) -> Option<LedgerSummary> {
+/// Returns the state that more than half of `reports`, and more than `threshold` of them, name.
+fn find_agreed_summary(
+    reports: &BTreeMap<ExchangeKey, (Endpoint, ServerReport)>,
+    threshold: usize,
+) -> Option<LedgerSummary> {
     let mut counts = BTreeMap::new();
     for (_, report) in reports.values() {
         counts.entry(hash_value("ledger summary", &report.ledger)).or_insert((0, &report.ledger)).0 += 1;
     }
-    counts.into_values().find(|(count, _)| 2 * count > reports.len()).map(|(_, summary)| summary.clone())
+    counts
+        .into_values()
+        .find(|&(count, _)| 2 * count > reports.len() && count > threshold)
+        .map(|(_, summary)| summary.clone())
 }
 
 /// Returns the highest state that a server proves or a majority reports. Servers that have been offline can be the
@@ -111,7 +128,8 @@ async fn find_latest_summary(
     known_summary: Option<LedgerSummary>,
 ) -> Result<LedgerSummary, AdminError> {
     let get_height = |summary: &LedgerSummary| summary.id.height;
-    let mut latest = known_summary.into_iter().chain(find_agreed_summary(reports)).max_by_key(get_height);
+    let threshold = request.threshold.max(known_summary.as_ref().map_or(0, |summary| summary.threshold));
+    let mut latest = known_summary.into_iter().chain(find_agreed_summary(reports, threshold)).max_by_key(get_height);
     let mut claims =
         Vec::from_iter(reports.values().map(|(endpoint, report)| (get_height(&report.ledger), endpoint.clone())));
     claims.retain(|&(height, _)| Some(height) > latest.as_ref().map(get_height));
@@ -134,7 +152,7 @@ async fn find_latest_summary(
             0 => "no server answered the survey: check the connection, and that the request has not expired; if its \
                   servers have been replaced, run `qpost network import-members` and sign a new request"
                 .into(),
-            count => format!("none of the {count} servers that answered proved its ledger state, and no majority agrees on one: try again"),
+            count => format!("none of the {count} servers that answered proved its ledger state, and no majority of more than {threshold} agrees on one: try again"),
         })
     })
 }
@@ -143,7 +161,7 @@ async fn find_latest_summary(
 pub async fn survey_network(environment: &Environment, request: &SurveyRequest) -> Result<Survey, AdminError> {
     let (mut reports, mut asked, mut endpoints) = (BTreeMap::new(), BTreeSet::new(), request.bootstrap.clone());
     let get_key = |endpoint: &Endpoint| (endpoint.address.clone(), endpoint.transport_key);
-    let mut known_summary = None;
+    let (online_orders, mut known_summary) = (read_logged_orders(environment, request.network)?, None);
     let ledger = loop {
         asked.extend(endpoints.iter().map(get_key));
         reports.extend(request_reports(environment, request, endpoints).await);
@@ -175,7 +193,7 @@ pub async fn survey_network(environment: &Environment, request: &SurveyRequest) 
             }
         }
     }
-    Ok(Survey { network: request.network, holdings, ledger, returning_servers })
+    Ok(Survey { network: request.network, holdings, ledger, returning_servers, online_orders })
 }
 
 fn has_consensus_quorum(member_count: usize, ledger: &LedgerSummary) -> bool {
@@ -339,7 +357,7 @@ mod tests {
     use qpost_protocol::restart::StateId;
 
     use super::*;
-    use crate::test_support::create_proptest_config;
+    use crate::test_support::{create_memory_environment, create_proptest_config};
 
     /// Returns the survey of 500 members, of which `answer_count` answered and `holder_count` hold everything.
     fn create_survey(answer_count: u16, holder_count: u16) -> Survey {
@@ -371,6 +389,7 @@ mod tests {
         Survey {
             network,
             returning_servers: Vec::new(),
+            online_orders: Vec::new(),
             ledger,
             holdings: (0..answer_count).map(create_holdings).collect(),
         }
@@ -378,6 +397,22 @@ mod tests {
 
     fn plan_restart(survey: &Survey, min_threshold: Option<usize>) -> Result<RestartPlan, AdminError> {
         survey.plan_restart(&ServerSet::default(), &RestartOptions { min_threshold, ..Default::default() })
+    }
+
+    #[tokio::test]
+    async fn coalition_that_answers_alone_must_prove_its_state() {
+        let (Survey { network, ledger, .. }, environment) = (create_survey(0, 0), create_memory_environment());
+        let key = SigningKey::from_seed(&decode(&[1; 32]).unwrap());
+        let permit = key.sign_value(network, SurveyPermit { expiry_unix_millis: u64::MAX });
+        let request = SurveyRequest { network, permit, bootstrap: Vec::new(), threshold: 2 };
+        // The endpoint has no address, so no proof arrives.
+        let endpoint = ledger.members[0].1.clone();
+        let report = ServerReport { ledger, holdings: Holdings::default(), returning_admission: None };
+        for report_count in 1..=3 {
+            let reports = (0..report_count).map(|index| (ExchangeKey([index; 32]), (endpoint.clone(), report.clone())));
+            let result = find_latest_summary(&environment, &request, &reports.collect(), None).await;
+            assert_eq!(result.is_ok(), report_count == 3, "report_count is {report_count}");
+        }
     }
 
     #[test]

@@ -2,18 +2,21 @@
 
 use std::collections::BTreeSet;
 
+use data_encoding::HEXLOWER;
 use qpost_client::{SearchQuery, compute_name_key};
 use qpost_protocol::admission::Order;
-use qpost_protocol::keys::{Secret, Signed, SigningKey};
+use qpost_protocol::codec::{decode_record, encode_record, hash_value};
+use qpost_protocol::keys::{NetworkId, Secret, Signed, SigningKey};
 use qpost_protocol::revocation::RevocationPermit;
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
-use crate::error::AdminError;
+use crate::error::{AdminError, IoContext};
 use crate::monitor::{MonitorCredential, query_admissions};
 use crate::order::{Confirmers, OrderFile, submit_order};
 
 const MAX_SUGGESTIONS: usize = 5;
+const LOG_VERSION: u8 = 1;
 
 /// Lets its holder revoke clients without the organizer's directory.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +31,7 @@ pub struct RevocationKey {
 
 impl RevocationKey {
     /// Asks the servers which clients have `names`, registers the key with the ledger, and signs their revocation.
+    /// It logs the orders on the environment's disk, where the survey for a restart finds them.
     pub async fn revoke_clients(
         &mut self,
         environment: &Environment,
@@ -46,6 +50,13 @@ impl RevocationKey {
                 return Err(AdminError::InvalidInput(describe_unknown_name(name, admitted_names.collect())));
             }
         }
+        let logged_orders = Vec::from_iter(self.registration.iter().chain(&orders));
+        let (unix_millis, digest) = (environment.clock.get_unix_millis(), hash_value("orders", &logged_orders));
+        let name = format!("{}{unix_millis:020}-{}", get_log_directory(network), HEXLOWER.encode(&digest[..8]));
+        // A full disk must not keep a seized device admitted.
+        if let Err(error) = environment.disk.replace_file(&name, &encode_record(LOG_VERSION, &logged_orders)) {
+            tracing::warn!(%error, "cannot log the revocation for a restart: run `qpost network import-members` soon");
+        }
         let confirmers = Confirmers::Membership(Box::new(self.credential.clone()));
         if let Some(registration) = self.registration.clone() {
             submit_order(
@@ -56,6 +67,30 @@ impl RevocationKey {
         }
         Ok(OrderFile { network, orders, confirmers })
     }
+}
+
+fn get_log_directory(network: NetworkId) -> String {
+    format!("online-revocations/{}/", HEXLOWER.encode(&network.0))
+}
+
+/// Returns the orders that [`RevocationKey::revoke_clients`] has logged for `network`, oldest first, without duplicates.
+pub(crate) fn read_logged_orders(
+    environment: &Environment,
+    network: NetworkId,
+) -> Result<Vec<Signed<Order>>, AdminError> {
+    let (disk, operation, mut orders) = (&environment.disk, "read the log of `revoke-online`", Vec::new());
+    for name in disk.list_files(&get_log_directory(network)).with_operation(operation)? {
+        let record = disk.read_file(&name).with_operation(operation)?.unwrap_or_default();
+        let logged_orders: Vec<Signed<Order>> = decode_record(LOG_VERSION, &record).map_err(|cause| {
+            AdminError::InvalidState(format!("cannot read {name} in qpost's state directory ({cause}): remove it, and repeat its `revoke-online` after the restart"))
+        })?;
+        for order in logged_orders {
+            if !orders.contains(&order) {
+                orders.push(order);
+            }
+        }
+    }
+    Ok(orders)
 }
 
 fn describe_unknown_name(name: &str, admitted_names: BTreeSet<&str>) -> String {

@@ -24,7 +24,7 @@ use crate::{OperatorGrant, RevocationKey};
 
 const PREFIX: &str = "qpost-";
 /// The version of every kind of token in 0.1.0.
-const RELEASED_VERSION: u8 = 2;
+pub(crate) const RELEASED_VERSION: u8 = 2;
 const MAX_KIND_BYTES: usize = 32;
 
 /// A value that has a token.

@@ -210,8 +210,10 @@ pub enum Order {
     RevokeOnlineKeysBefore(u64),
     /// States the Unix time in milliseconds at which the organizer issued an online key.
     RegisterOnlineKey(VerifyingKey, u64),
-    /// Refuses every server whose grant has this invitation key.
+    /// Refuses every server whose grant has this invitation key, and removes those that are members.
     RevokeOperatorKey(VerifyingKey),
+    /// Ends the invitation that has this key, like its expiry. Whoever has joined with it stays admitted.
+    RevokeInvitation(VerifyingKey),
 }
 
 impl Signable for Order {

@@ -124,7 +124,13 @@ pub struct RestartExtension {
     pub returning_servers: Vec<ServerAdmission>,
     /// The rows from [`Restart::first_row`] on that too few survivors hold, in ascending order. They become zeros.
     pub voided_rows: Vec<Range<u64>>,
+    /// Lets those join again whom a discarded block has admitted, although their invitations have expired since.
+    pub invitation_extension: Option<InvitationExtension>,
 }
+
+/// A range of expiries, as Unix times in milliseconds, and the numbers of assigned server and client identifiers. Each
+/// invitation with such an identifier and expiry stays valid until the end of the range.
+pub type InvitationExtension = (Range<u64>, u32, u32);
 
 /// What a restart did to the dropbox. A restart that voided several ranges has one record for each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -21,8 +21,10 @@ use qpost_client::{ClientError, Passphrase, PassphraseSource};
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invitation, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
-use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey};
-use qpost_protocol::parameters::{MIN_SERVERS, Parameters, get_max_client_capacity, get_round_quorum, get_threshold};
+use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
+use qpost_protocol::parameters::{
+    MIN_SERVERS, Parameters, derive_capacity_limit, get_max_client_capacity, get_round_quorum, get_threshold,
+};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 use rand::seq::IndexedRandom;
@@ -186,21 +188,31 @@ impl Organizer {
         invitations
     }
 
-    /// Signs another invitation for a server that has lost its own or let it expire.
+    /// Signs another invitation for a server that has lost its own or let it expire. The next revocation order voids the
+    /// earlier one.
     pub fn reissue_server(&mut self, id: ServerId, lifetime: Duration) -> Result<Invitation<ServerId>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
-        self.update_registry(|registry| renew_invitee(registry.get_server_mut(id)?, expiry))?;
+        let seed = self.seed.clone();
+        self.update_registry(|registry| {
+            let replaced = find_replaced_invitation(&seed, id, registry.get_server_mut(id)?, expiry);
+            registry.replaced_invitations.extend(replaced);
+            renew_invitee(registry.get_server_mut(id)?, expiry)
+        })?;
         Ok(self.sign_invitations(&[id], &self.registry.servers).remove(0))
     }
 
-    /// Signs another invitation for a client that has lost its own or let it expire.
+    /// Does the same as [`Self::reissue_server`] for a client.
     pub fn reissue_client(&mut self, id: ClientId, lifetime: Duration) -> Result<Invitation<ClientId>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
+        let seed = self.seed.clone();
         let first_id = self.update_registry(|registry| {
             registry.get_client_mut(id)?;
             let mailboxes = registry.find_mailboxes(id);
+            let first_id = ClientId(mailboxes.start as u32);
+            let replaced = find_replaced_invitation(&seed, first_id, registry.get_client_mut(first_id)?, expiry);
+            registry.replaced_invitations.extend(replaced);
             registry.clients[mailboxes.clone()].iter_mut().try_for_each(|client| renew_invitee(client, expiry))?;
-            Ok(ClientId(mailboxes.start as u32))
+            Ok(first_id)
         })?;
         Ok(self.sign_client_invitations(&[first_id]).remove(0))
     }
@@ -265,9 +277,9 @@ impl Organizer {
     pub fn set_parameters(&mut self, changes: &ParameterChanges) -> Result<OrderFile, AdminError> {
         let mut parameters = self.registry.get_parameters()?.clone();
         let confirmed = self.read_confirmed_parameters()?;
+        // The ledger's threshold is at most this, unless an unconfirmed order has raised it.
+        let max_threshold = confirmed.min_threshold.max(get_threshold(self.registry.servers.len()));
         if changes.min_threshold.is_none() && parameters.threshold_serial > confirmed.serial {
-            // The ledger's threshold is at most this, unless an unconfirmed order has raised it.
-            let max_threshold = confirmed.min_threshold.max(get_threshold(self.registry.servers.len()));
             if self.registry.lowered_threshold.is_some() || parameters.min_threshold < max_threshold {
                 return Err(AdminError::InvalidInput(format!(
                     "an earlier order lets the privacy threshold fall to {}, and may not have been submitted: run `qpost \
@@ -277,19 +289,40 @@ impl Organizer {
             }
             // The ledger refuses such a rise. `threshold_serial` stays, since clients that have missed a fall need it.
             let server_count = self.registry.list_endpoints().len();
-            if get_round_quorum(server_count, parameters.min_threshold.min(server_count)) > server_count {
+            let is_feasible =
+                |threshold: usize| get_round_quorum(server_count, threshold.min(server_count)) <= server_count;
+            if !is_feasible(parameters.min_threshold) {
                 parameters.min_threshold = max_threshold;
             }
+            // Unused identifiers can make that bound too high as well. No unconfirmed order allows a fall here.
+            if !is_feasible(parameters.min_threshold) {
+                (parameters.min_threshold, parameters.threshold_serial) =
+                    (confirmed.min_threshold, confirmed.threshold_serial);
+            }
         }
+        // The ledger refuses a higher capacity, so an earlier order for one must not reach this order.
+        let (member_count, threshold) = self.read_confirmed_size()?;
+        let max_capacity = derive_capacity_limit(member_count, threshold).max(confirmed.client_capacity);
+        if parameters.client_capacity > max_capacity {
+            parameters.client_capacity = self.registry.clients.len().min(max_capacity);
+        }
+        parameters.client_capacity = parameters.client_capacity.max(confirmed.client_capacity);
         let parameters = self.update_registry(|registry| {
             parameters.serial = parameters.serial.saturating_add(1);
             if let Some(threshold) = changes.min_threshold {
                 let pending = registry.lowered_threshold.filter(|_| parameters.threshold_serial > confirmed.serial);
-                registry.lowered_threshold =
-                    pending.into_iter().chain((threshold < parameters.min_threshold).then_some(threshold)).min();
+                let may_fall = threshold < parameters.min_threshold.max(max_threshold);
+                registry.lowered_threshold = pending.into_iter().chain(may_fall.then_some(threshold)).min();
             }
             let invited_count = registry.servers.iter().filter(|server| !server.is_revoked()).count();
             changes.apply_changes(&mut parameters, registry.list_endpoints().len(), invited_count)?;
+            if parameters.client_capacity > max_capacity {
+                return Err(AdminError::InvalidInput(format!(
+                    "client_capacity must be at most {max_capacity} for {member_count} members with privacy threshold \
+                     {threshold}, but is {}; if they have changed, run `qpost network import-members` first",
+                    parameters.client_capacity
+                )));
+            }
             Ok(registry.parameters.insert(parameters).clone())
         })?;
         Ok(self.sign_orders(vec![Order::SetParameters(self.signing_key.sign_value(self.get_network(), parameters))]))
@@ -307,6 +340,20 @@ impl Organizer {
         match self.registry.membership.get_epoch() {
             Some(epoch) => Ok(epoch.parameters.value.clone()),
             None => Ok(self.read_genesis()?.value.parameters.value),
+        }
+    }
+
+    /// Returns the number of members and the privacy threshold of the latest imported epoch, or else of the genesis.
+    fn read_confirmed_size(&self) -> Result<(usize, usize), AdminError> {
+        match self.registry.membership.get_epoch() {
+            Some(epoch) => {
+                let is_member =
+                    |server: &&Invitee| !server.is_absent && (server.has_joined || server.endpoint.is_some());
+                Ok((self.registry.servers.iter().filter(is_member).count(), epoch.threshold))
+            }
+            None => {
+                self.read_genesis().map(|genesis| (genesis.value.servers.len(), genesis.value.signers.value.threshold))
+            }
         }
     }
 
@@ -331,8 +378,8 @@ impl Organizer {
         let (network, endpoints) = (self.get_network(), self.registry.list_endpoints());
         let (mut rng, min_threshold) = (self.environment.entropy.create_rng(), self.get_min_threshold());
         let sign_invitation = |&id: &Id| {
+            let invitation_seed = derive_invitation_seed(&self.seed, id, &invitees[id.to_index()]);
             let Invitee { name, expiry_unix_millis, .. } = invitees[id.to_index()].clone();
-            let invitation_seed = self.seed.derive_secret(Grant::<Id>::DOMAIN, &(id, &name, expiry_unix_millis));
             let invitation_key = SigningKey::from_seed(&invitation_seed).get_verifying_key();
             Invitation {
                 network,
@@ -363,6 +410,27 @@ impl Organizer {
 /// Returns a random bootstrap list, so that new members spread over all servers.
 pub(crate) fn sample_bootstrap(endpoints: &[Endpoint], rng: &mut qpost_runtime::Rng) -> Vec<Endpoint> {
     endpoints.sample(rng, BOOTSTRAP_SERVERS).cloned().collect()
+}
+
+fn derive_invitation_seed<Id: Serialize>(seed: &Secret, id: Id, invitee: &Invitee) -> Secret
+where
+    Grant<Id>: Signable,
+{
+    seed.derive_secret(Grant::<Id>::DOMAIN, &(id, &invitee.name, invitee.expiry_unix_millis))
+}
+
+/// Returns the key and the expiry of the invitation of `invitee`, unless one with `new_expiry_unix_millis` has that key too.
+fn find_replaced_invitation<Id: Serialize>(
+    seed: &Secret,
+    id: Id,
+    invitee: &Invitee,
+    new_expiry_unix_millis: u64,
+) -> Option<(VerifyingKey, u64)>
+where
+    Grant<Id>: Signable,
+{
+    let key = SigningKey::from_seed(&derive_invitation_seed(seed, id, invitee)).get_verifying_key();
+    (invitee.expiry_unix_millis != new_expiry_unix_millis).then_some((key, invitee.expiry_unix_millis))
 }
 
 fn renew_invitee(invitee: &mut Invitee, expiry_unix_millis: u64) -> Result<(), AdminError> {

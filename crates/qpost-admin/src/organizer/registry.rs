@@ -1,6 +1,6 @@
 //! The organizer's record of invitations, and the rules for new ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU8;
 use std::ops::Range;
 
@@ -86,6 +86,8 @@ pub struct Registry {
     pub revoked_operator_keys: BTreeSet<VerifyingKey>,
     /// The lowest value to which an order has let `min_threshold` fall. It counts until an import confirms the latest change.
     pub lowered_threshold: Option<usize>,
+    /// The key and the expiry of each invitation that `reissue` has replaced.
+    pub replaced_invitations: BTreeMap<VerifyingKey, u64>,
 }
 
 impl Registry {
@@ -130,10 +132,14 @@ impl Registry {
     /// Returns an order for each revocation that is signed but not confirmed.
     pub fn list_unconfirmed_revocations(&self) -> Vec<Order> {
         let mut orders = self.list_revocations(Revocation::Signed);
-        // A members file confirms neither kind, so every order repeats them.
+        // A members file confirms none of these kinds, so every order repeats them.
         let cutoff = Some(self.online_key_cutoff_unix_millis).filter(|&unix_millis| unix_millis > 0);
         orders.extend(cutoff.map(Order::RevokeOnlineKeysBefore));
         orders.extend(self.revoked_operator_keys.iter().copied().map(Order::RevokeOperatorKey));
+        let parameters = self.membership.get_epoch().map(|epoch| (&epoch.parameters.value, epoch.first_round));
+        let ledger_unix_millis = parameters.map_or(0, |(parameters, round)| parameters.get_round_time(round, 0.0));
+        let unexpired = self.replaced_invitations.iter().filter(|&(_, &expiry)| expiry >= ledger_unix_millis);
+        orders.extend(unexpired.map(|(&key, _)| Order::RevokeInvitation(key)));
         orders
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qpost_protocol::admission::Order;
 use qpost_protocol::epoch::Epoch;
+use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, get_max_client_capacity};
 use qpost_protocol::restart::{LedgerSummary, Restart, RestartExtension, SurveyPermit};
 use qpost_protocol::{ServerId, ServerSet};
@@ -16,6 +17,8 @@ use crate::order::{Confirmers, OrderFile};
 use crate::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest};
 
 const PERMIT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The time after a restart's signature in which those who joined in a discarded block can join again.
+const REJOIN_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 
 impl Organizer {
     /// Signs the permit to survey the servers for one week.
@@ -23,7 +26,29 @@ impl Organizer {
         self.registry.get_parameters()?;
         let (network, expiry_unix_millis) = (self.get_network(), self.compute_expiry(PERMIT_LIFETIME));
         let permit = self.signing_key.sign_value(network, SurveyPermit { expiry_unix_millis });
-        Ok(SurveyRequest { network, permit, bootstrap: self.registry.list_known_endpoints() })
+        let (_, threshold) = self.read_confirmed_size()?;
+        Ok(SurveyRequest { network, permit, bootstrap: self.registry.list_known_endpoints(), threshold })
+    }
+
+    /// Returns the orders of online keys in `survey` whose targets the registry has not revoked, with the registrations of
+    /// their keys. The ledger checks each against the key's permit.
+    pub fn list_online_orders(&self, survey: &Survey) -> Result<Vec<Signed<Order>>, AdminError> {
+        let mut orders = Vec::new();
+        for order in &survey.online_orders {
+            let is_needed = match &order.value {
+                Order::RevokeClientGrant(target, Some(_)) => {
+                    let client = self.registry.clients.get(target.id.0 as usize);
+                    Some(!client.is_some_and(|client| client.name == target.name && client.is_revoked()))
+                }
+                Order::RegisterOnlineKey(..) => Some(true),
+                _ => None,
+            };
+            let is_needed = is_needed.filter(|_| order.is_authentic(self.get_network())).ok_or_else(|| {
+                AdminError::InvalidInput("the survey has an order that no revocation key of this network signed".into())
+            })?;
+            orders.extend(is_needed.then(|| order.clone()));
+        }
+        Ok(orders)
     }
 
     /// Returns an error that names each operator with more than `threshold` of the `survivors`.
@@ -97,6 +122,7 @@ impl Organizer {
                  in that restart, and repeat the survey".into(),
             ));
         }
+        let online_orders = self.list_online_orders(survey)?;
         let servers = self.registry.servers.iter().zip(0..=u16::MAX);
         let revoked: ServerSet =
             servers.filter(|(server, _)| server.is_revoked()).map(|(_, id)| ServerId(id)).collect();
@@ -127,15 +153,18 @@ impl Organizer {
         // A quorum of the members has every decided block, and so every revocation.
         let revocations =
             [self.registry.list_unconfirmed_revocations(), self.registry.list_revocations(Revocation::Confirmed)];
+        let revocations = revocations.into_iter().flatten().map(|order| self.signing_key.sign_value(network, order));
         let extension = RestartExtension {
-            revocations: revocations
-                .into_iter()
-                .flatten()
-                .filter(|_| !plan.has_consensus_quorum)
-                .map(|order| self.signing_key.sign_value(network, order))
-                .collect(),
+            // The orders of an online key precede the revocation of that key.
+            revocations: online_orders.into_iter().chain(revocations).filter(|_| !plan.has_consensus_quorum).collect(),
             returning_servers: returning.clone().cloned().collect(),
             voided_rows: plan.voided_rows.clone(),
+            invitation_extension: (!plan.has_consensus_quorum).then(|| {
+                let start_unix_millis = survey.ledger.parameters.value.get_round_time(survey.ledger.round, 0.0);
+                let [server_count, client_count] =
+                    [&self.registry.servers, &self.registry.clients].map(|invitees| invitees.len() as u32);
+                (start_unix_millis..self.compute_expiry(REJOIN_LIFETIME), server_count, client_count)
+            }),
         };
         let endpoints = survivors
             .map(|(_, endpoint)| endpoint)

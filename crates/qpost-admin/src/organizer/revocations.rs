@@ -56,7 +56,9 @@ impl Organizer {
             Ok(registry.list_unconfirmed_revocations())
         })?;
         if orders.is_empty() {
-            return Err(AdminError::InvalidInput("there is nothing to revoke".into()));
+            return Err(AdminError::InvalidInput(
+                "there is nothing to revoke: pass --client, --client-id, --server, --operator or --online-keys".into(),
+            ));
         }
         Ok(self.sign_orders(orders))
     }

@@ -348,3 +348,27 @@ fn invitation_allows_a_fall_that_precedes_an_unconfirmed_rise() {
     [1, 3].into_iter().for_each(|threshold| _ = sign_threshold(&mut organizer, Some(threshold)).unwrap());
     assert_eq!(organizer.invite_clients(&split_names("ana"), LIFETIME).unwrap()[0].min_threshold, 1);
 }
+
+#[test]
+fn refused_rise_of_the_threshold_is_left_out_although_many_identifiers_are_unused() {
+    let mut organizer = create_founded_organizer();
+    organizer.invite_servers(&split_names("f g h i j k l m n o"), LIFETIME).unwrap();
+    sign_threshold(&mut organizer, Some(4)).unwrap();
+    assert_eq!(sign_threshold(&mut organizer, None).unwrap(), (2, 0));
+    // With 20 members, 3 is a fall, which clients that have missed it accept only by its `threshold_serial`.
+    [3, 4].into_iter().for_each(|threshold| _ = sign_threshold(&mut organizer, Some(threshold)).unwrap());
+    assert_error(sign_threshold(&mut organizer, None), "may not have been submitted");
+}
+
+#[test]
+fn capacity_that_the_ledger_refuses_is_not_signed_and_reaches_no_later_order() {
+    let mut organizer = Organizer::create(&create_memory_environment()).unwrap();
+    let admissions = admit_servers(&mut organizer, "a a b b c c d d e e f f g g");
+    let changes = ParameterChanges { min_threshold: Some(3), ..Default::default() };
+    organizer.found_network(admissions, &FoundingOptions { changes, ..OPTIONS }).unwrap();
+    let changes = ParameterChanges { client_capacity: Some(15_000), ..Default::default() };
+    assert_error(organizer.set_parameters(&changes), "at most 9362");
+    organizer.registry.parameters.as_mut().unwrap().client_capacity = 15_000;
+    organizer.set_parameters(&ParameterChanges::default()).unwrap();
+    assert_eq!(organizer.registry.get_parameters().unwrap().client_capacity, OPTIONS.client_capacity);
+}

@@ -155,6 +155,9 @@ impl LedgerState {
         self.apply_restart(restart);
         self.apply_activation();
         self.activation.is_epoch_number_stale = true;
+        let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
+        self.activation.invitation_extensions.retain(|(expiries, ..)| expiries.end >= unix_millis);
+        self.activation.invitation_extensions.extend(extension.invitation_extension.clone());
         for revocation in &extension.revocations {
             if self.check_transaction(&Transaction::ApplyOrder(Box::new(revocation.clone())), self.round).is_ok() {
                 self.apply_order(revocation);

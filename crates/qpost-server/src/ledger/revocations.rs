@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use qpost_protocol::admission::{Grant, MAX_NAME_BYTES, Order};
-use qpost_protocol::keys::Signed;
+use qpost_protocol::keys::{Signed, VerifyingKey};
 use qpost_protocol::parameters::get_product_quorum;
 use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::wire::Refusal;
@@ -37,6 +37,33 @@ impl LedgerState {
     pub(super) fn check_server_revocation(&self, target: &Target<ServerId>) -> Result<(), Refusal> {
         check_target(target, self.find_server_grant(target.id))?;
         self.check_server_removal(target.id)
+    }
+
+    fn list_operator_members(&self, key: &VerifyingKey) -> Vec<Target<ServerId>> {
+        let grants = self.members.values().map(|member| &member.admission.grant.value);
+        grants.filter(|grant| grant.invitation_key == *key).map(Into::into).collect()
+    }
+
+    /// Returns whether the operator grant with `key` is revoked, and has no member left.
+    pub(super) fn is_operator_revoked(&self, key: &VerifyingKey) -> bool {
+        self.activation.revoked_operator_keys.contains(key) && self.list_operator_members(key).is_empty()
+    }
+
+    /// The order is allowed again whenever it can remove a further member.
+    pub(super) fn check_operator_revocation(&self, key: &VerifyingKey) -> Result<(), Refusal> {
+        require_condition(self.is_activated(), Refusal::Rejected)?;
+        let is_new = !self.activation.revoked_operator_keys.contains(key);
+        let removals = self.list_operator_members(key).into_iter().map(|target| self.check_server_removal(target.id));
+        removals.fold(require_condition(is_new, Refusal::Rejected), Result::or)
+    }
+
+    pub(super) fn revoke_operator(&mut self, key: &VerifyingKey) {
+        self.activation.revoked_operator_keys.insert(*key);
+        for target in self.list_operator_members(key) {
+            if self.check_server_removal(target.id).is_ok() {
+                self.revoke_server_grant(&target);
+            }
+        }
     }
 
     pub(super) fn check_client_revocation(

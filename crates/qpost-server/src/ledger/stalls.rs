@@ -67,13 +67,16 @@ impl LedgerState {
     }
 
     /// Removes the unresponsive members if the `new` parameters end a stall only without them. t is at least a fifth of
-    /// the members, so they would keep it from falling.
+    /// the members, and at least the members of one operator, so they would keep it from falling.
     pub(super) fn remove_unresponsive_members(&mut self, new: &Parameters) {
         let Some(unresponsive) = self.find_unresponsive_members() else { return };
-        let responsive_count = self.members.len() - unresponsive.len();
-        let has_quorum = |count| get_round_quorum(count, self.get_next_threshold(new, count)) <= responsive_count;
-        let threshold = self.get_next_threshold(new, responsive_count);
-        if threshold < self.threshold && has_quorum(responsive_count) && !has_quorum(self.members.len()) {
+        let mut reduced = self.clone();
+        reduced.remove_members(|id, _| unresponsive.contains(id));
+        let has_quorum = |state: &Self| {
+            get_round_quorum(state.members.len(), state.derive_order_threshold(new)) <= reduced.members.len()
+        };
+        let threshold = reduced.derive_order_threshold(new);
+        if threshold < self.threshold && has_quorum(&reduced) && !has_quorum(self) {
             let removable = self.find_removable_members(threshold);
             self.remove_members(|id, _| removable.contains(id));
         }

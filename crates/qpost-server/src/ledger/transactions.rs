@@ -9,7 +9,7 @@ use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::parameters::{
     MAX_CLIENT_CAPACITY, Parameters, derive_capacity_limit, get_product_quorum, get_round_quorum, get_threshold,
 };
-use qpost_protocol::restart::Restart;
+use qpost_protocol::restart::{InvitationExtension, Restart};
 use qpost_protocol::wire::Refusal;
 
 use super::block::Transaction;
@@ -162,7 +162,7 @@ impl LedgerState {
             Some(_) if member_key.is_some() || !self.activation.pruned_servers.contains(id) => {
                 Err(Refusal::InvitationUsed)
             }
-            _ => self.check_grant(&server.grant.value, round),
+            _ => self.check_grant(&server.grant.value, round, |&(_, server_count, _)| u32::from(id.0) < server_count),
         }
     }
 
@@ -183,7 +183,7 @@ impl LedgerState {
             other.grant.value.invitation_key == client.grant.value.invitation_key
                 && other.keys.value.transport_key == client.keys.value.transport_key
         };
-        match self.check_grant(&client.grant.value, round) {
+        match self.check_grant(&client.grant.value, round, |&(.., client_count)| id.0 < client_count) {
             Err(Refusal::InvitationExpired)
                 if self.is_activated() && self.directory.get_admissions().iter().any(has_same_invitation) =>
             {
@@ -193,10 +193,21 @@ impl LedgerState {
         }
     }
 
-    fn check_grant<Id>(&self, grant: &Grant<Id>, round: Round) -> Result<(), Refusal> {
+    fn check_grant<Id>(
+        &self,
+        grant: &Grant<Id>,
+        round: Round,
+        covers_id: impl Fn(&InvitationExtension) -> bool,
+    ) -> Result<(), Refusal> {
         require_condition(grant.name.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
         let unix_millis = self.get_parameters().get_round_time(round, 0.0);
-        require_condition(unix_millis <= grant.expiry_unix_millis, Refusal::InvitationExpired)
+        let is_replaced = self.activation.revoked_invitation_keys.contains(&grant.invitation_key);
+        let extensions = self.activation.invitation_extensions.iter();
+        let expiry_unix_millis = extensions.filter(|extension| covers_id(extension)).fold(
+            grant.expiry_unix_millis,
+            |expiry, (expiries, ..)| if expiries.contains(&expiry) { expiries.end } else { expiry },
+        );
+        require_condition(unix_millis <= expiry_unix_millis && !is_replaced, Refusal::InvitationExpired)
     }
 
     /// Returns whether `order` is in effect.
@@ -209,7 +220,8 @@ impl LedgerState {
             | Order::ExtendedRestart(Restart { parameters, .. }, _) => parameters.value == self.parameters.value,
             Order::RevokeOnlineKeysBefore(unix_millis) => *unix_millis <= self.activation.online_key_cutoff_unix_millis,
             Order::RegisterOnlineKey(key, _) => self.activation.online_key_times.contains_key(key),
-            Order::RevokeOperatorKey(key) => self.activation.revoked_operator_keys.contains(key),
+            Order::RevokeOperatorKey(key) => self.is_operator_revoked(key),
+            Order::RevokeInvitation(key) => self.activation.revoked_invitation_keys.contains(key),
             _ => self.extension.revoked_targets.contains_target(order),
         }
     }
@@ -222,9 +234,10 @@ impl LedgerState {
             Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
             Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
             Order::ExtendedRestart(..) => self.is_activated() && self.is_restart_order_allowed(order, None),
-            Order::RevokeOnlineKeysBefore(_) | Order::RegisterOnlineKey(..) | Order::RevokeOperatorKey(_) => {
+            Order::RevokeOnlineKeysBefore(_) | Order::RegisterOnlineKey(..) | Order::RevokeInvitation(_) => {
                 self.is_activated()
             }
+            Order::RevokeOperatorKey(key) => return self.check_operator_revocation(key),
             _ if !self.is_upgraded() => false,
             Order::RevokeServerGrant(target) => return self.check_server_revocation(target),
             Order::RevokeClientGrant(target, permit) => {
@@ -248,6 +261,13 @@ impl LedgerState {
     pub(super) fn get_next_threshold(&self, new: &Parameters, member_count: usize) -> usize {
         let kept_threshold = if new.threshold_serial > self.get_parameters().serial { 0 } else { self.threshold };
         kept_threshold.max(new.min_threshold).max(get_threshold(member_count))
+    }
+
+    /// Returns the threshold of the members after an order for the `new` parameters.
+    pub(super) fn derive_order_threshold(&self, new: &Parameters) -> usize {
+        // A lower threshold would let the largest operator alone link senders to recipients.
+        let operator_bound = if self.is_upgraded() { self.count_largest_operator().min(self.threshold) } else { 0 };
+        self.get_next_threshold(new, self.members.len()).max(operator_bound)
     }
 
     /// Returns whether the `new` parameters may replace the current ones in a network of `member_count` members.
@@ -332,17 +352,15 @@ impl LedgerState {
                 _ = Arc::make_mut(&mut self.extension.revoked_targets).online_keys.insert(*key)
             }
             Order::SetParameters(parameters) => {
-                // A lower threshold would let the largest operator alone link senders to recipients.
-                let operator_bound =
-                    if self.is_upgraded() { self.count_largest_operator().min(self.threshold) } else { 0 };
                 self.remove_unresponsive_members(&parameters.value);
-                self.apply_parameters(parameters);
-                self.threshold = self.threshold.max(operator_bound);
+                (self.threshold, self.parameters) =
+                    (self.derive_order_threshold(&parameters.value), parameters.clone());
             }
             Order::Restart(_) | Order::ExtendedRestart(..) => self.apply_restart_order(&order.value),
             Order::RevokeOnlineKeysBefore(unix_millis) => self.activation.online_key_cutoff_unix_millis = *unix_millis,
             Order::RegisterOnlineKey(key, time) => _ = self.activation.online_key_times.insert(*key, *time),
-            Order::RevokeOperatorKey(key) => _ = self.activation.revoked_operator_keys.insert(*key),
+            Order::RevokeOperatorKey(key) => self.revoke_operator(key),
+            Order::RevokeInvitation(key) => _ = self.activation.revoked_invitation_keys.insert(*key),
         }
     }
 }

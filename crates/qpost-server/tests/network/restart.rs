@@ -405,8 +405,13 @@ fn lost_rows_are_resent_and_older_ones_stay_readable() {
     cluster.assert_all_read(30);
 }
 
-/// Returns a network whose restart has discarded the revocation of client 2 by an online key.
-fn discard_online_revocation() -> Cluster {
+fn remove_revocation_log(cluster: &mut Cluster) {
+    let disk = cluster.simulation.get_disk(cluster.organizer_host);
+    disk.list_files("online-revocations/").unwrap().iter().for_each(|name| disk.remove_file(name).unwrap());
+}
+
+/// Returns a network whose restart has discarded the block in which an online key revoked client 2.
+fn discard_online_revocation(prepare_restart: fn(&mut Cluster)) -> Cluster {
     let mut cluster = start_network_with_former_members(15);
     let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
     revoke_online(&mut cluster, key, "client2").unwrap();
@@ -414,6 +419,7 @@ fn discard_online_revocation() -> Cluster {
     cluster.crash_servers(5..16);
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
+    prepare_restart(&mut cluster);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.submit_order(order).unwrap();
     cluster.run_rounds(6);
@@ -421,9 +427,25 @@ fn discard_online_revocation() -> Cluster {
 }
 
 #[test]
+fn restart_keeps_an_online_revocation_whose_key_was_revoked_since() {
+    let mut cluster = discard_online_revocation(|cluster| {
+        let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
+        cluster.network.organizer.revoke_targets(&targets).unwrap();
+    });
+    assert_revoked(&mut cluster, 0, ClientId(2));
+}
+
+#[test]
 #[should_panic(expected = "the revoked client submits")]
+fn restart_keeps_an_online_revocation_whose_servers_and_log_are_lost() {
+    let delivered = discard_online_revocation(remove_revocation_log).servers[0].log.lock().delivered.clone();
+    let (_, latest_clients) = delivered.iter_rounds().next_back().unwrap();
+    assert!(!latest_clients.contains(ClientId(2)), "the revoked client submits");
+}
+
+#[test]
 fn restart_keeps_an_online_revocation_that_only_lost_servers_recorded() {
-    let delivered = discard_online_revocation().servers[0].log.lock().delivered.clone();
+    let delivered = discard_online_revocation(|_| {}).servers[0].log.lock().delivered.clone();
     let (_, latest_clients) = delivered.iter_rounds().next_back().unwrap();
     assert!(!latest_clients.contains(ClientId(2)), "the revoked client submits");
 }
@@ -443,7 +465,7 @@ fn restart_without_a_quorum_never_shortens_the_retention() {
 
 #[test]
 fn client_that_knows_a_discarded_revocation_learns_of_the_next_one() {
-    let mut cluster = discard_online_revocation();
+    let mut cluster = discard_online_revocation(remove_revocation_log);
     let order = cluster.network.organizer.revoke_client(ClientId(1)).unwrap();
     cluster.submit_order(order).unwrap();
     cluster.run_rounds(6);
@@ -481,18 +503,31 @@ fn old_copy_of_the_directory_revokes_the_later_slots_of_an_operator() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced invitation admits a client")]
 fn reissue_voids_the_earlier_invitation() {
     let mut cluster =
         Cluster::start_network(17, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
     let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
-    cluster.network.organizer.reissue_client(ClientId(2), 2000 * ROUND).unwrap();
+    let replacement = cluster.network.organizer.reissue_client(ClientId(2), 2000 * ROUND).unwrap();
+    let order = cluster.network.organizer.revoke_targets(&RevocationTargets::default()).unwrap();
+    cluster.submit_order(order).unwrap();
     let host = cluster.simulation.add_host("client2");
     qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
     cluster.install_client(host);
     cluster.run_rounds(5);
     let delivered = cluster.servers[0].log.lock().delivered.clone();
     assert!(delivered.iter().all(|id| id.client != ClientId(2)), "the replaced invitation admits a client");
+
+    let host = cluster.simulation.add_host("replacement");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &replacement).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(5);
+    // A client that has joined keeps its admission.
+    cluster.network.organizer.reissue_client(ClientId(2), 3000 * ROUND).unwrap();
+    let order = cluster.network.organizer.revoke_targets(&RevocationTargets::default()).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)));
 }
 
 #[test]
@@ -560,4 +595,49 @@ fn monitor_finds_replaced_servers_before_its_membership_expires() {
         }
     }
     assert_eq!(query_health(&mut cluster, decode(&bytes).unwrap(), None).unwrap().report_count, 10);
+}
+
+#[test]
+fn old_copy_of_the_directory_removes_a_later_slot_that_has_joined() {
+    let mut cluster = Cluster::start_network(21, 12, ParameterChanges::default());
+    let organizer = &mut cluster.network.organizer;
+    organizer.invite_operators(&[("college".into(), 1)]).unwrap();
+    let old_registry = organizer.get_registry().clone();
+    let grant = organizer.invite_operators(&[("college".into(), 2)]).unwrap().remove(0);
+    organizer.restore_registry(old_registry).unwrap();
+    let order = organizer.revoke_targets(&RevocationTargets { operators: vec![ServerId(12)], ..Default::default() });
+    cluster.add_slot_server(&grant.select_slot(Some(ServerId(13))).unwrap());
+    cluster.wait_for_status(0, 10, |status| status.member_count == 13);
+    cluster.submit_order(order.unwrap()).unwrap();
+    cluster.run_rounds(2);
+    assert_eq!(cluster.get_status(0).member_count, 12);
+}
+
+#[test]
+fn client_of_a_discarded_block_joins_again_after_its_invitation_has_expired() {
+    let mut cluster = start_network_with_former_members(22);
+    let changes = ParameterChanges { client_capacity: Some(6), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).unwrap();
+    let start_client = |cluster: &mut Cluster, name: &str, lifetime, delay_rounds| {
+        let invitation = cluster.network.organizer.invite_clients(&[name.into()], lifetime).unwrap().remove(0);
+        let host = cluster.simulation.add_host(name);
+        qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+        cluster.run_rounds(delay_rounds);
+        cluster.install_client(host);
+    };
+    start_client(&mut cluster, "client3", 6 * ROUND, 3);
+    cluster.send_text(3, 0);
+    cluster.assert_all_read(10);
+    cluster.crash_servers(5..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    // An invitation from after the restart still expires.
+    start_client(&mut cluster, "client4", ROUND, 3);
+    cluster.run_rounds(10);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    let (_, clients) = delivered.iter_rounds().next_back().unwrap();
+    assert_eq!([3, 4].map(|id| clients.contains(ClientId(id))), [true, false]);
 }

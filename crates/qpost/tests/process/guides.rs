@@ -45,6 +45,7 @@ impl Deployment {
         });
         let mut command = Command::new("sh");
         command.args(["-c", &line.replacen("qpost", "exec \"$0\"", 1), PROGRAM]).current_dir(self.get_directory(host));
+        command.env("XDG_STATE_HOME", self.get_directory(host).join("state"));
         if host == "office" {
             command.envs([("QPOST_PASSPHRASE", "guide"), ("QPOST_NEW_PASSPHRASE", "guide")]);
         }

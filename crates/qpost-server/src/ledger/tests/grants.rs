@@ -113,6 +113,16 @@ fn operator_exceeds_the_threshold_neither_by_a_join_nor_by_an_order() {
 }
 
 #[test]
+fn operator_that_has_vanished_does_not_keep_the_threshold_of_a_stall() {
+    let mut state = create_genesis_state(15);
+    (15..18).for_each(|slot| assign_slot(&mut state, slot, slot, 1).unwrap());
+    state.run_rounds(5, &create_set(6..18));
+    state.run_probe(6..15);
+    state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(2))))).unwrap();
+    assert_eq!((state.members.len(), state.threshold), (9, 2));
+}
+
+#[test]
 fn revocation_affects_only_the_name_in_it() {
     let mut state = create_genesis_state(10);
     let create_revocation = |id, name| Order::RevokeClientGrant(create_target(ClientId(id), name), None);

@@ -234,7 +234,6 @@ pub struct SheetArgs {
 }
 
 #[derive(Args)]
-#[group(required = true, multiple = true)]
 pub struct RevokeArgs {
     /// The id of a server or slot, as `network list` shows it
     #[arg(long, value_name = "ID")]

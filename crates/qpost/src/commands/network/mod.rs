@@ -83,7 +83,7 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
                 Target::Server(id) => encode_token(&organizer.reissue_server(id, invitation.get_lifetime())?),
                 Target::Client(id) => encode_token(&organizer.reissue_client(id, invitation.get_lifetime())?),
             };
-            Ok((token, "The earlier invitation stays valid until it expires; the first one used is admitted.".into()))
+            Ok((token, "To void the earlier invitation, sign an order with `qpost network revoke`, which needs no target, and submit it.".into()))
         }),
         NetworkCommand::Revoke { signing, targets } => {
             write_signed(&signing, |organizer| orders::sign_revocation(organizer, &targets))
@@ -209,6 +209,9 @@ fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<
         }
     };
     if let Err(error) = result {
+        if args.output.as_deref().is_some_and(Path::exists) {
+            return Err(error.context("the output file exists and its tokens are recorded, but it may not be durable"));
+        }
         if *organizer.get_registry() != old_registry {
             let context = format!("the directory records the tokens, although they were not written ({error:#})");
             organizer.restore_registry(old_registry).context(context)?;

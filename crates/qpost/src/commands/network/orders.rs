@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use qpost_admin::{
     Confirmers, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, describe_order, encode_token,
-    list_remaining_namesakes, load_token, submit_order,
+    list_remaining_namesakes, load_token, open_environment, submit_order,
 };
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, ServerId};
@@ -13,7 +13,7 @@ use qpost_protocol::{ClientId, ServerId};
 use super::arguments::RevokeArgs;
 use super::{ORDER_REMARK, create_diskless_environment, warn_of_operator_limit};
 use crate::commands::run_interruptibly;
-use crate::output::{print_line, start_spinner};
+use crate::output::{print_line, print_remark, start_spinner};
 
 /// Returns the order and its remark.
 pub fn sign_revocation(organizer: &mut Organizer, args: &RevokeArgs) -> Result<(String, String)> {
@@ -57,7 +57,20 @@ pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> R
     if let Some(path) = members {
         key.credential.load_membership(&path)?;
     }
-    submit_file(&run_interruptibly(key.revoke_clients(&create_diskless_environment(), names))?)
+    let directory = find_state_directory().context("neither XDG_STATE_HOME nor HOME is set");
+    let environment = directory.and_then(|directory| Ok(open_environment(&directory)?)).unwrap_or_else(|error| {
+        print_remark(format!(
+            "warning: cannot log the revocation for a restart ({error}): run `qpost network import-members` soon"
+        ));
+        create_diskless_environment()
+    });
+    submit_file(&run_interruptibly(key.revoke_clients(&environment, names))?)
+}
+
+/// Returns the directory that holds this user's log of `revoke-online`.
+pub fn find_state_directory() -> Option<PathBuf> {
+    let state_home = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    Some(state_home.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("qpost"))
 }
 
 pub fn run_submit(order: &str, members: Option<PathBuf>) -> Result<()> {

@@ -1,18 +1,17 @@
 //! `qpost network restart`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Subcommand;
 use qpost_admin::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest, survey_network};
-use qpost_admin::{OrderFile, Organizer, OutputFile, describe_order, encode_token, load_token};
+use qpost_admin::{OrderFile, Organizer, OutputFile, describe_order, encode_token, load_token, open_environment};
+use qpost_protocol::admission::Order;
 use qpost_protocol::parameters::get_round_quorum;
-use qpost_runtime::{Environment, MemoryDisk};
 
 use super::arguments::SigningArgs;
-use super::orders::describe_parameters;
-use super::{ORDER_REMARK, write_signed};
+use super::orders::{describe_parameters, find_state_directory};
+use super::{ORDER_REMARK, create_diskless_environment, write_signed};
 use crate::commands::run_interruptibly;
 use crate::output::{print_line, start_spinner};
 
@@ -55,7 +54,10 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
         RestartCommand::Survey { request, output } => {
             let (request, output): (SurveyRequest, _) = (load_token(&request)?, OutputFile::create(&output)?);
             let spinner = start_spinner("Surveying the servers");
-            let environment = Environment::from_disk(Arc::new(MemoryDisk::new()));
+            let environment = match find_state_directory().filter(|directory| directory.exists()) {
+                Some(directory) => open_environment(&directory)?,
+                None => create_diskless_environment(),
+            };
             let survey = run_interruptibly(survey_network(&environment, &request))?;
             drop(spinner);
             output.commit_content(&format!("{}\n", encode_token(&survey)))?;
@@ -77,13 +79,13 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
                     is_trusting_large_operators: trust_large_operators,
                 };
                 let (order, plan) = organizer.restart_network(&survey, &options)?;
-                Ok((encode_token(&order), describe_plan(organizer, &survey, &plan, &order)))
+                Ok((encode_token(&order), describe_plan(organizer, &survey, &plan, &order)?))
             })
         }
     }
 }
 
-fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, file: &OrderFile) -> String {
+fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, file: &OrderFile) -> Result<String> {
     let (ledger, row_count) = (&survey.ledger, plan.count_lost_rows(&survey.ledger));
     let later_epoch = organizer.find_later_epoch(ledger);
     let staying_count = ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id)).count();
@@ -144,10 +146,17 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
                 ledger.round
             ),
         });
+        lines.push("Invitations: those that were valid in that round stay valid for 30 days, so that later members can join again.".into());
         if !organizer.get_registry().online_keys.is_empty() {
-            lines.push(format!("Repeat each `revoke-online` since round {} that you have not imported.", ledger.round));
+            lines.push(format!(
+                "Repeat each `revoke-online` since round {} that you have not imported, unless it is listed below.",
+                ledger.round
+            ));
         }
-        let revocations = organizer.get_registry().list_unconfirmed_revocations();
+        let online_orders = organizer.list_online_orders(survey)?.into_iter().map(|order| order.value);
+        let mut revocations =
+            Vec::from_iter(online_orders.filter(|order| matches!(order, Order::RevokeClientGrant(..))));
+        revocations.extend(organizer.get_registry().list_unconfirmed_revocations());
         lines.extend(revocations.iter().map(|order| format!("Includes {}.", describe_order(order))));
     }
     if plan.is_reencoding_needed {
@@ -156,5 +165,5 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
         );
     }
     lines.push(ORDER_REMARK.into());
-    lines.join("\n")
+    Ok(lines.join("\n"))
 }
