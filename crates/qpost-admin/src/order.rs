@@ -77,7 +77,9 @@ pub fn describe_order(order: &Order) -> String {
         Order::RevokeServerGrant(target) => format!("the revocation of server {} of {:?}", target.id, target.name),
         Order::RevokeClientGrant(target, _) => format!("the revocation of client {:?} (id {})", target.name, target.id),
         Order::RevokeOnlineKey(_) => "the revocation of an online key".into(),
-        Order::RevokeOnlineKeysBefore(_) => "the revocation of every earlier online key".into(),
+        Order::RevokeOnlineKeysBefore(_) => {
+            "the revocation of every earlier online key and monitoring credential".into()
+        }
         Order::RevokeOperatorKey(_) => "the revocation of an operator grant".into(),
         Order::RevokeInvitation(_) => "the revocation of a replaced invitation".into(),
         Order::RegisterOnlineKey(..) => "the registration of the revocation key".into(),

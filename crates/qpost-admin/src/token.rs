@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use crate::error::AdminError;
 use crate::files::read_text;
 use crate::monitor::{MembersFile, MonitorCredential};
-use crate::order::OrderFile;
+use crate::order::{Confirmers, OrderFile};
 use crate::token_search::{Candidate, find_candidates};
 use crate::{OperatorGrant, RevocationKey};
 
@@ -77,7 +77,27 @@ impl Token for Signed<Genesis> {
 
 impl Token for OrderFile {
     const KIND: &'static str = "order";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
+
+    fn encode_current(&self) -> Vec<u8> {
+        let registration = match &self.confirmers {
+            Confirmers::Membership(credential) => credential.registration.as_ref(),
+            Confirmers::Survivors { .. } => None,
+        };
+        encode_record(Self::VERSION, &(self, registration))
+    }
+
+    /// Also decodes version 3, of 0.2.0.
+    fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
+        if let Some(&version @ 3) = record.first() {
+            return decode_record(version, record);
+        }
+        let (mut file, registration): (Self, _) = decode_record(Self::VERSION, record)?;
+        if let Confirmers::Membership(credential) = &mut file.confirmers {
+            credential.registration = registration;
+        }
+        Ok(file)
+    }
 
     fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
         let (network, order, confirmers) = decode_record(RELEASED_VERSION, record)?;
@@ -93,6 +113,15 @@ impl Token for RevocationKey {
     const KIND: &'static str = "revocation-key";
     const VERSION: u8 = 3;
 
+    fn encode_current(&self) -> Vec<u8> {
+        encode_record(Self::VERSION, &(self, &self.credential.registration))
+    }
+
+    fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
+        let (key, registration): (Self, _) = decode_record(Self::VERSION, record)?;
+        Ok(Self { credential: MonitorCredential { registration, ..key.credential }, ..key })
+    }
+
     fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
         let (permit, seed, credential) = decode_record(RELEASED_VERSION, record)?;
         Ok(Self { permit, seed, credential, registration: None })
@@ -104,11 +133,15 @@ impl Token for MonitorCredential {
     const VERSION: u8 = 3;
 
     fn encode_current(&self) -> Vec<u8> {
-        encode_record(Self::VERSION, &(self, &self.anchor))
+        encode_record(Self::VERSION, &(self, &self.anchor, &self.registration))
     }
 
     fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
-        decode_record(Self::VERSION, record).map(|(credential, anchor)| Self { anchor, ..credential })
+        decode_record(Self::VERSION, record).map(|(credential, anchor, registration)| Self {
+            anchor,
+            registration,
+            ..credential
+        })
     }
 }
 

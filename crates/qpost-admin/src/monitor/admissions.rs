@@ -48,7 +48,8 @@ async fn download_admissions(
     endpoint: &Endpoint,
 ) -> Option<AdmissionList> {
     let credentials = Credentials { network: credential.network, secret: credential.secret.clone() };
-    let hello = encode(&Hello::Query(Query::ListAdmissions(credential.permit.clone())));
+    let hello =
+        encode(&Hello::Query(Query::ListAdmissions(credential.permit.clone(), credential.registration.clone())));
     let (_sender, mut receiver) =
         connect(environment, &credentials, endpoint, &hello, &Traffic::default()).await.ok()?.split();
     decode(&receiver.receive_frame(MAX_SNAPSHOT_BYTES).await.ok()?).ok()

@@ -6,14 +6,14 @@ use std::path::Path;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::ChainError;
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Signed};
-use qpost_protocol::query::{AdmissionList, MonitorPermit};
+use qpost_protocol::query::{AdmissionList, MonitorPermit, MonitorRegistration};
 use serde::{Deserialize, Serialize};
 
 use super::{MembersFile, Membership};
 use crate::error::AdminError;
 use crate::token::load_token;
 
-/// Lets its holder read the membership and the servers' health reports until it expires.
+/// Lets its holder read the membership and the servers' health reports until it expires or is revoked.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MonitorCredential {
     /// The organizer's public key.
@@ -29,6 +29,9 @@ pub struct MonitorCredential {
     /// The organizer's signature of the state from which `membership` started. Only the credential's own token has it.
     #[serde(skip)]
     pub anchor: Option<Signed<Membership>>,
+    /// Exempts the credential from earlier revocations of all online keys. A token carries it after the other fields.
+    #[serde(skip)]
+    pub registration: Option<Box<Signed<MonitorRegistration>>>,
 }
 
 impl fmt::Debug for MonitorCredential {

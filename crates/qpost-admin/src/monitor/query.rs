@@ -12,7 +12,7 @@ use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::ExchangeKey;
 use qpost_protocol::query::{HealthReport, MonitorAnswer, Query};
-use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES};
+use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal};
 use qpost_runtime::Environment;
 
 use super::credential::MonitorCredential;
@@ -116,6 +116,7 @@ impl Answers {
                 self.0.insert(key.clone(), None);
                 let query = Query::Monitor {
                     permit: credential.permit.clone(),
+                    registration: credential.registration.clone(),
                     next_position: credential.membership.get_verifier().get_next_position(),
                     known_height: credential.membership.get_height(),
                 };
@@ -141,6 +142,14 @@ impl Answers {
             }
             self.0.insert(key, Some(answer));
         }
+    }
+
+    /// Returns whether more than `threshold` servers refuse the credential as revoked, and fewer accept it.
+    fn is_revoked(&self, threshold: usize) -> bool {
+        let (answers, refusal) = (self.0.values().flatten(), Refusal::Revoked.to_string());
+        let report_count = answers.clone().filter(|answer| matches!(answer, Answer::Report { .. })).count();
+        answers.filter(|answer| matches!(answer, Answer::Failure(cause) if *cause == refusal)).count()
+            > threshold.max(report_count)
     }
 
     fn describe_failure(&self) -> String {
@@ -194,6 +203,9 @@ pub(crate) async fn run_health_query(
         {
             answers.query_servers(environment, credential, vec![endpoint]).await;
         }
+    }
+    if answers.is_revoked(credential.membership.get_epoch().map_or(0, |epoch| epoch.threshold)) {
+        return Err(AdminError::InvalidInput("the token is revoked, like all that precede `qpost network revoke --online-keys`: ask the organizer to sign a new one".into()));
     }
     let epoch = credential
         .membership

@@ -152,7 +152,7 @@ impl Cluster {
                                 EpochProof { elements: elements.take(2).cloned().collect(), certificate: None, epoch };
                             encode(&MonitorAnswer::Ok((create_report(), Some(page))))
                         }
-                        Hello::Query(Query::ListAdmissions(_)) => Vec::new(),
+                        Hello::Query(Query::ListAdmissions(..)) => Vec::new(),
                         _ => panic!("the initiator is neither a monitor nor the bearer of an order"),
                     };
                     _ = inbound.connection.split().0.send_frame(&answer).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qpost_protocol::admission::Grant;
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signable, Signed, SigningKey};
-use qpost_protocol::query::{AdmissionList, MonitorPermit};
+use qpost_protocol::query::{AdmissionList, MonitorPermit, MonitorRegistration};
 use qpost_protocol::revocation::Target;
 
 use super::operators::derive_operator_seed;
@@ -20,8 +20,11 @@ impl Organizer {
         let secret = ExchangeSecret(Secret::generate(&mut self.environment.entropy.create_rng()));
         let permit =
             MonitorPermit { transport_key: secret.get_public_key(), expiry_unix_millis: self.compute_expiry(lifetime) };
+        let registration =
+            MonitorRegistration { transport_key: permit.transport_key, unix_millis: self.get_registration_time() };
         MonitorCredential {
             network,
+            registration: Some(Box::new(self.signing_key.sign_value(network, registration))),
             permit: self.signing_key.sign_value(network, permit),
             secret,
             bootstrap: self.registry.list_known_endpoints(),

@@ -23,7 +23,7 @@ pub struct RevocationTargets {
     pub operators: Vec<ServerId>,
     /// Clients, each with all of its mailboxes.
     pub clients: Vec<ClientId>,
-    /// Whether it revokes every online key.
+    /// Whether it revokes every online key and monitoring credential.
     pub has_online_keys: bool,
 }
 
@@ -73,6 +73,11 @@ impl Organizer {
         self.revoke_targets(&RevocationTargets { clients: vec![id], ..Default::default() })
     }
 
+    /// Returns the Unix time in milliseconds with which a new key escapes every earlier revocation of the online keys.
+    pub(super) fn get_registration_time(&self) -> u64 {
+        self.environment.clock.get_unix_millis().max(self.registry.online_key_cutoff_unix_millis)
+    }
+
     /// Generates an online key that may revoke `max_order_count` mailboxes within `lifetime`.
     pub fn authorize_revoker(&mut self, max_order_count: u32, lifetime: Duration) -> Result<RevocationKey, AdminError> {
         let seed = Secret::generate(&mut self.environment.entropy.create_rng());
@@ -83,8 +88,7 @@ impl Organizer {
         })?;
         let permit = RevocationPermit { key, expiry_unix_millis: self.compute_expiry(lifetime), max_order_count };
         let permit = self.signing_key.sign_value(self.get_network(), permit);
-        let unix_millis = self.environment.clock.get_unix_millis().max(self.registry.online_key_cutoff_unix_millis);
-        let registration = Order::RegisterOnlineKey(key, unix_millis);
+        let registration = Order::RegisterOnlineKey(key, self.get_registration_time());
         let registration = Some(self.signing_key.sign_value(self.get_network(), registration));
         Ok(RevocationKey { permit, seed, registration, credential: self.authorize_monitor(lifetime) })
     }

@@ -5,7 +5,9 @@ use qpost_protocol::chain::{ChainPosition, EpochProof};
 use qpost_protocol::codec::encode;
 use qpost_protocol::delegation::ServerCredential;
 use qpost_protocol::keys::{ExchangeKey, Signed};
-use qpost_protocol::query::{MonitorAnswer, MonitorPermit, ProbeAnswer, Query, SignerProof, SignerTransportKey};
+use qpost_protocol::query::{
+    MonitorAnswer, MonitorPermit, MonitorRegistration, ProbeAnswer, Query, SignerProof, SignerTransportKey,
+};
 use qpost_protocol::wire::Refusal;
 
 use super::Inbound;
@@ -30,6 +32,21 @@ fn is_monitor_authentic(inbound: &Inbound, remote_key: ExchangeKey, permit: &Sig
     permit.value.transport_key == remote_key
         && inbound.context.environment.clock.get_unix_millis() <= permit.value.expiry_unix_millis
         && permit.is_signed_by(network, &network)
+}
+
+fn is_monitor_revoked(
+    inbound: &Inbound,
+    remote_key: ExchangeKey,
+    registration: Option<&Signed<MonitorRegistration>>,
+) -> bool {
+    let (network, cutoff) =
+        (inbound.context.identity.network, inbound.context.get_view().state.activation.online_key_cutoff_unix_millis);
+    let is_later = |registration: &Signed<MonitorRegistration>| {
+        registration.value.transport_key == remote_key
+            && registration.value.unix_millis >= cutoff
+            && registration.is_signed_by(network, &network)
+    };
+    cutoff > 0 && !registration.is_some_and(is_later)
 }
 
 fn answer_probe(inbound: &Inbound, server: &ServerCredential) -> ProbeAnswer {
@@ -83,17 +100,22 @@ pub async fn serve_query(
             has_quota(Resource::Probe(server.admission.get_id())).then_some(()).ok_or(InboundError::OverQuota)?;
             encode(&send_introduction(&inbound.context, &server.admission.keys.value.endpoint).await)
         }
-        Query::Monitor { permit, next_position, known_height }
+        Query::Monitor { permit, registration, next_position, known_height }
             if is_monitor_authentic(inbound, remote_key, &permit) =>
         {
             let has_quota = has_quota(Resource::Monitor(remote_key));
-            encode(&if has_quota {
+            encode(&if is_monitor_revoked(inbound, remote_key, registration.as_deref()) {
+                Err(Refusal::Revoked)
+            } else if has_quota {
                 answer_monitor(inbound, next_position, known_height).await
             } else {
                 Err(Refusal::OverQuota)
             })
         }
-        Query::ListAdmissions(permit) if is_monitor_authentic(inbound, remote_key, &permit) => {
+        Query::ListAdmissions(permit, registration)
+            if is_monitor_authentic(inbound, remote_key, &permit)
+                && !is_monitor_revoked(inbound, remote_key, registration.as_deref()) =>
+        {
             has_quota(Resource::Monitor(remote_key)).then_some(()).ok_or(InboundError::OverQuota)?;
             encode(&inbound.context.get_view().state.build_admission_list())
         }

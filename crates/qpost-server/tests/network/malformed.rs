@@ -367,9 +367,14 @@ fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic(
     let monitor = organizer.authorize_monitor(1000 * ROUND);
     let hellos = [
         Hello::Orders(organizer.set_parameters(&ParameterChanges::default()).unwrap().orders),
-        Hello::Query(Query::ListAdmissions(monitor.permit.clone())),
+        Hello::Query(Query::ListAdmissions(monitor.permit.clone(), monitor.registration.clone())),
         Hello::Survey(organizer.request_survey().unwrap().permit),
-        Hello::Query(Query::Monitor { permit: monitor.permit, next_position: Default::default(), known_height: None }),
+        Hello::Query(Query::Monitor {
+            permit: monitor.permit,
+            registration: monitor.registration,
+            next_position: Default::default(),
+            known_height: None,
+        }),
         Hello::Client(ClientId(0)),
         Hello::JoiningClient(Box::new(cluster.network.genesis.value.clients[0].clone())),
         Hello::JoiningServer(Box::new((*admission).clone().into())),

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use qpost_admin::monitor::{Monitor, MonitorCredential, NetworkHealth};
 use qpost_admin::restart::{RestartOptions, RestartPlan, survey_network};
-use qpost_admin::{AdminError, OrderFile, ParameterChanges, RevocationKey, RevocationTargets};
+use qpost_admin::{
+    AdminError, OrderFile, ParameterChanges, RevocationKey, RevocationTargets, decode_token, encode_token,
+};
 use qpost_client::Protected;
 use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
 use qpost_protocol::admission::{Endpoint, Order};
@@ -531,7 +533,6 @@ fn reissue_voids_the_earlier_invitation() {
 }
 
 #[test]
-#[should_panic(expected = "the old credential still reads the status")]
 fn monitoring_credential_can_be_revoked() {
     let mut cluster = Cluster::start_network(18, 10, ParameterChanges::default());
     let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
@@ -540,6 +541,15 @@ fn monitoring_credential_can_be_revoked() {
         cluster.network.organizer.revoke_targets(&RevocationTargets { has_online_keys: true, ..Default::default() });
     cluster.submit_order(order.unwrap()).unwrap();
     assert!(query_health(&mut cluster, credential, None).is_err(), "the old credential still reads the status");
+
+    // Each kind of later token keeps its registration.
+    let organizer = &mut cluster.network.organizer;
+    let credential = decode_token(&encode_token(&organizer.authorize_monitor(1000 * ROUND))).unwrap();
+    let key = decode_token(&encode_token(&organizer.authorize_revoker(1, 1000 * ROUND).unwrap())).unwrap();
+    let order = decode_token(&encode_token(&organizer.revoke_client(ClientId(0)).unwrap())).unwrap();
+    query_health(&mut cluster, credential, None).unwrap();
+    revoke_online(&mut cluster, key, "client1").unwrap();
+    cluster.submit_order(order).unwrap();
 }
 
 #[test]

@@ -247,7 +247,7 @@ pub struct RevokeArgs {
     /// The id of a client, as `network list` shows it
     #[arg(long, value_name = "ID")]
     pub client_id: Vec<u32>,
-    /// Revoke every key of `authorize-revoker`
+    /// Revoke every earlier key of `authorize-revoker` and `authorize-monitor`
     #[arg(long)]
     pub online_keys: bool,
 }
