@@ -343,14 +343,11 @@ impl Organizer {
         }
     }
 
-    /// Returns the number of members and the privacy threshold of the latest imported epoch, or else of the genesis.
+    /// Returns the number of members and the privacy threshold at the latest import, or else in the genesis.
     fn read_confirmed_size(&self) -> Result<(usize, usize), AdminError> {
         match self.registry.membership.get_epoch() {
-            Some(epoch) => {
-                let is_member =
-                    |server: &&Invitee| !server.is_absent && (server.has_joined || server.endpoint.is_some());
-                Ok((self.registry.servers.iter().filter(is_member).count(), epoch.threshold))
-            }
+            Some(epoch) if self.registry.member_count == 0 => Ok((epoch.holders.len(), epoch.threshold)),
+            Some(epoch) => Ok((self.registry.member_count, epoch.threshold)),
             None => {
                 self.read_genesis().map(|genesis| (genesis.value.servers.len(), genesis.value.signers.value.threshold))
             }
@@ -419,18 +416,19 @@ where
     seed.derive_secret(Grant::<Id>::DOMAIN, &(id, &invitee.name, invitee.expiry_unix_millis))
 }
 
-/// Returns the key and the expiry of the invitation of `invitee`, unless one with `new_expiry_unix_millis` has that key too.
+/// Returns the key, name and expiry of the invitation of `invitee`, unless `new_expiry_unix_millis` gives the same key.
 fn find_replaced_invitation<Id: Serialize>(
     seed: &Secret,
     id: Id,
     invitee: &Invitee,
     new_expiry_unix_millis: u64,
-) -> Option<(VerifyingKey, u64)>
+) -> Option<(VerifyingKey, (String, u64))>
 where
     Grant<Id>: Signable,
 {
     let key = SigningKey::from_seed(&derive_invitation_seed(seed, id, invitee)).get_verifying_key();
-    (invitee.expiry_unix_millis != new_expiry_unix_millis).then_some((key, invitee.expiry_unix_millis))
+    (invitee.expiry_unix_millis != new_expiry_unix_millis)
+        .then(|| (key, (invitee.name.clone(), invitee.expiry_unix_millis)))
 }
 
 fn renew_invitee(invitee: &mut Invitee, expiry_unix_millis: u64) -> Result<(), AdminError> {

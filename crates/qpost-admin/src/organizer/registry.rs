@@ -86,8 +86,10 @@ pub struct Registry {
     pub revoked_operator_keys: BTreeSet<VerifyingKey>,
     /// The lowest value to which an order has let `min_threshold` fall. It counts until an import confirms the latest change.
     pub lowered_threshold: Option<usize>,
-    /// The key and the expiry of each invitation that `reissue` has replaced.
-    pub replaced_invitations: BTreeMap<VerifyingKey, u64>,
+    /// The key of each invitation that `reissue` has replaced, with its name and expiry.
+    pub replaced_invitations: BTreeMap<VerifyingKey, (String, u64)>,
+    /// The number of members in the latest imported file, or 0. Its epoch may still have key holders that have left.
+    pub member_count: usize,
 }
 
 impl Registry {
@@ -138,8 +140,14 @@ impl Registry {
         orders.extend(self.revoked_operator_keys.iter().copied().map(Order::RevokeOperatorKey));
         let parameters = self.membership.get_epoch().map(|epoch| (&epoch.parameters.value, epoch.first_round));
         let ledger_unix_millis = parameters.map_or(0, |(parameters, round)| parameters.get_round_time(round, 0.0));
-        let unexpired = self.replaced_invitations.iter().filter(|&(_, &expiry)| expiry >= ledger_unix_millis);
-        orders.extend(unexpired.map(|(&key, _)| Order::RevokeInvitation(key)));
+        let is_active = |name: &str| {
+            self.servers.iter().chain(&self.clients).any(|invitee| invitee.name == name && invitee.is_active())
+        };
+        let usable = self
+            .replaced_invitations
+            .iter()
+            .filter(|(_, (name, expiry))| *expiry >= ledger_unix_millis && is_active(name));
+        orders.extend(usable.map(|(&key, _)| Order::RevokeInvitation(key)));
         orders
     }
 

@@ -637,6 +637,7 @@ fn client_of_a_discarded_block_joins_again_after_its_invitation_has_expired() {
         cluster.install_client(host);
     };
     start_client(&mut cluster, "client3", 6 * ROUND, 3);
+    cluster.run_rounds(3);
     cluster.send_text(3, 0);
     cluster.assert_all_read(10);
     cluster.crash_servers(5..16);
