@@ -71,5 +71,16 @@ fn read_variable(variable: &str, is_new: bool) -> Result<Option<Zeroizing<String
         let message = format!("{} has several lines; put the whole passphrase on one line", path.display());
         return Err(ClientError::PassphraseInput(message));
     }
-    Ok(Some(Zeroizing::new(content.lines().next().unwrap_or_default().to_owned())))
+    let line = content.lines().next().unwrap_or_default();
+    // Nobody would type these invisible characters at the prompt.
+    if is_new
+        && (line.contains('\r') || line.trim_start_matches('\u{feff}').trim() != line.trim_start_matches('\u{feff}'))
+    {
+        let message = format!(
+            "the passphrase in {} has a carriage return, or starts or ends with a space; remove that",
+            path.display()
+        );
+        return Err(ClientError::PassphraseInput(message));
+    }
+    Ok(Some(Zeroizing::new(line.to_owned())))
 }

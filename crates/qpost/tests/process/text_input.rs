@@ -101,6 +101,9 @@ fn passphrase_file_is_used_whole_or_refused() {
             .unwrap()
     };
     assert!(String::from_utf8_lossy(&set_passphrase("maple\norbit\n").stderr).contains("one line"));
+    for content in ["maple orbit \r\n", "maple\rorbit\r"] {
+        assert!(String::from_utf8_lossy(&set_passphrase(content).stderr).contains("ends with a space"), "{content:?}");
+    }
     assert!(set_passphrase("\u{feff}maple orbit\r\n\r\n").status.success());
     for (variable, value) in [("QPOST_PASSPHRASE", "maple orbit"), ("QPOST_PASSPHRASE_FILE", "words")] {
         run_successfully(create_command(root, "inbox --dir client").env(variable, value));
