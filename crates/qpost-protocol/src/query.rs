@@ -31,6 +31,19 @@ impl Signable for MonitorPermit {
     const DOMAIN: &'static str = "monitor permit";
 }
 
+/// The organizer's statement of when it signed a [`MonitorPermit`]. A permit of 0.2.0 has none, and counts as the oldest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MonitorRegistration {
+    /// The key in the permit.
+    pub transport_key: ExchangeKey,
+    /// The Unix time. A revocation of the online keys before a later time ends the permit.
+    pub unix_millis: u64,
+}
+
+impl Signable for MonitorRegistration {
+    const DOMAIN: &'static str = "monitor registration";
+}
+
 /// An initiator's only question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
@@ -40,6 +53,8 @@ pub enum Query {
     Monitor {
         /// The permit of the connection's static key.
         permit: Signed<MonitorPermit>,
+        /// The registration of that key.
+        registration: Option<Box<Signed<MonitorRegistration>>>,
         /// The first element that the monitor lacks.
         next_position: ChainPosition,
         /// The height of the statement whose epoch the monitor has.
@@ -48,7 +63,7 @@ pub enum Query {
     /// From a server, with its admission. The answer is a `bool`: whether a dial of the admitted address reached it.
     DialBack(Box<ServerCredential>),
     /// From a monitor, with its permit. The answer is an [`AdmissionList`].
-    ListAdmissions(Signed<MonitorPermit>),
+    ListAdmissions(Signed<MonitorPermit>, Option<Box<Signed<MonitorRegistration>>>),
     /// From anyone, with any static key. The answer is a [`SignerProof`].
     ProveSigner {
         /// The first element that the initiator lacks.
