@@ -99,7 +99,7 @@ fn read_record<T: DeserializeOwned>(name: &'static str, file: &dyn File, offset:
         return Err(to_error(DecodeError::ChecksumMismatch));
     }
     let mut record = vec![0; length as usize];
-    file.read_at(offset, &mut record)?;
+    file.read_at(offset, &mut record).map_err(|error| ClientError::from_read(name, error))?;
     decode_record(FILE_VERSION, &record).map_err(to_error)
 }
 
@@ -140,7 +140,7 @@ impl Directory {
             _ => {}
         }
         let mut prefix = [0; PREFIX_BYTES as usize];
-        file.read_at(0, &mut prefix)?;
+        file.read_at(0, &mut prefix).map_err(|error| ClientError::from_read(name, error))?;
         let index_length = u32::from_le_bytes(prefix);
         self.files.push((file.clone(), PREFIX_BYTES + u64::from(index_length)));
         read_record(name, &*file, PREFIX_BYTES, index_length)
@@ -156,6 +156,10 @@ impl Directory {
             return Self::replace(environment, &[self.read_admissions()?, admissions].concat(), self.index.revoked);
         }
         Ok(environment.disk.replace_file(RECENT_FILE, &encode_directory(&[recent, admissions].concat()))?)
+    }
+
+    pub fn contains_id(&self, id: ClientId) -> bool {
+        self.index.entries.iter().any(|entry| entry.id == id)
     }
 
     pub fn list_ids(&self) -> ClientSet {

@@ -8,6 +8,9 @@ use qpost_protocol::parameters::MAX_TEXT_BYTES;
 
 use crate::MessageState;
 
+/// The error number of a failed read from the device.
+const EIO: i32 = 5;
+
 /// The reason that a client operation fails.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -155,6 +158,15 @@ pub(crate) fn is_disk_full(error: &io::Error) -> bool {
 }
 
 impl ClientError {
+    /// Converts the `error` of a read of the file `name`. A bad sector is damage.
+    pub(crate) fn from_read(name: &'static str, error: io::Error) -> Self {
+        // The disk keeps only the kind, which EIO shares with a file system's own checksum errors.
+        match error.kind() == io::Error::from_raw_os_error(EIO).kind() {
+            true => Self::Damaged { name, cause: DecodeError::BadSector },
+            false => Self::Io(error),
+        }
+    }
+
     pub(crate) fn from_database(error: impl Into<redb::Error>) -> Self {
         Self::Database(Box::new(error.into()))
     }

@@ -25,13 +25,14 @@ fn read_verified_file(context: &Context, environment: &Environment, name: &'stat
     if name == DIRECTORY_FILE {
         return context.open_directory()?.encode_single_file().map(Some);
     }
+    let content = environment.disk.read_file(name).map_err(|error| ClientError::from_read(name, error))?;
     // The checksum is verified before the value's type matters.
     if let Err(error @ ClientError::Damaged { cause: DecodeError::ChecksumMismatch, .. }) =
         read_record_file::<()>(environment, name)
     {
         return Err(error);
     }
-    Ok(environment.disk.read_file(name)?)
+    Ok(content)
 }
 
 /// Returns the content of each of [`PUBLIC_FILES`], or `None` if it is absent or unreadable.
@@ -54,4 +55,35 @@ pub fn discard_damaged_files(context: &Context) -> Result<bool> {
         }
     }
     Ok(has_damage)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qpost_protocol::ClientId;
+    use qpost_protocol::codec::encode_record;
+    use qpost_runtime::{Disk, MemoryDisk};
+
+    use super::*;
+    use crate::testing::create_invitation;
+    use crate::{Client, encode_directory, init_client};
+
+    #[test]
+    fn public_file_with_a_bad_sector_is_discarded() {
+        for (name, offset) in [(DIRECTORY_FILE, 0), (DIRECTORY_FILE, 100), (EPOCH_FILE, 100), (BOOTSTRAP_FILE, 100)] {
+            let disk = MemoryDisk::new();
+            let environment = Environment::from_disk(Arc::new(disk.clone()));
+            let admission = init_client(&environment, &create_invitation(ClientId(0), "ana".into())).unwrap();
+            let client = Client::open(environment, Arc::new(())).unwrap();
+            let content = encode_directory(&[admission]);
+            let content = if name == DIRECTORY_FILE { content } else { encode_record(1, &content) };
+            disk.replace_file(name, &content).unwrap();
+            let discard_files = || discard_damaged_files(&client.context).unwrap();
+            assert!(!discard_files(), "{name} is intact");
+            disk.set_unreadable_offset(name, offset);
+            assert!(discard_files(), "{name} is unreadable at {offset}");
+            assert!(!discard_files(), "{name} is discarded");
+        }
+    }
 }

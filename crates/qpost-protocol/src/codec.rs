@@ -28,6 +28,9 @@ pub enum DecodeError {
     /// The record's checksum does not match its content.
     #[error("data is damaged: checksum mismatch")]
     ChecksumMismatch,
+    /// The disk returns an I/O error for the record.
+    #[error("data is damaged: the disk reports an input/output error")]
+    BadSector,
 }
 
 /// Serializes `value`.

@@ -6,7 +6,8 @@ mod search;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_protocol::ClientId;
 
@@ -28,11 +29,13 @@ const MAX_SUGGESTIONS: usize = 5;
 pub(crate) struct Contacts<'a> {
     context: &'a Context,
     directory: Directory,
+    /// The identifiers of the stored contacts by name key. It is loaded only if the directory lacks a contact.
+    stored_ids: OnceCell<BTreeMap<String, Vec<ClientId>>>,
 }
 
 impl<'a> Contacts<'a> {
     pub fn open(context: &'a Context) -> Result<Self> {
-        Ok(Self { context, directory: context.open_directory()? })
+        Ok(Self { context, directory: context.open_directory()?, stored_ids: OnceCell::new() })
     }
 
     /// Returns the identifier of the latest client named `name`. A partial match is an error, never a guess.
@@ -87,10 +90,32 @@ impl<'a> Contacts<'a> {
         self.create_card(&self.get_contact(id)?)
     }
 
+    /// Returns the other clients that have had the name of `contact`. While the directory is being downloaded again,
+    /// only the store has them.
+    fn list_namesake_ids(&self, contact: &Contact) -> Result<BTreeSet<ClientId>> {
+        let mut ids = BTreeSet::from_iter(self.directory.list_namesakes(contact)?.iter().map(|other| other.id));
+        if !self.directory.contains_id(contact.id) {
+            let stored_ids = self.load_stored_ids()?.get(&compute_name_key(&contact.name));
+            ids.extend(stored_ids.into_iter().flatten().filter(|&&id| id != contact.id));
+        }
+        Ok(ids)
+    }
+
+    fn load_stored_ids(&self) -> Result<&BTreeMap<String, Vec<ClientId>>> {
+        if let Some(stored_ids) = self.stored_ids.get() {
+            return Ok(stored_ids);
+        }
+        let mut stored_ids = BTreeMap::<_, Vec<_>>::new();
+        for id in self.context.store.read(|records| records.list_known_contacts())? {
+            stored_ids.entry(compute_name_key(&self.get_contact(id)?.name)).or_default().push(id);
+        }
+        Ok(self.stored_ids.get_or_init(|| stored_ids))
+    }
+
     fn create_card(&self, contact: &Contact) -> Result<ContactCard> {
         let (id, store) = (contact.id, &self.context.store);
         let fingerprint = compute_fingerprint(self.context.identity.network, contact);
-        let other_ids: Vec<_> = self.directory.list_namesakes(contact)?.iter().map(|other| other.id).collect();
+        let other_ids = self.list_namesake_ids(contact)?;
         let mut has_known_namesake = false;
         for &other_id in &other_ids {
             has_known_namesake |= store.read(|records| records.find_contact(other_id))?.is_some();
@@ -195,12 +220,10 @@ impl Client {
     pub async fn set_blocked(&self, id: ClientId, is_blocked: bool) -> Result<ContactCard> {
         self.use_contacts(move |contacts| {
             let contact = contacts.get_contact(id)?;
-            let namesakes = contacts.directory.list_namesakes(&contact)?;
+            let namesake_ids = contacts.list_namesake_ids(&contact)?;
             let update_contacts = |records: &mut Transaction| {
-                for earlier in namesakes.iter().filter(|other| other.id < id) {
-                    records
-                        .find_contact(earlier.id)?
-                        .map_or(Ok(()), |known| records.set_blocked(&known, is_blocked))?;
+                for &earlier_id in namesake_ids.range(..id) {
+                    records.set_blocked_by_id(earlier_id, is_blocked)?;
                 }
                 records.set_blocked(&contact, is_blocked)
             };

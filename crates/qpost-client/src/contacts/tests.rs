@@ -119,3 +119,31 @@ async fn the_fingerprint_is_that_of_the_key_in_use() {
     let after = fixture.client.list_contacts(ids).await.unwrap();
     assert_eq!([0, 1, 2].map(|index| before[index].fingerprint == after[index].fingerprint), [true, true, false]);
 }
+
+#[tokio::test]
+async fn changed_key_needs_approval_while_the_directory_is_discarded() {
+    let fixture = Fixture::new(&["kiona", "ana", "Ana"]);
+    let client = &fixture.client;
+    fixture.write_directory(2, &[]);
+    fixture.send_message("ana").await.unwrap();
+    fixture.write_directory(3, &[]);
+    // This stores the new key without approving it, as a message from it does.
+    client.set_blocked(ClientId(2), false).await.unwrap();
+    fixture.write_directory(0, &[]);
+    assert_eq!(fixture.list_notices().await, [(2, Trust::Changed, false)]);
+    let queue_text = |id| client.queue_messages_by_id(vec![ClientId(id)], "text");
+    assert!(matches!(queue_text(2).await, Err(ClientError::KeyChanged(_))));
+    assert!(matches!(queue_text(1).await, Err(ClientError::RevokedRecipient(_))));
+}
+
+#[tokio::test]
+async fn block_covers_an_earlier_key_whose_mail_arrives_later() {
+    let fixture = Fixture::new(&["kiona", "ana", "Ana"]);
+    let client = &fixture.client;
+    assert_eq!(client.set_blocked(ClientId(2), true).await.unwrap().trust, Trust::Unverified);
+    // This stores the earlier key, as a message from it does.
+    let fingerprint = client.get_contact(ClientId(1)).await.unwrap().fingerprint;
+    assert!(client.approve_key(ClientId(1), KeyApproval { fingerprint, is_verified: false }).await.unwrap().is_blocked);
+    client.set_blocked(ClientId(2), false).await.unwrap();
+    assert!(!client.get_contact(ClientId(1)).await.unwrap().is_blocked);
+}

@@ -5,7 +5,7 @@ use redb::ReadableTable;
 
 use super::task_index::PeerState;
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, COUNTERS, INBOX, PEERS, RawKey, Records, TIMELINE, Table, Transaction};
+use super::{ALL_KEYS, COUNTERS, INBOX, PEER_STATES, PEERS, RawKey, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
 use crate::directory::Contact;
 use crate::error::Result;
@@ -64,6 +64,14 @@ impl Transaction<'_> {
             self.remove(FIRST_HIDDEN_INDICES, key)?;
         }
         self.update_peer_state(contact, |state| state.is_blocked = is_blocked)
+    }
+
+    /// Like [`Self::set_blocked`], but pins no key: all mail from `id` may still be in the backlog.
+    pub fn set_blocked_by_id(&mut self, id: ClientId, is_blocked: bool) -> Result<()> {
+        match self.find_contact(id)? {
+            Some(contact) => self.set_blocked(&contact, is_blocked),
+            None => self.insert(PEER_STATES, (id.0.into(), 0, 0), &PeerState { is_blocked, ..PeerState::default() }),
+        }
     }
 
     /// Stores inbox `index` if it is that of the first message from `peer` during a block.

@@ -5,6 +5,8 @@ const TOKEN_KEY = "token";
 /** The session gives the token of a restarted daemon. Its key is never sent. */
 const SESSION_KEY = "session";
 const PROOF_BYTES = 32;
+/** The daemon's HTTP library refuses a URL of 64 KiB without a JSON body. Only a search text can approach that. */
+const MAX_ROUTE_LENGTH = 60_000;
 
 /** An error response. */
 export class ApiError extends Error {
@@ -48,6 +50,7 @@ async function fetchJson(method, route, body, headers = {}) {
  * @returns {Promise<T>}
  */
 export async function sendRequest(method, route, body) {
+  if (route.length > MAX_ROUTE_LENGTH) throw new ApiError(414, "The search text is too long.");
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (token === null) throw new ConnectionError("the client has stopped");
   try {

@@ -128,6 +128,15 @@ test("a text over the limit is refused and kept", async () => {
   await textbox.clear();
 });
 
+test("a search text over the limit is refused, and the page stays connected", async () => {
+  const search = editor.getByLabel("Find a contact or message");
+  await search.fill("я".repeat(12_000));
+  await editor.getByText("The search text is too long").waitFor();
+  await search.fill("");
+  await editor.getByText("The search text is too long").waitFor({ state: "hidden" });
+  assert.ok(await editor.locator("#entries button").first().isVisible());
+});
+
 test("both devices show the same fingerprints", async () => {
   const fingerprints = [];
   for (const page of [editor, reporter]) {

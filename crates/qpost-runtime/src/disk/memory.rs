@@ -59,7 +59,10 @@ impl Change {
 impl Content {
     fn check_readable(&self, offsets: Range<usize>) -> io::Result<()> {
         match self.unreadable_offset.filter(|offset| offsets.contains(offset)) {
-            Some(offset) => Err(io::Error::other(format!("the sector at offset {offset} is unreadable"))),
+            Some(offset) => Err(crate::add_context(
+                rustix::io::Errno::IO.into(),
+                format!("the sector at offset {offset} is unreadable"),
+            )),
             None => Ok(()),
         }
     }

@@ -168,3 +168,23 @@ fn delivered_message_to_a_revoked_peer_stays_delivered() {
     alice.update(|records| records.apply_timeouts(&alice.client.context, 100, 10));
     assert_eq!(alice.list_states(), [MessageState::Delivered]);
 }
+
+#[test]
+#[should_panic(expected = "the follower has missed a message")]
+fn follower_that_first_polls_during_a_block_gets_the_earlier_message() {
+    let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+    let (mut next_index, mut texts) = (0, Vec::new());
+    let mut poll_inbox = || {
+        for message in run_call(alice.client.list_inbox(next_index)) {
+            next_index = message.index + 1;
+            texts.push(message.text);
+        }
+    };
+    alice.receive_cell(&bob, &bob.send_message(&alice, "hidden", 1), None);
+    alice.update(|records| records.set_blocked(&bob.contact, true));
+    alice.receive_cell(&carol, &carol.send_message(&alice, "shown", 2), None);
+    poll_inbox();
+    alice.update(|records| records.set_blocked(&bob.contact, false));
+    poll_inbox();
+    assert_eq!(texts, ["shown", "hidden"], "the follower has missed a message");
+}
