@@ -24,6 +24,8 @@ const sendButton = getTypedElement("send", HTMLButtonElement);
 /** @type {number | undefined} */
 let recipientId;
 let isSending = false;
+/** @type {Promise<unknown>} */
+let pendingSends = Promise.resolve();
 let isRecipientAllowed = true;
 
 const listFurtherRecipients = () => (recipientId === undefined ? [] : getCurrentDraft(recipientId).also_to);
@@ -102,7 +104,10 @@ async function sendDraft() {
   }
 }
 
-/** @param {() => void} onQueued */
+/** Resolves once the page shows the result of every earlier click on Send. */
+export const waitForSends = () => pendingSends;
+
+/** @param {() => Promise<void>} onQueued */
 export function listenToComposer(onQueued) {
   listenToDrafts(updateEditor);
   listenToRecipients((id, isRecipient) => {
@@ -120,8 +125,9 @@ export function listenToComposer(onQueued) {
   editor.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
   });
-  form.addEventListener("submit", async (event) => {
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
-    if (await sendDraft()) onQueued();
+    const send = sendDraft().then((isQueued) => (isQueued ? onQueued() : undefined));
+    pendingSends = pendingSends.then(() => send);
   });
 }

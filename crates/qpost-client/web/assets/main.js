@@ -1,7 +1,7 @@
 // The session, the refresh loop and the user's actions.
 
 import * as api from "./api.js";
-import { listenToComposer, refreshDraft, renderEstimate, showDraft } from "./composer.js";
+import { listenToComposer, refreshDraft, renderEstimate, showDraft, waitForSends } from "./composer.js";
 import { compareFingerprints } from "./contact.js";
 import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText, showDialog } from "./dom.js";
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
@@ -214,6 +214,8 @@ async function closeThread({ id }) {
 
 /** @param {api.Contact} contact */
 async function deleteThread(contact) {
+  await waitForSends();
+  if (thread?.contact.id !== contact.id || document.querySelector("dialog[open]")) return;
   // Mail that arrives while the dialog is open has a later position, and is kept.
   const {
     end_position: endPosition = 0,

@@ -228,6 +228,22 @@ test("the previous conversation takes no text while a suspended client delays th
   }
 });
 
+test("a deletion includes the text whose sending a suspended client has delayed", async () => {
+  const page = await openConversation("Dee");
+  await writeDraft(page, "Regretted");
+  daemon.kill("SIGSTOP");
+  try {
+    await getButton(page, "Send").click();
+    await getButton(page, "Delete conversation").click();
+  } finally {
+    daemon.kill("SIGCONT");
+  }
+  await page.locator(".sent .text", { hasText: "Regretted" }).waitFor();
+  await getButton(page, "Delete").click();
+  await page.locator("#no-conversation").waitFor();
+  assert.deepEqual(await listRecipients("Regretted"), []);
+});
+
 test("the warning about an unanswered send survives a reconnection", async () => {
   const page = await openConversation("Dee");
   const delayedSave = await delayNextSave(page, "Perhaps sent");
