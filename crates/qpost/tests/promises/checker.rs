@@ -104,7 +104,11 @@ impl<'a> Checker<'a> {
         if !accepted_ids.eq(outbox.iter().map(|entry| entry.id)) {
             self.add_violation(Promise::Durability, format!("the outbox of client {client} differs from its sends"));
         }
-        for &OutboxEntry { id, state } in outbox {
+        for &OutboxEntry { id, state, resend_count } in outbox {
+            if resend_count > 0 {
+                let detail = format!("message {id} of client {client} was saved, and resend_count is {resend_count}");
+                self.add_violation(Promise::SavedIsFinal, detail);
+            }
             if state.is_saved() {
                 self.saved.insert((client, id));
             } else if self.saved.contains(&(client, id)) {

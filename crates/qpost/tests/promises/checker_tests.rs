@@ -54,6 +54,11 @@ pub fn assert_doctored_records_fail(record: &Record) {
         (Promise::Durability, alter_inboxes(record, drain_index, Vec::clear)),
         (Promise::Durability, alter_outboxes(record, drain_index, |outbox| _ = outbox.pop())),
         (Promise::SavedIsFinal, set_states(drain_index, State::Resending)),
+        // The resend falls between two observations.
+        (
+            Promise::SavedIsFinal,
+            alter_outboxes(record, drain_index, |outbox| outbox.iter_mut().for_each(|entry| entry.resend_count = 1)),
+        ),
         (Promise::TruthfulReceipt, set_states(0, State::Read)),
         (Promise::NoCrash, crash_record),
     ];
@@ -70,7 +75,10 @@ fn build_record(events: impl IntoIterator<Item = Event>) -> Record {
 }
 
 fn build_outbox(message_count: u64, state: State) -> Event {
-    Event::Outbox { client: 1, entries: (0..message_count).map(|id| OutboxEntry { id, state }).collect() }
+    Event::Outbox {
+        client: 1,
+        entries: (0..message_count).map(|id| OutboxEntry { id, state, resend_count: 0 }).collect(),
+    }
 }
 
 #[test]

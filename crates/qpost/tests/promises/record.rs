@@ -62,6 +62,8 @@ pub struct InboxEntry {
 pub struct OutboxEntry {
     pub id: u64,
     pub state: State,
+    /// The resends since the message was first saved.
+    pub resend_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
