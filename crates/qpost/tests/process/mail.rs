@@ -107,3 +107,18 @@ fn messages_are_copied_cancelled_searched_blocked_and_held() {
         });
     }
 }
+
+#[test]
+fn send_stops_waiting_once_its_device_is_revoked() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let (root, sender) = (directory.0.path(), "--dir net/clients/client0");
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
+    run_qpost(root, "network revoke --dir net/organizer --client client0 --output order");
+    // The recipient has not accepted the sender, and so sends no receipt.
+    let mut command = create_command(root, &format!("send {sender} client1 text --wait read --timeout 50"));
+    let send = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the text is queued", || query_json(root, &format!("client status {sender}"))["outbox_count"] == 1);
+    run_qpost(root, "network submit order");
+    let output = send.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("learns of no delivery"), "{output:?}");
+}

@@ -69,18 +69,24 @@ pub fn run_send(args: SendArgs) -> Result<()> {
     }
     let Some(awaited_state) = args.wait else { return Ok(()) };
     let spinner = start_spinner("");
+    let report_pending = |description: String| {
+        if client.get_status()?.is_revoked {
+            bail!("this device is revoked, so it sends nothing and learns of no delivery: {description}");
+        }
+        spinner.set_message(description.clone());
+        Ok(Some(description))
+    };
     wait_until(&client, args.timeout, || {
         for &id in &ids {
             if let Some(description) = describe_pending(&client, &client.get_outbox_message(id)?, awaited_state)? {
-                spinner.set_message(description.clone());
-                return Ok(Some(description));
+                return report_pending(description);
             }
         }
         let AwaitedState::Delivered = awaited_state else { return Ok(None) };
-        let count = client.get_status()?.undelivered_message_count;
-        let description = format!("the text is delivered, but {count} other message(s) are not");
-        spinner.set_message(description.clone());
-        Ok((count > 0).then_some(description))
+        match client.get_status()?.undelivered_message_count {
+            0 => Ok(None),
+            count => report_pending(format!("the text is delivered, but {count} other message(s) are not")),
+        }
     })
 }
 
