@@ -14,3 +14,12 @@
 **Cost.** A mailbox that was first read after a reset does not count earlier mail that expires during the search. A tombstone that
 expires still counts as missing. After a reset nobody has the number of cells, and after an overflow it is exact only once the search
 has ended or expired, so the count remains a lower bound.
+
+## During the search after an overflow
+
+The client knows the number of cells in the searched rows, but not how many lie in the expired ones. Those can no longer be read, and
+the power sums do not decode, so only the rest of the search shows it. The status counted one cell meanwhile. It now states a range,
+such as "1 to 600 cells expired unread" (`possibly_expired_cell_count`).
+
+`cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire` demanded the exact number, and is replaced by
+`cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_expire`, which checks both bounds before, during and after.

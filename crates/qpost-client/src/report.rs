@@ -205,6 +205,9 @@ pub struct ReadingForecast {
     pub expiry_unix_millis: Option<u64>,
     /// The waiting cells that the standard profile reads only through samples and sweeps.
     pub old_cell_count: u64,
+    /// The waiting cells that may have expired, in addition to `expired_cell_count`. The search of an overflow decides that.
+    #[serde(default, deserialize_with = "crate::conversation::deserialize_appended_field")]
+    pub possibly_expired_cell_count: u64,
 }
 
 /// The state of the round loop.
@@ -296,9 +299,13 @@ impl ClientStatus {
     /// Returns a warning if a cell has expired or was undecryptable.
     pub fn describe_missed_cells(&self) -> Option<String> {
         let Self { expired_cell_count, undecryptable_cell_count, .. } = self;
+        let upper_bound = match self.forecast.map_or(0, |forecast| forecast.possibly_expired_cell_count) {
+            0 => String::new(),
+            count => format!(" to {}", expired_cell_count + count),
+        };
         (*expired_cell_count > 0 || *undecryptable_cell_count > 0).then(|| {
             format!(
-                "{expired_cell_count} cells expired unread, and {undecryptable_cell_count} were undecryptable; \
+                "{expired_cell_count}{upper_bound} cells expired unread, and {undecryptable_cell_count} were undecryptable; \
                  their senders resend them, unless they have restored a backup"
             )
         })

@@ -148,10 +148,22 @@ impl Backlog {
     /// Returns the cells that have left retention unread. A gap with expired rows counts as one until its search ends.
     pub fn count_expired_cells(&self) -> u64 {
         let first_row = self.extent.first_row;
-        let gaps = self.gaps.iter().filter(|gap| gap.find_lowest_row(0).is_some_and(|row| row < first_row));
-        let gaps = gaps.filter(|gap| gap.is_expiry_reported());
+        let gaps = self.iter_expired_gaps();
         let gap_counts = gaps.map(|gap| gap.find_lowest_row(first_row).map_or(gap.count_unknown_cells(), |_| 1));
         self.removed_expired_count + self.iter_cells(0..first_row).count() as u64 + gap_counts.sum::<u64>()
+    }
+
+    /// Returns the most cells that [`Self::count_expired_cells`] omits: the other unknown cells of each gap that has both
+    /// expired and unsearched rows. Only the search of the latter shows how many lie in the former.
+    pub fn count_possibly_expired_cells(&self) -> u64 {
+        let searched_gaps = self.iter_expired_gaps().filter(|gap| gap.find_lowest_row(self.extent.first_row).is_some());
+        searched_gaps.map(|gap| gap.count_unknown_cells() - 1).sum()
+    }
+
+    /// Iterates over the gaps with an expired row that may have held a cell.
+    fn iter_expired_gaps(&self) -> impl Iterator<Item = &Gap> {
+        let has_expired_row = |gap: &&Gap| gap.find_lowest_row(0).is_some_and(|row| row < self.extent.first_row);
+        self.gaps.iter().filter(has_expired_row).filter(|gap| gap.is_expiry_reported())
     }
 
     pub fn is_pending(&self, position: Position) -> bool {

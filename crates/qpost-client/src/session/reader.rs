@@ -145,6 +145,7 @@ impl Reader {
                 .estimate_expiry_round(round)
                 .map(|round| parameters.get_round_time(round, 0.0)),
             old_cell_count: self.backlog.count_waiting_cells(oldest_owed_row),
+            possibly_expired_cell_count: self.backlog.count_possibly_expired_cells(),
         });
     }
 

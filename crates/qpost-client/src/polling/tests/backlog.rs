@@ -192,11 +192,23 @@ fn reset_within_a_converted_row_is_searched_up_to_its_last_cell() {
 }
 
 #[test]
-#[should_panic(expected = "the count omits the unsearched cells")]
-fn cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire() {
+fn cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_expire() {
     let elements = Vec::from_iter((0..600).map(|index| Position::from_linear_index(index).to_element()));
     let mut backlog = Backlog::default();
     backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&elements), rows: 0..100 }));
-    backlog.record_extent(Extent { first_row: 50, row_count: 100, retention_rounds: 10 });
-    assert_eq!(backlog.count_expired_cells(), 600, "the count omits the unsearched cells");
+    for (first_row, expected_counts) in [(0, (0, 0)), (50, (1, 599)), (100, (600, 0))] {
+        backlog.record_extent(Extent { first_row, row_count: 100, retention_rounds: 10 });
+        assert_eq!((backlog.count_expired_cells(), backlog.count_possibly_expired_cells()), expected_counts);
+    }
+}
+
+/// A client does not know that it was admitted after the reset.
+#[test]
+#[should_panic(expected = "the new client still searches")]
+fn client_that_joins_after_a_reset_of_the_mailboxes_ends_its_search_within_a_day() {
+    let mut model = Model::new(1, ROWS_PER_ROUND, 1);
+    model.reset_mailboxes();
+    model.publish_rounds(100, 0, 0);
+    model.run_rounds(DAY_ROUNDS);
+    assert_eq!(model.backlog.get_health(), MailboxHealth::Ok, "the new client still searches");
 }

@@ -134,3 +134,13 @@ fn all_mail_of_a_mass_return_is_read_and_its_late_passes_yield_to_later_returns(
         assert!(median <= limits[0] && max <= limits[1]);
     }
 }
+
+/// One pass reads a single cell.
+#[test]
+#[should_panic(expected = "the first pass is late")]
+fn every_client_of_a_mass_return_has_a_pass_within_5_rounds() {
+    let rounds = simulate_network(5, |mailbox| RETURNING.contains(&mailbox).then_some(0), |_, _| {});
+    let answers =
+        rounds.iter().flatten().filter(|(id, _, is_answered)| *is_answered && RETURNING.contains(&id.client.0));
+    assert!(answers.count() >= 2 * RETURNING.len(), "the first pass is late");
+}
