@@ -7,20 +7,42 @@
 **Cause.** The copy repeats message keys. If its cell was decrypted first, the key of the original's saved cell was erased.
 
 **Fix.** The recipient keeps its ratchet from before each of the latest 16 receiving chains, under the conversation's text key. Such
-a state decrypts only texts that the store holds anyway, and each deletion or cancellation erases all of them. Salting the keys
+a state decrypts only texts that the store holds anyway, and each deletion erases all of them. Salting the keys
 would not have helped, because the recipient has erased the chain key.
 
 **Test.** `saved_cell_decrypts_after_a_plain_copy_of_its_sender_has_used_its_key`.
 
-**Cost.** Forward secrecy now starts at a deletion, not at decryption. The store has up to 16 more ratchets per contact. The message
-is still lost if the recipient deletes or cancels a message of that conversation between the two cells.
+**Cost.** Forward secrecy now starts at a deletion, not at decryption. The store has up to 16 more ratchets per contact.
 
-## Backups at both ends: open
+A cancellation erased the states too, and so lost the message. It now keeps them, since they decrypt only received cells
+(`saved_cell_decrypts_after_a_plain_copy_has_used_its_key_and_the_recipient_has_cancelled_a_reply`). They do yield the Olm key of the
+cancelled cell, but its envelope needs the contact's key.
 
-The message is newer than both backups, so its text exists only in the published cell. Whatever lets the restored recipient decrypt
-it lets any holder of the old backup decrypt later, deleted mail. A backup with ratchets would give up that secrecy, and still lose a
-message that follows one more exchange. No fix keeps both properties. The recipient reports an undecryptable cell.
-`delivered_message_is_read_after_both_ends_restore_earlier_backups` is expected to fail.
+A deletion between the two cells still loses the message. Both cells have the same message key, so no state decrypts one and not the
+other. Only keys that can be punctured at a random value of each cell would, which Olm lacks.
+
+The states have no time limit, because one would hide nothing: they are under the same key as the texts that they decrypt. The
+exception was a resend of a deleted message, which is [L42](bug-l42-snapshot-decrypts-deleted-text.md).
+
+## Backups at both ends
+
+**Cause.** The message is newer than both backups, so its text exists only in the published cell, and a backup had no ratchet.
+
+**Fix.** A backup has each contact's ratchet and its earlier states. The restored client keeps them among those states, so it never sends
+with them, and a deletion erases them. A restored recipient thus also reads such a message without waiting for its sender.
+
+**Tests.** `delivered_message_is_read_after_both_ends_restore_earlier_backups`, which was expected to fail, and
+`backup_of_a_restored_recipient_still_decrypts_the_next_chain_of_its_sender`.
+
+**Cost.** Whoever has a backup, its passphrase and the recorded cells also reads what each contact sent until the next exchange, even if
+the device has deleted it. A backup grows by up to 16 ratchets per contact.
+
+## Open
+
+Once the sender has received a ratchet key that is newer than the recipient's backup, no state of the backup decrypts its cells.
+`message_after_a_further_exchange_is_read_after_both_ends_restore_earlier_backups` is expected to fail. The restored recipient has only
+its backup and the published cells. A fix for any number of exchanges would therefore let every old backup decrypt all later mail of its
+client, which is the end of forward secrecy for anybody who has one. The recipient reports an undecryptable cell.
 
 A restored recipient also cannot know what it showed after its backup, nor a restored sender what it sent, so repeats and late
 messages remain.

@@ -111,6 +111,11 @@ impl Incoming {
         self.floor.row = convert_row(self.floor.row);
     }
 
+    /// Returns the highest identifier that has been read. Releases up to 0.2.0 stored only the latest.
+    pub fn get_highest_id(&self) -> MessageId {
+        self.highest_id.max(self.latest_receipt.map_or(0, |receipt| receipt.id))
+    }
+
     /// Returns whether a message waits for a fragment or a predecessor.
     pub fn is_blocked(&self) -> bool {
         !self.buffered.is_empty()

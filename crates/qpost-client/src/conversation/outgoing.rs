@@ -168,6 +168,16 @@ impl Outgoing {
         self.messages.values_mut().filter(is_delivered).map(Message::requeue_all_fragments).collect()
     }
 
+    /// Returns whether a message has no receipt.
+    pub fn has_messages(&self) -> bool {
+        !self.messages.is_empty()
+    }
+
+    /// Returns whether a fragment waits to be submitted.
+    pub fn is_queued(&self, (sequence, index): FragmentIndex) -> bool {
+        self.messages.get(&sequence).is_some_and(|message| message.cells.get(usize::from(index)) == Some(&None))
+    }
+
     /// Returns whether a message has been queued, and not cancelled.
     pub fn has_written(&self) -> bool {
         self.skip_last_messages(Message::is_tombstone).1.is_some()
@@ -237,13 +247,17 @@ impl Outgoing {
     }
 
     /// Removes the delivered erased messages that no other message needs. A receipt that names one confirms its
-    /// predecessors, and a tombstone is resent with its successors.
+    /// predecessors, and a tombstone is resent with its successors. One before a removed message would only keep the floor
+    /// below that gap.
     fn remove_resolved_erasures(&mut self) {
         let first_sequence = self.messages.iter().find(|(_, message)| !message.is_erased()).map(|(&key, _)| key);
         let is_resolved = |_: &u64, message: &mut Message| {
             message.get_stage() == Some(Stage::Delivered) && (first_sequence.is_none() || !message.is_tombstone())
         };
         self.messages.extract_if(..first_sequence.unwrap_or(u64::MAX), is_resolved).for_each(drop);
+        let gap_sequence = (0..first_sequence.unwrap_or(0)).rfind(|sequence| !self.messages.contains_key(sequence));
+        let is_delivered = |_: &u64, message: &mut Message| message.get_stage() == Some(Stage::Delivered);
+        self.messages.extract_if(..gap_sequence.unwrap_or(0), is_delivered).for_each(drop);
     }
 
     /// Returns the lowest sequence number for which the recipient should wait.

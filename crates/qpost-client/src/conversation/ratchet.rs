@@ -118,6 +118,10 @@ impl Ratchet {
         key_count <= UNANSWERED_SESSION_MESSAGES && skipped_count + key_count as usize <= MAX_SKIPPED_KEYS / 2
     }
 
+    pub fn has_session(&self) -> bool {
+        !self.sessions.is_empty()
+    }
+
     /// Returns whether a message of the chain of `message` has been decrypted.
     pub fn has_receiving_chain(&self, message: &RatchetMessage) -> bool {
         self.sessions.iter().any(|(_, session)| session.has_receiving_chain(&message.ciphertext))

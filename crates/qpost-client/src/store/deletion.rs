@@ -6,11 +6,18 @@ use serde::de::DeserializeOwned;
 
 use super::erasure::Erasable;
 use super::key_file::KeyKind;
+use super::ratchets::RATCHET_SNAPSHOTS;
 use super::sending::REQUEUED_MESSAGES;
 use super::timeline::{MessageReference, TimelineEntry};
-use super::{DRAFTS, FRAGMENTS, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
-use crate::MessageState;
+use super::{DRAFTS, FRAGMENTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
+use crate::conversation::{MessageId, Payload};
 use crate::error::{ClientError, Result};
+use crate::{MessageState, OutboxRecord};
+
+/// The outbox identifier after the last of the restored backup.
+pub(super) const RESTORED_OUTBOX_END: Table<u64> = Table::new(80);
+/// By peer: the highest identifier of its messages at the latest deletion.
+const HIGHEST_DELETED_IDS: Table<MessageId> = Table::new(81);
 
 impl Transaction<'_> {
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
@@ -19,7 +26,30 @@ impl Transaction<'_> {
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
         self.erase_messages(peer, &entries)?;
+        let highest_id = self.find_peer(peer)?.map_or(0, |peer| peer.conversation.incoming.get_highest_id());
+        self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id)?;
         Ok(entries.len() as u64)
+    }
+
+    /// Returns whether `payload` repeats a text of `peer` that may have been deleted.
+    pub(super) fn repeats_deleted_text(&self, peer: ClientId, payload: &Payload) -> Result<bool> {
+        let highest_id = match self.get(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0))? {
+            Some(id) => id,
+            // Releases up to 0.2.0 did not store it. Each of their deletions removed the first message.
+            None if self.list_last_entries(peer, 0..1, 1)?.is_empty() => MessageId::MAX,
+            None => return Ok(false),
+        };
+        for id in payload.fragments.iter().map(|fragment| fragment.header.id).filter(|&id| id <= highest_id) {
+            if self.get(HISTORY, (peer.0.into(), id, 0))?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether an unsent message may have been submitted before. The original of a restored client may have sent it.
+    fn may_have_left(&self, record: &OutboxRecord) -> Result<bool> {
+        Ok(record.state == MessageState::Resending || record.id < self.get_single(RESTORED_OUTBOX_END)?)
     }
 
     /// Erases message `id` unless it is saved. Returns whether each of its fragments may have been submitted.
@@ -32,8 +62,13 @@ impl Transaction<'_> {
         let is_queued = outgoing.iter_progress().any(|(outbox_id, progress)| outbox_id == id && progress.is_queued);
         let mut entries = self.list_last_entries(record.to_id, 0..u64::MAX, usize::MAX)?;
         entries.retain(|entry| entry.reference == MessageReference::Outbox(id));
+        // They decrypt only received cells, whose texts remain.
+        let snapshots = self.load_snapshots(record.to_id)?;
         self.erase_messages(record.to_id, &entries)?;
-        Ok(record.state == MessageState::Resending || !is_queued)
+        if !snapshots.is_empty() {
+            self.insert_text(RATCHET_SNAPSHOTS, (record.to_id.0.into(), 0, 0), record.to_id, &snapshots)?;
+        }
+        Ok(self.may_have_left(&record)? || !is_queued)
     }
 
     /// Removes `entries`, of which the latest is first, and erases the key of their texts.
@@ -43,7 +78,7 @@ impl Transaction<'_> {
                 match entry.reference {
                     MessageReference::Inbox(index) => records.remove_from_inbox(index)?,
                     MessageReference::Outbox(outbox_id) => {
-                        let is_resending = records.get_outbox_record(outbox_id)?.state == MessageState::Resending;
+                        let is_resending = records.may_have_left(&records.get_outbox_record(outbox_id)?)?;
                         let was_saved = records.get(REQUEUED_MESSAGES, (outbox_id, 0, 0))?.is_some();
                         peer.conversation.outgoing.remove_message(outbox_id, is_resending, was_saved);
                         records.remove_from_outbox(outbox_id)?;
@@ -58,7 +93,7 @@ impl Transaction<'_> {
     }
 
     /// Erases the text key of `peer`, and keeps its remaining messages, fragments and draft under the next.
-    fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
+    pub(super) fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
         let peer_key = u64::from(peer.0);
         self.remove_sent_frames(peer, u64::MAX)?;
         self.rotate_key(peer, KeyKind::Text)?;

@@ -1,19 +1,21 @@
-//! The records of a backup: all but the ratchets and the erasable keys.
+//! The records of a backup: all but the erasable keys. Ratchets become snapshots, which only decrypt.
 
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode_record;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
+use super::deletion::RESTORED_OUTBOX_END;
 use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
-use super::ratchets::{FAILED_SESSIONS, RATCHET_SNAPSHOTS, SENT_FRAMES};
+use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, SENT_FRAMES};
 use super::timeline::MessageReference;
 use super::{
-    DUE_REQUESTS, INBOX, KEY_SLOTS, LAST_COMMIT_ID, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RECORD_VERSION,
+    COUNTERS, DUE_REQUESTS, INBOX, KEY_SLOTS, LAST_COMMIT_ID, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RECORD_VERSION,
     RESTORED_REQUEST_STATE, RawKey, Records, SINGLE_KEY, SLOT_COUNT, Store, Table, Transaction, UNKNOWN_PROXY,
     decode_value,
 };
+use crate::conversation::push_bounded;
 use crate::error::{ClientError, Result};
 
 const OMITTED_TABLES: &[u8] = &[
@@ -53,6 +55,13 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             let (ratchet, key) = (self.load_ratchet(peer)?, FAILED_SESSIONS.to_raw_key((peer.0.into(), 0, 0)));
             let record = encode_record(RECORD_VERSION, &(peer, ratchet.get_failed_ids()));
             exported.extend(ratchet.has_request().then_some(ExportedRecord { key, peer: None, record }));
+            let mut snapshots = self.load_snapshots(peer)?;
+            if ratchet.has_session() {
+                push_bounded(&mut snapshots, ratchet, MAX_RATCHET_SNAPSHOTS);
+            }
+            let (key, record) =
+                (RATCHET_SNAPSHOTS.to_raw_key((peer.0.into(), 0, 0)), encode_record(RECORD_VERSION, &snapshots));
+            exported.extend((!snapshots.is_empty()).then_some(ExportedRecord { key, peer: Some(peer), record }));
         }
         Ok(exported)
     }
@@ -74,6 +83,7 @@ impl Transaction<'_> {
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
         })?;
         self.restore_requests()?;
+        self.insert(RESTORED_OUTBOX_END, SINGLE_KEY, &self.get_single(COUNTERS)?.next_outbox_id)?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {
             self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;

@@ -9,11 +9,14 @@ use redb::ReadableTable;
 
 use super::sending::REQUEUED_MESSAGES;
 use super::task_index::Task;
-use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES};
+use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES, SINGLE_KEY, Table, Transaction};
 use crate::conversation::{Progress, count_fragments};
 use crate::directory::Directory;
 use crate::error::{ClientError, Result};
-use crate::{Delivery, OutboxMessage, OutboxRecord};
+use crate::{Delivery, MessageState, OutboxMessage, OutboxRecord};
+
+/// Whether [`SAVED_MESSAGES`] includes the messages that release 0.1.0 saved.
+const IS_SAVED_INDEX_COMPLETE: Table<bool> = Table::new(77);
 
 /// What waits to be delivered.
 #[derive(Default)]
@@ -70,8 +73,17 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         })
     }
 
+    /// Returns the identifiers of the messages in state `saved`. It reads the whole outbox.
+    fn list_saved_ids(&self) -> Result<Vec<u64>> {
+        let records = self.list_values(OUTBOX, ALL_KEYS, usize::MAX)?.into_iter();
+        Ok(records.filter(|record| record.state == MessageState::Saved).map(|record| record.id).collect())
+    }
+
     pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
-        let saved_message_count = self.list_values(SAVED_MESSAGES, ALL_KEYS, usize::MAX)?.len() as u64;
+        let saved_message_count = match self.get_single(IS_SAVED_INDEX_COMPLETE)? {
+            true => self.list_values(SAVED_MESSAGES, ALL_KEYS, usize::MAX)?.len() as u64,
+            false => self.list_saved_ids()?.len() as u64,
+        };
         let mut size = QueueSize { saved_message_count, ..QueueSize::default() };
         for id in self.list_due_peers(Task::SendFragment, u64::MAX)? {
             let peer = self.get_peer(id)?;
@@ -91,5 +103,16 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             }
         }
         Ok(size)
+    }
+}
+
+impl Transaction<'_> {
+    /// Adds the saved messages of release 0.1.0 to [`SAVED_MESSAGES`], unless that has been done.
+    pub(super) fn complete_saved_index(&mut self) -> Result<()> {
+        if self.get_single(IS_SAVED_INDEX_COMPLETE)? {
+            return Ok(());
+        }
+        self.list_saved_ids()?.into_iter().try_for_each(|id| self.insert(SAVED_MESSAGES, (id, 0, 0), &()))?;
+        self.insert(IS_SAVED_INDEX_COMPLETE, SINGLE_KEY, &true)
     }
 }

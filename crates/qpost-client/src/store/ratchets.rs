@@ -22,12 +22,12 @@ use crate::error::{ClientError, Result};
 /// By peer and first fragment, under the peer's text key, until the frame is delivered.
 pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
 /// By peer, under its text key: the ratchet before each of the latest receiving chains, oldest first. A sender that is
-/// restored from a plain copy repeats keys, which only these states still have. They reveal no text that the store lacks,
-/// because each deletion erases them.
+/// restored from a plain copy repeats keys, which only these states still have. A restored client starts with those of its
+/// backup. They reveal no text that the store lacks, because each deletion erases them, as does a resend of a deleted text.
 pub(super) const RATCHET_SNAPSHOTS: Table<Erasable<Vec<Ratchet>>> = Table::new(71);
 /// By peer, only in a backup: the sessions that a pending session request names.
 pub(super) const FAILED_SESSIONS: Table<(ClientId, Vec<SessionId>)> = Table::new(74);
-const MAX_RATCHET_SNAPSHOTS: usize = 16;
+pub(super) const MAX_RATCHET_SNAPSHOTS: usize = 16;
 /// The most rounds between two submissions of one frame. More can be a clock correction, and a frame states its round.
 const MAX_RETRY_INTERVAL_ROUNDS: u64 = 32;
 
@@ -84,6 +84,10 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// A ratchet whose key is erased or damaged starts again, as after a restore.
     pub(super) fn load_ratchet(&self, peer: ClientId) -> Result<Ratchet> {
         Ok(self.get_unless_damaged(RATCHETS, (peer.0.into(), 0, 0))?.unwrap_or_default())
+    }
+
+    pub(super) fn load_snapshots(&self, peer: ClientId) -> Result<Vec<Ratchet>> {
+        Ok(self.get_unless_damaged(RATCHET_SNAPSHOTS, (peer.0.into(), 0, 0))?.unwrap_or_default())
     }
 
     /// Returns a record that the client can do without, or `None` if its key is damaged.
@@ -265,6 +269,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the plaintext of `cell`. If `ratchet` lacks its key, requests a new session, and tries the snapshots.
+    /// Erases them if the cell repeats a deleted text.
     fn decrypt_cell(
         &mut self,
         ratchet: &mut Ratchet,
@@ -272,21 +277,26 @@ impl Transaction<'_> {
         pair_key: &Secret,
     ) -> Result<Option<Zeroizing<Vec<u8>>>> {
         let (message, key) = (&cell.message, (cell.sender.0.into(), 0, 0));
-        let mut snapshots = self.get_unless_damaged(RATCHET_SNAPSHOTS, key)?.unwrap_or_default();
+        let mut snapshots = self.load_snapshots(cell.sender)?;
         let snapshot = (snapshots.is_empty() || !ratchet.has_receiving_chain(message)).then(|| ratchet.clone());
-        let Some(plaintext) = ratchet.decrypt_message(message, pair_key) else {
+        let mut plaintext = ratchet.decrypt_message(message, pair_key);
+        let snapshot = snapshot.filter(|_| plaintext.is_some());
+        if plaintext.is_none() {
             let due_round = ratchet.record_failure(message.session_id, &mut self.rng);
             self.schedule_request(cell.sender, due_round)?;
-            return Ok(snapshots
-                .into_iter()
-                .rev()
-                .find_map(|mut snapshot| snapshot.decrypt_message(message, pair_key)));
-        };
-        if let Some(snapshot) = snapshot {
+            plaintext = snapshots.iter_mut().rev().find_map(|snapshot| snapshot.decrypt_message(message, pair_key));
+        }
+        if let Some((payload, _)) = plaintext.as_ref().and_then(|plaintext| Payload::decode_plaintext(plaintext))
+            && self.repeats_deleted_text(cell.sender, &payload)?
+        {
+            if !snapshots.is_empty() {
+                self.rotate_text_key(cell.sender)?;
+            }
+        } else if let Some(snapshot) = snapshot {
             push_bounded(&mut snapshots, snapshot, MAX_RATCHET_SNAPSHOTS);
             self.insert_text(RATCHET_SNAPSHOTS, key, cell.sender, &snapshots)?;
         }
-        Ok(Some(plaintext))
+        Ok(plaintext)
     }
 
     fn find_next_cell(&self, sender: ClientId, ratchet: &Ratchet, watermark: Watermark) -> Result<Option<WaitingCell>> {

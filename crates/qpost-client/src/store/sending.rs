@@ -24,6 +24,10 @@ pub(super) const REQUEUED_MESSAGES: Table<ResendRecord> = Table::new(75);
 /// peers would be due in every round.
 const BACKOFF_SCAN_ROUND: Table<Round> = Table::new(76);
 const BACKOFF_SCANS_PER_RETENTION: u64 = 16;
+/// By peer, from a restart that has lost rows until the peer is not held.
+const PENDING_RESENDS: Table<ClientId> = Table::new(78);
+/// By peer: the latest round with a cell to it, and the fragments of all cells of that round.
+const ROUND_FRAGMENTS: Table<(Round, Vec<FragmentIndex>)> = Table::new(79);
 /// The generation of the latest restart of the network that the outbox and the backlog reflect.
 const RESTART_GENERATION: Table<u64> = Table::new(73);
 /// Exceeds the cells that a client sends in one round.
@@ -38,7 +42,7 @@ pub struct Counters {
     pub undecryptable_count: u64,
     /// The expired cells at the latest [`Event::CellsMissed`].
     pub(super) reported_expired_count: u64,
-    next_outbox_id: u64,
+    pub(super) next_outbox_id: u64,
     pub(super) next_inbox_index: u64,
 }
 
@@ -130,7 +134,9 @@ impl Transaction<'_> {
                 return Ok(Some((peer.contact, frame, submitted)));
             }
             let due_round = peer.conversation.incoming.get_receipt_due_round();
-            recipient = slot_owner.filter(|_| due_round.is_some_and(|due_round| due_round <= round));
+            if due_round.is_some_and(|due_round| due_round <= round) && !self.would_repeat_fragment(&peer, round)? {
+                recipient = slot_owner;
+            }
         }
         if recipient.is_none() {
             recipient = self.take_turn(directory, round)?;
@@ -141,8 +147,22 @@ impl Transaction<'_> {
             let payload = peer.conversation.take_payload(round, read_text)?;
             let submitted_payload =
                 SubmittedPayload { peer: id, fragments: payload.list_fragment_indices(), is_request: false };
+            let fragments = [records.list_round_fragments(id, round)?, payload.list_fragment_indices()].concat();
+            records.insert(ROUND_FRAGMENTS, (id.0.into(), 0, 0), &(round, fragments))?;
             Ok((peer.contact.clone(), records.encrypt_payload(secret, &peer.contact, payload)?, submitted_payload))
         })
+    }
+
+    fn list_round_fragments(&self, peer: ClientId, round: Round) -> Result<Vec<FragmentIndex>> {
+        let record = self.get(ROUND_FRAGMENTS, (peer.0.into(), 0, 0))?;
+        Ok(record.filter(|record| record.0 == round).map(|record| record.1).unwrap_or_default())
+    }
+
+    /// Returns whether a fragment for `peer` is queued again after another mailbox took it in `round`. A result names only the
+    /// fragment and the round, so that of the earlier cell would count for the later one.
+    fn would_repeat_fragment(&self, peer: &Peer, round: Round) -> Result<bool> {
+        let fragments = self.list_round_fragments(peer.contact.id, round)?;
+        Ok(fragments.into_iter().any(|fragment| peer.conversation.outgoing.is_queued(fragment)))
     }
 
     /// Returns the peer with a queued fragment whose previous cell is the oldest, and moves it behind the others.
@@ -155,7 +175,8 @@ impl Transaction<'_> {
         candidates.sort_by_key(|(_, state)| state.last_turn);
         let next_turn = candidates.last().map_or(0, |(_, state)| state.last_turn).saturating_add(1);
         for (id, mut state) in candidates {
-            if !self.get_peer(id)?.is_held(directory)? {
+            let peer = self.get_peer(id)?;
+            if !peer.is_held(directory)? && !self.would_repeat_fragment(&peer, round)? {
                 state.last_turn = next_turn.max(round.saturating_mul(TURNS_PER_ROUND));
                 self.insert(PEER_STATES, (id.0.into(), 0, 0), &state)?;
                 return Ok(Some(id));
@@ -198,6 +219,8 @@ impl Transaction<'_> {
     /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`. Those of a held
     /// peer keep their state, because it may have them, and they would be shown as not sent.
     pub fn apply_timeouts(&mut self, context: &Context, round: Round, retention_rounds: u64) -> Result<()> {
+        self.complete_saved_index()?;
+        self.apply_pending_resends(context)?;
         let ids = self.take_timeout_peers(round, retention_rounds)?;
         let ids = self.remove_held_peers(context, ids)?;
         self.apply_peer_timeouts(&context.identity, ids, round, retention_rounds)
@@ -278,7 +301,17 @@ impl Transaction<'_> {
     /// Resends the delivered cells that have no receipt, because a restart has lost rows. A sender does not know the
     /// rows of its cells.
     pub fn resend_delivered_messages(&mut self, context: &Context) -> Result<()> {
-        for id in self.remove_held_peers(context, self.list_known_contacts()?)? {
+        for Peer { contact, conversation, .. } in self.list_values(PEERS, ALL_KEYS, usize::MAX)? {
+            if conversation.outgoing.has_messages() {
+                self.insert(PENDING_RESENDS, (contact.id.0.into(), 0, 0), &contact.id)?;
+            }
+        }
+        self.apply_pending_resends(context)
+    }
+
+    fn apply_pending_resends(&mut self, context: &Context) -> Result<()> {
+        for id in self.remove_held_peers(context, self.list_values(PENDING_RESENDS, ALL_KEYS, usize::MAX)?)? {
+            self.remove(PENDING_RESENDS, (id.0.into(), 0, 0))?;
             let transitions =
                 self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.requeue_delivered_messages()))?;
             self.apply_transitions(context.identity.get_id(), transitions.unwrap_or_default())?;

@@ -295,3 +295,19 @@ fn overdue_fragment_completes_a_message_that_was_reported_as_missing() {
     bob.receive_cell(&alice, &(50, late_frame), None);
     assert!(list_inbox(&bob) == [("next".to_owned(), 1), (report, 0)]);
 }
+
+#[test]
+fn tombstone_before_a_deleted_message_does_not_hide_their_successor() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "cancelled");
+    alice.submit_cell(0, CellResult::Failed);
+    run_call(alice.client.cancel_message(0));
+    alice.queue_message(&bob, "deleted");
+    let (_, record_result) = take_cell(&alice, 1);
+    record_result(CellResult::Saved);
+    alice.delete_conversation(&bob);
+    alice.queue_message(&bob, "report");
+    record_result(CellResult::Delivered);
+    exchange_cells(&alice, &bob, 2..3);
+    assert_eq!(bob.list_texts(), ["report"]);
+}

@@ -387,9 +387,7 @@ fn saved_cell_decrypts_after_a_plain_copy_of_its_sender_has_used_its_key() {
     }
 }
 
-/// A backup that could decrypt later cells would end their forward secrecy.
 #[test]
-#[should_panic(expected = "the delivered message is lost")]
 fn delivered_message_is_read_after_both_ends_restore_earlier_backups() {
     let (alice, bob) = create_answered_pair();
     let backups = [&alice, &bob].map(|party| run_call(party.client.create_backup()));
@@ -408,4 +406,78 @@ fn pending_session_request_survives_a_backup() {
     let bob = restore_from_backup(&run_call(bob.client.create_backup()), 9);
     exchange_cells(&alice, &bob, 2..10);
     assert_eq!(bob.list_texts(), ["text"]);
+}
+
+#[test]
+fn backup_of_a_restored_recipient_still_decrypts_the_next_chain_of_its_sender() {
+    let (alice, bob) = create_answered_pair();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "question", 2), None);
+    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 9);
+    let cells = [3, 4].map(|round| alice.send_message(&bob, &round.to_string(), round));
+    cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    assert_eq!(bob.list_texts(), ["greeting", "3", "4"]);
+    assert!(!can_decrypt(&bob, &alice, &cells[0]));
+}
+
+/// The recipient's answer has a ratchet key that is newer than its backup.
+#[test]
+#[should_panic(expected = "the delivered message is lost")]
+fn message_after_a_further_exchange_is_read_after_both_ends_restore_earlier_backups() {
+    let (alice, bob) = create_answered_pair();
+    let backups = [&alice, &bob].map(|party| run_call(party.client.create_backup()));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "question", 2), None);
+    let cell = alice.send_message(&bob, "report", 3);
+    let (alice, bob) = (restore_from_backup(&backups[0], 7), restore_from_backup(&backups[1], 9));
+    bob.receive_cell(&alice, &cell, None);
+    exchange_cells(&alice, &bob, 4..60);
+    assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
+}
+
+#[test]
+fn saved_cell_decrypts_after_a_plain_copy_has_used_its_key_and_the_recipient_has_cancelled_a_reply() {
+    let (alice, bob) = create_answered_pair();
+    let copy = Party::open(alice.disk.copy_contents(), 7);
+    let (_, late_frame) = alice.send_message(&bob, "first", 1);
+    bob.receive_cell(&alice, &copy.send_message(&bob, "second", 2), None);
+    bob.queue_message(&alice, "cancelled");
+    run_call(bob.client.cancel_message(1));
+    bob.receive_cell(&alice, &(3, late_frame), None);
+    assert_eq!(bob.list_texts(), ["second", "first"]);
+}
+
+#[test]
+fn no_snapshot_decrypts_the_resend_of_a_deleted_message() {
+    let (alice, bob) = create_answered_pair();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "deleted", 1), None);
+    bob.delete_conversation(&alice);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "kept", 2), None);
+    let key = (alice.contact.id.0.into(), 0, 0);
+    let old_record = bob.update(|records| records.get(RATCHET_SNAPSHOTS, key)).unwrap();
+    alice.apply_retention(1);
+    bob.receive_cell(&alice, &alice.submit_cell(3, CellResult::Delivered).unwrap(), None);
+    assert!(bob.update(|records| records.get_erasable(RATCHET_SNAPSHOTS, key)).is_none());
+    assert!(bob.update(|records| records.decrypt_record(&old_record)).is_none());
+    assert_eq!(bob.list_texts(), ["kept"]);
+}
+
+#[test]
+fn resend_of_a_message_that_is_not_deleted_erases_no_snapshot() {
+    let (alice, bob) = create_answered_pair();
+    bob.delete_conversation(&alice);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "kept", 1), None);
+    alice.apply_retention(1);
+    bob.receive_cell(&alice, &alice.submit_cell(2, CellResult::Delivered).unwrap(), None);
+    assert!(bob.update(|records| records.get_erasable(RATCHET_SNAPSHOTS, (alice.contact.id.0.into(), 0, 0))).is_some());
+}
+
+#[test]
+fn message_that_was_queued_in_a_backup_may_arrive_after_its_cancellation() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, "in the backup");
+    let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
+    alice.queue_message(&bob, "after the restore");
+    assert_eq!([1, 0].map(|id| run_call(alice.client.cancel_message(id))), [false, true]);
 }

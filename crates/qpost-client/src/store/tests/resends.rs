@@ -81,3 +81,46 @@ fn suspended_message_is_not_resent_while_its_recipient_is_blocked() {
     run_call(alice.client.set_blocked(bob.contact.id, false));
     assert_eq!(run_timeouts(&alice, 100..110).len(), 1);
 }
+
+#[test]
+fn resend_after_a_restart_follows_the_unblocking_of_its_recipient() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "text", 0);
+    run_call(alice.client.set_blocked(bob.contact.id, true));
+    alice.update(|records| records.resend_delivered_messages(&alice.client.context));
+    assert!(run_timeouts(&alice, 1..4).is_empty() && alice.list_states() == [MessageState::Delivered]);
+    run_call(alice.client.set_blocked(bob.contact.id, false));
+    assert_eq!(run_timeouts(&alice, 4..10).len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the delivered message is lost")]
+fn deleted_message_is_resent_after_a_restart_discards_its_row() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "text", 0);
+    alice.delete_conversation(&bob);
+    alice.update(|records| records.resend_delivered_messages(&alice.client.context));
+    exchange_cells(&alice, &bob, 1..50);
+    assert_eq!(bob.list_texts(), ["text"], "the delivered message is lost");
+}
+
+/// Two mailboxes submit in round 1, and the cancellation falls between their cells. Only the first cell is delivered.
+#[test]
+fn tombstone_does_not_take_the_result_of_the_cancelled_cell_of_its_round() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let directory = alice.client.context.open_directory().unwrap();
+    let take_frame = || alice.update(|records| records.take_frame(&alice.secret, &directory, 1, None));
+    alice.queue_message(&bob, &"x".repeat(qpost_protocol::parameters::CELL_TEXT_BYTES + 1));
+    alice.queue_message(&bob, "successor");
+    let (_, frame, first_payload) = take_frame().unwrap();
+    run_call(alice.client.cancel_message(0));
+    let second_payload = take_frame().map(|(.., payload)| payload);
+    for (payload, result) in [(Some(first_payload), CellResult::Delivered), (second_payload, CellResult::Failed)] {
+        let (Some(payload), client) = (payload, alice.contact.id) else { continue };
+        let submission = qpost_protocol::SubmissionId { round: 1, client };
+        alice.update(|records| records.record_result(client, submission, &payload, result));
+    }
+    bob.receive_cell(&alice, &(1, encode(&frame)), None);
+    exchange_cells(&alice, &bob, 2..50);
+    assert_eq!(bob.list_texts(), ["successor"]);
+}
