@@ -38,13 +38,17 @@ times, each time with other rows.
 
 **Cost.** With 5,000 clients online, a short window holds 20 rounds instead of 24. A burst of 40 takes a mean of 16.9 rounds instead of
 14.5, and the slowest of 200 takes 426 instead of 136. One of 100 takes a median of 358 instead of 113, and one of 400 takes 1,130 instead
-of 2,045. Servers read three times as many single rows for samples. With fewer clients
+of 2,045. The window is shorter only while over 82% of the clients are online, and about 17 to 40 simultaneous cells can then miss
+the deadline for reading. Servers read three times as many single rows for samples. With fewer clients
 online and over 200,000 rows, a short window has up to 35% more rows. All of this is from the model or calculated. The last cells of 5,000
 still need more full sweeps than the 5 of the earlier schedule, so the budget's limit stays at 50%.
 
 | rejected on paper | reason |
 |---|---|
 | The same rows over three times the span, for about 15,000 cells | Ordinary fetches would lose the shares of 6% of the servers, which still repair, instead of 2%. |
+| A larger short window, which keeps 24 rounds | A selector fills its one sharing at 11,113 rows. A second costs each server 3.1 MB a round and each client 6 KB, beyond the tested limits of 14,000 bytes per upload and 80 KB per round. |
+| More lanes in that sharing | Polls would need 362 servers instead of 350, and merged sharings 424 dealers instead of 400. |
+| Long selectors for every fetch | They take 97% of the budget. |
 | The long profile for all, which alone reaches the fixed rate | It takes 60 times the budget. |
 
 ## Resends without a limit
@@ -66,3 +70,6 @@ Between 7,000 cells and the fixed rate's 60,480, part of a burst expires, and ar
 `standard_profile_reads_a_burst_of_10000` is expected to fail. The search after an overflow during a long absence is as slow as before.
 Mail beyond 6 cells per round for a whole retention period cannot be read at a fixed rate, so it needs a sender that returns. The shared
 case has such a burst, and its sender never returns.
+
+The lab's seed 1914 is not this bug. A partition, an absence and outages leave its recipient no pass within a retention of 9 rounds, and
+its sender is restored without the message. Seed 1346 lost no message in 12 runs.
