@@ -1,6 +1,6 @@
-# L19: Byzantine committee members, and a second vote after a lost disk
+# L19: Byzantine committee members
 
-**Found by** models that reviewed the design. Both parts are reproduced in the simulation, and both stay open. No code changed.
+**Found by** models that reviewed the design. It is reproduced in the simulation. The second vote has [its own file](bug-l19-second-vote.md).
 
 ## A committee loses a saved submission
 
@@ -15,15 +15,3 @@ reports it as `delivered`. It would no longer be the committee's acknowledgement
 Five members suffice if only 11 have a share, since 11 - 5 is below the 7 that reconstruct. Needing more acknowledgements stops
 saving when a fifth is down. Reconstructing from fewer moves the bound, at the cost of larger shares, and lets fewer members bring
 in a submission that the others refused. It was not tried.
-
-## A server votes twice after losing its disk
-
-`server_that_loses_its_disk_within_a_height_votes_only_once` is expected to fail.
-
-A server with an empty disk cannot tell whether it has voted, if only unreachable or Byzantine peers saw the vote. It either
-votes, or abstains until the others decide.
-
-A second vote can only cause a fork if the Byzantine servers and those that lose their disks within one height are a third. In
-exactly that case, abstention lets the Byzantine servers stop the ledger for good. It would also do so without any of them, once
-a third of the disks are lost together, and a founder's empty disk looks the same. Abstention thus trades the fork for a stall,
-and tolerates no further fault.

@@ -26,3 +26,4 @@ pub use engine::run_engine;
 pub use error::Error;
 pub use fetcher::DownloadPacer;
 pub use store::{Store, restore_application};
+pub use wal::{WAL_LENGTH_NAME, initialize_log};

@@ -14,6 +14,7 @@ use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records, scan
 use crate::voter::Batch;
 
 pub const WAL_NAME: &str = "consensus/wal";
+/// The only file that [`initialize_log`] writes.
 pub const WAL_LENGTH_NAME: &str = "consensus/wal-length";
 /// The height of the log and its fsynced length. They have a fixed size, so that each record overwrites the last.
 type LengthRecord = [[u8; 8]; 2];
@@ -26,6 +27,8 @@ pub struct Recovery {
     pub batches: Vec<Batch>,
     /// The height at which the server may have sent votes that the log has lost.
     pub damaged_height: Option<u64>,
+    /// Whether the disk has no trace of a log, so that the server may have voted at any height.
+    pub is_missing: bool,
     /// The part of the file that is kept.
     kept_extent: Option<Extent>,
 }
@@ -39,17 +42,18 @@ impl Recovery {
         let later_height =
             scan_records(content, intact_bytes + MAX_MARKER_BYTES + 1).map(|batch: Batch| batch.height).max();
         if later_height < Some(next_height) {
-            return Ok(Self { batches, damaged_height: None, kept_extent: extents.last().copied() });
+            return Ok(Self { batches, damaged_height: None, is_missing: false, kept_extent: extents.last().copied() });
         }
         let damaged_height = batches.iter().map(|batch| batch.height).chain([next_height]).max();
         // The file stays as it is, so that the next start detects the damage too.
-        Ok(Self { batches: Vec::new(), damaged_height, kept_extent: Some(Extent { offset: 0, length: content.len() }) })
+        let kept_extent = Some(Extent { offset: 0, length: content.len() });
+        Ok(Self { batches: Vec::new(), damaged_height, is_missing: false, kept_extent })
     }
 
     /// Marks the log as damaged if it ends before the position in `length_record`, the content of [`WAL_LENGTH_NAME`].
     pub fn check_length(self, length_record: &[u8], next_height: u64) -> Result<Self, DecodeError> {
         if length_record.is_empty() {
-            return Ok(self);
+            return Ok(Self { is_missing: self.batches.is_empty(), ..self });
         }
         let length_record = decode_intact::<LengthRecord>(length_record)?;
         let [height, length] = length_record.map_or([next_height, 1], |record| record.map(u64::from_le_bytes));
@@ -60,6 +64,15 @@ impl Recovery {
         }
         Ok(Self { batches: Vec::new(), damaged_height: self.damaged_height.max(Some(height)), ..self })
     }
+}
+
+/// Records on `disk` that a new signing key has never voted, which distinguishes its disk from a lost one.
+///
+/// # Errors
+///
+/// Fails if the disk fails.
+pub fn initialize_log(disk: &dyn Disk) -> io::Result<()> {
+    disk.replace_file(WAL_LENGTH_NAME, &encode_record(FORMAT_VERSION, &LengthRecord::default()))
 }
 
 pub struct WriteAheadLog {

@@ -64,7 +64,8 @@ fn create_identity(
     if environment.disk.read_file(IDENTITY_FILE)?.is_some() {
         return Err(ServerError::AlreadyInitialized);
     }
-    if !environment.disk.list_files("consensus/")?.is_empty() {
+    // An interrupted `init` leaves only that file.
+    if environment.disk.list_files("consensus/")?.iter().any(|name| name != qpost_consensus::WAL_LENGTH_NAME) {
         return Err(ServerError::IdentityMissing);
     }
     let seed = IdentitySeed(Secret::generate(&mut environment.entropy.create_rng()));
@@ -84,6 +85,7 @@ fn create_identity(
         bootstrap: bootstrap.clone(),
         delegation: None,
     };
+    qpost_consensus::initialize_log(&*environment.disk)?;
     identity.write_identity(environment, slot)?;
     Ok(identity.admission)
 }

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod gate;
+mod lost_log;
 mod receive;
 mod send;
 
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use self::catch_up::FetchTimers;
 use self::gate::Gate;
+use self::lost_log::LostLog;
 use crate::fetcher::{Fetcher, RetryTimer};
 use crate::peers::Peers;
 use crate::pool::Pool;
@@ -65,6 +67,8 @@ struct Engine<A> {
     connected: ServerSet,
     peers: Peers,
     gate: Gate,
+    /// `Some` while this server abstains because its disk had no log at the start.
+    lost_log: Option<LostLog>,
     fetcher: Fetcher,
     instance: Instance,
     heartbeat_time: Instant,
@@ -91,6 +95,7 @@ pub async fn run_engine(
         connected: ServerSet::from_iter([config.own_id]),
         peers: Peers::default(),
         gate: Gate::new(config.own_id, config.timeouts.vote),
+        lost_log: store.recovery.is_missing.then(|| LostLog::new(&config.timeouts)),
         fetcher: Fetcher::default(),
         instance: Instance::new(&config, &application)?,
         heartbeat_time: Instant::now() + config.timeouts.heartbeat,
@@ -178,6 +183,11 @@ impl<A: Application> Engine<A> {
         }
         let update_time = Instant::now();
         self.gate.update_state(&self.instance.pool.validators, &self.peers);
+        if self.gate.is_caught_up() {
+            let pool = &self.instance.pool;
+            let has_work = || pool.is_started() || self.application.has_work();
+            self.lost_log.take_if(|lost_log| !lost_log.update_abstention(pool.validators.height, has_work()));
+        }
         self.advance_height().await?;
         if self.get_height() > initial_height {
             self.gate.update_state(&self.instance.pool.validators, &self.peers);
@@ -186,10 +196,11 @@ impl<A: Application> Engine<A> {
         self.poll_fetch_timers();
         self.poll_send_timers();
         let Instance { pool, voter, fetch_timers, resend_timer, .. } = &self.instance;
-        let voter = voter.as_ref().filter(|_| self.gate.is_voting_allowed(&pool.validators));
+        let voter = voter.as_ref().filter(|_| self.lost_log.is_none() && self.gate.is_voting_allowed(&pool.validators));
         let deadlines = [
             voter.and_then(|voter| voter.get_deadline(pool, &self.find_responsive_servers())),
             self.gate.get_deadline(update_time),
+            self.lost_log.as_ref().and_then(LostLog::get_deadline).filter(|&deadline| deadline > update_time),
             fetch_timers.get_deadline(),
             resend_timer.get_deadline(),
         ];
@@ -208,7 +219,7 @@ impl<A: Application> Engine<A> {
             if pool.iter_votes_of(self.config.own_id).any(|vote| !voter.get_own_votes().contains(vote)) {
                 self.gate.abstain_through(pool.validators.height);
             }
-            if self.gate.is_voting_allowed(&pool.validators) {
+            if self.lost_log.is_none() && self.gate.is_voting_allowed(&pool.validators) {
                 outbox = voter.advance_machine(pool, &mut self.application, &responsive)?;
             }
         }

@@ -115,9 +115,8 @@ fn byzantine_validators() {
 }
 
 /// The server's first votes have reached no peer that reports them, so it cannot tell that it has voted.
-/// It proposes another block, which the interceptor detects.
+/// The interceptor detects a second proposal.
 #[test]
-#[should_panic(expected = "two proposals at (3, 0)")]
 fn server_that_loses_its_disk_within_a_height_votes_only_once() {
     let mut cluster = Cluster::new(0, 4);
     cluster.decide_blocks(2);
@@ -137,4 +136,39 @@ fn server_that_loses_its_disk_within_a_height_votes_only_once() {
     cluster.interceptor.lock().is_dropped = |_, _| false;
     cluster.wait_for_height(3);
     assert!(!has_voted(&cluster), "the server voted again in round 0 of height 3");
+}
+
+/// Returns a cluster of 4 whose next proposer has voted at height 3 unseen, and that server.
+fn start_unseen_height() -> (Cluster, u16) {
+    let mut cluster = Cluster::new(0, 4);
+    cluster.decide_blocks(2);
+    cluster.run_for(1000);
+    let id = cluster.get_next_proposer();
+    cluster.interceptor.lock().is_dropped = |_, _| true;
+    cluster.update_world(|world| world.target_height = 3);
+    cluster.run_for(100);
+    (cluster, id)
+}
+
+#[test]
+fn server_without_a_log_votes_if_the_quorum_needs_it() {
+    let mut cluster = Cluster::new(0, 4);
+    cluster.decide_blocks(2);
+    cluster.run_for(1000);
+    cluster.simulation.crash_host(get_host(0));
+    cluster.simulation.restart_host_with_disk(get_host(1), MemoryDisk::new());
+    cluster.decide_blocks(3);
+}
+
+/// To the server, this run equals that of `server_without_a_log_votes_if_the_quorum_needs_it`.
+#[test]
+#[should_panic(expected = "two proposals at (3, 0)")]
+fn server_that_loses_its_disk_within_a_stalled_height_votes_only_once() {
+    let (mut cluster, id) = start_unseen_height();
+    cluster.simulation.crash_host(get_host((id + 2) % 4));
+    cluster.simulation.restart_host_with_disk(get_host(id), MemoryDisk::new());
+    cluster.run_for(100);
+    cluster.interceptor.lock().votes.clear();
+    cluster.interceptor.lock().is_dropped = |_, _| false;
+    cluster.wait_for_height(3);
 }
