@@ -48,6 +48,15 @@ pub enum ServerError {
     /// Every bootstrap server that answered refused the admission.
     #[error("the network refuses this server: {0}")]
     Refused(Refusal),
+    /// The server has stored the address that the ledger has for it. It starts again with that address.
+    #[error("identity.key is from before a change of address; the server now uses {0}")]
+    AddressChanged(String),
+    /// The server runs on the host that it had before a change of address.
+    #[error(
+        "this server has moved to {0}: run it there, or stop it there and give it this address with \
+         `qpost server set-address`"
+    )]
+    Moved(String),
     /// The task that accepts connections has ended.
     #[error("the listener has stopped")]
     ListenerStopped,

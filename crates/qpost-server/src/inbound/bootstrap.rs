@@ -27,15 +27,19 @@ async fn handle_request(
     }
     // A server that has not caught up serves its state too: the initiator may be needed for the quorum
     // that catching up waits for. Only its refusals are unreliable.
-    let checked = view.state.check_server_admission(admission, delegation.as_ref(), inbound.context.get_round());
+    let is_moved = view.state.find_moved_admission(admission, delegation.as_ref()).is_some();
+    let delegation = delegation.as_ref().filter(|_| !is_moved);
+    let checked = view.state.check_server_admission(admission, delegation, inbound.context.get_round());
     checked.map_err(|refusal| if inbound.context.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
     match request {
         // A member asks when it is cut off.
         Request::Join(_) if view.state.find_member(admission).is_some_and(|member| *member.admission == *admission) => {
             Err(Refusal::NotAdmitted)
         }
+        // A restored backup asks again with the address in the snapshot.
+        Request::Join(_) if is_moved => Err(Refusal::NotAdmitted),
         Request::Join(announcement) => {
-            inbound.context.propose_transaction(&match delegation.clone() {
+            inbound.context.propose_transaction(&match delegation.cloned() {
                 Some(delegation) => Transaction::AssignSlot(Box::new((admission.clone(), delegation)), announcement),
                 None => Transaction::JoinServer(Box::new(admission.clone()), announcement),
             })?;

@@ -128,8 +128,14 @@ impl LedgerState {
         counts.into_values().max().unwrap_or(0)
     }
 
-    /// Checks the limits on adding `server`, which is not a member.
+    /// Checks a join of `server`, which is not a member, without an assignment of its slot.
     pub(super) fn check_join(&self, server: &ServerAdmission) -> Result<(), Refusal> {
+        require_condition(self.find_moved_admission(server, None).is_none(), Refusal::SlotReassigned)?;
+        self.check_join_limits(server)
+    }
+
+    /// Checks the limits on adding `server`, which is not a member.
+    pub(super) fn check_join_limits(&self, server: &ServerAdmission) -> Result<(), Refusal> {
         let replaced = self.select_replaced_member(server);
         let threshold = self.threshold.max(get_threshold(self.members.len() + usize::from(replaced.is_none())));
         let operator = server.grant.value.name.to_lowercase();
@@ -152,6 +158,7 @@ impl LedgerState {
         }
         self.departed_servers.remove(&server.get_id());
         self.activation.pruned_servers.remove(server.get_id());
+        self.activation.slot_admissions.remove(&server.get_id());
         Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
         self.members.insert(server.get_id(), Member::from_admission(server.clone()));
         self.threshold = self.threshold.max(get_threshold(self.members.len()));
@@ -163,6 +170,9 @@ impl LedgerState {
             self.record_former_grant(&member);
             self.reencoding.complete_members.remove(id);
             self.activation.row_reports.remove(&id);
+            if self.is_activated() && self.extension.slot_assignments.contains_key(&id) {
+                self.activation.slot_admissions.insert(id, member.admission.clone());
+            }
             let verifying_key = member.admission.keys.value.verifying_key;
             let last_contact = Some((member.get_endpoint().clone(), self.round));
             self.departed_servers.insert(id, DepartedServer { verifying_key, last_contact });

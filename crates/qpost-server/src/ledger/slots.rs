@@ -17,7 +17,28 @@ use super::transactions::require_condition;
 const CLOCK_TOLERANCE_MILLIS: u64 = 60_000;
 
 impl LedgerState {
+    /// Returns the latest admission of the slot of `server`, if it gives the same keys another address, and
+    /// `delegation` is not later.
+    pub fn find_moved_admission(
+        &self,
+        server: &ServerAdmission,
+        delegation: Option<&Delegation>,
+    ) -> Option<&ServerAdmission> {
+        let id = server.get_id();
+        let assignment = self.extension.slot_assignments.get(&id).filter(|_| self.is_activated())?;
+        let latest =
+            self.members.get(&id).map(|member| &member.admission).or(self.activation.slot_admissions.get(&id))?;
+        let mut keys = server.keys.value.clone();
+        keys.endpoint.address.clone_from(&latest.keys.value.endpoint.address);
+        let is_moved = keys == latest.keys.value
+            && keys != server.keys.value
+            && assignment.admission_digest == compute_admission_digest(latest)
+            && delegation.is_none_or(|delegation| delegation.assignment.value.unix_millis <= assignment.unix_millis);
+        is_moved.then_some(latest)
+    }
+
     /// Checks that `server` is the latest admission of its slot, or that the authentic `delegation` makes it that.
+    /// Without a delegation, an earlier address passes too, so that a restored backup can download the current one.
     pub(super) fn check_slot_admission(
         &self,
         server: &ServerAdmission,
@@ -26,7 +47,9 @@ impl LedgerState {
     ) -> Result<(), Refusal> {
         let id = server.get_id();
         let latest = self.extension.slot_assignments.get(&id);
-        if latest.is_some_and(|latest| latest.admission_digest == compute_admission_digest(server)) {
+        if latest.is_some_and(|latest| latest.admission_digest == compute_admission_digest(server))
+            || (delegation.is_none() && self.find_moved_admission(server, None).is_some())
+        {
             return Ok(());
         }
         let is_own_slot = match self.find_server_grant(id) {
@@ -47,7 +70,7 @@ impl LedgerState {
         server: &ServerAdmission,
         announcement_round: Round,
     ) -> Result<(), Refusal> {
-        let Some(member) = self.members.get(&server.get_id()) else { return self.check_join(server) };
+        let Some(member) = self.members.get(&server.get_id()) else { return self.check_join_limits(server) };
         let unresponsive = self.find_unresponsive_members().unwrap_or_default();
         let is_usable = |member: &&Member| {
             member.is_active() && !member.is_current_key_lost && !unresponsive.contains(member.admission.get_id())

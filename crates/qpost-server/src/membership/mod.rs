@@ -1,5 +1,6 @@
 //! Keeps this server in the membership, with a current epoch key, and connected to the other members.
 
+mod address;
 mod base_view;
 mod epoch_keys;
 mod join;
@@ -19,6 +20,7 @@ use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::address::adopt_moved_address;
 pub use self::base_view::{check_first_start, download_base_view, read_base_view};
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
@@ -96,6 +98,8 @@ struct MembershipTask<'a> {
     failed_test_count: u32,
     /// Whether this server stays out of the mesh because it is unreachable.
     is_withdrawn: bool,
+    /// The result of the latest test of reachability before a join, if a server answered.
+    is_reachable: Option<bool>,
 }
 
 impl MembershipTask<'_> {
@@ -203,12 +207,17 @@ impl MembershipTask<'_> {
         let mut known =
             sample_endpoints(context, self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap));
         let reachability = test_reachability(context, known.clone(), JOIN_ANSWER_COUNT).await;
-        let is_reachable = match reachability.is_reachable() {
-            Some(false) => {
-                return Err(reachability.describe_failure(&context.identity.admission.keys.value.endpoint.address));
+        self.is_reachable = reachability.is_reachable();
+        let is_reachable = self.is_reachable == Some(true);
+        let unreachable_reason = (self.is_reachable == Some(false))
+            .then(|| reachability.describe_failure(&context.identity.admission.keys.value.endpoint.address));
+        if let Some(reason) = &unreachable_reason {
+            // Otherwise only a download shows whether the ledger has a later address.
+            if view.state.has_current_certificate(context.get_round()) {
+                return Err(reason.clone());
             }
-            answer => answer.is_some(),
-        };
+            context.progress.lock().waiting_reason = Some(reason.clone());
+        }
         if is_reachable && std::mem::take(&mut self.is_withdrawn) {
             context.mesh.set_peers(self.peers.clone());
         }
@@ -239,6 +248,9 @@ impl MembershipTask<'_> {
             () = downloads.wait_until_idle(min_duration) => Err(Vec::new()),
         };
         result.map_err(|failures| {
+            if let Some(reason) = unreachable_reason {
+                return reason;
+            }
             let failure = failures.into_iter().max_by_key(|(_, error)| matches!(error, JoinError::Refused(_)));
             failure.map_or("cannot join: no known server answers".to_owned(), |(endpoint, error)| {
                 format!("cannot join through {}: {error}", endpoint.address)
@@ -255,6 +267,11 @@ impl MembershipTask<'_> {
             _ = context.ledger.wait_for_block(view.state.height) => return Ok(()),
             result = self.request_join(view, &announcement) => result,
         };
+        match (&result, self.is_reachable) {
+            (Ok(view), Some(is_reachable)) => adopt_moved_address(context, &view.state, is_reachable).await?,
+            (Err(_), Some(false)) => adopt_moved_address(context, &view.state, false).await?,
+            _ => {}
+        }
         match result {
             Ok(view) => {
                 // The mesh serves only members, and a server may leave the membership before a slow download ends.
@@ -312,6 +329,7 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         next_test_time: Instant::now() + REACHABILITY_TEST_ROUNDS * membership.context.parameters.get_round_duration(),
         failed_test_count: 0,
         is_withdrawn: false,
+        is_reachable: None,
     };
     let mut last_connected_time = Instant::now();
     loop {

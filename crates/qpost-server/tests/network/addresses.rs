@@ -1,0 +1,74 @@
+//! Servers that are restored from an `identity.key` from before a change of their address.
+
+use qpost_admin::ParameterChanges;
+use qpost_protocol::delegation::SlotInvitation;
+use qpost_runtime::Disk;
+use qpost_server::IDENTITY_FILE;
+
+use crate::cluster::{Cluster, ROUND};
+
+const SERVER: usize = 10;
+
+fn change_address(cluster: &Cluster, slot: &SlotInvitation, address: &str) -> Vec<u8> {
+    let host = cluster.servers[SERVER].host;
+    qpost_server::change_address(&cluster.simulation.get_environment(host), slot, address).unwrap();
+    cluster.simulation.get_disk(host).read_file(IDENTITY_FILE).unwrap().unwrap()
+}
+
+/// Moves a server from `old_address` to `new_address`, stops it for `round_count` rounds, and restores its backup.
+fn restore_earlier_backup(old_address: &str, new_address: &str, round_count: u32) -> Cluster {
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let slot = grant.select_slot(None).unwrap();
+    cluster.add_slot_server(&slot);
+    cluster.wait_until_serving(SERVER, 5);
+    let backup = change_address(&cluster, &slot, old_address);
+    change_address(&cluster, &slot, new_address);
+    cluster.restart_server(SERVER);
+    cluster.wait_until_serving(SERVER, 3);
+    cluster.run_rounds(2);
+    cluster.crash_servers(SERVER..SERVER + 1);
+    cluster.run_rounds(round_count);
+    cluster.simulation.get_disk(cluster.servers[SERVER].host).replace_file(IDENTITY_FILE, &backup).unwrap();
+    cluster.wipe_server(SERVER);
+    cluster
+}
+
+#[test]
+fn restored_backup_adopts_the_later_address_as_a_member_and_after_its_departure() {
+    for (old_address, round_count) in
+        [("server10:7300", 0), ("server10:7300", 7), ("server0:7500", 0), ("server0:7500", 7)]
+    {
+        let mut cluster = restore_earlier_backup(old_address, "server10:7500", round_count);
+        cluster.run_rounds(2);
+        cluster.wait_until_serving(SERVER, 5);
+        let admission = qpost_server::read_admission(&cluster.simulation.get_environment(cluster.servers[SERVER].host));
+        assert_eq!(admission.unwrap().keys.value.endpoint.address, "server10:7500");
+    }
+}
+
+#[test]
+fn backup_on_the_earlier_host_stops_and_names_the_later_address() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
+    let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let slot = grant.select_slot(None).unwrap();
+    cluster.add_slot_server(&slot);
+    cluster.wait_until_serving(SERVER, 5);
+    let disk = cluster.simulation.get_disk(cluster.servers[SERVER].host);
+    let backup = disk.read_file(IDENTITY_FILE).unwrap().unwrap();
+    let moved = change_address(&cluster, &slot, "server11:7400");
+    cluster.crash_servers(SERVER..SERVER + 1);
+    let delegation = disk.read_file("delegation.bin").unwrap().unwrap();
+    let other = cluster.add_slot_server(&slot);
+    cluster.crash_servers(other..other + 1);
+    let other_disk = cluster.simulation.get_disk(cluster.servers[other].host);
+    other_disk.replace_file(IDENTITY_FILE, &moved).unwrap();
+    other_disk.replace_file("delegation.bin", &delegation).unwrap();
+    cluster.restart_server(other);
+    cluster.wait_until_serving(other, 5);
+    cluster.run_rounds(2);
+    disk.replace_file(IDENTITY_FILE, &backup).unwrap();
+    cluster.wipe_server(SERVER);
+    let error = cluster.simulation.run_for(3 * ROUND).unwrap_err().to_string();
+    assert!(error.contains("this server has moved to server11:7400"), "{error}");
+}

@@ -1,0 +1,19 @@
+# A server's backup from before a change of address was refused
+
+**Found by.** A model that reviewed the operator's tools.
+
+**How it showed.** A server with an `identity.key` from before `server set-address` stopped, because its slot had been reassigned.
+
+**Cause.** The address is a part of the signed admission, and the ledger accepted only the latest admission of a slot.
+
+**Fix.** An earlier admission with the same keys may download the ledger's state, which now keeps the admission of a departed server
+too. The server stores the current admission and starts again with its address. The earlier address can never join. A server that
+is reachable on the earlier host may be a leftover copy, so it stops and names the later address.
+
+**Tests.** `backup_from_before_a_change_of_address_is_admitted` failed before.
+`restored_backup_adopts_the_later_address_as_a_member_and_after_its_departure`,
+`backup_on_the_earlier_host_stops_and_names_the_later_address` and
+`earlier_address_of_a_departed_server_neither_joins_nor_undoes_the_change`.
+
+**Cost.** One admission per departed slot in the state. An unreachable server downloads a snapshot whenever its own has expired. A
+server that departed before the activation still needs `server set-address`.
