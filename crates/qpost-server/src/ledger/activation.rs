@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qpost_field::Fp;
+use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet};
@@ -39,6 +40,10 @@ pub struct Activation {
     pub repaired_servers: ServerSet,
     /// The departed servers of which only the key is kept.
     pub pruned_servers: ServerSet,
+    /// The admissions of the departed servers in operators' slots, from which a backup learns its current address.
+    pub slot_admissions: BTreeMap<ServerId, Arc<ServerAdmission>>,
+    /// For each superseded open epoch, the members that reported the loss of their keys while it was the current one.
+    pub lost_key_holders: BTreeMap<u64, ServerSet>,
     /// The rounds of the latest two probes since the latest commit, newest first.
     pub probe_rounds: [Option<Round>; 2],
     /// The epoch number and the round at which the next selection from a backlog starts.

@@ -141,6 +141,7 @@ impl LedgerState {
     pub(super) fn close_epochs(&mut self) {
         let mut epochs = std::mem::take(&mut self.earlier_epochs);
         epochs.retain(|open| !open.is_closable(self));
+        self.activation.lost_key_holders.retain(|&number, _| epochs.iter().any(|open| open.epoch.number == number));
         self.earlier_epochs = epochs;
         let max_bytes = self.get_max_open_bytes();
         if self.is_activated() {

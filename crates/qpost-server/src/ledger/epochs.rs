@@ -143,6 +143,10 @@ impl LedgerState {
         let sharing = (self.threshold, self.codes.polled_lanes, self.is_upgraded());
         let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
+        let lost = self.get_lost_key_members();
+        if self.is_activated() && !lost.is_empty() {
+            self.activation.lost_key_holders.insert(previous.number, lost);
+        }
         self.earlier_epochs.push(OpenEpoch::new(previous, self.round));
         self.members.values_mut().for_each(|member| member.is_current_key_lost = false);
     }

@@ -98,13 +98,33 @@ impl LedgerState {
         self.committed.as_ref().map_or(0, |committed| committed.participants.len() / 5)
     }
 
+    /// Returns the members that have reported the loss of their keys of the current epoch.
+    pub(super) fn get_lost_key_members(&self) -> ServerSet {
+        self.members.iter().filter(|(_, member)| member.is_current_key_lost).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the key holders of the open `epoch` that reported no loss of their keys while it was the current one.
+    fn find_intact_holders(&self, epoch: &Epoch) -> ServerSet {
+        let lost = match epoch.number == self.epoch.number {
+            true => self.get_lost_key_members(),
+            false => self.activation.lost_key_holders.get(&epoch.number).cloned().unwrap_or_default(),
+        };
+        epoch.holders.iter().map(|holder| holder.id).filter(|&id| !lost.contains(id)).collect()
+    }
+
+    /// Returns whether enough members have their keys of the open `epoch` to reshare a submission of it.
+    pub fn has_input_keys(&self, epoch: &Epoch) -> bool {
+        self.find_intact_holders(epoch).intersection(&self.get_member_set()).len() >= self.get_input_quorum(epoch)
+    }
+
     /// Returns whether the submissions of `epoch` can be reshared under `threshold` without a fifth of its key holders,
-    /// and by those in `present` if these can reshare them now.
+    /// and by those in `present` if these can reshare them now. An epoch that has already lost too many keys sets no limit.
     fn has_input_holders(&self, epoch: &Epoch, present: &ServerSet, threshold: usize) -> bool {
         let quorum = get_dealer_quorum(threshold, epoch.get_input_degree());
         let present_count = epoch.holders.iter().filter(|holder| present.contains(holder.id)).count();
         let max_quorum = (epoch.holders.len() - epoch.holders.len() / 5).max(epoch.get_input_quorum() + 1);
         threshold <= epoch.threshold
+            || self.find_intact_holders(epoch).len() < epoch.get_input_quorum().min(self.get_input_quorum(epoch))
             || (quorum <= max_quorum && !(self.get_input_quorum(epoch)..quorum).contains(&present_count))
     }
 

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod addresses;
 mod answers;
 mod bad_clients;
 mod chain;
@@ -12,9 +13,11 @@ mod committees;
 mod conversations;
 mod copied_clients;
 mod crafted_client;
+mod departures;
 mod disk;
 mod endorsement;
 mod long_scans;
+mod lost_keys;
 mod malformed;
 mod membership;
 mod migration;
