@@ -9,7 +9,9 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::RwLock;
 use qpost_net::{Mesh, Traffic};
 use qpost_protocol::admission::Endpoint;
@@ -27,7 +29,11 @@ use crate::monitoring::Monitoring;
 use crate::storage::{RestartBackoff, track_disk_users, wait_for_disk};
 use crate::{Observer, ServerError};
 
+/// The wait for the aborted task of a listener to release its port.
+const LISTENER_CLOSE_DELAY: Duration = Duration::from_secs(1);
+
 /// The settings of one run of a server.
+#[derive(Clone)]
 pub struct ServerOptions {
     /// Where to listen. The default is every interface, with the port of the admitted address.
     pub listen_address: Option<String>,
@@ -90,6 +96,21 @@ impl Instance {
 /// at most 80 s. Dropping the future stops it at once, and is as safe as a crash. While the disk is
 /// full or failing, the server refuses all work and keeps retrying.
 pub async fn run_server(
+    environment: Environment,
+    options: ServerOptions,
+    shutdown: impl Future<Output = ()> + Send,
+) -> Result<(), ServerError> {
+    let shutdown = shutdown.shared();
+    loop {
+        match run_process(environment.clone(), options.clone(), shutdown.clone()).await {
+            Err(ServerError::AddressChanged(_)) => tokio::time::sleep(LISTENER_CLOSE_DELAY).await,
+            result => return result,
+        }
+    }
+}
+
+/// Runs the server at the address in its identity.
+async fn run_process(
     environment: Environment,
     options: ServerOptions,
     shutdown: impl Future<Output = ()> + Send,
@@ -179,7 +200,7 @@ impl Process {
                 Ok(instance) => (wait_for_failure(tasks).await, Some(instance)),
                 Err(error) => (error, None),
             };
-            if let ServerError::ClockSetBack(_) = error {
+            if let ServerError::ClockSetBack(_) | ServerError::AddressChanged(_) = error {
                 tracing::warn!(%error, "restarting the server's tasks");
                 backoff = RestartBackoff::new();
             } else if error.is_disk_failure() {
@@ -201,6 +222,9 @@ impl Process {
                 }
             };
             self.run_in_standby(outage.as_ref().map(Outage::get_view), recover).await?;
+            if let ServerError::AddressChanged(_) = error {
+                return Err(error);
+            }
         }
     }
 

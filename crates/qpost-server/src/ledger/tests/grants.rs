@@ -190,7 +190,6 @@ fn further_mailbox_of_an_admitted_client_is_accepted_after_the_invitation_expire
 }
 
 #[test]
-#[should_panic(expected = "the backup from before the change of address is refused")]
 fn backup_from_before_a_change_of_address_is_admitted() {
     let mut state = create_genesis_state(10);
     assign_slot(&mut state, 10, 200, 200).unwrap();
@@ -200,4 +199,21 @@ fn backup_from_before_a_change_of_address_is_admitted() {
     state.assign_slot(&moved, &SlotAssignment { admission_digest: compute_admission_digest(&moved), unix_millis: 201 });
     let result = state.check_server_admission(&backup, None, state.round);
     assert_eq!(result, Ok(()), "the backup from before the change of address is refused");
+}
+
+#[test]
+fn earlier_address_of_a_departed_server_neither_joins_nor_undoes_the_change() {
+    let mut state = create_genesis_state(10);
+    assign_slot(&mut state, 10, 200, 200).unwrap();
+    let backup = (*state.members[&ServerId(10)].admission).clone();
+    let mut moved = backup.clone();
+    moved.keys.value.endpoint.address = "moved:1".into();
+    state.assign_slot(&moved, &SlotAssignment { admission_digest: compute_admission_digest(&moved), unix_millis: 201 });
+    state.run_rounds(5, &create_set(0..10));
+    assert_eq!((state.members.len(), state.find_moved_admission(&backup, None)), (10, Some(&moved)));
+    assert_eq!(assign_slot(&mut state, 10, 200, 200), Err(Refusal::SlotReassigned.into()));
+    let Transaction::AssignSlot(_, announcement) = create_assignment(10, 200, 200, state.round) else { unreachable!() };
+    let join = Transaction::JoinServer(Box::new(backup), announcement);
+    assert_eq!(state.try_transaction(join), Err(Refusal::SlotReassigned.into()));
+    assign_slot(&mut state, 10, 200, 202).unwrap();
 }
