@@ -67,6 +67,10 @@ fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare)
     if !state.is_submission_pending(saved.epoch, id) {
         return Err(Refusal::WrongRound);
     }
+    // Nobody could deliver it. The ledger learns of a lost key only later, so each member also checks its own.
+    if !state.has_input_keys(&epoch) || entry.epoch_keys.find_epoch_key(&epoch).is_none() {
+        return Err(Refusal::Unavailable);
+    }
     if state.is_storage_full() {
         return Err(Refusal::StorageFull);
     }
