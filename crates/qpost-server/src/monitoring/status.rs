@@ -45,7 +45,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         true => waiting_reason,
         false => Some(format!(
             "the epoch has no current certificate: {} of {} signers must have their keys",
-            state.chain.get_signers().get_quorum(),
+            state.chain.get_signers().get_quorum().div_ceil(state.chain.get_max_weight()),
             state.chain.signer_ids.len()
         )),
     };
