@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qpost_field::Fp;
-use qpost_protocol::admission::ServerAdmission;
-use qpost_protocol::keys::VerifyingKey;
+use qpost_protocol::admission::{Order, ServerAdmission};
+use qpost_protocol::keys::{Signed, VerifyingKey};
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,9 @@ pub struct Activation {
     pub committed_revoked_count: u32,
     /// What the latest restarts have discarded, oldest first.
     pub restarts: Vec<RestartRecord>,
+    /// The orders that have revoked servers, keys or invitations, or registered online keys. A server proposes them again
+    /// if a restart discards them.
+    pub repeatable_orders: Arc<Vec<Signed<Order>>>,
     /// The invitation keys of the revoked operator grants.
     pub revoked_operator_keys: BTreeSet<VerifyingKey>,
     /// The keys of the revoked invitations, which admit nobody new.
