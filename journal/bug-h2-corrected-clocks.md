@@ -34,6 +34,11 @@ three triggers pass on processes.
 A correction costs the server a reconnection, its preparations and its shares in memory. A server whose clock is over 3 rounds
 slow counts as down after a stall, until the next block.
 
+## Merged ranges blocked the present
+
+A model suspected it from the code. Above 16 ranges, `poll-endorsement` merged the oldest two, although the present could lie between them. It
+now merges the two with the smallest gap (`many_ranges_of_future_rounds_block_no_present_round`).
+
 ## Still open
 
 If over two thirds of the clocks are ahead at once, the ledger records that time, and rounds wait for it:

@@ -9,10 +9,12 @@ use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId};
 const RECENT_SUBMISSIONS: usize = 2 * MAX_PENDING_SUBMISSIONS;
 /// The rounds between two forwards of an older one.
 const BACKOFF_ROUNDS: Round = 8;
+/// The rounds after which those forwards shift by one. The backlog's window can recur with a period that never meets them.
+const PHASE_ROUNDS: Round = 101;
 
 /// Returns whether `id` is due in `round` at every member that holds it, whatever else the member holds.
 pub(super) fn is_forwarded_by_all_members(id: SubmissionId, round: Round) -> bool {
-    id.round % BACKOFF_ROUNDS == round % BACKOFF_ROUNDS
+    id.round % BACKOFF_ROUNDS == (round + round / PHASE_ROUNDS) % BACKOFF_ROUNDS
 }
 
 /// Returns those of the `pending` submissions, in ascending order of round for each client, that are due in `round`,
@@ -52,6 +54,15 @@ mod tests {
         (60..68).flat_map(list_due).for_each(|id| *due_counts.entry(id).or_default() += 1);
         assert_eq!(due_counts.len(), 61);
         assert!(due_counts.iter().all(|(id, &count)| count == if id.client.0 == 1 || id.round >= 54 { 8 } else { 1 }));
+    }
+
+    #[test]
+    fn old_submission_becomes_due_in_a_window_of_any_period() {
+        for (period, first_round) in (1..=64).flat_map(|period| (1000..1008).map(move |round| (period, round))) {
+            let id = SubmissionId { round: 3, client: ClientId(0) };
+            let mut rounds = (first_round..first_round + 2000).step_by(period);
+            assert!(rounds.any(|round| is_forwarded_by_all_members(id, round)), "period {period} from {first_round}");
+        }
     }
 
     #[test]

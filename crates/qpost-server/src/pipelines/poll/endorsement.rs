@@ -39,8 +39,11 @@ pub fn record_endorsement(disk: &dyn Disk, round: Round) -> Result<bool, ServerE
         None => ranges.insert(index, round..=round),
     }
     if ranges.len() > MAX_RANGE_COUNT {
-        let oldest = ranges.remove(0);
-        ranges[0] = *oldest.start()..=*ranges[0].end();
+        // The present may lie in any gap, and merging blocks the rounds of that gap.
+        let get_gap = |&index: &usize| ranges[index].start().saturating_sub(*ranges[index - 1].end());
+        let index = (1..ranges.len()).min_by_key(get_gap).unwrap_or(1);
+        let later = ranges.remove(index);
+        ranges[index - 1] = *ranges[index - 1].start()..=*later.end();
     }
     write_record(disk, ENDORSEMENT_FILE, ENDORSEMENT_VERSION, &ranges)?;
     Ok(is_readable)
@@ -59,6 +62,14 @@ mod tests {
         assert_eq!([5, 5, 4, 6].map(endorse_round), [true, false, false, true]);
         disk.replace_file(ENDORSEMENT_FILE, b"damaged").unwrap();
         assert_eq!([6, 6, 7].map(endorse_round), [false, false, true]);
+    }
+
+    #[test]
+    fn many_ranges_of_future_rounds_block_no_present_round() {
+        let disk = MemoryDisk::new();
+        let endorse_round = |round| record_endorsement(&disk, round).unwrap();
+        assert!(endorse_round(5) && (9000..9100).step_by(4).all(endorse_round));
+        assert!((6..100).step_by(5).all(endorse_round) && !(9000..9100).step_by(4).any(endorse_round));
     }
 
     #[test]
