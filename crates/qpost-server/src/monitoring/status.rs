@@ -8,7 +8,7 @@ use super::Monitoring;
 use super::run_monitoring;
 use crate::migration::count_missing_rows;
 use crate::transport::Topic;
-use crate::{ByteCounts, ReencodingStatus, ServerError, ServerStatus};
+use crate::{ByteCounts, REACHABILITY_ACTION, ReencodingStatus, ServerError, ServerStatus};
 
 fn count_sent_bytes_by_step(monitoring: &Monitoring) -> BTreeMap<String, u64> {
     let mut sent_bytes = monitoring.context.progress.lock().sent_bytes_by_step.clone();
@@ -40,6 +40,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     // The ledger of a server that has left the membership ends before the next epoch's certificate.
     let waiting_reason = match (state.has_current_certificate(monitoring.context.get_round())
         && !Monitoring::is_certified_epoch_refused(state, state.round))
+        || waiting_reason.as_ref().is_some_and(|reason| reason.ends_with(REACHABILITY_ACTION))
         || !monitoring.context.ledger.is_caught_up()
     {
         true => waiting_reason,
