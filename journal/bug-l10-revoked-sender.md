@@ -14,4 +14,8 @@ seized device sending. The restriction of epoch keys and the reports of undelive
 processes.
 
 **Cost.** With 7 Byzantine members of a committee, a revoked device can still get cells delivered that name an unused round of an
-open epoch, up to 2 rounds after its revocation.
+open epoch, up to 2 rounds after its revocation. `seven_members_cannot_bring_in_a_cell_of_a_revoked_client` is expected to fail.
+
+No rule of the key holders closes both. Suppose that 7 members list a submission after the revocation, and 8 deny it. Either it was saved
+just before, 4 members were down and 4 are Byzantine, or the 7 are Byzantine and accepted it afterwards. The holders see the same, so
+refusing it loses a saved message to 4 members. A deadline after the revocation would lose one whose honest members are down for that long.

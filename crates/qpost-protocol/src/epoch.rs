@@ -83,6 +83,11 @@ impl Epoch {
         CommitteeSizes::from_holder_count(self.holders.len())
     }
 
+    /// Returns whether the members of entry committees store [replicas](CommitteeSizes::has_replicas).
+    pub fn has_replicas(&self) -> bool {
+        self.get_committee_sizes().has_replicas(self.threshold)
+    }
+
     /// Returns the degree of a client's sharing.
     pub fn get_input_degree(&self) -> usize {
         get_degree(self.threshold, self.input_lanes)

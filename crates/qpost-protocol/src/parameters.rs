@@ -195,6 +195,17 @@ impl CommitteeSizes {
         let member_count = holder_count.min(COMMITTEE_SIZE);
         Self { member_count, save_count: (7 * member_count).div_ceil(10), reconstruct_count: member_count / 2 }
     }
+
+    /// Returns the fewest honest members among those that save a submission, unless all of them are Byzantine.
+    pub fn get_honest_save_count(&self, threshold: usize) -> usize {
+        self.save_count.saturating_sub(threshold).max(1)
+    }
+
+    /// Returns whether members store the whole upload, a *replica*, because the honest ones may be too few to
+    /// reconstruct it from their shares.
+    pub fn has_replicas(&self, threshold: usize) -> bool {
+        self.get_honest_save_count(threshold) < self.reconstruct_count
+    }
 }
 
 /// Returns t, the largest coalition that learns nothing: 20% of `server_count`.

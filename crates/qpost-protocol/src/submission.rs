@@ -138,6 +138,12 @@ impl SubmissionUpload {
         self.envelopes.len() == Layout::new(epoch, id).sharing.get_total_length()
     }
 
+    /// Returns the hash by which the client authenticates a replica that its gateway relays.
+    pub fn compute_digest(&self, epoch_number: u64, id: SubmissionId) -> ShareDigest {
+        let digest = hash_value("replica", &(epoch_number, id, self));
+        std::array::from_fn(|index| digest[index])
+    }
+
     /// Returns one share per member of `committee`. A server's share does not depend on the other members.
     pub fn encode_shares(&self, epoch: &Epoch, id: SubmissionId, committee: &[ServerId]) -> Vec<EntryShare> {
         let layout = Layout::new(epoch, id);

@@ -57,6 +57,7 @@ pub enum Hello {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ShareSource {
     /// From the gateway. Unless the member refuses the request, it answers only once it has the share with this digest.
+    /// In an epoch with replicas, the digest of the upload makes the member store the whole upload too.
     Relayed(ShareDigest),
     /// With the request, because the member has not answered the relayed form in time.
     Attached(EntryShare),

@@ -94,7 +94,9 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let (servers, clients) = (server_count as f64, presence.online_count as f64);
     let cell_rows = parameters.get_cell_layout().get_element_count().div_ceil(input_lanes);
     let upload_bytes = predict_upload_bytes(scheme, cell_rows, SUBMISSION_MAC_ELEMENTS);
-    let relay_bytes = (member_count - 1.0) * (upload_bytes / reconstruct_count + MESSAGE_OVERHEAD_BYTES);
+    let has_replicas = committee.has_replicas(threshold);
+    let relayed_bytes = if has_replicas { upload_bytes } else { upload_bytes / reconstruct_count };
+    let relay_bytes = (member_count - 1.0) * (relayed_bytes + MESSAGE_OVERHEAD_BYTES);
     let part_bytes = count_dense_bytes(NONCE_ELEMENTS) + upload_bytes / servers;
     let round_seconds = parameters.get_round_duration().as_secs_f64();
     let message_count = ((2 * traffic.layer_count + traffic.opening_count) as f64 + OTHER_MESSAGE_COUNT) * servers;

@@ -2,7 +2,8 @@
 //!
 //! Of the deadline's own round, a member lists the submissions that it has saved, and only the gateway
 //! sends a holder its part. Pieces follow on request. Of older pending submissions, every member sends
-//! its pieces at each deadline, so key holders write nothing to disk.
+//! its pieces at each deadline, so key holders write nothing to disk. If a commit has omitted one, a member with a
+//! replica sends the parts too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::Entry;
 use super::backoff::select_due_submissions;
 use super::priority::sort_by_priority;
+use super::replicas::find_due_replica;
 use super::store::SavedShare;
 use crate::inputs::{SubmissionWindow, encode_batch};
 use crate::ledger::{LedgerState, LedgerView};
@@ -100,7 +102,9 @@ impl<'a> HeldGroup<'a> {
         let source = if has_pieces {
             ContentSource::Shares(ids.map(|id| (id, shares[&id.client].clone())).collect())
         } else {
-            let uploads = Vec::from_iter(ids.filter_map(|id| Some((id, entry.relay.find_upload(epoch.number, id)?))));
+            let find_upload =
+                |id| find_due_replica(entry, &view.state, id).or_else(|| entry.relay.find_upload(epoch.number, id));
+            let uploads = Vec::from_iter(ids.filter_map(|id| Some((id, find_upload(id)?))));
             ContentSource::Uploads(
                 committees.encode_clients(entry.context.id, uploads.iter().map(|(id, _)| id.client)),
                 uploads,
@@ -224,7 +228,9 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     let (shares, outside): (ShareList, ShareList) =
         shares.into_iter().partition(|(id, saved)| id.round > round || window.contains_round(saved.epoch, id.round));
     let (mut due, mut deferred_clients) = select_due_submissions(shares, round);
+    let has_replica = |id| find_due_replica(entry, &view.state, id).is_some();
     let excess = split_off_excess(&view.state, round, &mut due, |epoch, id, costs| match id.round < round {
+        _ if has_replica(id) => costs.piece_bytes + costs.part_bytes + costs.header_bytes,
         true => costs.piece_bytes,
         false => entry.relay.find_upload(epoch, id).map_or(0, |_| costs.part_bytes),
     });
@@ -238,7 +244,9 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     if previous.content == content {
         receivers = receivers.difference(&previous.receivers);
     }
-    let groups = group_shares(entry, view, due, |group_round| group_round < round);
+    let replicated = Vec::from_iter(due.iter().filter(|&&(id, _)| id.round < round && has_replica(id)).cloned());
+    let mut groups = group_shares(entry, view, due, |group_round| group_round < round);
+    groups.extend(group_shares(entry, view, replicated, |_| false));
     for holder in receivers.iter() {
         entry.context.send_payload(
             holder,

@@ -9,6 +9,7 @@ mod priority;
 mod reconstruct;
 mod relay;
 mod release;
+mod replicas;
 mod retention;
 mod store;
 mod submit;

@@ -15,6 +15,7 @@ use super::budget::{SPARE_SUBSET_COUNT, SearchBudget, rotate_pieces, rotate_subm
 use super::forward::{Batch, PieceRequest};
 use super::listings::{Listings, Outcome};
 use super::priority::sort_by_priority;
+use super::replicas::are_parts_acceptable;
 use crate::ledger::{LedgerState, LedgerView};
 use crate::transport::{Topic, get_max_cell_count};
 
@@ -112,7 +113,7 @@ pub(super) fn collect_submissions<'a>(
 /// Opens the parts and pieces that were forwarded at the deadline of `round`.
 ///
 /// A part counts only if `reconstruct_count` members of one committee have saved the submission, so a gateway
-/// cannot bring in one that its committee has refused.
+/// cannot bring in one that its committee has refused, or else if [`are_parts_acceptable`] holds.
 fn open_batches(
     entry: &Entry,
     view: &LedgerView,
@@ -136,43 +137,43 @@ fn open_batches(
         for (id, Received { members, parts, mut pieces }) in submissions {
             let get_committee = |choice| assignment.get_committee(id.client, choice).into_iter().collect();
             let committees = Vec::from_iter((0..COMMITTEE_CHOICES).map(get_committee));
-            let Some(listings) = Listings::new(&committees, &members.into_iter().collect(), &senders, sizes) else {
+            let members = members.into_iter().collect();
+            let listings = Listings::new(&committees, &members, &senders, sizes);
+            if listings.is_none()
+                && (parts.is_empty() || !are_parts_acceptable(&view.state, epoch, id, &committees, &members))
+            {
                 continue;
-            };
+            }
             let Some(link_key) = epoch_key.get_submission_key(&view.state, id) else { continue };
+            // The pieces of an older submission take precedence, because they yield the sharing that most members have saved.
+            let are_pieces_needed = id.round < round || parts.is_empty();
+            rotate_pieces(&mut pieces, round);
+            let mut outcome = listings.as_ref().filter(|_| are_pieces_needed).map_or(Outcome::Incomplete, |listings| {
+                listings.reconstruct_pieces(
+                    &pieces,
+                    true,
+                    || !entry.verified_shares.has_share(epoch.number, id) && budget.take_search(id.client),
+                    |pieces, allow_search| {
+                        reconstruct_pieces(epoch, id, holder_index, &link_key, pieces, allow_search, spare_subset_count)
+                    },
+                )
+            });
             let mut shares = parts.iter().filter_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part));
-            let outcome = match shares.next() {
-                Some(share) => {
-                    copied_ids.extend(shares.any(|other| other.nonce != share.nonce).then_some(id));
-                    Outcome::Reconstructed(share)
+            if let Some(share) = shares.next() {
+                copied_ids.extend(shares.any(|other| other.nonce != share.nonce).then_some(id));
+                if !matches!(outcome, Outcome::Reconstructed(_)) {
+                    outcome = Outcome::Reconstructed(share);
                 }
-                None => {
-                    rotate_pieces(&mut pieces, round);
-                    listings.reconstruct_pieces(
-                        &pieces,
-                        true,
-                        || !entry.verified_shares.has_share(epoch.number, id) && budget.take_search(id.client),
-                        |pieces, allow_search| {
-                            reconstruct_pieces(
-                                epoch,
-                                id,
-                                holder_index,
-                                &link_key,
-                                pieces,
-                                allow_search,
-                                spare_subset_count,
-                            )
-                        },
-                    )
-                }
-            };
+            }
             if let Outcome::Reconstructed(share) = outcome {
                 reconstructed.add_share(entry, epoch.number, id, share);
             } else if entry.verified_shares.has_share(epoch.number, id) {
                 continue;
             } else if id.round == round {
-                missing.insert((epoch.number, id), MissingShare { listings, tried_piece_count: 0 });
-            } else if outcome == Outcome::Refuted || refuted_clients.contains(&id.client) {
+                missing.extend(
+                    listings.map(|listings| ((epoch.number, id), MissingShare { listings, tried_piece_count: 0 })),
+                );
+            } else if listings.is_some() && (outcome == Outcome::Refuted || refuted_clients.contains(&id.client)) {
                 refuted_clients.insert(id.client);
                 reconstructed.refuted.entry(epoch.number).or_default().insert(id);
             }

@@ -8,6 +8,7 @@ use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
+use super::replicas::has_unforwarded_replicas;
 use crate::ledger::{EPOCH_OVERLAP_ROUNDS, EpochRelease, LedgerState, OpenEpoch, Transaction};
 
 /// The rounds after the overlap in which a late submission may arrive, or a fetch be answered.
@@ -41,11 +42,11 @@ impl UndeliverableReporters {
     }
 }
 
-/// Iterates over the superseded epochs that accept no submission in `round`.
+/// Iterates over the superseded epochs that accept no submission in `round`, and whose replicas have been forwarded.
 pub(super) fn iter_releasable_epochs(state: &LedgerState, round: Round) -> impl Iterator<Item = &OpenEpoch> {
     let is_releasable =
         move |open: &&OpenEpoch| round.saturating_sub(open.end_round) >= EPOCH_OVERLAP_ROUNDS + RELEASE_DELAY_ROUNDS;
-    state.earlier_epochs.iter().filter(is_releasable)
+    state.earlier_epochs.iter().filter(is_releasable).take_while(|open| !has_unforwarded_replicas(state, open))
 }
 
 /// Counts the [`UndeliverableReport`] in `message`, if `sender` is a key holder of its epoch.

@@ -1,4 +1,4 @@
-//! The durable shares of pending submissions.
+//! The durable shares and replicas of pending submissions.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_protocol::codec::{decode_record, encode_record};
-use qpost_protocol::submission::EntryShare;
+use qpost_protocol::submission::{EntryShare, SubmissionUpload};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_runtime::{Environment, open_database};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
@@ -24,7 +25,9 @@ const SUBMISSION_VERSION: u8 = 2;
 const DATABASE_FILE: &str = "submissions.redb";
 const CACHE_BYTES: usize = 4 << 20;
 /// Maps a client and a round to a [`SavedShare`].
-const SHARES: TableDefinition<(u32, Round), &[u8]> = TableDefinition::new("shares");
+const SHARES: SubmissionTable = TableDefinition::new("shares");
+/// Maps a client and a round to the [`SubmissionUpload`] of its share.
+const REPLICAS: SubmissionTable = TableDefinition::new("replicas");
 /// The delivered submissions, which only version 0.1.0 kept.
 const DELIVERED: TableDefinition<Round, &[u8]> = TableDefinition::new("delivered");
 
@@ -35,13 +38,17 @@ pub struct SavedShare {
     pub share: EntryShare,
 }
 
+type SubmissionTable = TableDefinition<'static, (u32, Round), &'static [u8]>;
 type Shares = BTreeMap<(ClientId, Round), Arc<SavedShare>>;
+type Replicas = BTreeMap<(ClientId, Round), Arc<SubmissionUpload>>;
 
 /// The changes of one database transaction.
 #[derive(Default)]
 struct WriteBatch {
     insertions: Vec<(SubmissionId, Arc<SavedShare>)>,
     removals: Vec<SubmissionId>,
+    replica_insertions: Vec<(SubmissionId, Arc<SubmissionUpload>)>,
+    replica_removals: Vec<SubmissionId>,
     /// Each is told once the transaction is durable.
     waiters: Vec<oneshot::Sender<()>>,
 }
@@ -51,6 +58,8 @@ pub struct EntryStore {
     database: Arc<Database>,
     /// The shares that are durable or in a batch, by client and then round.
     shares: Mutex<Shares>,
+    /// The replicas of those shares, until they are overdue.
+    replicas: Mutex<Replicas>,
     next_batch: Mutex<WriteBatch>,
     batch_changed: Notify,
 }
@@ -59,7 +68,7 @@ impl EntryStore {
     /// Opens the database. A damaged one is replaced by an empty one, which costs each of its
     /// submissions one committee member.
     pub fn open(environment: &Environment) -> Result<Self, ServerError> {
-        let (database, shares) = match load_database(environment) {
+        let (database, shares, replicas) = match load_database(environment) {
             Err(error) if is_damage(&error) => {
                 quarantine_file(&*environment.disk, DATABASE_FILE, error)?;
                 load_database(environment)?
@@ -69,6 +78,7 @@ impl EntryStore {
         Ok(Self {
             environment: environment.clone(),
             shares: Mutex::new(shares),
+            replicas: Mutex::new(replicas),
             database: Arc::new(database),
             next_batch: Mutex::default(),
             batch_changed: Notify::new(),
@@ -97,20 +107,33 @@ impl EntryStore {
         self.shares.lock().get(&(id.client, id.round)).cloned()
     }
 
-    /// Stores a share, and returns `true` once it is fsynced.
-    pub async fn save_share(&self, id: SubmissionId, share: Arc<SavedShare>) -> bool {
+    pub fn find_replica(&self, id: SubmissionId) -> Option<Arc<SubmissionUpload>> {
+        self.replicas.lock().get(&(id.client, id.round)).cloned()
+    }
+
+    /// Stores a share and its `replica`, and returns `true` once they are fsynced.
+    pub async fn save_share(
+        &self,
+        id: SubmissionId,
+        share: Arc<SavedShare>,
+        replica: Option<Arc<SubmissionUpload>>,
+    ) -> bool {
         let (waiter, durable) = oneshot::channel();
         self.shares.lock().insert((id.client, id.round), share.clone());
         {
             let mut batch = self.next_batch.lock();
             batch.insertions.push((id, share));
+            if let Some(replica) = replica {
+                self.replicas.lock().insert((id.client, id.round), replica.clone());
+                batch.replica_insertions.push((id, replica));
+            }
             batch.waiters.push(waiter);
         }
         self.batch_changed.notify_one();
         durable.await.is_ok()
     }
 
-    /// Removes the shares of submissions that are final in `state`.
+    /// Removes the shares of submissions that are final in `state`, and the replicas of those that are final or overdue.
     pub fn settle_submissions(&self, state: &LedgerState) {
         let mut batch = self.next_batch.lock();
         self.shares.lock().retain(|&(client, round), share| {
@@ -119,6 +142,12 @@ impl EntryStore {
             let is_pending = share.epoch > state.epoch.number || state.is_submission_pending(share.epoch, id);
             batch.removals.extend((!is_pending).then_some(id));
             is_pending
+        });
+        let (shares, overdue_end_round) = (self.shares.lock(), state.get_overdue_end_round());
+        self.replicas.lock().retain(|key @ &(client, round), _| {
+            let is_needed = round >= overdue_end_round && shares.contains_key(key);
+            batch.replica_removals.extend((!is_needed).then_some(SubmissionId { round, client }));
+            is_needed
         });
         self.batch_changed.notify_one();
     }
@@ -151,21 +180,24 @@ fn is_damage(error: &ServerError) -> bool {
     }
 }
 
-fn load_database(environment: &Environment) -> Result<(Database, Shares), ServerError> {
+fn load_database(environment: &Environment) -> Result<(Database, Shares, Replicas), ServerError> {
     catch_corruption(|| {
         let mut database = open_database(environment, DATABASE_FILE, CACHE_BYTES)?;
         database.check_integrity().map_err(redb::Error::from)?;
         environment.disk.open_file(DATABASE_FILE)?.rewrite_content()?;
         write_batch(&database, &WriteBatch::default())?;
-        let shares = read_shares(&database)?;
-        Ok((database, shares))
+        let (shares, replicas) = (read_shares(&database, SHARES)?, read_shares(&database, REPLICAS)?);
+        Ok((database, shares, replicas))
     })
 }
 
-/// Loads the stored shares. A damaged one is left out, since other members of its committee have theirs.
-fn read_shares(database: &Database) -> Result<Shares, redb::Error> {
+/// Loads the shares or replicas in `table`. A damaged one is left out, since other members of its committee have theirs.
+fn read_shares<T: DeserializeOwned>(
+    database: &Database,
+    table: SubmissionTable,
+) -> Result<BTreeMap<(ClientId, Round), T>, redb::Error> {
     let mut shares = BTreeMap::new();
-    for entry in database.begin_read()?.open_table(SHARES)?.iter()? {
+    for entry in database.begin_read()?.open_table(table)?.iter()? {
         let (key, record) = entry?;
         let (client, round) = key.value();
         match decode_record(SUBMISSION_VERSION, record.value()) {
@@ -176,18 +208,27 @@ fn read_shares(database: &Database) -> Result<Shares, redb::Error> {
     Ok(shares)
 }
 
+fn update_table<T: Serialize>(
+    transaction: &WriteTransaction,
+    table: SubmissionTable,
+    insertions: &[(SubmissionId, T)],
+    removals: &[SubmissionId],
+) -> Result<(), redb::Error> {
+    let mut table = transaction.open_table(table)?;
+    for (id, value) in insertions {
+        table.insert((id.client.0, id.round), &*encode_record(SUBMISSION_VERSION, value))?;
+    }
+    for id in removals {
+        table.remove((id.client.0, id.round))?;
+    }
+    Ok(())
+}
+
 fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
-    {
-        let mut shares = transaction.open_table(SHARES)?;
-        for (id, share) in &batch.insertions {
-            shares.insert((id.client.0, id.round), &*encode_record(SUBMISSION_VERSION, share))?;
-        }
-        for id in &batch.removals {
-            shares.remove((id.client.0, id.round))?;
-        }
-        transaction.delete_table(DELIVERED)?;
-    }
+    update_table(&transaction, SHARES, &batch.insertions, &batch.removals)?;
+    update_table(&transaction, REPLICAS, &batch.replica_insertions, &batch.replica_removals)?;
+    transaction.delete_table(DELIVERED)?;
     Ok(transaction.commit()?)
 }
 

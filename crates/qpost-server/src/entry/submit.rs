@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
-use qpost_protocol::submission::EntryShare;
+use qpost_protocol::submission::{EntryShare, SubmissionUpload};
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,18 @@ pub struct SubmissionHeader {
     pub epoch: u64,
     /// Which of the client's entry committees this is.
     pub choice: u8,
+}
+
+/// A share that its client has authenticated, and the replica from which it follows if that holds for it too.
+pub struct ReceivedShare {
+    pub(super) share: EntryShare,
+    pub(super) replica: Option<Arc<SubmissionUpload>>,
+}
+
+impl From<EntryShare> for ReceivedShare {
+    fn from(share: EntryShare) -> Self {
+        Self { share, replica: None }
+    }
 }
 
 /// Returns the epoch `number` if clients may use it in `round`. A further epoch does not shorten the overlap, since
@@ -84,11 +96,16 @@ fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare)
     Ok(())
 }
 
-/// Saves a share. `Ok` is the acknowledgement, and follows the fsync.
-pub async fn save_submission(entry: &Entry, header: SubmissionHeader, share: EntryShare) -> Result<(), Refusal> {
+/// Saves a share and its replica. `Ok` is the acknowledgement, and follows the fsync.
+pub async fn save_submission(
+    entry: &Entry,
+    header: SubmissionHeader,
+    received: impl Into<ReceivedShare>,
+) -> Result<(), Refusal> {
+    let ReceivedShare { share, replica } = received.into();
     let (id, saved) = (header.id, SavedShare { epoch: header.epoch, share });
     check_submission(entry, header, &saved)?;
-    if !entry.store.save_share(id, Arc::new(saved)).await {
+    if !entry.store.save_share(id, Arc::new(saved), replica).await {
         return Err(Refusal::Unavailable);
     }
     if entry.last_submit_round.lock().replace(id.round) != Some(id.round) {

@@ -8,6 +8,7 @@ use qpost_protocol::ClientId;
 use qpost_runtime::Disk;
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::committees::restart_without_submissions;
 use crate::crafted_client::{Malformation, run_crafted_client};
 
 fn list_files(cluster: &Cluster, server: usize, directory: &str) -> Vec<String> {
@@ -33,6 +34,8 @@ fn strand_saved_message(cluster: &mut Cluster) -> Vec<usize> {
     let members = Vec::from_iter((0..cluster.servers.len()).filter(is_member));
     assert_eq!(members.len(), 15);
     members[..9].iter().for_each(|&server| cluster.crash_servers(server..server + 1));
+    // The replicas of the other six would deliver it.
+    members[9..11].iter().for_each(|&server| restart_without_submissions(cluster, server));
     members[..9].to_vec()
 }
 

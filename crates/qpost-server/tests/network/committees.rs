@@ -2,9 +2,10 @@
 
 use qpost_admin::ParameterChanges;
 use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::Disk;
 use qpost_server::Observer;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ROUND};
 use crate::publication::{save_message_and_leave, withhold_steps};
 
 /// Alters the last part or piece of each batch, differently at each server.
@@ -31,6 +32,13 @@ fn save_single_submission(cluster: &mut Cluster) -> Vec<usize> {
     members[..=gateway_index].rotate_right(1);
     assert_eq!(members.len(), 15);
     members
+}
+
+/// Restarts `server` without its shares and replicas.
+pub fn restart_without_submissions(cluster: &mut Cluster, server: usize) {
+    cluster.crash_servers(server..server + 1);
+    cluster.simulation.get_disk(cluster.servers[server].host).remove_file("submissions.redb").unwrap();
+    cluster.restart_server(server);
 }
 
 #[test]
@@ -73,7 +81,7 @@ fn forwarded_cell_survives_nine_members_that_then_withhold_it_and_a_tenth_that_d
 fn sender_whose_committee_drops_its_cell_gets_no_confirmation_and_resends_on_its_return() {
     let mut cluster = Cluster::start_network(3, 30, ParameterChanges::default());
     let members = save_single_submission(&mut cluster);
-    members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    members[..11].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
     cluster.run_rounds(10);
     cluster.start_client(0);
     cluster.run_rounds(2);
@@ -95,13 +103,98 @@ fn saved_cell_arrives_although_its_sender_is_revoked_before_it_is_forwarded() {
     cluster.assert_all_read(7);
 }
 
-/// Nine of 45 servers are a fifth. Only the sender's return repairs the loss.
+/// Nine of 45 servers are a fifth.
 #[test]
-#[should_panic(expected = "the saved message was not read")]
 fn saved_cell_survives_nine_byzantine_members_that_drop_it() {
     let mut cluster = Cluster::start_network(2, 45, ParameterChanges::default());
     let members = save_single_submission(&mut cluster);
     members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    cluster.start_client(1);
+    cluster.run_rounds(6);
+    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the saved message was not read");
+}
+
+/// The five are a fifth and include the gateway. The last four members lack the submission, and the six that have it
+/// restart before they forward it.
+#[test]
+fn saved_cell_survives_five_byzantine_members_with_the_gateway_and_a_stall_that_outlasts_its_epoch() {
+    let mut cluster = Cluster::start_network(5, 25, ParameterChanges { epoch_rounds: Some(5), ..Default::default() });
+    let members = save_single_submission(&mut cluster);
+    withhold_steps(&cluster, 0..25, &["manifest", "forward"]);
+    for &server in &members[5..11] {
+        cluster.crash_servers(server..server + 1);
+        cluster.restart_server(server);
+    }
+    members[11..].iter().for_each(|&server| restart_without_submissions(&mut cluster, server));
+    cluster.run_rounds(1);
+    withhold_steps(&cluster, 0..25, &["manifest"]);
+    members[..5].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["manifest", "forward"]));
+    cluster.run_rounds(14);
+    withhold_steps(&cluster, 0..25, &[]);
+    members[..5].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    cluster.start_client(1);
+    cluster.assert_all_read(9);
+}
+
+#[test]
+fn submission_with_a_replica_is_saved_in_its_round_although_its_gateway_relays_nothing() {
+    let mut cluster = Cluster::start_network(6, 25, ParameterChanges::default());
+    let members =
+        Vec::from_iter((0..25).filter(|&server| cluster.servers[server].log.lock().submitters.contains(ClientId(0))));
+    members[..2].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["relay"]));
+    cluster.simulation.run_for(17 * ROUND).unwrap();
+    let delivered = cluster.servers[members[2]].log.lock().delivered.clone();
+    let is_missing = |&round: &u64| !delivered.contains(qpost_protocol::SubmissionId { round, client: ClientId(0) });
+    assert_eq!(Vec::from_iter((3..18).filter(is_missing)), [0; 0]);
+    assert!(
+        members[..2].iter().all(|&server| cluster.servers[server].log.lock().relayed.iter().any(|id| id.round >= 3))
+    );
+}
+
+/// No key holder can tell this from a submission that the seven members accept after the revocation.
+#[test]
+#[should_panic(expected = "a revoked client's cell was committed")]
+fn seven_members_cannot_bring_in_a_cell_of_a_revoked_client() {
+    let mut cluster = Cluster::start_network(7, 35, ParameterChanges::default());
+    let members = save_single_submission(&mut cluster);
+    members.iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    members[7..].iter().for_each(|&server| restart_without_submissions(&mut cluster, server));
+    let order = cluster.network.organizer.revoke_client(ClientId(0)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(3);
+    let count_delivered = |cluster: &Cluster| cluster.servers[members[0]].log.lock().delivered.len();
+    let delivered_count = count_delivered(&cluster);
+    withhold_steps(&cluster, 0..35, &[]);
+    cluster.run_rounds(3);
+    assert_eq!(count_delivered(&cluster), delivered_count, "a revoked client's cell was committed");
+}
+
+#[test]
+fn cell_that_a_committee_saves_in_a_minority_partition_is_read_after_its_members_return() {
+    let mut cluster = Cluster::start_network(8, 40, ParameterChanges::default());
+    let is_member = |server: &usize| cluster.servers[*server].log.lock().submitters.contains(ClientId(0));
+    let members = Vec::from_iter((0..40).filter(is_member).take(11));
+    let (minority, majority): (Vec<_>, Vec<_>) = (0..40).partition(|server| members.contains(server));
+    let list_hosts = |servers: &[usize], client: usize| {
+        Vec::from_iter(servers.iter().map(|&server| cluster.servers[server].host).chain([cluster.clients[client].0]))
+    };
+    let hosts = [list_hosts(&minority, 0), list_hosts(&majority, 1)];
+    cluster.simulation.partition_hosts(&hosts[0], &hosts[1]);
+    save_message_and_leave(&mut cluster);
+    cluster.run_rounds(20);
+    assert!(cluster.get_status(majority[0]).epoch > 0 && cluster.clients[1].1.lock().read_texts.is_empty());
+    cluster.simulation.heal_partitions();
+    cluster.assert_all_read(20);
+}
+
+/// Eleven of 55 servers are a fifth. Only the sender's return repairs the loss.
+#[test]
+#[should_panic(expected = "the saved message was not read")]
+fn saved_cell_survives_eleven_byzantine_members_that_alone_acknowledge_it() {
+    let mut cluster = Cluster::start_network(9, 55, ParameterChanges::default());
+    let members = save_single_submission(&mut cluster);
+    members[..11].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    members[11..].iter().for_each(|&server| restart_without_submissions(&mut cluster, server));
     cluster.start_client(1);
     cluster.run_rounds(6);
     assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the saved message was not read");
