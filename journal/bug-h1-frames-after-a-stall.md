@@ -60,5 +60,28 @@ reverted. Lanes are now chosen for at least 5t members, so the removal changes n
 `removal_of_absent_members_changes_no_lanes_and_keeps_every_quorum_reachable`. The cost is that a shrunk network's shares keep their
 degree, so they need as many holders as before the removal. After two failed attempts, the results still get the fewer lanes.
 
-**Still open:** a shuffle that needs over four rounds on its links never commits.
-`shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits` is expected to fail, and also failed with longer deadlines and pacing.
+## A shuffle of over four rounds never committed
+
+Resharing the mailboxes takes the same bytes in every attempt, so no cap on the cells helps. Longer deadlines and pacing had failed too,
+because there were five causes:
+
+| cause | fix |
+|---|---|
+| An attempt ended after two or four rounds. | A shuffle also gets the time that its bytes need on the announced links. |
+| A step's expected transfer counted for at most 0.65 rounds. | It counts in full. |
+| A late dealer's next messages waited behind its dealings, and timed out. | A longer transfer raises the later timeouts of its session. |
+| The pacer exceeded a declared uplink, and pulls added copies. | It keeps to a declared uplink for 20 rounds of backlog, and [pulls pause](bug-h15-overloaded-servers.md). |
+| The next shuffle filled the links at once, which leaves no room for rows or polls. | After a session of over 4 rounds, the pipeline pauses for 4. |
+
+`shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits` failed before the fix, and with only the first, second and fourth change.
+`mail_is_read_between_shuffles_that_take_over_four_rounds` covers reading. In five simulated networks of 10 or 12 servers with 300 to 700
+mailboxes and 1 Mbit/s, a round committed every 9 to 28 rounds, and the message was read.
+
+**Cost.** A Byzantine leader can hold a shuffle for longer by its transfer time, or three times that on such links. A server that declares
+less than its real uplink no longer exceeds it. A slow uplink that is not declared still gets the timeouts of 20 Mbit/s.
+
+## A backoff that never met the backlog's window
+
+A model suspected it from the code. An old submission was due in every eighth round, and a backlog of two windows has it in every second,
+so the two could miss each other until the open epochs changed. The due rounds now shift by one every 101 rounds.
+`old_submission_becomes_due_in_a_window_of_any_period` covers periods up to 64.

@@ -20,8 +20,17 @@ An endorser joins no retry, since replies under two transcripts would share thei
 neither was built:
 
 - An exchange before the endorsement, which needs t servers more than the quorum. That is 401 of 500, so it fails with a fifth down.
-- Pads for each attempt. The client would upload their syndromes for every attempt. This is the one to try.
+- Pads for each attempt. The client would upload their syndromes for every attempt. That is not enough: a fifth can also
+  endorse and then withhold its replies, which only gateways see. A retry would have to follow their reports.
 
-Unconvicted servers and bad clients can still force corrections and robust attempts in every round. Nobody can prove whether a
-sender omitted a message or its receiver denies it, nor whether a wrong share is the client's or the dealer's.
-`server_with_wrong_input_shares_stops_causing_corrections` is expected to fail.
+Unconvicted servers can still force robust attempts, since nobody can prove whether a sender omitted a message or its receiver denies it.
+A bad client, or a Byzantine leader in its own round, can still force a correction.
+
+## A server with wrong shares forced a correction in every round
+
+A wrong share may be the client's fault, so nobody is accused for it. But no server needs to deal. A leader now leaves up to t servers whose
+shares were corrected within 2,048 rounds out of the first dealers, as long as a quorum and t spares remain. They still hold, receive and reply.
+
+`server_with_wrong_input_shares_stops_causing_corrections` failed before the fix. A first version kept only t / 4 spares. Bad clients then framed
+honest servers, and two crashes aborted the polls. With t spares, a leader avoids at most 67 of 500 servers in a shuffle, 50 in polls, and fewer
+while others are down. More can still force corrections. A retry uses all dealers, and a restart forgets the list.

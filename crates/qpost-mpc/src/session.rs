@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use qpost_field::{Fp, PackedDealer, get_party_point};
@@ -80,6 +81,10 @@ pub struct Session<C> {
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
     pub(crate) evidence: Evidence,
+    /// The servers whose share of some input a correction has changed.
+    pub(crate) corrected_dealers: ServerSet,
+    /// The sum of the expected transfer times of all waits so far, in milliseconds.
+    pub(crate) transfer_millis: Arc<AtomicU64>,
     /// The encoders of this server's dealings, by first lane, lanes and number of seeded shares.
     pub(crate) encoders: BTreeMap<(usize, usize, usize), PackedDealer>,
 }
@@ -109,6 +114,8 @@ impl<C: Channel> Session<C> {
             convicted: ServerSet::default(),
             trace: Vec::new(),
             evidence: Evidence::default(),
+            corrected_dealers: ServerSet::default(),
+            transfer_millis: Arc::default(),
             encoders: BTreeMap::new(),
             config,
         }
@@ -122,6 +129,16 @@ impl<C: Channel> Session<C> {
     /// Returns what this server has learned about Byzantine servers, whether or not the attempt has failed.
     pub fn get_evidence(&self) -> &Evidence {
         &self.evidence
+    }
+
+    /// Returns the servers whose share of some input a correction has changed. That may be the fault of its client.
+    pub fn get_corrected_dealers(&self) -> &ServerSet {
+        &self.corrected_dealers
+    }
+
+    /// Returns a counter of the milliseconds that the steps so far may need at `min_bytes_per_second`. It rises as each begins.
+    pub fn get_transfer_counter(&self) -> Arc<AtomicU64> {
+        self.transfer_millis.clone()
     }
 
     /// Returns how long each step so far has waited, and for which servers.

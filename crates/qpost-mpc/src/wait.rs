@@ -1,6 +1,7 @@
 //! Waiting for messages: the clock of one wait, pulls of late messages, and the decision to give up.
 
 use std::pin::Pin;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,6 +15,10 @@ use crate::{Channel, Session, Step};
 const MAX_BATCHED_EVENTS: usize = 1024;
 /// A wait collects events for one millisecond per this many participants. Waking for each costs more than handling it.
 const PARTICIPANTS_PER_BATCH_MILLI: usize = 50;
+/// The longest expected transfer of one step.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(3600);
+/// A transfer that outlasts [`Timeouts::step`] counts this many times toward the duration of its attempt.
+const LONG_TRANSFER_FACTOR: u32 = 3;
 
 /// The timeouts of a session.
 #[derive(Clone, Copy, Debug)]
@@ -104,16 +109,27 @@ impl Wait {
 
 impl<C: Channel> Session<C> {
     /// Starts a wait in which each server sends or receives about `transfer_bytes`.
-    pub(crate) fn start_wait(&self, step: Step, transfer_bytes: usize) -> Wait {
-        let Timeouts { tick, step: step_timeout, .. } = self.config.timeouts;
+    pub(crate) fn start_wait(&mut self, step: Step, transfer_bytes: usize) -> Wait {
+        let (tick, timeouts) = (self.config.timeouts.tick, &mut self.config.timeouts);
         let seconds = transfer_bytes as f64 / self.config.min_bytes_per_second.max(1) as f64;
+        // The bytes of proofs are only a bound, which an accuser that sends none must not use up.
+        let max_transfer_time = if step == Step::Proofs { timeouts.step } else { MAX_TRANSFER_TIME };
+        let transfer_time = Duration::from_secs_f64(seconds).min(max_transfer_time);
+        let is_long = transfer_time > timeouts.step;
+        if is_long {
+            // A late dealer's messages of all later steps are queued behind as many bytes.
+            timeouts.straggler = timeouts.straggler.max(transfer_time / 8);
+            (timeouts.overdue, timeouts.step) = (timeouts.overdue.max(transfer_time), 2 * transfer_time);
+        }
+        let counted_time = if is_long { LONG_TRANSFER_FACTOR * transfer_time } else { transfer_time };
+        self.transfer_millis.fetch_add(counted_time.as_millis() as u64, Ordering::Relaxed);
         Wait {
             step,
             start: Instant::now(),
             tick,
             timer: Box::pin(sleep(tick)),
             earliest_wakeup: Instant::now(),
-            transfer_time: Duration::from_secs_f64(seconds).min(step_timeout),
+            transfer_time,
             elapsed: Duration::ZERO,
             idle_start: Duration::ZERO,
             next_pull: Duration::ZERO,

@@ -51,7 +51,8 @@ pub struct Timeouts {
     pub pieces: Duration,
     /// The longest that a step waits for its quorum or its leader.
     pub step: Duration,
-    /// The deadline of a whole attempt. That of a retry or a robust attempt is twice as long.
+    /// The deadline of a whole attempt. That of a retry or a robust attempt is twice as long, and a shuffle adds
+    /// the time of its transfers.
     pub attempt: Duration,
     /// How long a server waits for the manifest of one leader.
     pub leader: Duration,
@@ -67,7 +68,7 @@ pub struct Timeouts {
     pub heartbeat: Duration,
     /// The silence after which a connection between servers is closed.
     pub idle_connection: Duration,
-    /// The longest that pacing delays a message. A larger backlog is sent above the link's rate, and loses packets.
+    /// The longest that pacing delays a message on an undeclared uplink. A larger backlog is sent above the link's rate, and loses packets.
     pub pacing: Duration,
 }
 

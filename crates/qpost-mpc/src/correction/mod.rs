@@ -266,6 +266,8 @@ async fn decode_columns<C: Channel>(
             if let Some(dealers) =
                 decoder.find_correct_dealers(column, |syndrome| opened.get_value(index, syndrome, lane))
             {
+                let wrong_dealers = decoder.get_present_dealers(column).difference(&dealers);
+                session.corrected_dealers = session.corrected_dealers.union(&wrong_dealers);
                 assignment.entry(dealers).or_default().push(column);
             }
         }

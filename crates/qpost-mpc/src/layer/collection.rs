@@ -31,7 +31,7 @@ impl Collection {
         Self { kind, element_count, elements: BTreeMap::new(), holders: holders.clone(), senders, refused }
     }
 
-    pub fn start_wait<C: Channel>(&self, session: &Session<C>, step: Step) -> Wait {
+    pub fn start_wait<C: Channel>(&self, session: &mut Session<C>, step: Step) -> Wait {
         session.start_wait(step, self.element_count * ELEMENT_BYTES * session.config.participants.len())
     }
 

@@ -3,6 +3,7 @@
 mod limits;
 mod link;
 mod listener;
+mod overload;
 mod pacer;
 mod peer;
 mod queue;
@@ -309,9 +310,13 @@ impl Mesh {
     }
 
     /// Requests the frames that `peer` has written at least 250 ms ago, and that have not arrived, through two random
-    /// other peers. Each frame still arrives once and in order.
+    /// other peers. Each frame still arrives once and in order. It does nothing while recent pulls show that frames are
+    /// late because of queues, and not because of losses.
     pub fn pull_frames(&self, peer: ServerId) {
-        self.0.shared.pull_records(peer);
+        let is_overloaded = self.0.shared.relaying.lock().overload.is_overloaded();
+        if !is_overloaded {
+            self.0.shared.pull_records(peer);
+        }
     }
 
     /// Returns this server and its connected peers.

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Shared;
+use super::overload::OverloadDetector;
 use super::tunnel::{TunnelKey, accept_tunnel};
 use crate::Topic;
 use crate::frame::Priority;
@@ -56,11 +57,17 @@ pub(super) struct Relaying {
     resend_credit_bytes: usize,
     /// For each source, the time until which it has used its part of the rate.
     source_times: BTreeMap<ServerId, Instant>,
+    pub(super) overload: OverloadDetector,
 }
 
 impl Relaying {
     pub(super) fn new(rng: Rng) -> Self {
-        Self { rng, resend_credit_bytes: MAX_RESEND_CREDIT_BYTES, source_times: BTreeMap::new() }
+        Self {
+            rng,
+            resend_credit_bytes: MAX_RESEND_CREDIT_BYTES,
+            source_times: BTreeMap::new(),
+            overload: OverloadDetector::default(),
+        }
     }
 
     pub(super) fn add_written_bytes(&mut self, byte_count: usize) {
@@ -172,6 +179,10 @@ impl Shared {
     /// Passes `ciphertext` to the connection to `source`, and sends its answer.
     fn accept_ciphertext(&self, relay: ServerId, source: ServerId, ciphertext: &Ciphertext) -> Option<()> {
         let queue = self.peers.read().get(&source)?.queue.clone();
+        if let Some(is_new) = queue.get_recovery()?.is_new_record(ciphertext) {
+            let (peer_count, idle_timeout) = (self.peers.read().len(), self.get_idle_timeout());
+            self.relaying.lock().overload.record_copy(source, is_new, peer_count, idle_timeout);
+        }
         let records = {
             let (recovery, credit_bytes) = (queue.get_recovery()?, &mut self.relaying.lock().resend_credit_bytes);
             let records = recovery.accept_ciphertext(relay, ciphertext, *credit_bytes);

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use qpost_protocol::ServerId;
+use qpost_protocol::{ServerId, ServerSet};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -19,6 +19,14 @@ impl Attempt<'_> {
             threshold,
             spare_count: if self.expects_deviations() { threshold } else { threshold.div_ceil(4) },
         }
+    }
+
+    /// Returns `dealers` without up to t servers that have recently caused corrections, as long as t spares remain. They
+    /// stay holders and receivers, so a client that frames an honest server does it no harm. A retry needs all its spares.
+    pub fn remove_corrected_dealers(&self, dealers: &ServerSet, required: InputQuorum) -> ServerSet {
+        let surplus_count = dealers.len().saturating_sub(required.quorum + required.threshold);
+        let max_count = if self.id.index == 0 { surplus_count.min(required.threshold) } else { 0 };
+        dealers.difference(&self.driver.history.select_corrected_dealers(self.id.round, dealers, max_count))
     }
 
     async fn compare_inputs<Details: DeserializeOwned>(

@@ -58,10 +58,17 @@ pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: 
     loop {
         let first = pipeline.get_first_attempt(&context.wait_for_membership().await.state);
         earliest = if first.stage == earliest.stage { earliest.max(first) } else { first };
+        let wait_for_start = async {
+            let pause_end = *driver.pause_end.lock();
+            if let Some(pause_end) = pause_end {
+                tokio::time::sleep_until(pause_end).await;
+            }
+            pipeline.wait_for_start(earliest).await
+        };
         let id = tokio::select! {
             biased;
             () = pipeline.wait_for_stage_end(earliest.stage) => continue,
-            id = wait_for_due_attempt(driver, earliest, pipeline.wait_for_start(earliest)) => id,
+            id = wait_for_due_attempt(driver, earliest, wait_for_start) => id,
         };
         let round = Some((id.stage, id.round));
         let Some((view, quorum)) = pipeline.begin_attempt(id, begun_round != round).await else { continue };

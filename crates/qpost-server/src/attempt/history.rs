@@ -18,6 +18,8 @@ const RECENT_FAILURE_ROUNDS: Round = 4;
 /// cause one whenever it ends.
 const FAILURE_ROUNDS_FACTOR: Round = 8;
 const MAX_FAILURE_ROUNDS: Round = 2048;
+/// The rounds for which a leader avoids a dealer whose share a correction has changed.
+const CORRECTED_DEALER_ROUNDS: Round = 2048;
 
 /// The work of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub struct AttemptHistory {
     failure_rounds: Mutex<Range<Round>>,
     /// The latest round for which this server sent its shares of the poll replies in time, or had none to send.
     pub answered_poll_round: Mutex<Option<Round>>,
+    /// The latest round in which a correction changed a share of each server.
+    correction_rounds: Mutex<BTreeMap<ServerId, Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.
     pub(super) silent_servers: Mutex<ServerSet>,
@@ -108,6 +112,19 @@ impl AttemptHistory {
 
     pub(super) fn has_recent_failure(&self, round: Round) -> bool {
         round < self.failure_rounds.lock().end
+    }
+
+    pub(super) fn record_corrected_dealers(&self, round: Round, dealers: &ServerSet) {
+        self.correction_rounds.lock().extend(dealers.iter().map(|id| (id, round)));
+    }
+
+    /// Returns up to `max_count` of `dealers` whose shares were recently corrected, the latest first.
+    pub(super) fn select_corrected_dealers(&self, round: Round, dealers: &ServerSet, max_count: usize) -> ServerSet {
+        let mut rounds = self.correction_rounds.lock();
+        rounds.retain(|_, correction_round| round.saturating_sub(*correction_round) < CORRECTED_DEALER_ROUNDS);
+        let mut corrected = Vec::from_iter(dealers.iter().filter_map(|id| Some((*rounds.get(&id)?, id))));
+        corrected.sort_unstable();
+        corrected.into_iter().rev().take(max_count).map(|(_, id)| id).collect()
     }
 
     pub(super) fn record_lag(&self, round: Round) {

@@ -13,6 +13,7 @@ mod session;
 mod synchronization;
 mod thread;
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_mpc::MpcError;
 use qpost_protocol::{ServerId, ServerSet};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until};
 
 pub use self::driver::{AttemptOutcome, AttemptPipeline, run_attempts, wait_for_due_attempt};
 pub use self::evidence::{EvidenceStore, run_accusations};
@@ -68,6 +69,8 @@ pub struct AttemptDriver {
     pub history: Arc<AttemptHistory>,
     /// The attempts that have failed after their manifest since the last one that succeeded.
     failure_count: Mutex<u32>,
+    /// The time before which this server starts no attempt by itself.
+    pause_end: Mutex<Option<Instant>>,
 }
 
 impl AttemptDriver {
@@ -78,7 +81,15 @@ impl AttemptDriver {
         evidence: Arc<EvidenceStore>,
         history: Arc<AttemptHistory>,
     ) -> Self {
-        Self { context, topic, inbox: Default::default(), evidence, history, failure_count: Mutex::default() }
+        Self {
+            context,
+            topic,
+            inbox: Default::default(),
+            evidence,
+            history,
+            failure_count: Mutex::default(),
+            pause_end: Mutex::default(),
+        }
     }
 
     /// Stores a message of the driver's topic.
@@ -107,6 +118,8 @@ pub struct Attempt<'a> {
     quorum: usize,
     /// The report that this server has sent to the leader.
     own_report: OnceLock<Vec<u8>>,
+    /// The session's [transfer counter](qpost_mpc::Session::get_transfer_counter).
+    transfer_millis: OnceLock<Arc<AtomicU64>>,
     trace: Mutex<AttemptTrace>,
 }
 
@@ -137,6 +150,7 @@ impl<'a> Attempt<'a> {
             state,
             quorum,
             own_report: OnceLock::new(),
+            transfer_millis: OnceLock::new(),
             trace: Mutex::new(trace),
         }
     }
@@ -149,7 +163,11 @@ impl<'a> Attempt<'a> {
             // The leader's count of failures can differ, so any retry may be robust.
             let is_retry = *self.driver.failure_count.lock() > 0;
             let factor = if is_retry || self.expects_deviations() { 2 } else { 1 };
-            timeout(factor * self.context.timeouts.attempt, work).await.or(Err(AttemptError::Timeout("the attempt")))?
+            tokio::select! {
+                biased;
+                result = work => result,
+                () = self.wait_for_deadline(factor * self.context.timeouts.attempt) => Err(AttemptError::Timeout("the attempt")),
+            }
         };
         let result = tokio::select! {
             biased;
@@ -174,6 +192,21 @@ impl<'a> Attempt<'a> {
             self.driver.history.record_failure(self.context.get_round(), error);
         }
         result
+    }
+
+    /// Waits for `timeout`. A shuffle also gets the time that its bytes need on the announced links, since a retry would
+    /// have no fewer. Late polls are useless, and a shuffle can replace a late preparation.
+    async fn wait_for_deadline(&self, timeout: Duration) {
+        let start = Instant::now();
+        loop {
+            let counter = self.transfer_millis.get().filter(|_| self.driver.topic == Topic::Round);
+            let transfer_time = Duration::from_millis(counter.map_or(0, |millis| millis.load(Ordering::Relaxed)));
+            let deadline = start + timeout + transfer_time;
+            if Instant::now() >= deadline {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
     }
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {

@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qpost_mpc::layer::{SessionKeys, get_spare_count};
@@ -9,9 +10,15 @@ use qpost_mpc::{Session, SessionConfig, Step};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::schedule::Timeouts;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use super::channel::AttemptChannel;
 use super::{Attempt, Manifest};
+
+/// After a session of this many rounds, its pipeline pauses. The next one would otherwise fill the links at once, and no
+/// row, mailbox or poll would ever pass.
+const LONG_SESSION_ROUNDS: u32 = 4;
+const PAUSE_ROUNDS: u32 = 4;
 
 /// A session whose evidence and trace are recorded however it ends, also when the attempt is cancelled.
 pub struct AttemptSession<'a> {
@@ -50,10 +57,9 @@ impl Attempt<'_> {
             min_bytes_per_second: links.get_min_awaited_rate(&manifest.light_servers),
         };
         let channel = AttemptChannel::new(self, manifest.participants.clone());
-        AttemptSession {
-            attempt: self,
-            session: Session::new(channel, config, self.context.environment.entropy.create_rng()),
-        }
+        let session = Session::new(channel, config, self.context.environment.entropy.create_rng());
+        _ = self.transfer_millis.set(session.get_transfer_counter());
+        AttemptSession { attempt: self, session }
     }
 }
 
@@ -75,11 +81,18 @@ impl Drop for AttemptSession<'_> {
     fn drop(&mut self) {
         let (attempt, trace) = (self.attempt, self.session.get_trace());
         attempt.driver.evidence.add_accused(&self.session.get_evidence().accused);
+        attempt.driver.history.record_corrected_dealers(attempt.id.round, self.session.get_corrected_dealers());
         let senders = self.session.get_over_budget_senders();
         if !senders.is_empty() {
             tracing::warn!(round = attempt.id.round, ?senders, "dropped early messages above the computation's quota");
         }
         trace.iter().for_each(|wait| attempt.record_wait(wait.step.get_name(), wait.duration, &wait.late_servers));
+        let round_duration = attempt.context.parameters.get_round_duration();
+        // A suspended process has long waits too.
+        let transfer_time = Duration::from_millis(self.session.get_transfer_counter().load(Ordering::Relaxed));
+        if transfer_time.min(trace.iter().map(|wait| wait.duration).sum()) > LONG_SESSION_ROUNDS * round_duration {
+            *attempt.driver.pause_end.lock() = Some(Instant::now() + PAUSE_ROUNDS * round_duration);
+        }
         let layer_count = trace.iter().filter(|wait| wait.step == Step::DegreeCheck).count();
         let late_count = trace.iter().filter(|wait| wait.late_servers.contains(attempt.context.id)).count();
         // The others wait for a server that pauses while it deals, so it is rarely late.

@@ -144,7 +144,6 @@ fn polls_are_answered_although_their_leader_withholds_its_endorsement() {
 
 /// A wrong share may be the client's fault, so nobody is accused for it.
 #[test]
-#[should_panic(expected = "corrections continue")]
 fn server_with_wrong_input_shares_stops_causing_corrections() {
     struct CorrectionCounter(Arc<Mutex<usize>>);
 
@@ -160,6 +159,19 @@ fn server_with_wrong_input_shares_stops_causing_corrections() {
     *cluster.servers[1].interceptor.lock() = Some(Box::new(CorrectionCounter(Arc::clone(&message_count))));
     cluster.run_rounds(4);
     assert_eq!(*message_count.lock(), 0, "corrections continue after 8 rounds");
+}
+
+/// Pulls of late messages used to add so many that rounds stopped committing.
+#[test]
+fn rounds_commit_and_polls_are_answered_while_messages_queue_for_the_processor() {
+    let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
+    let per_message = std::time::Duration::from_millis(16);
+    let time = qpost_simulation::ProcessingTime { per_message, ..Default::default() };
+    cluster.servers.iter().for_each(|server| cluster.simulation.set_host_processing_time(server.host, time));
+    cluster.run_rounds(24);
+    let rounds = list_unanswered_rounds(&cluster, 3..24);
+    let commit_counts = Vec::from_iter(cluster.servers.iter().map(|server| server.log.lock().commits.len()));
+    assert!(rounds.len() < 2 && commit_counts.iter().all(|&count| count >= 23), "{rounds:?}, {commit_counts:?}");
 }
 
 #[test]

@@ -43,9 +43,8 @@ fn backlog_of_many_epochs_is_delivered() {
     assert_read_count(&mut cluster, 20, 40);
 }
 
-/// With one lane, resharing 300 mailboxes takes about 6 rounds at 1 Mbit/s, and every attempt times out.
+/// With one lane, resharing 300 mailboxes takes about 6 rounds at 1 Mbit/s.
 #[test]
-#[should_panic(expected = "no submission was committed")]
 fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     let changes = ParameterChanges { client_capacity: Some(300), ..Default::default() };
     let mut cluster = Cluster::start_network(2, 10, changes);
@@ -62,4 +61,18 @@ fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     let result = cluster.simulation.run_until(20 * ROUND, || log.lock().delivered.len() > delivered_count);
     assert!(result.is_ok(), "no submission was committed; abort_reasons is {:?}", log.lock().abort_reasons);
     assert!(cluster.simulation.get_elapsed() - start_time > 5 * ROUND);
+}
+
+#[test]
+fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
+    let changes = ParameterChanges { client_capacity: Some(300), ..Default::default() };
+    let mut cluster = Cluster::start_network(1, 10, changes);
+    cluster.crash_servers(0..10);
+    for server in 0..10 {
+        cluster.servers[server].log.lock().upload_mbit_per_second = 1.try_into().ok();
+        cluster.simulation.set_host_bandwidth(cluster.servers[server].host, 1_000_000.try_into().ok());
+        cluster.restart_server(server);
+    }
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(60);
 }

@@ -70,13 +70,12 @@ async fn prepare_scan(
     let report = build_report(opened, quorums.holder_count, &attempt.state.codes);
     let select_inputs = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
-        Ok(select_poll_inputs(
-            attempt.id,
-            reports,
-            attempt.get_input_quorum(quorums.holder_count),
-            rows,
-            &attempt.state.codes,
-        ))
+        let quorum = attempt.get_input_quorum(quorums.holder_count);
+        let mut inputs = select_poll_inputs(attempt.id, reports, quorum, rows, &attempt.state.codes);
+        for selection in inputs.selections.values_mut() {
+            selection.dealers = attempt.remove_corrected_dealers(&selection.dealers, quorum);
+        }
+        Ok(inputs)
     };
     let awaited_holder_count = quorums.replier_count.max(quorums.holder_count);
     let are_sufficient = |reports: &_| !lacks_holders(reports, awaited_holder_count, attempt.state.threshold);

@@ -41,7 +41,9 @@ pub fn select_submissions<Details>(
             iter_holdings(reports, epoch.number).filter(|&(id, _)| epoch.find_holder_index(id).is_some()),
         );
         let quorum = attempt.get_input_quorum(state.get_input_quorum(epoch));
-        Some((epoch.number, select_inputs(&holdings, quorum, |id| is_overdue(state, id))?))
+        let mut selection = select_inputs(&holdings, quorum, |id| is_overdue(state, id))?;
+        selection.dealers = attempt.remove_corrected_dealers(&selection.dealers, quorum);
+        Some((epoch.number, selection))
     });
     inputs.collect()
 }
