@@ -211,10 +211,13 @@ impl Builder {
         let cell = build_cell(view.get_parameters().get_cell_layout(), &body, is_real.then_some(mailbox));
         let committee = view.committees.get_committee(client, choice);
         let upload = split_submission(&view.epoch, id, &view.keys[&client], &cell, &mut rng);
+        let replica_digest = view.epoch.has_replicas().then(|| upload.compute_digest(epoch, id));
         let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share });
         let encode_frames = |(&member, share): (&ServerId, EntryShare)| SubmitFrames {
             member,
-            relayed: encode_submit(ShareSource::Relayed(share.compute_digest(epoch, id))),
+            relayed: encode_submit(ShareSource::Relayed(
+                replica_digest.unwrap_or_else(|| share.compute_digest(epoch, id)),
+            )),
             attached: encode_submit(ShareSource::Attached(share)),
         };
         let submits =

@@ -37,6 +37,8 @@ const MAX_TRAFFIC_REPORTS: usize = 64;
 const EARLY_CELL_ROUNDS: u8 = 16;
 /// The consecutive rounds with late content that are reported.
 const MAX_LATE_ROUNDS: u8 = 3;
+/// The further gateways of a submission that is not saved in time, in an epoch with replicas.
+const SPARE_GATEWAY_COUNT: usize = 2;
 
 struct Member {
     connection: MemberConnection,
@@ -78,6 +80,8 @@ struct RoundLoop {
     clock_error_millis: Option<i64>,
     /// The time at which shares were last sent.
     upload_start: Instant,
+    /// In an epoch with replicas, the latest submission's `Relay` and its further gateways.
+    spare_relay: Option<(Vec<u8>, Vec<ServerId>)>,
     /// The connection of each recent fetch.
     gateways: BTreeMap<Round, GatewayConnection>,
     meter: TrafficMeter,
@@ -122,6 +126,7 @@ pub async fn run_rounds(
         latest_status: None,
         clock_error_millis: None,
         upload_start: Instant::now(),
+        spare_relay: None,
         gateways,
         meter,
         late_round_count: 0,
@@ -437,6 +442,16 @@ impl RoundLoop {
         mut attached_submits: BTreeMap<ServerId, Vec<u8>>,
     ) {
         self.wait_until(round, (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME)).await;
+        // The acknowledgement of a share without its replica must not count toward saving.
+        if let Some((relay, gateways)) = self.spare_relay.take()
+            && self.acknowledgements.as_ref().is_some_and(|acknowledgements| !acknowledgements.is_saved())
+        {
+            for member in gateways.iter().filter_map(|server| self.members.get(server)) {
+                member.connection.send_frame(relay.clone());
+                self.upload_start = Instant::now();
+            }
+            return;
+        }
         for (server, _) in self
             .acknowledgements
             .iter()
@@ -468,7 +483,13 @@ impl RoundLoop {
         let find_member =
             |state| order.iter().copied().find(|&server| self.get_connection_state(server) == Some(state));
         let gateway = find_member(ConnectionState::Connected).or_else(|| find_member(ConnectionState::Connecting));
-        let is_relayed = gateway.is_some_and(|gateway| send_frame(gateway, relay));
+        let spare_relay = self.view.epoch.has_replicas().then(|| {
+            let is_spare = |&server: &ServerId| {
+                Some(server) != gateway && self.get_connection_state(server) == Some(ConnectionState::Connected)
+            };
+            (relay.clone(), order.iter().copied().filter(is_spare).take(SPARE_GATEWAY_COUNT).collect())
+        });
+        let is_relayed = gateway.is_some_and(|gateway| send_frame(gateway, relay)) || spare_relay.is_some();
         let (mut recipients, mut attached_submits) = (Vec::new(), BTreeMap::new());
         for SubmitFrames { member, relayed, attached } in submits {
             let (frame, fallback) = if is_relayed { (relayed, Some(attached)) } else { (attached, None) };
@@ -476,6 +497,7 @@ impl RoundLoop {
             attached_submits.extend(fallback.map(|frame| (member, frame)));
         }
 
+        self.spare_relay = spare_relay;
         self.acknowledgements =
             Some(AcknowledgementSet::new(round, sent_unix_millis, self.view.epoch.get_committee_sizes(), &recipients));
         if self.meter.round == round {
