@@ -84,6 +84,26 @@ impl LedgerState {
         require_condition(permit.is_none_or(is_valid), Refusal::PermitInvalid)
     }
 
+    /// Keeps `order` unless it sets parameters, or revokes an admitted client, which [`Self::revoke_client`] records.
+    pub(super) fn record_repeatable_order(&mut self, order: &Signed<Order>) {
+        let is_repeatable = match order.value {
+            Order::RevokeServer(_)
+            | Order::RevokeServerGrant(_)
+            | Order::RevokeOnlineKey(_)
+            | Order::RevokeOnlineKeysBefore(_)
+            | Order::RegisterOnlineKey(..)
+            | Order::RevokeOperatorKey(_)
+            | Order::RevokeInvitation(_) => true,
+            Order::RevokeClient(id) | Order::RevokeClientGrant(Target { id, .. }, _) => {
+                self.directory.find_client(id).is_none()
+            }
+            Order::SetParameters(_) | Order::Restart(_) | Order::ExtendedRestart(..) => false,
+        };
+        if is_repeatable && self.is_activated() && !self.activation.repeatable_orders.contains(order) {
+            Arc::make_mut(&mut self.activation.repeatable_orders).push(order.clone());
+        }
+    }
+
     pub(super) fn revoke_server(&mut self, id: ServerId) {
         self.revoked_servers.insert(id);
         self.departed_servers.remove(&id);

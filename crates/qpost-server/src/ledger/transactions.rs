@@ -341,6 +341,7 @@ impl LedgerState {
     }
 
     pub(super) fn apply_order(&mut self, order: &Signed<Order>) {
+        self.record_repeatable_order(order);
         match &order.value {
             Order::RevokeServer(id) => self.revoke_server(*id),
             Order::RevokeClient(id) => self.revoke_client(*id, order),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qpost_admin::monitor::{Monitor, MonitorCredential, NetworkHealth};
 use qpost_admin::restart::{RestartOptions, RestartPlan, survey_network};
 use qpost_admin::{
-    AdminError, OrderFile, ParameterChanges, RevocationKey, RevocationTargets, decode_token, encode_token,
+    AdminError, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, decode_token, encode_token,
 };
 use qpost_client::Protected;
 use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
@@ -15,7 +15,7 @@ use qpost_protocol::codec::{decode, decode_record, encode};
 use qpost_protocol::keys::{ExchangeSecret, Secret, SigningKey};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Disk, Environment};
-use qpost_server::{Observer, Phase};
+use qpost_server::{Observer, Phase, ServerStatus};
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
@@ -651,4 +651,61 @@ fn client_of_a_discarded_block_joins_again_after_its_invitation_has_expired() {
     let delivered = cluster.servers[0].log.lock().delivered.clone();
     let (_, clients) = delivered.iter_rounds().next_back().unwrap();
     assert_eq!([3, 4].map(|id| clients.contains(ClientId(id))), [true, false]);
+}
+
+/// Restarts servers 0 to 4, submits the order of `sign_order` to the majority that keeps running, and connects both parts.
+fn submit_to_majority_after_restart(seed: u64, sign_order: fn(&mut Organizer) -> OrderFile) -> Cluster {
+    let mut cluster = start_network_with_former_members(seed);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    let (minority, majority) = hosts.split_at(5);
+    cluster.simulation.partition_hosts(&[minority, &[cluster.organizer_host]].concat(), majority);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.wait_until_serving(0, 5);
+    cluster.simulation.heal_partitions();
+    cluster.simulation.partition_hosts(minority, &[majority, &[cluster.organizer_host]].concat());
+    let order = sign_order(&mut cluster.network.organizer);
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(2);
+    cluster.simulation.heal_partitions();
+    cluster
+}
+
+fn has_joined_restart(cluster: &Cluster, server: usize) -> bool {
+    cluster.get_status(server).ledger_height >= 1 << 32
+}
+
+#[test]
+fn majority_that_joins_a_restarted_network_repeats_its_revocation_of_a_server() {
+    let mut cluster = submit_to_majority_after_restart(23, |organizer| organizer.revoke_server(ServerId(1)).unwrap());
+    let is_complete = |status: &ServerStatus| status.ledger_height >= 1 << 32 && status.member_count >= 15;
+    cluster.wait_for_status(15, 40, is_complete);
+    cluster.run_rounds(10);
+    assert_eq!(cluster.get_status(0).member_count, 15);
+}
+
+fn sign_epoch_change(organizer: &mut Organizer) -> OrderFile {
+    organizer
+        .set_parameters(&ParameterChanges { min_threshold: Some(2), epoch_rounds: Some(6), ..Default::default() })
+        .unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the network stays split")]
+fn majority_with_a_later_parameter_order_joins_the_restarted_network() {
+    let mut cluster = submit_to_majority_after_restart(24, sign_epoch_change);
+    cluster.run_rounds(20);
+    assert!(has_joined_restart(&cluster, 15), "the network stays split");
+}
+
+#[test]
+fn further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order() {
+    let mut cluster = submit_to_majority_after_restart(24, sign_epoch_change);
+    let changes = ParameterChanges { min_threshold: Some(1), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(20);
+    assert!(has_joined_restart(&cluster, 15), "the network stays split");
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use qpost_protocol::Round;
 use qpost_protocol::admission::Order;
 use qpost_protocol::keys::Signed;
+use qpost_protocol::wire::Refusal;
 
 use super::Publisher;
 use crate::ServerError;
@@ -23,8 +24,9 @@ pub struct RollbackState {
     stage: u64,
     row_checkpoints: VecDeque<(Round, u64)>,
     client_revocations: Arc<Vec<Signed<Order>>>,
-    /// The revocations of earlier generations that the ledger may lack. The organizer cannot repeat those of online keys.
-    pending_revocations: Vec<Transaction>,
+    repeatable_orders: Arc<Vec<Signed<Order>>>,
+    /// The orders of earlier generations that the ledger may lack, by [`get_order_rank`].
+    pending_orders: [Vec<Transaction>; 3],
 }
 
 impl RollbackState {
@@ -32,6 +34,7 @@ impl RollbackState {
     pub async fn follow_state(&mut self, publisher: &Publisher, state: &LedgerState) -> Result<(), ServerError> {
         let generation = state.chain.get_position().generation;
         let revocations = std::mem::replace(&mut self.client_revocations, state.client_revocations.clone());
+        let other_orders = std::mem::replace(&mut self.repeatable_orders, state.activation.repeatable_orders.clone());
         if std::mem::replace(&mut self.generation, generation) != generation {
             remove_discarded_rows(publisher, state).await?;
             // A restart of 0.2.0 has no record. It kept the stages below `generation`, and so each common checkpoint's rows.
@@ -43,12 +46,34 @@ impl RollbackState {
                 publisher.context.environment.run_blocking(move || dropbox.remove_rows_from(first_row)).await?;
             }
             publisher.received_row_count.send_modify(|row_count| *row_count = state.rows.end.min(*row_count));
-            self.pending_revocations
-                .extend(revocations.iter().map(|order| Transaction::ApplyOrder(Box::new(order.clone()))));
+            for order in revocations.iter().chain(other_orders.iter()) {
+                self.pending_orders[get_order_rank(&order.value)]
+                    .push(Transaction::ApplyOrder(Box::new(order.clone())));
+            }
         }
         (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
-        self.pending_revocations.retain(|revocation| publisher.context.propose_transaction(revocation).is_ok());
+        for orders in &mut self.pending_orders {
+            // The removal of a server may have to wait for a commit, or for further members.
+            orders.retain(|order| {
+                matches!(
+                    publisher.context.propose_transaction(order),
+                    Ok(()) | Err(Refusal::Unavailable | Refusal::TooFewServers)
+                )
+            });
+            if !orders.is_empty() {
+                break;
+            }
+        }
         Ok(())
+    }
+}
+
+/// The orders of an online key must follow its registration, and precede its revocation.
+fn get_order_rank(order: &Order) -> usize {
+    match order {
+        Order::RegisterOnlineKey(..) => 0,
+        Order::RevokeClient(_) | Order::RevokeClientGrant(..) => 1,
+        _ => 2,
     }
 }
 
