@@ -130,13 +130,16 @@ fn polls_that_start_late_are_retried_after_a_failure() {
     assert_eq!(list_unanswered_rounds(&cluster, 3..7), [0; 0]);
 }
 
-/// A leader runs the attempt with exactly a quorum, and withholds its endorsement. The endorsers must join no retry.
+/// A leader leaves two servers out, and it and its accomplice withhold their endorsements. The endorsers must join no retry.
 #[test]
 #[should_panic(expected = "nobody read in rounds")]
 fn polls_are_answered_although_their_leader_withholds_its_endorsement() {
     let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
-    let eraser = PollMessageEraser(|to, step| step == "poll_endorsement" || (step == "decision" && to.0 >= 7));
-    *cluster.servers[0].interceptor.lock() = Some(Box::new(eraser));
+    // The two servers without a decision are too few to start a retry before the others endorse.
+    for server in &cluster.servers[..2] {
+        let eraser = PollMessageEraser(|to, step| step == "poll_endorsement" || (step == "decision" && to.0 >= 8));
+        *server.interceptor.lock() = Some(Box::new(eraser));
+    }
     cluster.run_rounds(30);
     let rounds = list_unanswered_rounds(&cluster, 3..30);
     assert!(rounds.is_empty(), "nobody read in rounds {rounds:?}");
