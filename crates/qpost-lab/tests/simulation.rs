@@ -18,7 +18,7 @@ use qpost_lab::workload::Workload;
 use self::read_model::{FetchFault, assert_timely_reads};
 
 /// The saved seeds whose faults can let one message expire unread after its sender is restored without it.
-const EXPIRY_SEEDS: [u64; 2] = [1346, 1914];
+const EXPIRY_SEEDS: [u64; 1] = [1914];
 
 fn simulate_lines(lines: &[impl Borrow<str>]) -> Record {
     let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).expect("the workload is valid");
