@@ -1,19 +1,38 @@
 # L12: one running copy takes the other's delivery for its own
 
-**Found by** a model's review, and shown on processes by a model that tested release 0.2.0. It is partly fixed.
+**Found by** a model's review, and shown on processes by a model that tested release 0.2.0.
 
-**Cause.** A confirmation names a round, not a cell. Copies that reach disjoint committees and gateways get no notice of each other.
+**Cause.** A confirmation named a round, not a cell. Copies that reach disjoint committees and gateways get no notice of each other.
 
-**Fix.** Every gateway is a key holder, and gets its part from each committee. If two parts have valid MACs and different nonces, it
-sends the existing notice to the client that has fetched from it. No server can forge that evidence, and no byte is added.
-`copies_that_reach_disjoint_servers_show_only_their_own_deliveries` failed before.
+**First fix.** A gateway that has verified two sharings of a submission tells the client. A copy whose gateway failed, lacked a part
+or withheld the notice still trusted the confirmation.
 
-**Open.** A copy whose gateway fails, lacks a part or withholds the notice still trusts the confirmation.
+**Fix.** The last element of a body was random and unused, since the stamp replaces it after the shuffle. It is now the cell's
+identifier. The servers open it after the input layer, the commit records it, and each confirmation lists the latest 32. A client
+stores the identifier with its mail before it submits, and resends if the committed one differs. Two copies draw the same
+identifier with probability 2^-31.
 
-| option | verdict on paper |
+| option | verdict |
 |---|---|
 | Trust only a round whose own fetch was answered | The fetch and the cell can come from different copies, and a sender would no longer learn of a delivery after an absence. |
 | Find the cell's own tag in the index pages | It takes at least 12 polls per cell, and two copies' cells to one recipient have the same tag. |
-| Confirm the nonce of the committed sharing | Exact, and the one to build. Every server that announces a commit must learn the corrected nonces, the commit and the ledger must record them, and each confirmation must list up to 32. |
+| Confirm the nonce of the committed sharing | Exact, but only the dealers know the nonces, and a correction would need another way to publish them. |
+| Confirm an element of the cell | Chosen. It passes through every correction with the cell, and each server decodes it itself. |
 
-**Test.** `message_is_resent_after_the_commit_of_a_copy_that_no_gateway_reports` is expected to fail.
+The opened sharings hold no other element, and any t servers and the secrets determine them, so they reveal only the identifiers.
+The round loop draws one in every round, with or without mail.
+
+**Tests.** `message_is_resent_after_the_commit_of_a_copy_that_no_gateway_reports` and
+`copy_whose_cell_is_dropped_shows_no_delivery_although_no_gateway_sees_both` failed before.
+
+**Cost**, calculated for 500 servers and 5,000 clients:
+
+| part | cost |
+|---|---|
+| Shuffle | One more exchange, of 0.14 MB per server |
+| Block | 20 KB |
+| Mailbox reply | 129 bytes, so 0.65 MB that each server sends and receives per round |
+| Ledger state | 1.1 MB |
+
+A mailbox reply still confirms a submission of release 0.2.0 by its round alone. A commit omits the identifiers that exceed its
+block, which takes over 30,000 cells, and their senders resend.

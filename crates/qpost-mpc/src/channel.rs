@@ -68,6 +68,8 @@ define_steps! {
     InputSyndromes = "input_syndromes",
     /// Opens the errors of a dealer's shares of the clients' sharings to that dealer.
     InputErrors = "input_errors",
+    /// Opens the identifier of each cell, before the shuffle.
+    CellIds = "cell_ids",
     /// Opens the constraints on the addresses.
     Validation = "validation",
     /// Reshares the first stage's permutations without the entries of invalid cells.

@@ -188,6 +188,7 @@ impl Traffic {
             ..matrices
         });
         self.add_dealings(Step::Input, &Vec::from_iter(groups.chain([matrices])));
+        self.add_opening(Step::CellIds, plane_count * block_count.div_ceil(lanes.product));
 
         let stripe_count = grid.choose_stripe_count(lanes.product);
         let (striped_size, count_planes) = (stripe_count * block_size, |count: usize| count.div_ceil(stripe_count));
@@ -211,7 +212,7 @@ impl Traffic {
         let message_bytes = dense::get_byte_count(bodies.get_message_elements(code));
         self.record_message(Step::Rows, message_bytes);
         self.add_bytes(Step::Rows, message_bytes * receiver_count);
-        (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 3);
+        (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 4);
     }
 
     fn add_delivery(&mut self, Grid { block_size, block_count }: Grid, client_capacity: usize) {

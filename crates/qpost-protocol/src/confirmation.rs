@@ -1,9 +1,12 @@
 //! What a mailbox reply states about its client's submissions.
 //!
 //! It lists the latest committed ones however old they are, so a client that returns after any absence resends none of them.
+//! Each has its *cell identifier*: the random last element of its body, which the servers open before the shuffle. It
+//! tells a client its own cell from the one that a copy has submitted in the same round.
 
 use std::ops::Range;
 
+use qpost_field::Fp;
 use serde::{Deserialize, Serialize};
 use tinyvec::ArrayVec;
 
@@ -32,6 +35,8 @@ pub struct Confirmation {
     /// The runs of consecutive committed rounds, newest first. Each is `gap * MAX_RUN_LENGTH + length - 1`, where `gap`
     /// counts the rounds between it and the next newer run, or up to the commit.
     runs: ArrayVec<[u32; CONFIRMED_SUBMISSION_COUNT]>,
+    /// The cell identifier of each committed round, newest first.
+    cell_ids: ArrayVec<[Fp; CONFIRMED_SUBMISSION_COUNT]>,
 }
 
 impl Confirmation {
@@ -44,21 +49,41 @@ impl Confirmation {
             let gap = std::mem::replace(&mut end_round, run.start).checked_sub(run.end)?;
             u32::try_from(gap.checked_mul(MAX_RUN_LENGTH)? + (run.end - run.start - 1)).ok()
         };
-        Self { pending_round_count, runs: committed_rounds.iter().rev().map_while(encode_run).collect() }
+        let runs = committed_rounds.iter().rev().map_while(encode_run).collect();
+        Self { pending_round_count, runs, cell_ids: ArrayVec::new() }
     }
 
-    /// Returns the outcome of the submission of `round`, if this is the confirmation at the commit of `commit_round`.
+    /// Adds the result of `get_cell_id` for each committed round, if this is the confirmation at the commit of
+    /// `commit_round`.
+    pub fn with_cell_ids(self, commit_round: Round, get_cell_id: impl Fn(Round) -> Fp) -> Self {
+        let rounds = self.iter_committed_rounds(commit_round).take(CONFIRMED_SUBMISSION_COUNT);
+        Self { cell_ids: rounds.map(get_cell_id).collect(), ..self }
+    }
+
+    /// Iterates newest first.
+    fn iter_committed_rounds(&self, commit_round: Round) -> impl Iterator<Item = Round> {
+        let decode_run = |end_age: &mut Round, run: Round| {
+            let first_age = *end_age + run / MAX_RUN_LENGTH;
+            *end_age = first_age + run % MAX_RUN_LENGTH + 1;
+            Some(first_age..*end_age)
+        };
+        let ages = self.runs.into_iter().map(Round::from).scan(0, decode_run).flatten();
+        ages.map_while(move |age| commit_round.checked_sub(age))
+    }
+
+    /// Returns the outcome of any submission of `round`, if this is the confirmation at the commit of `commit_round`.
     pub fn get_outcome(&self, commit_round: Round, round: Round) -> Outcome {
+        self.get_cell_outcome(commit_round, round, None)
+    }
+
+    /// Like [`Self::get_outcome`], but the submission is lost if the committed cell does not have `cell_id`.
+    pub fn get_cell_outcome(&self, commit_round: Round, round: Round, cell_id: Option<Fp>) -> Outcome {
         let Some(age) = commit_round.checked_sub(round) else { return Outcome::Pending };
-        let mut ages = 0..0;
-        for run in self.runs.into_iter().map(Round::from) {
-            let first_age = ages.end + run / MAX_RUN_LENGTH;
-            ages = first_age..first_age + run % MAX_RUN_LENGTH + 1;
-            if ages.contains(&age) {
-                return Outcome::Delivered;
-            }
+        match self.iter_committed_rounds(commit_round).position(|committed_round| committed_round == round) {
+            Some(index) if cell_id.is_none_or(|id| self.cell_ids.get(index) == Some(&id)) => Outcome::Delivered,
+            None if age < self.pending_round_count.into() => Outcome::Pending,
+            _ => Outcome::Lost,
         }
-        if age < self.pending_round_count.into() { Outcome::Pending } else { Outcome::Lost }
     }
 }
 
@@ -83,9 +108,23 @@ mod tests {
     }
 
     #[test]
-    fn online_client_takes_three_bytes_and_too_many_runs_do_not_decode() {
-        assert_eq!(encode(&Confirmation::new(99_999, 99_991, std::slice::from_ref(&(99_968..100_000)))).len(), 3);
-        let decode_runs = |count| decode::<Confirmation>(&encode(&(0u32, vec![u32::MAX; count])));
+    fn delivers_only_the_cell_with_the_committed_identifier() {
+        let get_cell_id = |round| Fp::new(round as u32 + 1000);
+        let unidentified = Confirmation::new(99, 90, &[3..5, 70..99]);
+        let confirmation: Confirmation = decode(&encode(&unidentified.with_cell_ids(99, get_cell_id))).unwrap();
+        for round in (3..5).chain(70..99) {
+            let outcomes = [(confirmation, round), (confirmation, round + 1), (unidentified, round)]
+                .map(|(confirmation, id_round)| confirmation.get_cell_outcome(99, round, Some(get_cell_id(id_round))));
+            assert_eq!(outcomes, [Outcome::Delivered, Outcome::Lost, Outcome::Lost], "round is {round}");
+        }
+        assert_eq!(confirmation.get_cell_outcome(99, 99, Some(Fp::ONE)), Outcome::Pending);
+    }
+
+    #[test]
+    fn online_client_takes_132_bytes_and_too_many_runs_do_not_decode() {
+        let confirmation = Confirmation::new(99_999, 99_991, std::slice::from_ref(&(99_968..100_000)));
+        assert_eq!(encode(&confirmation.with_cell_ids(99_999, |_| Fp::ONE)).len(), 132);
+        let decode_runs = |count| decode::<Confirmation>(&encode(&(0u32, vec![u32::MAX; count], [Fp::ONE].as_slice())));
         assert_eq!(decode_runs(CONFIRMED_SUBMISSION_COUNT).unwrap().get_outcome(Round::MAX, 0), Outcome::Lost);
         assert!(decode_runs(CONFIRMED_SUBMISSION_COUNT + 1).is_err());
     }

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use qpost_field::Fp;
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::codec::encode;
+use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::{FetchScheme, FetchSecrets, split_fetch};
 use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply};
@@ -78,6 +80,7 @@ pub enum BuilderJob {
     Build {
         plan: Box<Plan>,
         choice: u8,
+        cell_id: Fp,
         mail: Option<Box<Mail>>,
         polls: Option<Box<PollChoice>>,
         response: oneshot::Sender<Requests>,
@@ -133,10 +136,10 @@ impl Builder {
                     self.reservations.insert(id.client, id);
                 }
             }
-            BuilderJob::Build { plan, choice, mail, polls, response } => {
+            BuilderJob::Build { plan, choice, cell_id, mail, polls, response } => {
                 if self.reservations.remove(&plan.id.client) == Some(plan.id) {
                     let needs_other_committee = plan.needs_other_committee;
-                    let (submits, relay) = self.build_submission(context, &plan, choice, mail);
+                    let (submits, relay) = self.build_submission(context, &plan, choice, cell_id, mail);
                     let fetch = self.build_fetch(context, *plan, polls);
                     // If the round loop has ended, the next session resends the cell.
                     let _ = response.send(Requests { submits, relay, fetch, needs_other_committee });
@@ -190,6 +193,7 @@ impl Builder {
         context: &Context,
         &Plan { ref view, id, .. }: &Plan,
         choice: u8,
+        cell_id: Fp,
         mail: Option<Box<Mail>>,
     ) -> (Vec<SubmitFrames>, Vec<u8>) {
         let (SubmissionId { round, client }, epoch) = (id, view.epoch.number);
@@ -198,7 +202,8 @@ impl Builder {
         let dummy_recipient = Contact { id: client, name: String::new(), message_key: rng.random() };
         let dummy = Mail { recipient: dummy_recipient, mailbox: client, frame: Frame::Dummy };
         let Mail { recipient, mailbox, frame } = mail.map_or(dummy, |mail| *mail);
-        let body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
+        let mut body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
+        body[STAMP_INDEX] = cell_id;
         #[cfg(feature = "lab")]
         let body = context.intercept_body(id, is_real.then_some(recipient.id), body);
         #[cfg(feature = "lab")]

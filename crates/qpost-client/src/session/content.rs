@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use qpost_field::Fp;
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::{ClientId, SubmissionId};
@@ -59,11 +60,12 @@ impl CellRequest {
         jobs: &mpsc::UnboundedSender<Job>,
         view: Arc<View>,
         id: SubmissionId,
+        cell_id: Fp,
         may_send_mail: bool,
     ) -> Self {
         let ((sender, response), withdrawal_counts) = (oneshot::channel(), context.withdrawal_counts.lock().clone());
         // If the worker has failed, its error ends the session.
-        let _ = jobs.send(Job::TakeCell { view, id, may_send_mail, response: sender });
+        let _ = jobs.send(Job::TakeCell { view, id, cell_id, may_send_mail, response: sender });
         Self { id, jobs: jobs.clone(), response, is_submitted: false, withdrawal_counts }
     }
 

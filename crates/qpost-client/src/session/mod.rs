@@ -232,7 +232,7 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
         while let Some(job) = builder_receiver.recv().await {
             let is_write = matches!(job, BuilderJob::Plan { .. });
             match run_job(job).await {
-                // A dropped reply is repeated by a later one, but a dropped conflict would cause a false `delivered`.
+                // A dropped reply is repeated by a later one, but a conflict is not.
                 Ok(Some(conflict_job @ Job::RecordConflict(_))) => _ = reply_sender.send(conflict_job),
                 Ok(Some(reply_job))
                     if queued_reply_count.load(Ordering::Relaxed) < MAX_QUEUED_REPLIES * sessions.len() =>

@@ -33,7 +33,7 @@ impl RequestState {
         }
         let mut state = Self::default();
         for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
-            let WireState { is_admitted, clock_offset_millis, prepared_rounds, unresolved } =
+            let WireState { is_admitted, clock_offset_millis, prepared_rounds, unresolved, .. } =
                 context.store.read(|records| records.load_wire_state(index))?;
             if index == 0 {
                 state.clock_offset_millis = clock_offset_millis;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use qpost_field::Fp;
 use qpost_net::TrafficTotals;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::COMMITTEE_CHOICES;
@@ -66,6 +67,8 @@ struct RoundLoop {
     deliveries: mpsc::Receiver<Box<Delivery>>,
     members: BTreeMap<ServerId, Member>,
     choice: u8,
+    /// The identifier of this round's cell, real or dummy.
+    cell_id: Fp,
     /// The lower bound of a status's `revoked_count`.
     committed_revoked_count: u32,
     needs_other_committee: bool,
@@ -118,6 +121,7 @@ pub async fn run_rounds(
         deliveries,
         members,
         choice,
+        cell_id: Fp::ZERO,
         needs_other_committee: false,
         committed_revoked_count: 0,
         acknowledgements,
@@ -158,11 +162,12 @@ impl RoundLoop {
 
     fn request_cell(&self, round: Round, may_send_mail: bool) -> CellRequest {
         let id = SubmissionId { round, client: self.get_client_id() };
-        CellRequest::start(&self.session.context, &self.jobs, self.view.clone(), id, may_send_mail)
+        CellRequest::start(&self.session.context, &self.jobs, self.view.clone(), id, self.cell_id, may_send_mail)
     }
 
     /// Returns `None` as soon as the clock is no longer in `round`.
     async fn run_round(&mut self, round: Round) -> Option<()> {
+        self.cell_id = Fp::random(&mut self.session.environment.entropy.create_rng());
         self.report_saved_submission();
         self.report_traffic(round);
         self.gateways.retain(|fetch_round, _| fetch_round.abs_diff(round) <= REPLY_ROUNDS);
@@ -419,7 +424,14 @@ impl RoundLoop {
             oneshot::channel(),
         );
         let has_mail = mail.is_some();
-        self.queue_builder_job(BuilderJob::Build { plan, choice: self.choice, mail, polls, response });
+        self.queue_builder_job(BuilderJob::Build {
+            plan,
+            choice: self.choice,
+            cell_id: self.cell_id,
+            mail,
+            polls,
+            response,
+        });
         let requests = requests.await.ok()?;
         cell.is_submitted = has_mail;
         Some(requests)

@@ -24,7 +24,7 @@ use crate::envelope::MessageSecret;
 use crate::error::Result;
 use crate::polling::MailboxReading;
 use crate::receipt_schedule::ReceiptSchedule;
-use crate::store::{ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE, WIRE_STATE};
+use crate::store::{ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE};
 
 /// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
 #[derive(Default, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub struct WireState {
     pub(super) prepared_rounds: PreparedRounds,
     /// The submissions without an outcome. A dummy has no payload.
     pub(super) unresolved: BTreeMap<Round, Option<SubmittedPayload>>,
+    /// The cell identifier of each of those with a payload, unless a release up to 0.2.0 has made it. It has its own record.
+    #[serde(skip)]
+    pub cell_ids: BTreeMap<Round, Fp>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a round has few jobs")]
@@ -48,6 +51,7 @@ pub enum Job {
     TakeCell {
         view: Arc<View>,
         id: SubmissionId,
+        cell_id: Fp,
         /// Otherwise the cell is a dummy.
         may_send_mail: bool,
         response: oneshot::Sender<Option<Box<Mail>>>,
@@ -67,8 +71,8 @@ pub enum Job {
         status: Option<PublicStatus>,
     },
     RecordStatus(PublicStatus),
-    /// A gateway states that another copy of the client has used the round. A confirmation names only the round, and may
-    /// thus be for that copy's cell, so the mail is resent.
+    /// A gateway states that another copy of the client has used the round. Neither cell may have a quorum, so the mail is
+    /// resent before it is overdue.
     RecordConflict(SubmissionId),
     OpenMailbox {
         fetch: Arc<Fetch>,
@@ -122,9 +126,11 @@ impl Worker {
                 // Polls that miss the deadline stay in the backlog.
                 let _ = response.send(Box::new(self.reader.choose_polls(context, records, &view, id, plan)?));
             }
-            Job::TakeCell { view, id, may_send_mail, response } => {
+            Job::TakeCell { view, id, cell_id, may_send_mail, response } => {
                 let mail = self.take_cell(context, records, &view, id, may_send_mail && !response.is_closed())?;
-                self.get_mailbox(id).taken_round = mail.is_some().then_some(id.round);
+                let mailbox = self.get_mailbox(id);
+                mailbox.taken_round = mail.is_some().then_some(id.round);
+                mailbox.wire.cell_ids.extend(mail.is_some().then_some((id.round, cell_id)));
                 self.store_state(context, records)?;
                 return Ok(Some((response, mail)));
             }
@@ -201,7 +207,7 @@ impl Worker {
         usage.add_bytes(context.store.get_corrected_clock().get_unix_millis(), context.usage_meter.take_bytes());
         records.insert(USAGE, SINGLE_KEY, &usage)?;
         for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
-            records.insert(WIRE_STATE, (index, 0, 0), &self.mailboxes[&admission.get_id()].wire)?;
+            records.store_wire_state(index, &self.mailboxes[&admission.get_id()].wire)?;
         }
         self.reader.store_state(records)
     }
@@ -266,7 +272,9 @@ impl Worker {
     /// Records the final `result` of `id`.
     fn resolve_submission(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {
         self.record_result(records, id, result)?;
-        self.get_mailbox(id).wire.unresolved.remove(&id.round);
+        let wire = &mut self.get_mailbox(id).wire;
+        wire.unresolved.remove(&id.round);
+        wire.cell_ids.remove(&id.round);
         Ok(())
     }
 
@@ -284,7 +292,8 @@ impl Worker {
                 // A later restart is recognized as a rollback of this delivery by the stored row count.
                 self.reader.store_state(records)?;
             }
-            match format.confirmation.get_outcome(format.commit_round, round) {
+            let cell_id = self.get_mailbox(id).wire.cell_ids.get(&round).copied();
+            match format.confirmation.get_cell_outcome(format.commit_round, round, cell_id) {
                 _ if self.get_mailbox(id).taken_round == Some(round) => {}
                 Outcome::Pending => {}
                 Outcome::Delivered => self.resolve_submission(records, id, CellResult::Delivered)?,

@@ -1,7 +1,10 @@
 //! The conversion of the records of release 0.1.0 that name dropbox rows or polls.
 
-use qpost_protocol::ClientId;
+use std::collections::BTreeMap;
+
+use qpost_field::Fp;
 use qpost_protocol::parameters::{COLUMN_COUNT, MAX_CLIENT_CAPACITY};
+use qpost_protocol::{ClientId, Round};
 use redb::ReadableTable;
 
 use super::{
@@ -14,11 +17,16 @@ use crate::session::WireState;
 
 const RELEASED_WIRE_STATE: Table<(WireState, ReleasedPoller)> = Table::new(0);
 const RELEASED_MAILBOX: Table<ReleasedMailbox> = Table::new(1);
+/// By the index of the mailbox: the field of a [`WireState`] that its released record lacks.
+const CELL_IDS: Table<BTreeMap<Round, Fp>> = Table::new(90);
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     pub fn load_wire_state(&self, mailbox_index: u64) -> Result<WireState> {
         match self.get(WIRE_STATE, (mailbox_index, 0, 0))? {
-            Some(state) => Ok(state),
+            Some(mut state) => {
+                state.cell_ids = self.get(CELL_IDS, (mailbox_index, 0, 0))?.unwrap_or_default();
+                Ok(state)
+            }
             None if mailbox_index > 0 => Ok(WireState::default()),
             None => Ok(self.get(RELEASED_WIRE_STATE, SINGLE_KEY)?.map(|(state, _)| state).unwrap_or_default()),
         }
@@ -34,6 +42,11 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Transaction<'_> {
+    pub fn store_wire_state(&mut self, mailbox_index: u64, state: &WireState) -> Result<()> {
+        self.insert(WIRE_STATE, (mailbox_index, 0, 0), state)?;
+        self.insert(CELL_IDS, (mailbox_index, 0, 0), &state.cell_ids)
+    }
+
     /// If the store still counts in rows of `column_count` columns, converts it and returns the new backlog.
     pub fn migrate_rows(&mut self, mailbox: ClientId, column_count: usize) -> Result<Option<Backlog>> {
         let Some(released) = self.get(RELEASED_MAILBOX, SINGLE_KEY)? else { return Ok(None) };

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use qpost_field::Fp;
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation};
-use qpost_protocol::{ClientId, Round, SubmissionSet};
+use qpost_protocol::{ClientId, Round, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
@@ -45,11 +46,30 @@ impl CommittedRounds {
     }
 }
 
+impl LedgerState {
+    /// Records the identifiers of the cells of a commit, after its rounds. A client keeps only those of its committed rounds.
+    pub(super) fn record_cell_ids(&mut self, cells: impl Iterator<Item = (SubmissionId, Fp)>) {
+        let mut new_ids = BTreeMap::<_, Vec<_>>::new();
+        cells.for_each(|(id, cell_id)| new_ids.entry(id.client).or_default().push((id.round, cell_id)));
+        let all_ids = Arc::make_mut(&mut self.activation.cell_ids);
+        for (client, new_ids) in new_ids {
+            let Some(runs) = self.extension.committed_rounds.0.get(&client) else { continue };
+            let stored_ids = all_ids.entry(client).or_default();
+            let ids = BTreeMap::from_iter(stored_ids.iter().copied().chain(new_ids));
+            *stored_ids = ids.into_iter().filter(|(round, _)| runs.iter().any(|run| run.contains(round))).collect();
+        }
+    }
+}
+
+/// The rounds and the cell identifiers of one client.
+type CellIds = Box<[(Round, Fp)]>;
+
 /// The outcomes of all clients' submissions at one commit.
 pub struct Confirmations {
     commit_round: Round,
     first_pending_round: Round,
     committed_rounds: CommittedRounds,
+    cell_ids: Arc<BTreeMap<ClientId, CellIds>>,
     /// Those from `first_pending_round` on.
     rejected: SubmissionSet,
 }
@@ -59,7 +79,8 @@ impl Confirmations {
         let (first_pending_round, mut rejected) = (state.get_overdue_end_round(), state.rejected.clone());
         rejected.retain_rounds(|round| round >= first_pending_round);
         let committed_rounds = state.extension.committed_rounds.clone();
-        Self { commit_round: state.get_committed_round(), first_pending_round, committed_rounds, rejected }
+        let cell_ids = state.activation.cell_ids.clone();
+        Self { commit_round: state.get_committed_round(), first_pending_round, committed_rounds, cell_ids, rejected }
     }
 
     /// A rejected submission of `client` makes it resend its earlier pending ones too.
@@ -67,6 +88,9 @@ impl Confirmations {
         let rejected = self.rejected.iter_rounds().rfind(|(_, clients)| clients.contains(client));
         let first_pending_round = rejected.map_or(self.first_pending_round, |(round, _)| round + 1);
         let runs = self.committed_rounds.0.get(&client).map_or(&[][..], |runs| runs);
-        Confirmation::new(self.commit_round, first_pending_round, runs)
+        let cell_ids = self.cell_ids.get(&client).map_or(&[][..], |cell_ids| cell_ids);
+        // A commit of an earlier release has no identifiers.
+        let get_cell_id = |round| cell_ids.iter().find(|entry| entry.0 == round).map_or(Fp::ZERO, |entry| entry.1);
+        Confirmation::new(self.commit_round, first_pending_round, runs).with_cell_ids(self.commit_round, get_cell_id)
     }
 }

@@ -18,7 +18,7 @@ use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId
 use serde::{Deserialize, Serialize};
 
 use super::activation::Activation;
-use super::block::{Action, ActionKind, RoundResult, Seal};
+use super::block::{Action, RoundResult, Seal};
 use super::chain::ChainState;
 use super::closing::OpenEpoch;
 use super::directory::Directory;
@@ -198,7 +198,7 @@ impl LedgerState {
     /// Returns the servers that must fsync their shares of `action` before the ledger records it, or `None` if no
     /// attempt of this release produces it.
     pub fn find_commit_quorum(&self, action: &Action) -> Option<usize> {
-        let ActionKind::Round(RoundResult { body_layout, mailbox_layout, .. }) = &action.kind else { return None };
+        let RoundResult { body_layout, mailbox_layout, .. } = action.kind.find_result()?;
         (body_layout.lanes.max(mailbox_layout.lanes) <= self.members.len())
             .then(|| get_commit_quorum(self.members.len(), self.threshold, body_layout.lanes, mailbox_layout.lanes))
     }

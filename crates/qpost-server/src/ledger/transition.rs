@@ -80,6 +80,13 @@ impl LedgerState {
                     state.apply_result(action, result);
                 }
                 (ActionKind::Round(result), Some(_)) if state.is_upgraded() => state.apply_result(action, result),
+                (ActionKind::IdentifiedRound(result, cell_ids), sealed) if state.is_activated() => {
+                    if sealed.is_none() {
+                        state.record_shuffle(result.round, result.coin, &result.rejected);
+                    }
+                    state.apply_result(action, result);
+                    state.record_cell_ids(result.accepted.iter().zip(cell_ids.iter().copied()));
+                }
                 _ => return Err(InvalidBlock::WrongStage),
             }
             if self.is_activated() {

@@ -2,8 +2,10 @@
 
 use qpost_admin::ParameterChanges;
 use qpost_protocol::ClientId;
+use qpost_simulation::HostId;
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::publication::withhold_steps;
 
 #[test]
 fn saved_message_is_read_without_its_sender_after_fifty_refused_rounds() {
@@ -27,8 +29,8 @@ fn saved_message_is_read_without_its_sender_after_fifty_refused_rounds() {
     cluster.assert_all_read(6);
 }
 
-#[test]
-fn copies_that_reach_disjoint_servers_show_only_their_own_deliveries() {
+/// Client 0 reaches only its committee, and its copy, client 3, only the other servers.
+fn start_disjoint_copies() -> (Cluster, Vec<HostId>) {
     let options = ClusterOptions { client_count: 3, has_jitter: false, row_count: 0 };
     let mut cluster = Cluster::start_with_options(1, 30, ParameterChanges::default(), options);
     cluster.run_rounds(4);
@@ -45,6 +47,28 @@ fn copies_that_reach_disjoint_servers_show_only_their_own_deliveries() {
     cluster.simulation.partition_hosts(&[copy], &committee);
     cluster.install_client(copy);
     cluster.run_rounds(6);
+    (cluster, committee)
+}
+
+#[test]
+fn copy_whose_cell_is_dropped_shows_no_delivery_although_no_gateway_sees_both() {
+    let (mut cluster, committee) = start_disjoint_copies();
+    for index in (0..cluster.servers.len()).filter(|&index| committee.contains(&cluster.servers[index].host)) {
+        withhold_steps(&cluster, index..index + 1, &["forward"]);
+    }
+    // The notices of the earlier rounds no longer hold mail.
+    cluster.run_rounds(12);
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.run_rounds(5);
+    let delivered_count = cluster.clients[0].1.lock().delivered_count;
+    assert_eq!(delivered_count, 0, "the other copy's cell was taken for the message");
+    assert!(cluster.clients[0].1.lock().resend_count > 0);
+}
+
+#[test]
+fn copies_that_reach_disjoint_servers_show_only_their_own_deliveries() {
+    let mut cluster = start_disjoint_copies().0;
     for _ in 0..3 {
         cluster.send_text(0, 1);
         cluster.send_text(3, 2);

@@ -438,7 +438,6 @@ fn cell_that_is_taken_but_not_built_stays_on_the_device_after_a_block_deletion_o
 }
 
 #[test]
-#[should_panic(expected = "the other copy's cell was taken for the message")]
 fn message_is_resent_after_the_commit_of_a_copy_that_no_gateway_reports() {
     let mut network = Network::new(2);
     network.add_faults(&[(0, Fault::UnreportedCopy)]);

@@ -107,6 +107,7 @@ pub struct Servers {
     /// Every frame that a client has sent, without a description.
     pub frames: BTreeMap<ClientId, Vec<Observation>>,
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
+    cell_ids: BTreeMap<SubmissionId, Fp>,
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
     pub rows: Vec<Vec<Vec<Fp>>>,
     /// The row of the latest reset of the mailboxes.
@@ -219,6 +220,7 @@ impl Servers {
             observations,
             frames: BTreeMap::new(),
             outcomes,
+            cell_ids: BTreeMap::new(),
             mailboxes,
             rows,
             mutation_probability: 0.0,
@@ -414,6 +416,7 @@ impl Servers {
             else {
                 continue;
             };
+            self.cell_ids.insert(id, cell[STAMP_INDEX]);
             let column = (id.client.0 as usize + 5 * row as usize) % COLUMN_COUNT;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
             if cell[CellLayout::FLAG_INDEX] != Fp::ONE {
@@ -442,7 +445,10 @@ impl Servers {
             .map(|(other, _)| other.round..other.round + 1)
             .collect::<Vec<_>>();
         let latest = &delivered[delivered.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT)..];
-        let reply = fetch.build_mailbox_reply(&sums, self, Confirmation::new(round, round + 1, latest));
+        // Another copy's cell has the identifier 1.
+        let get_cell_id = |round| self.cell_ids.get(&SubmissionId { round, ..id }).copied().unwrap_or(Fp::ONE);
+        let confirmation = Confirmation::new(round, round + 1, latest).with_cell_ids(round, get_cell_id);
+        let reply = fetch.build_mailbox_reply(&sums, self, confirmation);
         let mut responses = vec![Response::Mailbox { round, reply }];
         if fault != Some(Fault::DropPollReplies) {
             responses.push(Response::Polls { round, reply: fetch.build_poll_reply(&self.rows) });

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use qpost_mpc::{Preparation, PreparationId, PreparedShuffle, shuffle_cells};
+use qpost_field::Fp;
+use qpost_mpc::{Preparation, PreparationId, PreparedShuffle, Rejections, shuffle_cells};
 use qpost_protocol::{ServerId, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,14 @@ struct ManifestDetails {
 
 fn list_submissions(submissions: &Submissions) -> SubmissionSet {
     submissions.values().fold(SubmissionSet::default(), |all, selection| all.union(&selection.inputs))
+}
+
+/// Returns the identifier of each accepted cell, in ascending order of submission. If copies of a client have submitted
+/// in two epochs, both cells are published, and one is confirmed.
+fn list_cell_ids(submissions: &Submissions, Rejections { invalid, cell_ids, .. }: &Rejections) -> Vec<Fp> {
+    let cells = submissions.values().flat_map(|selection| selection.inputs.iter()).zip(cell_ids).enumerate();
+    let accepted = cells.filter(|(index, _)| invalid.binary_search(index).is_err());
+    BTreeMap::from_iter(accepted.map(|(_, cell)| cell)).into_values().copied().collect()
 }
 
 fn select_inputs(
@@ -103,5 +112,6 @@ pub async fn run_shuffle(
     let comparisons = compare_submissions(attempt, submissions, &report.holdings);
     let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
-    build_result(attempt, manifest.participants, (round, accepted, rejected), serial, output)
+    let cell_ids = list_cell_ids(submissions, &rejections);
+    build_result(attempt, manifest.participants, (round, accepted, rejected), cell_ids, serial, output)
 }

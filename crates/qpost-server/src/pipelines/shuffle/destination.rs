@@ -1,7 +1,9 @@
 //! The mailboxes and the rows to which an attempt delivers, and the action that records its result.
 
+use qpost_consensus::MAX_BLOCK_BYTES;
+use qpost_field::Fp;
 use qpost_mpc::{Destination, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
-use qpost_protocol::codec::hash_value;
+use qpost_protocol::codec::{encode, hash_value};
 use qpost_protocol::index::encode_stamp;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
@@ -9,6 +11,9 @@ use qpost_protocol::{Round, ServerSet, SubmissionSet};
 use crate::attempt::{Attempt, AttemptError};
 use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
 use crate::pipelines::lanes::has_recent_failures;
+
+/// Leaves an eighth of a block to transactions.
+const MAX_ACTION_BYTES: usize = MAX_BLOCK_BYTES - MAX_BLOCK_BYTES / 8;
 
 /// The action of a finished attempt, and this server's shares unless it was too late to receive them.
 pub type AttemptResult = (Action, Option<RoundShares>);
@@ -44,24 +49,21 @@ pub fn build_destination(
     })
 }
 
+/// `cell_ids` is parallel to `accepted`, or empty.
 pub fn build_result(
     attempt: &Attempt<'_>,
     participants: ServerSet,
     (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
+    mut cell_ids: Vec<Fp>,
     preparation_serial: u64,
     RoundOutput { body_layout, mailbox_layout, holders, row_senders, shares, transcript }: RoundOutput,
 ) -> Result<AttemptResult, AttemptError> {
     let (coin, attempt_count) = (hash_value("round coin", &transcript), u32::from(attempt.id.index) + 1);
-    let kind = ActionKind::Round(RoundResult {
-        round,
-        accepted,
-        rejected,
-        coin,
-        preparation_serial,
-        body_layout,
-        row_senders,
-        mailbox_layout,
-    });
+    let result =
+        RoundResult { round, accepted, rejected, coin, preparation_serial, body_layout, row_senders, mailbox_layout };
+    // The senders of the omitted identifiers resend their mail. That needs over 30,000 cells in one commit.
+    cell_ids.truncate(MAX_ACTION_BYTES.saturating_sub(encode(&result).len()) / size_of::<Fp>());
+    let kind = ActionKind::IdentifiedRound(result, cell_ids);
     let lanes = body_layout.lanes.max(mailbox_layout.lanes);
     let action = Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, kind };
     match attempt.state.find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {

@@ -39,6 +39,7 @@ pub async fn run_completion(
         attempt,
         manifest.participants,
         (seal.round, seal.accepted.clone(), SubmissionSet::default()),
+        Vec::new(),
         0,
         output,
     )
