@@ -165,6 +165,7 @@ impl Worker {
                     self.apply_confirmation(records, fetch.id, format)?;
                 }
                 if has_lost_rows {
+                    self.fail_unresolved_submissions(records)?;
                     records.resend_delivered_messages(context)?;
                 }
             }
@@ -276,6 +277,16 @@ impl Worker {
         wire.unresolved.remove(&id.round);
         wire.cell_ids.remove(&id.round);
         Ok(())
+    }
+
+    /// Requeues the submitted mail of every mailbox, whose later confirmation could be for a row that a restart has lost.
+    fn fail_unresolved_submissions(&mut self, records: &mut Transaction) -> Result<()> {
+        let mut ids = Vec::new();
+        for (&client, Submissions { wire, taken_round }) in &self.mailboxes {
+            let rounds = wire.unresolved.keys().copied().filter(|&round| *taken_round != Some(round));
+            ids.extend(rounds.map(|round| SubmissionId { round, client }));
+        }
+        ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellResult::Failed))
     }
 
     /// Resolves submissions by the verified reply to `fetch_id`, which more than t servers authenticate. The entry

@@ -12,7 +12,7 @@ use crate::mailboxes::derive_mailbox_keys;
 use crate::testing::{create_invitation, get_network};
 
 /// Creates client 1, whose further mailboxes are 2 to 4, and returns all four admissions.
-fn create_editor(environment: &Environment) -> Vec<ClientAdmission> {
+pub(super) fn create_editor(environment: &Environment) -> Vec<ClientAdmission> {
     let [mut invitation, others @ ..] = [1, 2, 3, 4].map(|id| create_invitation(ClientId(id), "client1".to_owned()));
     invitation.extra_grants = others.map(|other| other.grant).into();
     init_client(environment, &invitation).unwrap();

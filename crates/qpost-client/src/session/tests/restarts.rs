@@ -1,8 +1,10 @@
 //! Restarts of the network that lose rows.
 
 use qpost_field::Fp;
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
 
+use super::mailboxes::create_editor;
 use super::*;
 use crate::MailboxHealth;
 
@@ -55,4 +57,33 @@ fn delivered_message_is_resent_and_read_after_a_rollback_reuses_its_row() {
             servers.mailbox_first_row = mailbox_first_row;
         });
     }
+}
+
+#[test]
+fn saved_messages_of_every_mailbox_are_resent_after_their_row_is_voided() {
+    let mut network = Network::new(1);
+    network.start_client(create_editor);
+    network.run_rounds(6.0);
+    network.add_faults(&Vec::from_iter((6..9).map(|round| (round, Fault::DropFetches))));
+    let texts = Vec::from_iter((0..4).map(|index| format!("{index:CELL_TEXT_BYTES$}")));
+    texts.iter().for_each(|text| network.queue_message(1, 0, text));
+    network.run_rounds(3.4);
+    assert_eq!(network.list_states(1), [MessageState::Saved; 4]);
+    {
+        let servers = &mut *network.servers.lock();
+        let row_count = servers.rows.len() as u64;
+        servers.rows[4..].iter_mut().flatten().for_each(|body| body.fill(Fp::ZERO));
+        servers.mailbox_first_row = row_count;
+        servers.mailboxes.clear();
+        let (first_voided_row, end_voided_row) = (4, row_count);
+        servers.restarts.push(RestartRecord {
+            generation: 9,
+            first_kept_row: 0,
+            first_voided_row,
+            end_voided_row,
+            row_count,
+        });
+    }
+    network.run_rounds(12.0);
+    assert!(network.list_texts(0) == texts, "a voided message was not resent");
 }
