@@ -82,7 +82,7 @@ struct Session {
     environment: Environment,
     credentials: Credentials,
     traffic: Traffic,
-    /// Whether a submission has ever been saved, which proves that the ledger has the admission.
+    /// Whether a submission has been saved since the servers last failed to answer, which proves that the ledger has the admission.
     is_admitted: AtomicBool,
 }
 

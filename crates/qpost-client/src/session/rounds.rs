@@ -353,6 +353,15 @@ impl RoundLoop {
         }
     }
 
+    /// Passes the committee's `status` to the synchronizer. Servers ignore a mailbox whose admission a restart has
+    /// discarded, so one without a status presents its admission again.
+    fn publish_status(&self, status: Option<PublicStatus>) {
+        if status.is_none() {
+            self.session.is_admitted.store(false, Ordering::Relaxed);
+        }
+        self.statuses.send_replace(status);
+    }
+
     /// Corrects the clock by the answers in `acknowledgements`, and returns the status on which they agree.
     fn adopt_status(&mut self, acknowledgements: &AcknowledgementSet) -> Option<PublicStatus> {
         if let Some(offset) = acknowledgements.find_clock_offset(self.session.get_clock_offset()) {
@@ -382,7 +391,7 @@ impl RoundLoop {
         }
         if !self.may_reserve_round(round) {
             (self.choice, self.latest_status) = ((self.choice + 1) % COMMITTEE_CHOICES, None);
-            self.statuses.send_replace(None);
+            self.publish_status(None);
             if self.clock_error_millis.take().is_none() {
                 let problem = describe_missing_acknowledgements(0, self.view.epoch.get_committee_sizes().save_count);
                 self.session.set_problem(Some(problem));
@@ -596,7 +605,7 @@ impl RoundLoop {
             health.upload_duration = ClientTimeline::MAX_UPLOAD_DURATION;
         }
         self.session.set_problem(health.choose_problem(round, acknowledgements.describe_problem()));
-        self.statuses.send_replace(status);
+        self.publish_status(status);
         let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
         if !acknowledgements.is_saved() {
             self.queue_builder_job(BuilderJob::RecordUnsaved(id));

@@ -87,3 +87,19 @@ fn saved_messages_of_every_mailbox_are_resent_after_their_row_is_voided() {
     network.run_rounds(12.0);
     assert!(network.list_texts(0) == texts, "a voided message was not resent");
 }
+
+#[test]
+fn every_mailbox_joins_again_after_a_restart_has_discarded_its_admission() {
+    for is_client_restarted in [false, true] {
+        let mut network = Network::new(1);
+        network.start_client(create_editor);
+        network.run_rounds(4.3);
+        network.servers.lock().directory.truncate(1);
+        network.simulation.restart_host(network.server_host);
+        if is_client_restarted {
+            network.simulation.restart_host(network.clients[1].host);
+        }
+        network.run_rounds(4.0);
+        assert_eq!(network.servers.lock().directory.len(), 5, "is_client_restarted is {is_client_restarted}");
+    }
+}

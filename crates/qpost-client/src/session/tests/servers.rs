@@ -515,6 +515,7 @@ async fn serve_connection(
     inbound: InboundConnection,
 ) {
     let client = match decode(&inbound.hello).unwrap() {
+        Hello::Client(client) if servers.lock().directory.iter().all(|known| known.get_id() != client) => return,
         Hello::Client(client) => client,
         Hello::JoiningClient(admission) if servers.lock().refused.contains(admission.get_id()) => return,
         Hello::JoiningClient(admission) => {
