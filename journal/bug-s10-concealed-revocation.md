@@ -7,10 +7,18 @@
 **Fix.** The authenticated mailbox reply states the count at its commit. The client uses the higher count, and holds mail until it
 has downloaded as many.
 
-**Alternatives and limits.** A session's first submissions precede its first mailbox reply, and still rely on the committee. So
-does a client whose gateways withhold every reply.
+That left a session's first submissions, a client whose gateways withhold every reply, and a stall. Mail now needs a check that is
+at most 6 rounds old by the device's clock. A check is a mailbox reply of a current commit, or the answers of most of 32 random key
+holders, which the client asks at its start and after 4 rounds without such a reply. One honest answer reveals a further revocation.
 
-**Tests.** `revocation_that_every_status_conceals_is_downloaded`, and the expected failure
-`first_submission_waits_for_the_authenticated_revocation_count`.
+**Rejected.** Waiting for the first mailbox reply needs no sample. But it delays mail by a round after each start, and saves none
+while the mailboxes lack a quorum.
 
-**Cost.** One integer per mailbox reply.
+**Tests.** `revocation_that_every_status_conceals_is_downloaded`, `first_submission_waits_for_the_authenticated_revocation_count` and
+`revocation_that_statuses_conceal_is_found_although_no_mailbox_reply_arrives`.
+
+**Cost.** One integer per mailbox reply. Up to 32 short connections per start, and per 4 rounds of a stall. Mail waits while the
+client reaches neither most key holders nor its mailbox.
+
+**Limit.** A fifth of the servers are a majority of the sample with a probability below 4e-5. Servers that also withhold a running
+client's replies delay a revocation by up to 6 rounds.

@@ -56,6 +56,8 @@ pub struct Plan {
     /// Whether the following rounds should use the next committee.
     pub needs_other_committee: bool,
     pub committed_revoked_count: u32,
+    /// See [`Builder::revocation_check_millis`].
+    pub revocation_check_millis: Option<u64>,
 }
 
 /// A fetch that has been built.
@@ -63,6 +65,8 @@ pub struct Fetch {
     pub view: Arc<View>,
     pub id: SubmissionId,
     inputs: PublicInputs,
+    /// By the device's clock.
+    built_unix_millis: u64,
     pub secrets: FetchSecrets,
     /// By column.
     pub polls: [Option<Poll>; FETCH_CELLS],
@@ -107,6 +111,8 @@ pub struct Builder {
     reservations: BTreeMap<ClientId, SubmissionId>,
     /// The revocations that the latest authentic mailbox reply counts. An entry committee cannot conceal these.
     committed_revoked_count: u32,
+    /// The time of that reply's fetch, unless its commit was old. The next plan takes it.
+    revocation_check_millis: Option<u64>,
     /// Each recent fetch, and whether a reply to it had cells.
     fetches: BTreeMap<SubmissionId, (Arc<Fetch>, bool)>,
 }
@@ -121,7 +127,8 @@ impl Builder {
 
     fn load(context: &Context) -> Result<Self> {
         let (secret, state) = (context.identity.derive_message_secret(), RequestState::load(context)?);
-        Ok(Self { secret, state, reservations: BTreeMap::new(), committed_revoked_count: 0, fetches: BTreeMap::new() })
+        let (reservations, committed_revoked_count, revocation_check_millis, fetches) = Default::default();
+        Ok(Self { secret, state, reservations, committed_revoked_count, revocation_check_millis, fetches })
     }
 
     /// Runs `job`. If it has a reply, returns the worker's job for that reply.
@@ -183,6 +190,7 @@ impl Builder {
             inputs,
             fetch: FetchPlan { header, rows, oldest_owed_row },
             committed_revoked_count: self.committed_revoked_count,
+            revocation_check_millis: self.revocation_check_millis.take(),
             needs_other_committee,
         })
     }
@@ -242,7 +250,8 @@ impl Builder {
         let second_upload = secrets.build_second_upload(epoch, keys, &upload);
         let encode_fetch = |upload| encode(&Request::Fetch { epoch: epoch.number, round: id.round, upload });
         let frames = [upload, second_upload].map(encode_fetch);
-        self.fetches.insert(id, (Arc::new(Fetch { view, id, inputs, secrets, polls }), false));
+        let built_unix_millis = context.environment.clock.get_unix_millis();
+        self.fetches.insert(id, (Arc::new(Fetch { view, id, inputs, built_unix_millis, secrets, polls }), false));
         frames
     }
 
@@ -253,6 +262,8 @@ impl Builder {
         if sums.is_some() {
             self.state.apply_restarts(&format).then_some(())?;
             self.committed_revoked_count = format.revoked_count;
+            let is_current = format.commit_round.saturating_add(1) >= id.round;
+            self.revocation_check_millis = is_current.then_some(fetch.built_unix_millis);
             let mailbox = self.state.get_mailbox(id.client);
             #[cfg(feature = "lab")]
             mailbox.schedule.skip_rows_before(

@@ -10,6 +10,7 @@ use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::{ClientId, SubmissionId};
 use tokio::sync::{mpsc, oneshot};
 
+use super::Session;
 use super::view::View;
 use super::worker::Job;
 use crate::client::Context;
@@ -56,7 +57,7 @@ pub struct CellRequest {
 
 impl CellRequest {
     pub fn start(
-        context: &Context,
+        Session { context, shared, .. }: &Session,
         jobs: &mpsc::UnboundedSender<Job>,
         view: Arc<View>,
         id: SubmissionId,
@@ -64,8 +65,9 @@ impl CellRequest {
         may_send_mail: bool,
     ) -> Self {
         let ((sender, response), withdrawal_counts) = (oneshot::channel(), context.withdrawal_counts.lock().clone());
+        let min_directory_counts = may_send_mail.then(|| *shared.directory_counts.lock());
         // If the worker has failed, its error ends the session.
-        let _ = jobs.send(Job::TakeCell { view, id, cell_id, may_send_mail, response: sender });
+        let _ = jobs.send(Job::TakeCell { view, id, cell_id, min_directory_counts, response: sender });
         Self { id, jobs: jobs.clone(), response, is_submitted: false, withdrawal_counts }
     }
 

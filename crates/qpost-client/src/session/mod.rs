@@ -70,6 +70,10 @@ struct SharedState {
     problems: Mutex<BTreeMap<ProblemSource, String>>,
     /// The `revoked_count` of the latest status for which the directory has every revocation that servers can prove.
     checked_revoked_count: AtomicU32,
+    /// The admissions and the revocations that the directory has had. With fewer, its file has been removed or replaced.
+    directory_counts: Mutex<(usize, usize)>,
+    /// The local time at which servers that no entry committee chooses were last asked for their revocations.
+    revocation_check_millis: Mutex<Option<u64>>,
 }
 
 /// The public state that the tasks of one mailbox share.

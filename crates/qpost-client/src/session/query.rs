@@ -100,6 +100,13 @@ impl<'a> ServerQuery<'a> {
         self.candidates.push(endpoint);
     }
 
+    /// Contacts the next `count` servers at once.
+    pub fn start_requests(&mut self, count: usize) {
+        for endpoint in self.candidates.drain(self.candidates.len().saturating_sub(count)..) {
+            self.running.push(Box::pin(send_request(self.session, endpoint, self.request.clone())));
+        }
+    }
+
     /// Describes why a finished query without refusals has found no epoch.
     pub fn describe_failure(&self) -> String {
         match &self.last_error {
@@ -112,9 +119,7 @@ impl<'a> ServerQuery<'a> {
     /// Returns the next response that is not a refusal, or `None` at the end of the query.
     pub async fn receive_response(&mut self) -> Option<Exchange> {
         while self.refusals.len() < self.max_refusal_count {
-            if let Some(endpoint) = self.candidates.pop() {
-                self.running.push(Box::pin(send_request(self.session, endpoint, self.request.clone())));
-            }
+            self.start_requests(1);
             let result = match self.candidates.is_empty() {
                 true => self.running.next().await,
                 false => match limit_idle_time(self.session, self.hedge_delay, self.running.next()).await {

@@ -2,6 +2,9 @@
 //!
 //! The organizer's signature proves an order. An online key's does not, because only the ledger knows whether the key was
 //! valid and within its limit. Such an order counts once enough key holders have sent it.
+//!
+//! An entry committee can conceal a revocation. Mail therefore needs a recent *check*: the count in an authentic mailbox
+//! reply, or else the answers of a random sample of key holders.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +22,39 @@ use crate::client::Context;
 /// The key holders that are asked for one page at most. A fifth of all are a majority of these with a probability
 /// below 4e-5.
 const SAMPLE_SIZE: usize = 32;
+/// The age in rounds of the latest check at which a sample is asked, and that at which mail is held.
+pub const RENEWED_CHECK_ROUNDS: u64 = 4;
+pub const MAX_CHECK_ROUNDS: u64 = 6;
+
+/// Returns whether the latest check is at most `max_rounds` old by the device's clock, which no committee sets.
+pub fn has_recent_check(session: &Session, view: &View, max_rounds: u64) -> bool {
+    let max_age_millis = max_rounds.saturating_mul(view.get_parameters().round_millis);
+    let check_millis = *session.shared.revocation_check_millis.lock();
+    check_millis.is_some_and(|check_millis| check_millis.abs_diff(session.get_local_time()) <= max_age_millis)
+}
+
+fn count_sample_majority(view: &View) -> usize {
+    view.epoch.holders.len().min(SAMPLE_SIZE) / 2 + 1
+}
+
+/// Asks a sample of key holders for the revocations after the first `known_count`, and returns the highest total that one
+/// of them claims. Returns `None` unless most of the sample answer within half a round.
+pub async fn query_revoked_count(session: &Session, view: &View, known_count: u32) -> Option<u32> {
+    let (request, majority_count) = (Request::GetRevocations { start_index: known_count }, count_sample_majority(view));
+    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
+    query.start_requests(majority_count);
+    let collect_answers = async {
+        let mut lengths = Vec::new();
+        while lengths.len() < majority_count {
+            if let Response::Revocations(orders) = query.receive_response().await?.response {
+                lengths.push(orders.len());
+            }
+        }
+        lengths.into_iter().max()
+    };
+    let length = tokio::time::timeout(view.get_parameters().get_round_duration() / 2, collect_answers).await.ok()??;
+    Some(known_count.saturating_add(length as u32))
+}
 
 /// Adds the clients that the ledger's orders revoke, until `revoked` has `target_count`. It starts at the first page,
 /// since a server may have sent the known ones out of order.
@@ -33,7 +69,7 @@ pub async fn download_revocations(
     target_count: usize,
 ) -> bool {
     let admitted: Arc<BTreeSet<_>> = Arc::new(admissions.iter().map(|client| (&client.grant.value).into()).collect());
-    let majority_count = view.epoch.holders.len().min(SAMPLE_SIZE) / 2 + 1;
+    let majority_count = count_sample_majority(view);
     let min_sender_count = majority_count.min(view.epoch.threshold + 1);
     for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
         if revoked.len() >= target_count {

@@ -22,6 +22,7 @@ use super::connection::{ConnectionState, Delivery, MemberConnection};
 use super::content::CellRequest;
 use super::gateway::GatewayConnection;
 use super::health::ConflictSource;
+use super::revocations::{MAX_CHECK_ROUNDS, has_recent_check};
 use super::view::View;
 use super::worker::Job;
 use super::{ProblemSource, Session};
@@ -162,7 +163,7 @@ impl RoundLoop {
 
     fn request_cell(&self, round: Round, may_send_mail: bool) -> CellRequest {
         let id = SubmissionId { round, client: self.get_client_id() };
-        CellRequest::start(&self.session.context, &self.jobs, self.view.clone(), id, self.cell_id, may_send_mail)
+        CellRequest::start(&self.session, &self.jobs, self.view.clone(), id, self.cell_id, may_send_mail)
     }
 
     /// Returns `None` as soon as the clock is no longer in `round`.
@@ -309,6 +310,7 @@ impl RoundLoop {
         let checked_count = self.session.shared.checked_revoked_count.load(Ordering::Relaxed);
         self.find_recent_status(round)
             .is_some_and(|status| status.revoked_count.max(self.committed_revoked_count) <= checked_count)
+            && has_recent_check(&self.session, &self.view, MAX_CHECK_ROUNDS)
             && self.clock_error_millis.is_none()
             && !self.session.health.lock().has_other_copy(round)
     }
@@ -419,6 +421,9 @@ impl RoundLoop {
         let (response, mut polls) = oneshot::channel();
         self.queue_job(Job::ChoosePolls { view, id, plan: plan.fetch.clone(), response });
         self.committed_revoked_count = plan.committed_revoked_count;
+        if plan.revocation_check_millis.is_some() {
+            *self.session.shared.revocation_check_millis.lock() = plan.revocation_check_millis;
+        }
         // A committee that has lost a submission gets one more, which must not be the resend.
         let may_send_mail = self.may_send_mail(round) && !plan.needs_other_committee;
         let mut cell = early_cell.unwrap_or_else(|| self.request_cell(round, may_send_mail));

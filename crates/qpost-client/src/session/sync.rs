@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::acknowledgements::{find_clock_error, find_majority_offset};
 use super::connection::Backoff;
 use super::query::{MAX_CANDIDATES, ServerQuery};
-use super::revocations::download_revocations;
+use super::revocations::{RENEWED_CHECK_ROUNDS, download_revocations, has_recent_check, query_revoked_count};
 use super::view::{View, verify_proof};
 use super::{ProblemSource, Session};
 use crate::client::Context;
@@ -55,7 +55,7 @@ struct Synchronizer<'a> {
     session: &'a Session,
     verifier: ChainVerifier,
     views: watch::Sender<Option<Arc<View>>>,
-    /// The admissions and the revocations in the directory file when it was last read. Its index has an entry per client.
+    /// The admissions and the revocations in the directory after its latest refresh.
     directory_counts: (usize, usize),
 }
 
@@ -107,14 +107,10 @@ async fn follow_statuses(
             status = synchronizer.refresh_epoch(agreed_status.map_or(0, |status| status.epoch)).await?.or(status);
         }
         if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
-            let has_all_revocations = synchronizer.refresh_directory(&view, status).await?;
-            let restart_count = synchronizer.refresh_restarted_directory(&view, status).await?;
-            let checked_count = (synchronizer.directory_counts.1 as u32).max(if has_all_revocations {
-                status.revoked_count
-            } else {
-                0
-            });
-            session.shared.checked_revoked_count.store(restart_count.unwrap_or(checked_count), Ordering::Relaxed);
+            let checked_count = synchronizer.check_directory(&view, status).await?;
+            if checked_count >= status.revoked_count && !has_recent_check(session, &view, RENEWED_CHECK_ROUNDS) {
+                synchronizer.check_revocations(&view, status, checked_count).await?;
+            }
         }
         match session.context.run_blocking(|context| context.download_disk.flush_files()).await {
             Ok(()) => session.report_problem(ProblemSource::PublicFiles, None),
@@ -288,22 +284,47 @@ impl Synchronizer<'_> {
         }
     }
 
+    /// Refreshes the directory by `status`, and publishes and returns the count up to which it lacks no revocation.
+    async fn check_directory(&mut self, view: &View, status: PublicStatus) -> Result<u32> {
+        let has_all_revocations = self.refresh_directory(view, status).await?;
+        let restart_count = self.refresh_restarted_directory(view, status).await?;
+        let (length, revoked_count) = self.directory_counts;
+        let checked_count = (revoked_count as u32).max(if has_all_revocations { status.revoked_count } else { 0 });
+        let (checked_count, shared) = (restart_count.unwrap_or(checked_count), &self.session.shared);
+        let mut counts = shared.directory_counts.lock();
+        // The ledger's counts fall only at a restart.
+        *counts = (
+            counts.0.min(status.directory_length as usize).max(length),
+            counts.1.min(status.revoked_count as usize).max(revoked_count),
+        );
+        shared.checked_revoked_count.store(checked_count, Ordering::Relaxed);
+        Ok(checked_count)
+    }
+
+    /// Downloads the revocations beyond `checked_count` that a sample of key holders has, and then records the check.
+    async fn check_revocations(&mut self, view: &View, status: PublicStatus, checked_count: u32) -> Result<()> {
+        let check_millis = self.session.get_local_time();
+        let Some(revoked_count) = query_revoked_count(self.session, view, checked_count).await else { return Ok(()) };
+        if revoked_count == checked_count
+            || self.check_directory(view, PublicStatus { revoked_count, ..status }).await? >= revoked_count
+        {
+            *self.session.shared.revocation_check_millis.lock() = Some(check_millis);
+        }
+        Ok(())
+    }
+
     /// Downloads the admissions and revocations that `status` counts and the directory lacks. Returns whether no
     /// server has a further revocation.
     async fn refresh_directory(&mut self, view: &View, status: PublicStatus) -> Result<bool> {
         let context = &self.session.context;
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
         let target_revoked_count = (status.revoked_count as usize).min(view.get_parameters().client_capacity);
-        let is_complete =
-            |(length, revoked_count): (usize, usize)| length >= target_length && revoked_count >= target_revoked_count;
-        if is_complete(self.directory_counts) {
-            return Ok(true);
-        }
+        // The file can be removed at any time, so no earlier count is trusted.
         let directory = context.run_blocking(Context::open_directory).await?;
         let (old_length, revoked) = (directory.get_length(), directory.get_revoked().clone());
         let old_revoked_count = revoked.len();
         self.directory_counts = (old_length, old_revoked_count);
-        if is_complete(self.directory_counts) {
+        if old_length >= target_length && old_revoked_count >= target_revoked_count {
             return Ok(true);
         }
         let mut known_ids = directory.list_ids();
@@ -311,6 +332,7 @@ impl Synchronizer<'_> {
         if self.download_admissions(view, &mut known_ids, old_length, target_length).await? {
             self.download_admissions(view, &mut known_ids, 0, target_length).await?;
         }
+        self.directory_counts.0 = known_ids.len();
         if old_revoked_count >= target_revoked_count {
             return Ok(true);
         }
@@ -319,7 +341,7 @@ impl Synchronizer<'_> {
 
     /// In a restarted network, the directory can hold entries that the ledger lacks, so its counts conceal new ones. This
     /// downloads by the ledger's counts instead, and returns how many of its revocations are known.
-    async fn refresh_restarted_directory(&self, view: &View, status: PublicStatus) -> Result<Option<u32>> {
+    async fn refresh_restarted_directory(&mut self, view: &View, status: PublicStatus) -> Result<Option<u32>> {
         let (context, generation @ 1..) = (&self.session.context, self.verifier.get_next_position().generation) else {
             return Ok(None);
         };
@@ -361,13 +383,14 @@ impl Synchronizer<'_> {
 
     /// Downloads revocations until `revoked` has `target_count`, and adds them to the directory. Returns whether no server
     /// has a further one.
-    async fn store_revocations(&self, view: &View, mut revoked: ClientSet, target_count: usize) -> Result<bool> {
+    async fn store_revocations(&mut self, view: &View, mut revoked: ClientSet, target_count: usize) -> Result<bool> {
         let context = &self.session.context;
         let admissions = context.run_blocking(|context| context.open_directory()?.read_admissions()).await?;
         let has_all_revocations =
             download_revocations(self.session, view, &admissions, &mut revoked, target_count).await;
         let old_revoked = context.run_blocking(Context::open_directory).await?.get_revoked().clone();
         let revoked = revoked.union(&old_revoked);
+        self.directory_counts.1 = revoked.len();
         if revoked != old_revoked {
             context
                 .run_blocking(move |context| {

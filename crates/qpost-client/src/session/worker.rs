@@ -52,8 +52,8 @@ pub enum Job {
         view: Arc<View>,
         id: SubmissionId,
         cell_id: Fp,
-        /// Otherwise the cell is a dummy.
-        may_send_mail: bool,
+        /// The cell is a dummy if this is `None`, or if the directory has fewer admissions or revocations.
+        min_directory_counts: Option<(usize, usize)>,
         response: oneshot::Sender<Option<Box<Mail>>>,
     },
     /// States whether the mail of the preceding `TakeCell`, if it had any, was submitted.
@@ -126,8 +126,14 @@ impl Worker {
                 // Polls that miss the deadline stay in the backlog.
                 let _ = response.send(Box::new(self.reader.choose_polls(context, records, &view, id, plan)?));
             }
-            Job::TakeCell { view, id, cell_id, may_send_mail, response } => {
-                let mail = self.take_cell(context, records, &view, id, may_send_mail && !response.is_closed())?;
+            Job::TakeCell { view, id, cell_id, min_directory_counts, response } => {
+                let mail = self.take_cell(
+                    context,
+                    records,
+                    &view,
+                    id,
+                    min_directory_counts.filter(|_| !response.is_closed()),
+                )?;
                 let mailbox = self.get_mailbox(id);
                 mailbox.taken_round = mail.is_some().then_some(id.round);
                 mailbox.wire.cell_ids.extend(mail.is_some().then_some((id.round, cell_id)));
@@ -220,7 +226,7 @@ impl Worker {
         records: &mut Transaction,
         view: &View,
         id: SubmissionId,
-        may_send_mail: bool,
+        min_directory_counts: Option<(usize, usize)>,
     ) -> Result<Option<Box<Mail>>> {
         let (SubmissionId { round, client }, parameters) = (id, view.get_parameters());
         let unresolved_rounds = Vec::from_iter(self.get_mailbox(id).wire.unresolved.keys().copied());
@@ -252,7 +258,10 @@ impl Worker {
             true => records.find_request_recipient(&directory, round)?,
             false => schedule.find_slot_owner(round, &contacts),
         };
-        let may_send_mail = may_send_mail && !self.closed_rounds.contains(&round);
+        let is_directory_complete = min_directory_counts.is_some_and(|(length, revoked_count)| {
+            directory.get_length() >= length && directory.get_revoked().len() >= revoked_count
+        });
+        let may_send_mail = is_directory_complete && !self.closed_rounds.contains(&round);
         let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, slot_owner)? } else { None };
         let unresolved = &mut self.get_mailbox(id).wire.unresolved;
         let Some((recipient, frame, submitted_payload)) = mail else {

@@ -51,7 +51,6 @@ fn revocation_that_every_status_conceals_is_downloaded() {
 }
 
 #[test]
-#[should_panic(expected = "mail left for the revoked device")]
 fn first_submission_waits_for_the_authenticated_revocation_count() {
     let mut network = Network::new(2);
     revoke_online(&network, |_| Some(0));
@@ -59,4 +58,32 @@ fn first_submission_waits_for_the_authenticated_revocation_count() {
     network.queue_message(1, 0, "text");
     network.run_rounds(5.0);
     assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
+}
+
+#[test]
+fn revocation_that_statuses_conceal_is_found_although_no_mailbox_reply_arrives() {
+    let mut network = Network::new(2);
+    network.run_rounds(2.0);
+    network.add_faults(&Vec::from_iter((2..20).map(|round| (round, Fault::DropFetches))));
+    revoke_online(&network, |_| Some(0));
+    network.servers.lock().forged_revoked = Some(ClientSet::default());
+    network.run_rounds(6.0);
+    let result = network.call_client(1, async |client| client.queue_message("client0", "text").await);
+    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "the revocation is unknown");
+}
+
+#[test]
+fn held_mail_stays_held_and_other_mail_leaves_after_the_directory_is_removed() {
+    for removal_fraction in [0.3, 0.6, 0.9] {
+        let mut network = Network::new(3);
+        network.servers.lock().revoked.insert(ClientId(0));
+        network.queue_message(1, 0, "held");
+        network.run_rounds(3.0 + removal_fraction - 0.1);
+        network.queue_message(1, 2, "text");
+        network.simulation.get_environment(network.clients[1].host).disk.remove_file(DIRECTORY_FILE).unwrap();
+        network.run_rounds(6.0);
+        assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
+        assert_eq!(network.list_texts(2), ["text"]);
+        assert_eq!(network.get_status(1).directory_length, 3);
+    }
 }
