@@ -15,5 +15,6 @@ of a restore, which the next one replaces.
 
 **Cost.** The repeated read delays commits of mail.
 
-**Still open.** A model that tested the fix found that `client run` exits on a full disk if it must store a new proxy setting, as after a restore
-(`daemon_waits_for_space_to_store_its_proxy`). That write lies outside the retry loop.
+**The proxy setting.** A model that tested the fix found that `client run` exited on a full disk if it had to store a new proxy
+setting, as after a restore. That write lay outside the retry loop, which also missed a full disk that the database reported. The
+daemon now waits for space, and connects to nobody meanwhile. `daemon_waits_for_space_to_store_its_proxy` failed before.

@@ -1,6 +1,7 @@
 //! The process that runs a client's rounds and serves its local API.
 
 use std::fs::{File, Permissions};
+use std::future::ready;
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
@@ -79,11 +80,22 @@ pub async fn run_daemon(
     };
     let client = tokio::select! {
         biased;
-        client = retry_while_disk_is_full(open_client) => client?,
+        client = retry_while_disk_is_full(|| ready(open_client())) => client?,
         () = &mut shutdown => return Ok(()),
     };
-    if socks5_address.is_some() || removes_proxy {
-        client.set_proxy_address(socks5_address).await?;
+    let store_proxy = || client.set_proxy_address(socks5_address.clone());
+    // A shutdown ends only the retries.
+    if (socks5_address.is_some() || removes_proxy)
+        && let Err(error) = store_proxy().await
+    {
+        if !is_caused_by_full_disk(&error) {
+            return Err(error);
+        }
+        tokio::select! {
+            biased;
+            result = retry_while_disk_is_full(store_proxy) => result?,
+            () = &mut shutdown => return Ok(()),
+        }
     }
     client.check_proxy_setting().await?;
 
@@ -98,7 +110,7 @@ pub async fn run_daemon(
     let hold_api_file = async {
         let publish =
             || publish_endpoint(directory, &endpoint).map_err(|error| add_path(error, &directory.join(API_FILE)));
-        let _api_file = retry_while_disk_is_full(|| Ok(publish()?)).await?;
+        let _api_file = retry_while_disk_is_full(|| ready(publish().map_err(ClientError::from))).await?;
         std::future::pending().await
     };
     let result = tokio::select! {
@@ -115,11 +127,13 @@ pub async fn run_daemon(
     result
 }
 
-async fn retry_while_disk_is_full<T>(operation: impl Fn() -> Result<T>) -> Result<T> {
+async fn retry_while_disk_is_full<T, Attempt: Future<Output = Result<T>>>(
+    operation: impl Fn() -> Attempt,
+) -> Result<T> {
     let mut is_reported = false;
     loop {
-        match operation() {
-            Err(ClientError::Io(error)) if is_disk_full(&error) => {
+        match operation().await {
+            Err(error) if is_caused_by_full_disk(&error) => {
                 if !std::mem::replace(&mut is_reported, true) {
                     tracing::warn!("{error}; the client keeps trying");
                 }
@@ -127,6 +141,15 @@ async fn retry_while_disk_is_full<T>(operation: impl Fn() -> Result<T>) -> Resul
             result => return result,
         }
         tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+    }
+}
+
+fn is_caused_by_full_disk(error: &ClientError) -> bool {
+    match error {
+        ClientError::Io(error) => is_disk_full(error),
+        ClientError::Database(error) => matches!(&**error, redb::Error::Io(error) if is_disk_full(error)),
+        ClientError::UnknownOutcome(cause) => is_caused_by_full_disk(cause),
+        _ => false,
     }
 }
 

@@ -257,7 +257,6 @@ fn client_that_has_run_survives_a_damaged_first_block() {
 }
 
 #[test]
-#[should_panic(expected = "the daemon exits on a full disk")]
 fn daemon_waits_for_space_to_store_its_proxy() {
     let directory = create_directory();
     LocalClient::new(directory.path()).get_status().unwrap();
