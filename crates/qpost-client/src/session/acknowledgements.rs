@@ -13,6 +13,8 @@ use crate::advice::{describe_missing_acknowledgements, describe_refusal};
 const MAX_CLOCK_OFFSET_MILLIS: i64 = 3600 * 1000;
 /// The part of an apparent clock error that latency can explain.
 const MAX_ANSWER_DELAY_MILLIS: i64 = 10_000;
+/// The furthest that a bare majority moves the clock forward.
+const MAX_MAJORITY_STEP_MILLIS: i64 = 1000;
 
 /// Returns the clock offset nearest to `current_offset` with which `server_millis` lies between the
 /// local times at which the request was sent and the response received.
@@ -28,11 +30,24 @@ pub fn find_clock_error(server_millis: u64, local_millis: u64) -> Option<i64> {
     (offset.saturating_abs() > MAX_CLOCK_OFFSET_MILLIS + MAX_ANSWER_DELAY_MILLIS).then_some(offset)
 }
 
-/// Moves `current_offset` only as far as the `offsets` of a majority of `server_count` servers all lie on that side.
-/// A minority thus cannot move it by delaying the other answers. Returns `None` without a majority of answers.
+/// Returns how many of `server_count` servers must agree to move the clock by `step_millis`.
+///
+/// The rounds that a fast clock uses are lost to the client. A step forward therefore needs as many servers as a saved
+/// submission, and fewer could save none at their time anyway.
+pub fn get_clock_quorum(step_millis: i64, server_count: usize) -> usize {
+    match step_millis > MAX_MAJORITY_STEP_MILLIS {
+        true => CommitteeSizes::from_holder_count(server_count).save_count,
+        false => server_count / 2 + 1,
+    }
+}
+
+/// Moves `current_offset` only as far as the `offsets` of a [quorum](get_clock_quorum) of `server_count` servers all lie
+/// on that side. A minority thus cannot move it by delaying the other answers. Returns `None` without a majority of answers.
 pub fn find_majority_offset(current_offset: i64, mut offsets: Vec<i64>, server_count: usize) -> Option<i64> {
     offsets.sort_unstable();
     let (lower_bound, upper_bound) = (offsets.iter().nth_back(server_count / 2)?, offsets.get(server_count / 2)?);
+    let quorum = get_clock_quorum(lower_bound.saturating_sub(current_offset), server_count);
+    let lower_bound = offsets.iter().nth_back(quorum.saturating_sub(1)).unwrap_or(&current_offset);
     Some(current_offset.max(*lower_bound).min(*upper_bound))
 }
 
@@ -216,6 +231,15 @@ mod tests {
                 let expected = if false_count == 8 { false_offset as i64 } else { 5 };
                 assert_eq!(acknowledgements.find_clock_offset(5).unwrap_or(5), expected, "groups is {groups:?}");
             }
+        }
+    }
+
+    #[test]
+    fn only_as_many_members_as_save_a_submission_move_the_clock_far_forward() {
+        for (ahead_count, other_count) in (8..=15).flat_map(|count| [(count, 0), (count, 15 - count)]) {
+            let acknowledgements = create_acknowledgements(&[(ahead_count, Ok(()), 60_000), (other_count, Ok(()), 5)]);
+            let expected = if ahead_count >= 11 { 60_000 } else { 5 };
+            assert_eq!(acknowledgements.find_clock_offset(5), Some(expected), "ahead_count is {ahead_count}");
         }
     }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::acknowledgements::{find_clock_error, find_majority_offset};
+use super::acknowledgements::{find_clock_error, find_majority_offset, get_clock_quorum};
 use super::connection::Backoff;
 use super::query::{MAX_CANDIDATES, ServerQuery};
 use super::revocations::{RENEWED_CHECK_ROUNDS, download_revocations, has_recent_check, query_revoked_count};
@@ -264,10 +264,9 @@ impl Synchronizer<'_> {
             return;
         }
         let server_count = view.epoch.holders.len().min(MAX_CANDIDATES);
+        let quorum = get_clock_quorum(suggested_offset - current_offset, server_count);
         let has_agreement = |sorted: &[i64]| {
-            sorted
-                .windows(server_count / 2 + 1)
-                .any(|majority| majority[0].abs_diff(majority[server_count / 2]) < tolerance)
+            sorted.windows(quorum).any(|agreeing| agreeing[0].abs_diff(agreeing[quorum - 1]) < tolerance)
         };
         let request = Request::GetEpoch { next_position: self.verifier.get_next_position() };
         let (mut query, mut offsets) = (ServerQuery::new(self.session, Some(&view), &[], &request), Vec::new());

@@ -96,9 +96,8 @@ fn rounds_resume_after_all_clocks_were_ahead() {
     assert!(cluster.servers[0].log.lock().commits.len() > commit_count, "no commit after the correction");
 }
 
-/// The client follows the wrong clocks, and uses no round twice.
+/// The client uses no round twice, so it must not follow the wrong clocks.
 #[test]
-#[should_panic(expected = "the client skipped rounds")]
 fn online_client_skips_no_round_after_most_clocks_are_corrected() {
     let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
     run_with_wrong_clocks(&mut cluster, 0..6, 20 * ROUND.as_millis() as i64, 10);
