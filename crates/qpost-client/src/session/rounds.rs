@@ -41,6 +41,8 @@ const EARLY_CELL_ROUNDS: u8 = 16;
 const MAX_LATE_ROUNDS: u8 = 3;
 /// The further gateways of a submission that is not saved in time, in an epoch with replicas.
 const SPARE_GATEWAY_COUNT: usize = 2;
+/// A smaller difference between the two clocks can be the scheduler's delay between their readings.
+const MIN_CLOCK_STEP_MILLIS: u64 = 1000;
 
 struct Member {
     connection: MemberConnection,
@@ -82,6 +84,8 @@ struct RoundLoop {
     latest_status: Option<(Round, PublicStatus)>,
     /// The servers' time minus the device's according to that status, if it is too large to be corrected.
     clock_error_millis: Option<i64>,
+    /// One moment on the monotonic clock and on the device's.
+    clock_reading: (Instant, u64),
     /// The time at which shares were last sent.
     upload_start: Instant,
     /// In an epoch with replicas, the latest submission's `Relay` and its further gateways.
@@ -112,6 +116,7 @@ pub async fn run_rounds(
     let (delivery_sender, deliveries) = mpsc::channel(DELIVERY_QUEUE_LENGTH);
     let (members, choice, acknowledgements, gateways) = Default::default();
     let mut round_loop = RoundLoop {
+        clock_reading: (Instant::now(), session.get_local_time()),
         session,
         view,
         views,
@@ -138,6 +143,7 @@ pub async fn run_rounds(
         early_round_count: 0,
     };
     loop {
+        round_loop.correct_clock_step().await;
         round_loop.run_round(round_loop.get_current_round()).await;
     }
 }
@@ -166,7 +172,37 @@ impl RoundLoop {
         CellRequest::start(&self.session, &self.jobs, self.view.clone(), id, self.cell_id, may_send_mail)
     }
 
-    /// Returns `None` as soon as the clock is no longer in `round`.
+    /// Returns whether the device's clock has been set, or the device suspended, since [`Self::clock_reading`].
+    fn has_clock_step(&self) -> bool {
+        let (instant, unix_millis) = self.clock_reading;
+        let expected_millis = unix_millis.saturating_add(instant.elapsed().as_millis() as u64);
+        let tolerance_millis = (self.view.get_parameters().round_millis / 10).max(MIN_CLOCK_STEP_MILLIS);
+        expected_millis.abs_diff(self.session.get_local_time()) > tolerance_millis
+    }
+
+    /// After a step of the device's clock, asks the committee for the time before any round is derived from it.
+    async fn correct_clock_step(&mut self) {
+        let has_clock_step = self.has_clock_step();
+        self.clock_reading = (Instant::now(), self.session.get_local_time());
+        if !has_clock_step {
+            return;
+        }
+        self.close_acknowledgements();
+        self.latest_status = None;
+        self.request_status(self.get_current_round());
+        let timeout = self.view.get_parameters().get_round_duration().mul_f64(ClientTimeline::STATUS_TIMEOUT);
+        let deadline = Instant::now() + timeout;
+        while self.status_acknowledgements.is_some()
+            && let Ok(Some(delivery)) = tokio::time::timeout_at(deadline, self.deliveries.recv()).await
+        {
+            self.handle_delivery(*delivery);
+        }
+        self.close_status_acknowledgements();
+        // Its round is that of the uncorrected clock.
+        self.latest_status = None;
+    }
+
+    /// Returns `None` as soon as the clock has stepped, or is no longer in `round`.
     async fn run_round(&mut self, round: Round) -> Option<()> {
         self.cell_id = Fp::random(&mut self.session.environment.entropy.create_rng());
         self.report_saved_submission();
@@ -219,7 +255,7 @@ impl RoundLoop {
 
     /// Processes responses and new epochs until `fraction` of `round`, or until `is_done`.
     async fn process_events(&mut self, round: Round, fraction: f64, is_done: fn(&Self) -> bool) -> Option<()> {
-        while self.get_current_round() == round {
+        while self.get_current_round() == round && !self.has_clock_step() {
             let (clock, time) =
                 (self.session.get_network_clock(), self.view.get_parameters().get_round_time(round, fraction));
             let remaining = Duration::from_millis(time.saturating_sub(clock.get_unix_millis()));
