@@ -15,5 +15,14 @@ timeouts and limit of 256 connections.
 
 **Cost.** Inbound connections get three quarters of the descriptors.
 
-**Still open.** A mailbox, even a revoked one, can keep 4 rounds of connections open, with about 200 MB of incomplete requests
-(`mailbox_cannot_accumulate_connections_over_several_rounds`). 4,096 pending handshakes can hold about 320 MB. No fix was tried yet.
+## Memory
+
+A mailbox, even a revoked one, could keep 4 rounds of connections open, with about 200 MB of incomplete requests. The quota counted
+only new connections. A mailbox now has at most 16 open ones, and a further one closes the oldest, so that broken connections lock
+no client out. That bounds a mailbox at about 12 MB.
+
+A pending handshake read 64 KiB whatever the size of its record, and accepted a first record of 16 KiB, so 4,096 held about 320 MB.
+A read now takes at most the record's limit, which is 256 bytes for the first. Only a handshake that has passed the throttle can
+hold a hello of 16 KiB, which makes 64 MiB for 4,096.
+
+`mailbox_cannot_accumulate_connections_over_several_rounds` and `handshake_that_waits_for_its_turn_holds_under_a_kilobyte` failed before.

@@ -30,6 +30,8 @@ const PREAMBLE_BYTES: usize = 4;
 
 /// Bounds the preamble, the keys, the tags and the encoding of a hello in one handshake record.
 const OVERHEAD_BYTES: usize = 96;
+/// The largest first record of any version. Anyone can make a server hold one for each pending handshake.
+const MAX_FIRST_RECORD_BYTES: usize = 256;
 
 /// The identity of one end of a connection.
 #[derive(Clone)]
@@ -116,7 +118,7 @@ async fn read_first_record(reader: &mut RecordReader) -> Result<Vec<u8>, NetErro
         },
         None => Err(PeerFault::OtherProtocol.into()),
     };
-    reader.read_record(MAX_HELLO_BYTES, parse).await
+    reader.read_record(MAX_FIRST_RECORD_BYTES, parse).await
 }
 
 fn decrypt_message(state: &mut snow::HandshakeState, message: &[u8]) -> Result<Vec<u8>, NetError> {
@@ -205,4 +207,27 @@ pub(crate) async fn accept_handshake(
     let key = state.get_remote_static().and_then(|key| key.try_into().ok());
     let key = ExchangeKey(key.ok_or(PeerFault::MissingStaticKey)?);
     Ok((key, hello, Connection::new(state.into_stateless_transport_mode()?, writer, reader)))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use qpost_protocol::keys::{Secret, VerifyingKey};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn handshake_that_waits_for_its_turn_holds_under_a_kilobyte() {
+        let credentials =
+            Credentials { network: VerifyingKey([1; 32]), secret: ExchangeSecret(Secret::from_bytes([2; 32])) };
+        for record_length in [36, MAX_FIRST_RECORD_BYTES as u16, MAX_HELLO_BYTES as u16] {
+            let input =
+                [&record_length.to_be_bytes(), &MAGIC, &PROTOCOL_VERSION.to_be_bytes(), &[0; 1 << 16][..]].concat();
+            let stream = Stream { reader: Box::new(std::io::Cursor::new(input)), writer: Box::new(tokio::io::sink()) };
+            let (entropy, traffic) = (Entropy::from_seed(1), Traffic::new());
+            accept_handshake(&entropy, &credentials, stream, &traffic, std::future::pending()).now_or_never();
+            let byte_count = traffic.get_totals().bytes_received;
+            assert!((1..1024).contains(&byte_count), "byte_count is {byte_count}, record_length is {record_length}");
+        }
+    }
 }

@@ -90,7 +90,7 @@ impl RecordReader {
                     break LENGTH_BYTES + length;
                 }
             }
-            poll_fn(|context| self.poll_fill_buffer(context)).await?;
+            poll_fn(|context| self.poll_fill_buffer(context, LENGTH_BYTES + max_bytes)).await?;
         };
         let parsed = parse(&self.buffer[LENGTH_BYTES..end])?;
         self.buffer.advance(end);
@@ -100,11 +100,12 @@ impl RecordReader {
         Ok(parsed)
     }
 
-    /// Reads through the stack, so that the heap buffer only grows by bytes that have arrived.
+    /// Reads up to `max_bytes` through the stack, so that the heap buffer only grows by bytes that have arrived.
     #[inline(never)]
-    fn poll_fill_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
+    fn poll_fill_buffer(&mut self, context: &mut Context<'_>, max_bytes: usize) -> Poll<Result<(), NetError>> {
         let mut storage = [MaybeUninit::uninit(); LENGTH_BYTES + u16::MAX as usize];
-        let mut chunk = ReadBuf::uninit(&mut storage);
+        let length = max_bytes.min(storage.len());
+        let mut chunk = ReadBuf::uninit(&mut storage[..length]);
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut chunk))?;
         if chunk.filled().is_empty() {
             return Poll::Ready(Err(NetError::Closed));

@@ -12,6 +12,7 @@ use qpost_runtime::Clock;
 use tokio::sync::{mpsc, watch};
 
 use super::Inbound;
+use super::open_connections::OpenConnections;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
 use crate::entry::{SubmissionHeader, check_header, relay_upload, save_submission};
@@ -188,6 +189,7 @@ pub fn build_disk_refusal(clock: &Clock, state: &LedgerState, request: &Request)
 pub async fn serve_client(
     inbound: &Inbound,
     quotas: &Quotas,
+    open_connections: &OpenConnections,
     admission: ClientAdmission,
     connection: Connection,
 ) -> Result<(), InboundError> {
@@ -198,6 +200,7 @@ pub async fn serve_client(
             .ok_or(InboundError::OverQuota)
     };
     use_quota(Resource::ClientConnection(admission.get_id()), MAX_CONNECTIONS)?;
+    let displacement = open_connections.register_connection(admission.get_id());
     let (mut sender, mut receiver) = connection.split();
     let (responses, mut queued_responses) = mpsc::channel(RESPONSE_QUEUE_LENGTH);
     let (expected_share, expected_shares) = watch::channel(None);
@@ -224,6 +227,7 @@ pub async fn serve_client(
     };
     tokio::select! {
         biased;
+        _ = displacement => Err(InboundError::OverQuota),
         result = write_responses => result,
         result = read_requests => result,
         never = save_relayed_shares(inbound, expected_shares, &responses) => match never {},

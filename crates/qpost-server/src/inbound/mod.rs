@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod client;
+mod open_connections;
 mod organizer;
 mod query;
 mod quota;
@@ -19,6 +20,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use self::open_connections::OpenConnections;
 use self::quota::Quotas;
 pub use self::standby::serve_connections_in_standby;
 use crate::context::Context;
@@ -108,7 +110,12 @@ async fn receive_request(inbound: &Inbound, receiver: &mut FrameReceiver) -> Res
     Ok(decode(&timeout(idle_timeout, receiver.receive_frame(MAX_REQUEST_BYTES)).await??)?)
 }
 
-async fn serve_connection(inbound: &Inbound, quotas: &Quotas, accepted: InboundConnection) -> Result<(), InboundError> {
+async fn serve_connection(
+    inbound: &Inbound,
+    quotas: &Quotas,
+    open_connections: &OpenConnections,
+    accepted: InboundConnection,
+) -> Result<(), InboundError> {
     let network = inbound.context.identity.network;
     let InboundConnection { remote_key, hello, connection } = accepted;
     match decode(&hello)? {
@@ -120,14 +127,21 @@ async fn serve_connection(inbound: &Inbound, quotas: &Quotas, accepted: InboundC
         Hello::Client(id) => {
             let admission = inbound.context.get_view().state.directory.find_client(id).cloned();
             let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);
-            client::serve_client(inbound, quotas, admission.ok_or(InboundError::Unauthorized)?, connection).await
+            client::serve_client(
+                inbound,
+                quotas,
+                open_connections,
+                admission.ok_or(InboundError::Unauthorized)?,
+                connection,
+            )
+            .await
         }
         Hello::JoiningClient(client) => {
             let is_known = inbound.context.get_view().state.directory.find_client(client.get_id()) == Some(&client);
             if client.keys.value.transport_key != remote_key || !(is_known || client.is_authentic(network)) {
                 return Err(InboundError::Unauthorized);
             }
-            client::serve_client(inbound, quotas, *client, connection).await
+            client::serve_client(inbound, quotas, open_connections, *client, connection).await
         }
         Hello::JoiningServer(server) => {
             if server.admission.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) {
@@ -181,10 +195,10 @@ pub async fn serve_connections(
     inbound: Arc<Inbound>,
     inbound_queue: Arc<InboundQueue>,
 ) -> Result<Infallible, ServerError> {
-    let quotas = Arc::new(Quotas::default());
+    let (quotas, open_connections) = (Arc::new(Quotas::default()), Arc::new(OpenConnections::default()));
     let serve = |accepted| {
-        let (inbound, quotas) = (inbound.clone(), quotas.clone());
-        async move { serve_connection(&inbound, &quotas, accepted).await }
+        let (inbound, quotas, open_connections) = (inbound.clone(), quotas.clone(), open_connections.clone());
+        async move { serve_connection(&inbound, &quotas, &open_connections, accepted).await }
     };
     dispatch_connections(&inbound_queue, serve).await
 }

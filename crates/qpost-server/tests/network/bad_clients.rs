@@ -170,7 +170,6 @@ fn one_bad_client_harms_no_other_client_among_several_committees() {
 
 /// Each open connection can hold incomplete requests of 768 KiB.
 #[test]
-#[should_panic(expected = "connections of one mailbox are open")]
 fn mailbox_cannot_accumulate_connections_over_several_rounds() {
     let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
     let endpoint = cluster.network.genesis.value.servers[0].keys.value.endpoint.clone();
