@@ -11,14 +11,28 @@ was tested.
 
 **Tests.** `traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client`.
 
-**Cost.** 256 KiB and twice the size of the directory. A first version reserved a fixed 4 MiB, which left a client on a volume of
-that size no space for mail.
-While the reserve is incomplete on a full disk, cancelling, blocking and deleting fail like sending, and no
-mail leaves.
+**Joins.** A model that tested the fix let 1,020 mailboxes join while the disk was full. The directory outgrew the reserve, and the
+restarted client downloaded 449 KB instead of 83. The reserve now has space for two directories at the client capacity
+(`traffic_on_a_full_disk_is_unchanged_while_many_clients_join`).
 
-**Open.** A request is still late if a commit of mail delays the fsyncs of `requests.state` by nearly 0.08 rounds:
-`traffic_is_independent_of_delayed_writes_of_the_request_file` is expected to fail. No fix was tried. A request must follow its
-durable reservation, so an earlier reservation would raise the bound but not remove it.
+**Cost.** Calculated for 6,250 mailboxes, the reserve and the directory take 5.9 MB. A first version reserved a fixed 4 MiB, which left a
+client of a small network on a volume of that size no space for mail. While the reserve is incomplete on a full disk, cancelling,
+blocking and deleting fail like sending, and no mail leaves.
 
-**Still open.** A model that tested the fix let 1,020 mailboxes join while the disk was full. The directory outgrew the reserve, and the restarted
-client downloaded 449 KB instead of 83 (`traffic_on_a_full_disk_is_unchanged_while_many_clients_join`). Sizing the reserve by the client capacity has not been tried.
+## A slow disk
+
+**Cause.** A commit of mail delays other fsyncs on its device. A request waited for those of `requests.state`, and the synchronizer for
+those of the epoch and the directory.
+
+**Fix.** Two tasks write these files, and nothing waits for them. The write of `requests.state` still starts 0.08 rounds before the
+request, and a round is skipped if it has failed by then. An earlier reservation would only have raised the bound.
+
+**Tests.** `traffic_is_independent_of_delayed_writes_of_the_request_file` and
+`traffic_is_independent_of_any_delay_of_the_files_that_shape_requests` failed before.
+
+**Cost.** A client that crashes during a delayed write resumes from an older state. It repeats a download, or can build a second
+sharing for a round, as a restored one can. The servers [reduce those to one](../docs/protocol/copies.md), and the confirmation
+names the cell.
+
+**Limit.** Servers can see that older state after such a crash. A directory can still outgrow the reserve if the organizer raises the
+capacity while the disk is full.

@@ -28,6 +28,10 @@ pub(crate) struct DownloadDisk {
 }
 
 impl DownloadDisk {
+    pub async fn wait_for_replacement(&self) {
+        self.disk.wait_for_replacement().await;
+    }
+
     /// Stores the files that are only in memory, if necessary in reserved space.
     pub fn flush_files(&self) -> io::Result<()> {
         self.reserve.run_with_space(|| self.disk.flush_files())
@@ -37,7 +41,7 @@ impl DownloadDisk {
 /// What all parts of one client share.
 pub(crate) struct Context {
     pub environment: Environment,
-    /// The disk of the epoch and the directory. Repeated downloads would show when it is full, which depends on mail.
+    /// The disk of the epoch and the directory. No request may show that it is slow or full, which depends on mail.
     pub download_disk: DownloadDisk,
     pub identity: Arc<Identity>,
     pub store: Store,

@@ -18,7 +18,7 @@ use qpost_protocol::submission::{EntryShare, split_submission};
 use qpost_protocol::wire::{Request, ShareSource};
 use qpost_protocol::{ClientId, ServerId, SubmissionId};
 use rand::RngExt;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::content::{FetchPlan, Mail, PollChoice};
 use super::request_state::RequestState;
@@ -80,7 +80,7 @@ pub enum BuilderJob {
         id: SubmissionId,
         response: oneshot::Sender<Box<Plan>>,
     },
-    /// Absent content is replaced by dummies. There is no response unless the round's reservation is durable.
+    /// Absent content is replaced by dummies. There is no response if the round's reservation has failed.
     Build {
         plan: Box<Plan>,
         choice: u8,
@@ -101,13 +101,12 @@ pub enum BuilderJob {
         id: SubmissionId,
         reply: PollReply,
     },
-    Flush,
 }
 
 pub struct Builder {
     secret: MessageSecret,
     pub(super) state: RequestState,
-    /// The latest submission of each mailbox whose reservation is durable.
+    /// The latest submission of each mailbox that is planned and not built, unless its reservation has failed.
     reservations: BTreeMap<ClientId, SubmissionId>,
     /// The revocations that the latest authentic mailbox reply counts. An entry committee cannot conceal these.
     committed_revoked_count: u32,
@@ -131,16 +130,20 @@ impl Builder {
         Ok(Self { secret, state, reservations, committed_revoked_count, revocation_check_millis, fetches })
     }
 
-    /// Runs `job`. If it has a reply, returns the worker's job for that reply.
-    pub(super) fn run_job(&mut self, context: &Context, job: BuilderJob) -> Result<Option<Job>> {
+    /// Runs `job`. If it has a reply, returns the worker's job for that reply. `states` gets each state to store.
+    pub(super) fn run_job(
+        &mut self,
+        context: &Context,
+        job: BuilderJob,
+        states: &watch::Sender<Option<Arc<RequestState>>>,
+    ) -> Option<Job> {
         match job {
             BuilderJob::Plan { view, id, response } => {
                 if let Some(plan) = self.plan_round(context, view, id) {
-                    // The worker chooses the content during the write.
-                    let _ = response.send(Box::new(plan));
-                    let result = context.store.request_file.write_state(&self.state);
-                    result.inspect_err(|_| self.remove_submission(id))?;
                     self.reservations.insert(id.client, id);
+                    // The worker chooses the content during the write.
+                    states.send_replace(Some(Arc::new(self.state.copy_stored_fields())));
+                    let _ = response.send(Box::new(plan));
                 }
             }
             BuilderJob::Build { plan, choice, cell_id, mail, polls, response } => {
@@ -154,12 +157,16 @@ impl Builder {
             }
             BuilderJob::RecordSaved(id) => self.state.get_mailbox(id.client).is_admitted = true,
             BuilderJob::RecordUnsaved(id) => self.remove_submission(id),
-            BuilderJob::RecordConflict(id) => return Ok(Some(Job::RecordConflict(id))),
-            BuilderJob::VerifyMailbox { id, reply } => return Ok(self.verify_mailbox(context, id, &reply)),
-            BuilderJob::VerifyPolls { id, reply } => return Ok(self.verify_polls(context, id, reply)),
-            BuilderJob::Flush => context.store.request_file.write_state(&self.state)?,
+            BuilderJob::RecordConflict(id) => return Some(Job::RecordConflict(id)),
+            BuilderJob::VerifyMailbox { id, reply } => return self.verify_mailbox(context, id, &reply),
+            BuilderJob::VerifyPolls { id, reply } => return self.verify_polls(context, id, reply),
         }
-        Ok(None)
+        None
+    }
+
+    /// Skips the rounds that are planned and not built.
+    pub(super) fn cancel_reservations(&mut self) {
+        std::mem::take(&mut self.reservations).into_values().for_each(|id| self.remove_submission(id));
     }
 
     fn remove_submission(&mut self, id: SubmissionId) {

@@ -46,7 +46,6 @@ use crate::client::Context;
 use crate::error::{ClientError, Result};
 use crate::public_files::{discard_damaged_files, is_public_file};
 use crate::store::PROXY_ADDRESS;
-use builder::BuilderJob;
 use worker::Job;
 
 /// The replies per mailbox that wait for the worker. It gets no further one, and polls those cells again.
@@ -60,6 +59,7 @@ enum ProblemSource {
     RequestFile,
     Store,
     PublicFiles,
+    Downloads,
     Mailbox(ClientId),
     LateContent(ClientId),
 }
@@ -213,9 +213,31 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
         let result = run_tasks(context, &mut shutdown).await;
         let is_repairable = matches!(result, Err(ClientError::Damaged { name, .. }) if is_public_file(name));
         if !is_repairable || shutdown.is_terminated() || !context.run_blocking(discard_damaged_files).await? {
+            // The next session downloads what this one could not store.
+            let _ = context.run_blocking(|context| context.download_disk.flush_files()).await;
             return result;
         }
     }
+}
+
+/// Stores the latest of `states`, and the builder's final state once the builder has ended. Mail can delay these writes, so
+/// no request waits for them. A round whose write has already failed is skipped.
+async fn run_request_writer(session: &Session, mut states: watch::Receiver<Option<Arc<RequestState>>>) -> Result<()> {
+    while states.changed().await.is_ok() {
+        let Some(state) = states.borrow_and_update().clone() else { continue };
+        let write_state = move |context: &Context| {
+            let result = context.store.request_file.write_state(&state);
+            result.inspect_err(|_| context.builder.lock().iter_mut().for_each(Builder::cancel_reservations))
+        };
+        match session.context.run_blocking(write_state).await {
+            Ok(()) => session.report_problem(ProblemSource::RequestFile, None),
+            Err(error) => session.report_storage_error(ProblemSource::RequestFile, error)?,
+        }
+    }
+    let write_final_state = |context: &Context| {
+        Builder::run_locked(context, |builder| context.store.request_file.write_state(&builder.state))
+    };
+    session.context.run_blocking(write_final_state).await
 }
 
 async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
@@ -229,12 +251,17 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
     let (view_sender, view_receiver) = watch::channel(None);
     let (status_sender, status_receiver) = watch::channel(None);
 
+    let (state_sender, state_receiver) = watch::channel(None);
+
     let reply_sender = job_sender.clone();
     let builder_task = async move {
-        let run_job =
-            |job| context.run_blocking(|context| Builder::run_locked(context, |builder| builder.run_job(context, job)));
+        let run_job = |job| {
+            let states = state_sender.clone();
+            context.run_blocking(move |context| {
+                Builder::run_locked(context, |builder| Ok(builder.run_job(context, job, &states)))
+            })
+        };
         while let Some(job) = builder_receiver.recv().await {
-            let is_write = matches!(job, BuilderJob::Plan { .. });
             match run_job(job).await {
                 // A dropped reply is repeated by a later one, but a conflict is not.
                 Ok(Some(conflict_job @ Job::RecordConflict(_))) => _ = reply_sender.send(conflict_job),
@@ -244,13 +271,13 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
                     queued_reply_count.fetch_add(1, Ordering::Relaxed);
                     let _ = reply_sender.send(reply_job);
                 }
-                Ok(_) if is_write => sessions[0].report_problem(ProblemSource::RequestFile, None),
                 Ok(_) => {}
                 Err(error) => sessions[0].report_storage_error(ProblemSource::RequestFile, error)?,
             }
         }
-        run_job(BuilderJob::Flush).await
+        Ok(())
     };
+    let request_writer_task = run_request_writer(&sessions[0], state_receiver);
     let network_tasks = async move {
         let run_mailbox = |session: &Arc<Session>| {
             rounds::run_rounds(
@@ -266,7 +293,8 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
             biased;
             () = shutdown => Ok(()),
             _ = futures::future::join_all(sessions.iter().map(run_mailbox)) => Ok(()),
-            result = sync::run_sync(&sessions[0], view_sender, status_receiver) => result,
+            result = sync::run_sync(&sessions[0], view_sender, status_receiver.clone()) => result,
+            result = sync::run_download_writer(&sessions[0], status_receiver) => result,
         }
     };
     let worker_task = async {
@@ -301,5 +329,5 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
         }
         run_job(Job::Flush).await
     };
-    tokio::try_join!(biased; network_tasks, builder_task, worker_task).map(drop)
+    tokio::try_join!(biased; network_tasks, builder_task, request_writer_task, worker_task).map(drop)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Outcome};
 use qpost_protocol::reply::MailboxFormat;
 use qpost_protocol::{ClientId, Round};
@@ -43,6 +44,10 @@ impl RequestState {
             state.mailboxes.insert(admission.get_id(), mailbox);
         }
         Ok(state)
+    }
+
+    pub fn copy_stored_fields(&self) -> Self {
+        decode(&encode(self)).expect("an encoded state decodes")
     }
 
     /// Applies the new restarts of a verified `format`. Returns false if it precedes a known restart.

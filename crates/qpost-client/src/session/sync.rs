@@ -73,6 +73,23 @@ pub async fn run_sync(
     Ok(())
 }
 
+/// Stores the downloads, so that no request waits for the disk. After an error, it tries again at the next status.
+pub async fn run_download_writer(session: &Session, mut statuses: watch::Receiver<Option<PublicStatus>>) -> Result<()> {
+    loop {
+        let result = session.context.run_blocking(|context| context.download_disk.flush_files()).await;
+        let is_failed = result.is_err();
+        match result {
+            Ok(()) => session.report_problem(ProblemSource::Downloads, None),
+            Err(error) => session.report_storage_error(ProblemSource::Downloads, error.into())?,
+        }
+        tokio::select! {
+            biased;
+            () = session.context.download_disk.wait_for_replacement() => {}
+            Ok(()) = statuses.changed(), if is_failed => {}
+        }
+    }
+}
+
 /// Publishes each accepted epoch in `views`. `statuses` carries the entry committee's status after
 /// each submission, or `None` if its members agreed on none.
 async fn follow_statuses(
@@ -112,10 +129,7 @@ async fn follow_statuses(
                 synchronizer.check_revocations(&view, status, checked_count).await?;
             }
         }
-        match session.context.run_blocking(|context| context.download_disk.flush_files()).await {
-            Ok(()) => session.report_problem(ProblemSource::PublicFiles, None),
-            Err(error) => session.report_storage_error(ProblemSource::PublicFiles, error.into())?,
-        }
+        session.report_problem(ProblemSource::PublicFiles, None);
         if statuses.changed().await.is_err() {
             return Ok(());
         }
@@ -145,6 +159,7 @@ impl Synchronizer<'_> {
         self.session
             .context
             .update_status(|status| (status.epoch, status.privacy_threshold) = (Some(number), Some(threshold)));
+        self.session.context.store.reserve.set_client_capacity(view.get_parameters().client_capacity);
         self.views.send_replace(Some(Arc::new(view)));
     }
 

@@ -1,39 +1,52 @@
-//! A disk that keeps a file's new content in memory while it cannot be stored.
+//! A disk that keeps a file's new content in memory until it is flushed.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::{Disk, File, MemoryDisk};
 
-/// A [`Disk`] for files that can be downloaded again. If `replace_file` fails on the inner disk, it succeeds here, and is
-/// durable only after [`Self::flush_files`]. Only one thread at a time may write or flush.
+/// A [`Disk`] for files that can be downloaded again. `replace_file` neither waits for the inner disk nor fails with it, and
+/// is durable only after [`Self::flush_files`].
 pub struct WriteBackDisk {
     inner: Arc<dyn Disk>,
-    /// Each disk holds the file of its key.
-    dirty_files: Mutex<BTreeMap<String, Arc<dyn Disk>>>,
+    /// In the order of their latest replacement. Each disk holds the file of that name.
+    dirty_files: Mutex<Vec<(String, Arc<dyn Disk>)>>,
+    /// Serializes the writes to `inner`.
+    write_lock: Mutex<()>,
+    replacement: Notify,
 }
 
 impl WriteBackDisk {
     /// Returns a disk with the files of `inner`.
     pub fn new(inner: Arc<dyn Disk>) -> Self {
-        Self { inner, dirty_files: Mutex::default() }
+        Self { inner, dirty_files: Mutex::default(), write_lock: Mutex::default(), replacement: Notify::new() }
+    }
+
+    /// Waits until a file has been replaced since the previous call.
+    pub async fn wait_for_replacement(&self) {
+        self.replacement.notified().await;
     }
 
     /// Writes the files that are only in memory to the inner disk, and returns the first error.
     pub fn flush_files(&self) -> io::Result<()> {
-        let dirty_files = self.dirty_files.lock().clone();
+        let (_guard, dirty_files) = (self.write_lock.lock(), self.dirty_files.lock().clone());
         for (name, disk) in dirty_files {
             self.inner.replace_file(&name, &disk.read_file(&name)?.unwrap_or_default())?;
-            self.dirty_files.lock().remove(&name);
+            self.dirty_files.lock().retain(|(_, other)| !Arc::ptr_eq(other, &disk));
         }
         Ok(())
     }
 
     fn select_disk(&self, name: &str) -> Arc<dyn Disk> {
-        self.dirty_files.lock().get(name).unwrap_or(&self.inner).clone()
+        let dirty_files = self.dirty_files.lock();
+        dirty_files.iter().find(|(other, _)| other == name).map_or(&self.inner, |(_, disk)| disk).clone()
+    }
+
+    fn discard_dirty_file(&self, name: &str) {
+        self.dirty_files.lock().retain(|(other, _)| other != name);
     }
 }
 
@@ -47,27 +60,30 @@ impl Disk for WriteBackDisk {
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        if self.inner.replace_file(name, content).is_ok() {
-            self.dirty_files.lock().remove(name);
-        } else {
-            let disk = MemoryDisk::new();
-            disk.replace_file(name, content)?;
-            self.dirty_files.lock().insert(name.to_owned(), Arc::new(disk));
-        }
+        let disk = MemoryDisk::new();
+        disk.replace_file(name, content)?;
+        let mut dirty_files = self.dirty_files.lock();
+        dirty_files.retain(|(other, _)| other != name);
+        dirty_files.push((name.to_owned(), Arc::new(disk)));
+        self.replacement.notify_one();
         Ok(())
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.inner.remove_file(name).map(|()| drop(self.dirty_files.lock().remove(name)))
+        let _guard = self.write_lock.lock();
+        self.inner.remove_file(name).map(|()| self.discard_dirty_file(name))
     }
 
     fn erase_file(&self, name: &str) -> io::Result<()> {
-        self.inner.erase_file(name).map(|()| drop(self.dirty_files.lock().remove(name)))
+        let _guard = self.write_lock.lock();
+        self.inner.erase_file(name).map(|()| self.discard_dirty_file(name))
     }
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = self.inner.list_files(prefix)?;
-        names.extend(self.dirty_files.lock().keys().filter(|name| name.starts_with(prefix)).cloned());
+        names.extend(
+            self.dirty_files.lock().iter().map(|(name, _)| name.clone()).filter(|name| name.starts_with(prefix)),
+        );
         names.sort_unstable();
         names.dedup();
         Ok(names)

@@ -30,6 +30,9 @@ impl Disk for SlowStorage<dyn Disk> {
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        if name == self.slow_name {
+            BLOCKING_DELAY.set(BLOCKING_DELAY.get() + *self.delay.lock());
+        }
         self.inner.replace_file(name, content)
     }
 
@@ -207,7 +210,6 @@ fn traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client() {
 }
 
 #[test]
-#[should_panic(expected = "a restart on a full disk changes the traffic")]
 fn traffic_on_a_full_disk_is_unchanged_while_many_clients_join() {
     compare_traffic_after_a_restart_on_a_full_disk(500);
 }
@@ -246,7 +248,6 @@ fn compare_traffic_after_a_restart_on_a_full_disk(offline_count: usize) {
 
 /// A commit of mail can delay the writes of another file on the same device.
 #[test]
-#[should_panic(expected = "a slow request file delays requests")]
 fn traffic_is_independent_of_delayed_writes_of_the_request_file() {
     let [idle, delayed] = [0.0, 0.05].map(|delay_rounds| {
         let (mut network, delay) = create_network_with_slow_file("requests.state");
@@ -255,4 +256,21 @@ fn traffic_is_independent_of_delayed_writes_of_the_request_file() {
         list_frames(&network)
     });
     assert_same_frames(&delayed, &idle, "a slow request file delays requests");
+}
+
+#[test]
+fn traffic_is_independent_of_any_delay_of_the_files_that_shape_requests() {
+    for slow_name in ["requests.state", "epoch.bin", DIRECTORY_FILE] {
+        let [idle, delayed, stalled] = [0.0, 0.7, 1000.0].map(|delay_rounds| {
+            let (mut network, delay) = create_network_with_slow_file(slow_name);
+            *delay.lock() = create_parameters().get_round_duration().mul_f64(delay_rounds);
+            network.start_epoch();
+            network.add_client();
+            network.servers.lock().revoked.insert(ClientId(0));
+            network.run_rounds(6.0);
+            list_frames(&network)
+        });
+        assert_same_frames(&delayed, &idle, slow_name);
+        assert_same_frames(&stalled, &idle, slow_name);
+    }
 }
