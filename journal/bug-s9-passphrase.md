@@ -13,6 +13,23 @@ releases stored. Write access is checked first, and a later error says that the 
 
 **Cost.** A wrong passphrase takes two hashes.
 
-**Open.** An old `identity.key` still opens later mail: `identity_from_before_a_passphrase_change_opens_no_later_mail` is
-expected to fail. No fix was tried. It needs a new storage key, and the store's re-encryption beside a running daemon. The old
-file would still hold the client's private keys, so only a revocation ends its use.
+## An old `identity.key` opened later mail
+
+**Cause.** A change of the passphrase kept the storage key.
+
+**Fix.** Each change adds a storage key to `identity.key`. All writes use the newest, and reads try each. The database copies a page
+before it changes it, so later mail is only under the new key. The keys of the texts and ratchets are rewritten at once, so the old
+file opens no earlier text either. Later backups and page sessions use the new key too. A running daemon reads the new file, for
+which the command sends it the key that the passphrase derives. A change is refused if the file differs from the one that was
+unlocked, since it would drop a key.
+
+**Rejected.** Re-encrypting every page needs a stopped client and space for a second store, and a crash must not split the two.
+
+**Tests.** `identity_from_before_a_passphrase_change_opens_no_later_mail` failed before, and
+`old_identity_opens_no_key_of_a_text_and_the_new_one_opens_all_mail` tests a second process.
+
+**Cost.** A saved copy of `identity.key` no longer opens the store after a change. An open page needs a new link after the daemon's
+next start.
+
+**Limit.** The old file opens the pages that have not been rewritten, which can name contacts. It also has the client's private keys,
+so only a revocation ends its use on the network.

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::Passphrase;
-use crate::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::client::Context;
 use crate::error::{ClientError, Result};
 use crate::identity::{Identity, RESTORE_MARKER_FILE, read_protected_identity, refuse_existing_client};
+use crate::key_ring::KeyRing;
 use crate::passphrase::Protected;
 use crate::public_files::{PUBLIC_FILES, export_public_files};
 use crate::store::{DATABASE_FILE, ExportedRecord, KEY_FILE, SINGLE_KEY, Store, UNKNOWN_PROXY};
@@ -32,8 +32,8 @@ struct Content {
     records: Vec<ExportedRecord>,
 }
 
-fn derive_backup_key(identity: &Identity) -> Secret {
-    identity.storage_key.derive_secret("backup", &())
+fn derive_backup_key(identity: &Identity) -> KeyRing {
+    identity.storage_key.derive_keys("backup")
 }
 
 /// Returns a backup of one snapshot of the store. It does not block the round loop.
@@ -44,7 +44,7 @@ pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
     let content = Content { public_files: export_public_files(context), records };
     let (key, plaintext) = (derive_backup_key(&context.identity), Zeroizing::new(encode(&content)));
     drop(content);
-    let ciphertext = encrypt_bytes(&key, &[], &plaintext, &mut environment.entropy.create_rng());
+    let ciphertext = key.encrypt_bytes(&[], &plaintext, &mut environment.entropy.create_rng());
     Ok(encode_record(BACKUP_VERSION, &Backup { identity: read_protected_identity(environment)?, ciphertext }))
 }
 
@@ -63,10 +63,10 @@ pub fn restore_backup(
     let mut passphrase = None;
     let mut identity = Identity::decrypt(backup.identity, || Ok(passphrase.insert(get_passphrase()?).clone()))?;
     let plaintext =
-        decrypt_bytes(&derive_backup_key(&identity), &[], &backup.ciphertext).ok_or(DecodeError::ChecksumMismatch);
+        derive_backup_key(&identity).decrypt_bytes(&[], &backup.ciphertext).ok_or(DecodeError::ChecksumMismatch);
     let Content { public_files, records } = plaintext.and_then(|plaintext| decode(&plaintext)).map_err(to_error)?;
 
-    identity.storage_key = Secret::generate(&mut environment.entropy.create_rng());
+    identity.storage_key = Secret::generate(&mut environment.entropy.create_rng()).into();
     environment.disk.replace_file(RESTORE_MARKER_FILE, &[])?;
     // An interrupted restore may have left these.
     [DATABASE_FILE, KEY_FILE].iter().chain(&PUBLIC_FILES).try_for_each(|name| environment.disk.remove_file(name))?;

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use qpost_protocol::ClientId;
+use qpost_protocol::keys::Secret;
 use qpost_runtime::{Environment, WriteBackDisk};
 
 use crate::directory::Directory;
@@ -184,8 +185,8 @@ impl Client {
         if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
             environment.disk.remove_file(RESTORE_MARKER_FILE)?;
         }
-        // Both fail on a read-only or full disk, where reading must work. The next opening repeats them.
-        let _ = (erase_temporary_files(&environment), store.request_file.pad_file());
+        // These fail on a read-only or full disk, where reading must work. The next opening repeats them.
+        let _ = (erase_temporary_files(&environment), store.request_file.pad_file(), store.reencrypt_keys());
         let stored_revocation = store.read(|records| records.get_single(IS_REVOKED))?.into();
         let reading_profile = store.read(|records| records.get_single(READING_PROFILE))?.into();
         let (network_status, worker, builder, usage_meter) = Default::default();
@@ -242,6 +243,15 @@ impl Client {
     pub async fn check_proxy_setting(&self) -> Result<()> {
         let read_marker = |context: &Context| context.store.read(|records| records.get(UNKNOWN_PROXY, SINGLE_KEY));
         self.context.run_blocking(read_marker).await?.map_or(Ok(()), |()| Err(ClientError::UnknownProxy))
+    }
+
+    /// Writes under the storage key of a passphrase change by another process. `key` decrypts the new identity file.
+    pub async fn reload_identity(&self, key: Option<Secret>) -> Result<()> {
+        let reload_identity = |Context { identity, environment, store, .. }: &Context| {
+            identity.load_added_keys(environment, key)?;
+            store.reencrypt_keys()
+        };
+        self.context.run_blocking(reload_identity).await
     }
 
     /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.

@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use qpost_protocol::ClientId;
+use parking_lot::Mutex;
 use qpost_protocol::admission::{ClientAdmission, ClientKeys, Endpoint, Invitation};
 use qpost_protocol::chain::Checkpoint;
-use qpost_protocol::codec::{decode_record, encode, encode_record};
+use qpost_protocol::codec::{decode_record, encode, encode_record, hash_value};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
+use qpost_protocol::{ClientId, Digest};
 use qpost_runtime::{Environment, File};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use zeroize::Zeroizing;
 
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
+use crate::key_ring::KeyRing;
 use crate::mailboxes::derive_mailbox_keys;
 use crate::passphrase::{Passphrase, Protected};
 use crate::store::{DATABASE_FILE, NEW_CLIENT_FILE, has_file};
@@ -39,8 +41,8 @@ const PADDED_IDENTITY_BYTES: usize = 128 << 10;
 pub struct Identity {
     pub(crate) network: NetworkId,
     pub(crate) seed: IdentitySeed,
-    /// The root of the keys of the store and of backups.
-    pub(crate) storage_key: Secret,
+    /// The root of the keys of the store and of backups. The added keys are encoded last.
+    pub(crate) storage_key: KeyRing,
     pub(crate) admission: ClientAdmission,
     pub(crate) min_threshold: usize,
     /// The link from which the client follows the chain of signer sets.
@@ -49,6 +51,9 @@ pub struct Identity {
     /// The further mailboxes. They are encoded after the other fields.
     #[serde(skip)]
     extra_admissions: Vec<ClientAdmission>,
+    /// Identifies the content that this process has read or written.
+    #[serde(skip)]
+    file_digest: Mutex<Digest>,
 }
 
 impl Identity {
@@ -71,7 +76,7 @@ impl Identity {
             // Another process may have changed the passphrase.
             match read_identity_bytes(environment)? == content {
                 true if has_other_links => identity.write(environment, passphrase.as_ref()),
-                true => replace_and_erase_identity(environment, &identity, passphrase.as_ref()),
+                true => replace_and_erase_identity(environment, &identity, passphrase.as_ref(), None),
                 false => Ok(()),
             }
         };
@@ -90,11 +95,23 @@ impl Identity {
     }
 
     pub(crate) fn decrypt(protected: Protected, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Self> {
-        let plaintext = protected.decrypt(get_passphrase)?;
+        let file_digest = compute_file_digest(&protected).into();
+        Ok(Self { file_digest, ..Self::decode_plaintext(&protected.decrypt(get_passphrase)?)? })
+    }
+
+    /// Adopts the storage keys that another process has added to the file, which `key` decrypts.
+    pub(crate) fn load_added_keys(&self, environment: &Environment, key: Option<Secret>) -> Result<()> {
+        let stored = Self::decode_plaintext(&read_protected_identity(environment)?.decrypt_with_key(key)?)?;
+        self.storage_key.add_keys(stored.storage_key.list_added_keys());
+        Ok(())
+    }
+
+    fn decode_plaintext(plaintext: &[u8]) -> Result<Self> {
         let decode_identity = || {
-            let (identity, rest) = postcard::take_from_bytes::<Self>(&plaintext)?;
-            // Releases up to 0.2.0 omit an empty list. Padding may follow the list.
-            let extra_admissions = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+            let (identity, rest) = postcard::take_from_bytes::<Self>(plaintext)?;
+            // Releases up to 0.2.0 omit an empty list, and have no added keys. Padding may follow the lists.
+            let (extra_admissions, rest) = take_optional_list(rest)?;
+            identity.storage_key.add_keys(take_optional_list(rest)?.0);
             postcard::Result::Ok(Self { extra_admissions, ..identity })
         };
         decode_identity().map_err(|error| ClientError::Damaged { name: IDENTITY_FILE, cause: error.into() })
@@ -106,14 +123,28 @@ impl Identity {
     }
 
     pub(crate) fn write(&self, environment: &Environment, passphrase: Option<&Passphrase>) -> Result<()> {
-        let mut plaintext = Zeroizing::new(encode(&(self, &self.extra_admissions)));
+        self.write_with_key(environment, passphrase, None)
+    }
+
+    /// Also stores `new_key`, and then makes it the newest storage key.
+    fn write_with_key(
+        &self,
+        environment: &Environment,
+        passphrase: Option<&Passphrase>,
+        new_key: Option<Secret>,
+    ) -> Result<()> {
+        let added_keys = Vec::from_iter(self.storage_key.list_added_keys().into_iter().chain(new_key));
+        let mut plaintext = Zeroizing::new(encode(&(self, &self.extra_admissions, &added_keys)));
         if passphrase.is_some() {
             // The length would identify the client, because names and mailbox counts are public.
             let padded_length = plaintext.len().next_multiple_of(PADDED_IDENTITY_BYTES);
             plaintext.resize(padded_length, 0);
         }
         let protected = Protected::new(&plaintext, passphrase, &mut environment.entropy.create_rng())?;
-        write_record_file(environment, IDENTITY_FILE, &protected)
+        write_record_file(environment, IDENTITY_FILE, &protected)?;
+        *self.file_digest.lock() = compute_file_digest(&protected);
+        self.storage_key.add_keys(added_keys);
+        Ok(())
     }
 
     pub(crate) fn get_id(&self) -> ClientId {
@@ -123,6 +154,14 @@ impl Identity {
     pub(crate) fn derive_message_secret(&self) -> MessageSecret {
         MessageSecret::derive(&self.seed, self.network, self.get_id())
     }
+}
+
+fn take_optional_list<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(Vec<T>, &[u8])> {
+    if bytes.is_empty() { Ok((Vec::new(), bytes)) } else { postcard::take_from_bytes(bytes) }
+}
+
+fn compute_file_digest(protected: &Protected) -> Digest {
+    hash_value("identity file", protected)
 }
 
 pub(crate) fn read_protected_identity(environment: &Environment) -> Result<Protected> {
@@ -171,34 +210,52 @@ pub fn init_protected_client(
     }
     let (min_threshold, checkpoint, bootstrap) =
         (invitation.min_threshold, invitation.checkpoint, invitation.bootstrap.clone());
-    let storage_key = Secret::generate(&mut rng);
-    let identity =
-        Identity { network, seed, storage_key, admission, min_threshold, checkpoint, bootstrap, extra_admissions };
+    let (storage_key, file_digest) = (Secret::generate(&mut rng).into(), Mutex::default());
+    let identity = Identity {
+        network,
+        seed,
+        storage_key,
+        admission,
+        min_threshold,
+        checkpoint,
+        bootstrap,
+        extra_admissions,
+        file_digest,
+    };
     let passphrase = choose_passphrase()?;
     environment.disk.replace_file(NEW_CLIENT_FILE, &[])?;
     identity.write(environment, passphrase.as_ref())?;
     Ok(identity.admission)
 }
 
-/// Encrypts `identity` under `passphrase`, or removes the passphrase. It is atomic, and a daemon may be running.
+/// Encrypts `identity` under `passphrase`, or removes the passphrase, and adds a storage key. It is atomic.
+///
+/// A daemon may be running, and uses the new key after [`crate::Client::reload_identity`].
 pub fn change_passphrase(
     environment: &Environment,
     identity: &Identity,
     passphrase: Option<&Passphrase>,
 ) -> Result<()> {
     let _lock = lock_identity(environment)?;
-    replace_and_erase_identity(environment, identity, passphrase)
+    // The store may be under a key that only the file has.
+    if compute_file_digest(&read_protected_identity(environment)?) != *identity.file_digest.lock() {
+        let message = format!("another process has changed {IDENTITY_FILE} meanwhile; repeat the command");
+        return Err(io::Error::other(message).into());
+    }
+    let new_key = Secret::generate(&mut environment.entropy.create_rng());
+    replace_and_erase_identity(environment, identity, passphrase, Some(new_key))
 }
 
 fn replace_and_erase_identity(
     environment: &Environment,
     identity: &Identity,
     passphrase: Option<&Passphrase>,
+    new_key: Option<Secret>,
 ) -> Result<()> {
     let (old_file, old_content) = (environment.disk.open_file(IDENTITY_FILE)?, read_identity_bytes(environment)?);
     // A file that cannot be erased fails before any change.
     old_file.write_at(0, &[])?;
-    let result = identity.write(environment, passphrase).and_then(|()| {
+    let result = identity.write_with_key(environment, passphrase, new_key).and_then(|()| {
         old_file.write_at(0, &vec![0; old_content.len()])?;
         Ok(old_file.sync()?)
     });

@@ -13,6 +13,7 @@ mod envelope;
 mod error;
 mod escape;
 mod identity;
+mod key_ring;
 #[cfg(feature = "lab")]
 pub mod lab;
 pub mod local;

@@ -73,6 +73,23 @@ impl Protected {
         Ok(Self::Encrypted { salt, ciphertext: encrypt_bytes(&passphrase.derive_key(&salt)?, &[], plaintext, rng) })
     }
 
+    /// Returns the key with which `passphrase` has encrypted the bytes, unless they are plain.
+    pub(crate) fn derive_key(&self, passphrase: Option<&Passphrase>) -> Result<Option<Secret>> {
+        let Self::Encrypted { salt, .. } = self else { return Ok(None) };
+        passphrase.map(|passphrase| passphrase.derive_key(salt)).transpose()
+    }
+
+    /// Like [`Self::decrypt`], with the result of [`Self::derive_key`].
+    pub(crate) fn decrypt_with_key(self, key: Option<Secret>) -> Result<Zeroizing<Vec<u8>>> {
+        match self {
+            Self::Plain(plaintext) => Ok(Zeroizing::new(plaintext)),
+            Self::Encrypted { ciphertext, .. } => {
+                let key = key.ok_or(ClientError::PassphraseRequired)?;
+                decrypt_bytes(&key, &[], &ciphertext).ok_or(ClientError::WrongPassphrase)
+            }
+        }
+    }
+
     /// The record's checksum has excluded damage, so a failure means a wrong passphrase.
     pub fn decrypt(self, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Zeroizing<Vec<u8>>> {
         match self {

@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
-use super::api::{CancelResponse, ErrorResponse, ProfileRequest, SendRequest, SendResponse};
+use super::api::{CancelResponse, ErrorResponse, ProfileRequest, ReloadRequest, SendRequest, SendResponse};
 use super::conversations::BlockRequest;
 use super::guard::PageLink;
 use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, add_path, is_acquired, open_environment, open_private_file};
 use crate::error::{ClientError, Result};
+use crate::identity::read_protected_identity;
 use crate::{
     Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
     PassphraseSource, ReadingProfile, SearchResult, check_text_length,
@@ -184,6 +185,14 @@ impl LocalClient {
         let PageLink { url } =
             parse_json(link.transpose()?.flatten().ok_or_else(|| ClientError::Daemon(message.to_owned()))?)?;
         Ok(url)
+    }
+
+    /// See [`Client::reload_identity`]. A daemon gets the key that `passphrase` derives, and not the passphrase.
+    pub fn reload_identity(&self, passphrase: Option<&Passphrase>) -> Result<()> {
+        let key = read_protected_identity(&open_environment(&self.directory)?)?.derive_key(passphrase)?;
+        let body =
+            zeroize::Zeroizing::new(serde_json::to_vec(&ReloadRequest { key: key.clone() }).map_err(io::Error::from)?);
+        self.call("identity/reload", Some(&body), async |client| client.reload_identity(key).await)
     }
 
     /// See [`Client::create_backup`].

@@ -6,6 +6,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use qpost_protocol::keys::Secret;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,12 @@ pub struct ProfileRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReloadRequest {
+    pub key: Option<Secret>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct CancelResponse {
     pub may_arrive: bool,
 }
@@ -79,6 +86,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/backup", get(create_backup))
+        .route("/v1/identity/reload", post(reload_identity))
         .route("/v1/reading-profile", post(set_reading_profile))
         .route("/v1/inbox", get(list_inbox))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
@@ -146,6 +154,10 @@ async fn get_status(State(client): State<Client>) -> Result<Json<ClientStatus>> 
 
 async fn create_backup(State(client): State<Client>) -> Result<Vec<u8>> {
     client.create_backup().await
+}
+
+async fn reload_identity(State(client): State<Client>, Json(request): Json<ReloadRequest>) -> Result<Json<()>> {
+    client.reload_identity(request.key).await.map(Json)
 }
 
 async fn list_inbox(State(client): State<Client>, Query(query): Query<InboxQuery>) -> Result<Json<Vec<InboxMessage>>> {

@@ -72,7 +72,7 @@ fn is_equal_secret(actual: &[u8], expected: &str) -> bool {
 }
 
 impl Guard {
-    pub fn new(endpoint: ApiEndpoint, environment: &Environment, storage_key: &Secret) -> Arc<Self> {
+    pub fn new(endpoint: ApiEndpoint, environment: &Environment, storage_key: &crate::key_ring::KeyRing) -> Arc<Self> {
         let sessions = PageSessions::new(storage_key, environment.clone());
         Arc::new(Self {
             endpoint,
@@ -178,7 +178,7 @@ mod tests {
     async fn a_login_code_works_once_and_expires() {
         let endpoint = ApiEndpoint { address: ([127, 0, 0, 1], 0).into(), token: "token".to_owned() };
         let environment = Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
-        let guard = Guard::new(endpoint, &environment, &Secret::from_bytes([0; 32]));
+        let guard = Guard::new(endpoint, &environment, &Secret::from_bytes([0; 32]).into());
         let [evicted, used, expired] = [(); 3].map(|()| guard.create_code());
         (2..MAX_CODE_COUNT).for_each(|_| drop(guard.create_code()));
         assert_eq!(

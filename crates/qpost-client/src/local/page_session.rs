@@ -10,6 +10,8 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
+use crate::key_ring::KeyRing;
+
 const SESSION_LIFETIME_MILLIS: u64 = 7 * 24 * 3_600_000;
 /// The number of zeros that precede the token in a response's plaintext.
 const PROOF_BYTES: usize = 32;
@@ -44,13 +46,13 @@ pub struct ResumeResponse {
 
 /// Derives each session's key from its identifier, and thus stores nothing.
 pub struct PageSessions {
-    root_key: Secret,
+    root_key: KeyRing,
     environment: Environment,
 }
 
 impl PageSessions {
-    pub fn new(storage_key: &Secret, environment: Environment) -> Self {
-        Self { root_key: storage_key.derive_secret("page sessions", &()), environment }
+    pub fn new(storage_key: &KeyRing, environment: Environment) -> Self {
+        Self { root_key: storage_key.derive_keys("page sessions"), environment }
     }
 
     pub fn create_session(&self) -> PageSession {
@@ -73,7 +75,7 @@ impl PageSessions {
     }
 
     fn derive_key(&self, id: SessionId) -> Secret {
-        self.root_key.derive_secret("session", &id)
+        self.root_key.derive_newest_key().derive_secret("session", &id)
     }
 
     fn generate_nonce(&self) -> Nonce {

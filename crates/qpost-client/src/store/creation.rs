@@ -3,7 +3,6 @@
 use std::io;
 
 use qpost_protocol::codec::{DecodeError, encode_record};
-use qpost_protocol::keys::Secret;
 use qpost_runtime::{Disk, Environment, File, MemoryDisk};
 
 use super::mirror::clear_mirrors;
@@ -11,6 +10,7 @@ use super::pages::{count_pages, open_encrypted_database};
 use super::request_file::{REQUEST_FILE, RequestFile};
 use super::{DATABASE_FILE, RECORD_VERSION, RECORDS, SINGLE_KEY, UNKNOWN_PROXY};
 use crate::error::{ClientError, Result};
+use crate::key_ring::KeyRing;
 
 /// An empty file that exists from the creation of an identity until that of its first database.
 pub const NEW_CLIENT_FILE: &str = "new-client";
@@ -22,7 +22,7 @@ pub fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
 /// Creates [`DATABASE_FILE`] if it is absent. Refuses a file that `redb` would replace with an empty database.
 pub fn prepare_database(
     environment: &Environment,
-    page_key: &Secret,
+    page_key: &KeyRing,
     key_file: &dyn File,
     request_file: &RequestFile,
 ) -> Result<()> {
@@ -53,7 +53,7 @@ pub fn prepare_database(
 }
 
 /// Unless `is_first`, the database replaces one that may have had a proxy.
-fn encode_new_database(environment: &Environment, page_key: &Secret, is_first: bool) -> Result<Vec<u8>> {
+fn encode_new_database(environment: &Environment, page_key: &KeyRing, is_first: bool) -> Result<Vec<u8>> {
     let (disk, rng) = (MemoryDisk::new(), environment.entropy.create_rng());
     let database = open_encrypted_database(disk.open_file(DATABASE_FILE)?, page_key.clone(), rng, true)?;
     let insert_unknown_proxy = || -> Result<(), redb::Error> {

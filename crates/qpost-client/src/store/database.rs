@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockWriteGuard};
-use qpost_protocol::keys::Secret;
 use qpost_runtime::{Entropy, File};
 use redb::Database;
 
 use super::pages::open_encrypted_database;
 use crate::error::{ClientError, Result};
+use crate::key_ring::KeyRing;
 
 /// What an operation needs, or what an open database allows.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,14 +19,14 @@ pub enum Access {
 
 pub struct DatabaseHandle {
     pub file: Arc<dyn File>,
-    key: Secret,
+    key: KeyRing,
     entropy: Entropy,
     /// `None` after an error, since `redb` then refuses every operation.
     database: RwLock<Option<(Database, Access)>>,
 }
 
 impl DatabaseHandle {
-    pub fn open(file: Arc<dyn File>, key: Secret, entropy: Entropy) -> Result<Self> {
+    pub fn open(file: Arc<dyn File>, key: KeyRing, entropy: Entropy) -> Result<Self> {
         let handle = Self { file, key, entropy, database: RwLock::default() };
         handle.run_operation(Access::Read, |_| Ok(()))?;
         Ok(handle)

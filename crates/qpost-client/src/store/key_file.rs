@@ -14,8 +14,10 @@ use rand::Rng as _;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::cipher::{OVERHEAD_BYTES, decrypt_bytes, encrypt_bytes};
+use super::Store;
+use crate::cipher::OVERHEAD_BYTES;
 use crate::error::{ClientError, Result};
+use crate::key_ring::KeyRing;
 
 pub const KEY_FILE: &str = "conversations.key";
 const FILE_VERSION: u8 = 1;
@@ -70,13 +72,13 @@ pub type KeyCache = Mutex<BTreeMap<Slot, ChainKey>>;
 pub struct KeyFile {
     /// The lock keeps a read from overlapping a write.
     file: Mutex<Arc<dyn File>>,
-    key: Secret,
+    key: KeyRing,
     /// The caches of the open snapshots.
     caches: Mutex<Vec<Weak<KeyCache>>>,
 }
 
 impl KeyFile {
-    pub fn new(file: Arc<dyn File>, key: Secret) -> Self {
+    pub fn new(file: Arc<dyn File>, key: KeyRing) -> Self {
         Self { file: Mutex::new(file), key, caches: Mutex::default() }
     }
 
@@ -137,18 +139,43 @@ impl KeyFile {
         Ok(())
     }
 
+    /// Rewrites those of `slots` that are under an earlier storage key. The first use of a damaged one reports it.
+    fn reencrypt_slots(&self, slots: impl Iterator<Item = Slot>, rng: &mut Rng) -> Result<()> {
+        let (file, mut is_modified) = (self.file.lock(), false);
+        let newest = Self::new(file.clone(), self.key.derive_newest_key().into());
+        for slot in slots.filter(|&slot| newest.read_key(slot).is_err()) {
+            if let Ok(key) = self.read_slot(&**file, slot) {
+                self.write_slot(&**file, slot, &key, rng)?;
+                is_modified = true;
+            }
+        }
+        Ok(if is_modified { file.sync() } else { Ok(()) }?)
+    }
+
     fn read_slot(&self, file: &dyn File, slot: Slot) -> Result<ChainKey> {
         let (offset, mut bytes) = (slot.get_offset(), [0; RECORD_BYTES + OVERHEAD_BYTES]);
         if offset + SLOT_BYTES as u64 <= file.get_length()? {
             file.read_at(offset, &mut bytes)?;
         }
-        let record = decrypt_bytes(&self.key, &offset.to_le_bytes(), &bytes).ok_or(DecodeError::ChecksumMismatch);
+        let record = self.key.decrypt_bytes(&offset.to_le_bytes(), &bytes).ok_or(DecodeError::ChecksumMismatch);
         let key = record.and_then(|record| decode_record(FILE_VERSION, &record));
         key.map_err(|cause| ClientError::Damaged { name: KEY_FILE, cause })
     }
 
     fn write_slot(&self, file: &dyn File, slot: Slot, key: &ChainKey, rng: &mut Rng) -> Result<()> {
         let (offset, record) = (slot.get_offset(), Zeroizing::new(encode_record(FILE_VERSION, key)));
-        Ok(file.write_at(offset, &encrypt_bytes(&self.key, &offset.to_le_bytes(), &record, rng))?)
+        Ok(file.write_at(offset, &self.key.encrypt_bytes(&offset.to_le_bytes(), &record, rng))?)
+    }
+}
+
+impl Store {
+    /// Moves the keys of all texts and ratchets under the newest storage key, so that an earlier `identity.key` opens
+    /// none of those on the pages that have not been rewritten.
+    pub fn reencrypt_keys(&self) -> Result<()> {
+        if self.key_file.key.list_added_keys().is_empty() {
+            return Ok(());
+        }
+        let slots = self.read(|records| records.list_key_generations())?.into_iter().map(|(slot, _)| slot);
+        self.key_file.reencrypt_slots(slots, &mut self.environment.entropy.create_rng())
     }
 }

@@ -6,14 +6,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qpost_protocol::keys::Secret;
 use qpost_runtime::{Disk, Environment, File};
 use redb::{ReadableDatabase, ReadableTable};
 
 use super::pages::{count_pages, is_authentic_page, locate_page, open_encrypted_database};
 use super::{RECORDS, has_file};
-use crate::cipher::decrypt_bytes;
 use crate::error::{ClientError, Result};
+use crate::key_ring::KeyRing;
 
 const DATABASE_MIRROR_FILE: &str = "messages.redb.mirror";
 const KEY_MIRROR_FILE: &str = "conversations.key.mirror";
@@ -36,7 +35,7 @@ pub fn clear_mirrors(disk: &dyn Disk) -> io::Result<()> {
 pub fn attach_database_mirror(
     environment: &Environment,
     primary: Arc<dyn File>,
-    key: Secret,
+    key: KeyRing,
 ) -> io::Result<Arc<dyn File>> {
     let disk = &*environment.disk;
     if !has_file(disk, DATABASE_MIRROR_FILE)? {
@@ -71,12 +70,12 @@ pub fn attach_database_mirror(
 }
 
 /// Returns the key file `primary` with its mirror. An outdated key of the mirror is overwritten when it is read.
-pub fn attach_key_mirror(disk: &dyn Disk, primary: Arc<dyn File>, key: Secret) -> io::Result<Arc<dyn File>> {
+pub fn attach_key_mirror(disk: &dyn Disk, primary: Arc<dyn File>, key: KeyRing) -> io::Result<Arc<dyn File>> {
     if !has_file(disk, KEY_MIRROR_FILE)? {
         return Ok(primary);
     }
     let is_authentic =
-        |key: &Secret, offset: u64, bytes: &[u8]| decrypt_bytes(key, &offset.to_le_bytes(), bytes).is_some();
+        |key: &KeyRing, offset: u64, bytes: &[u8]| key.decrypt_bytes(&offset.to_le_bytes(), bytes).is_some();
     let file = MirroredFile { primary, mirror: disk.open_file(KEY_MIRROR_FILE)?, key, is_authentic };
     let (primary_length, mirror_length) = (file.primary.get_length()?, file.mirror.get_length()?);
     // If this fails, reads use the mirror.
@@ -90,9 +89,9 @@ pub fn attach_key_mirror(disk: &dyn Disk, primary: Arc<dyn File>, key: Secret) -
 struct MirroredFile {
     primary: Arc<dyn File>,
     mirror: Arc<dyn File>,
-    key: Secret,
+    key: KeyRing,
     /// Authenticates the ciphertext at an offset.
-    is_authentic: fn(&Secret, u64, &[u8]) -> bool,
+    is_authentic: fn(&KeyRing, u64, &[u8]) -> bool,
 }
 
 impl MirroredFile {

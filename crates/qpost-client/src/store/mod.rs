@@ -31,7 +31,6 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use parking_lot::Mutex;
 use qpost_protocol::codec::{decode_record, encode_record};
-use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::{Clock, Environment, Rng};
 use rand::RngExt;
@@ -49,6 +48,7 @@ pub use sending::{Counters, SubmittedPayload};
 
 use crate::conversation::{Fragment, Ratchet, Receipt};
 use crate::error::{ClientError, Result};
+use crate::key_ring::KeyRing;
 use crate::polling::{Backlog, ReadingProfile};
 use crate::report::ReadingForecast;
 use crate::session::{RequestState, WireState};
@@ -246,17 +246,17 @@ pub struct Store {
 
 impl Store {
     /// Opens or creates the store, and locks it.
-    pub fn open(environment: &Environment, key: &Secret, observer: Arc<dyn Observer>) -> Result<Self> {
-        let (key_file, page_key) = (environment.disk.open_file(KEY_FILE)?, key.derive_secret("pages", &()));
+    pub fn open(environment: &Environment, key: &KeyRing, observer: Arc<dyn Observer>) -> Result<Self> {
+        let (key_file, page_key) = (environment.disk.open_file(KEY_FILE)?, key.derive_keys("pages"));
         // This lock covers the creation of the database file.
         key_file.try_lock()?;
-        let request_file = RequestFile::new(environment.clone(), key.derive_secret("request file", &()));
+        let request_file = RequestFile::new(environment.clone(), key.derive_keys("request file"));
         creation::prepare_database(environment, &page_key, &*key_file, &request_file)?;
         let file = environment.disk.open_file(DATABASE_FILE)?;
         file.try_lock()?;
         let file = mirror::attach_database_mirror(environment, file, page_key.clone())?;
         let database = DatabaseHandle::open(file, page_key, environment.entropy.clone())?;
-        let slot_key = key.derive_secret("key file", &());
+        let slot_key = key.derive_keys("key file");
         let key_file = mirror::attach_key_mirror(&*environment.disk, key_file, slot_key.clone())?;
         let key_file = Arc::new(KeyFile::new(key_file, slot_key));
         let run_id = environment.entropy.create_rng().random();

@@ -13,13 +13,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use qpost_protocol::keys::Secret;
 use qpost_runtime::{File, Rng};
 use redb::{BackendError, Database, RepairSession};
 use zeroize::Zeroizing;
 
-use crate::cipher::{OVERHEAD_BYTES, decrypt_bytes, encrypt_bytes};
+use crate::cipher::OVERHEAD_BYTES;
 use crate::error::{ClientError, Result};
+use crate::key_ring::KeyRing;
 
 const PAGE_BYTES: usize = 4096;
 const STORED_PAGE_BYTES: usize = PAGE_BYTES + OVERHEAD_BYTES;
@@ -30,7 +30,7 @@ const VERIFIED_PROGRESS: f64 = 0.6;
 
 /// Opens or creates the database in `file`. Unless `is_writable`, the writes of opening, repairing and closing stay in
 /// memory.
-pub fn open_encrypted_database(file: Arc<dyn File>, key: Secret, rng: Rng, is_writable: bool) -> Result<Database> {
+pub fn open_encrypted_database(file: Arc<dyn File>, key: KeyRing, rng: Rng, is_writable: bool) -> Result<Database> {
     let backend = EncryptedPages::open(file, key, rng, is_writable)?;
     let is_repairing = backend.is_repairing.clone();
     let record_progress = move |session: &mut RepairSession| {
@@ -52,7 +52,7 @@ struct Overlay {
 
 struct EncryptedPages {
     file: Arc<dyn File>,
-    key: Secret,
+    key: KeyRing,
     rng: Mutex<Rng>,
     /// While set, a damaged page reads as zeros, so that its checksum fails. `redb` then discards a one-phase commit,
     /// which only release 0.1.0 wrote, and fails after a two-phase commit.
@@ -79,8 +79,8 @@ pub fn locate_page(index: u64) -> (u64, usize) {
 }
 
 /// Returns whether `stored` is the ciphertext of the page at `offset` in the file.
-pub fn is_authentic_page(key: &Secret, offset: u64, stored: &[u8]) -> bool {
-    decrypt_bytes(key, &offset.div_ceil(STORED_PAGE_BYTES as u64).to_le_bytes(), stored).is_some()
+pub fn is_authentic_page(key: &KeyRing, offset: u64, stored: &[u8]) -> bool {
+    key.decrypt_bytes(&offset.div_ceil(STORED_PAGE_BYTES as u64).to_le_bytes(), stored).is_some()
 }
 
 pub fn count_pages(file: &dyn File) -> io::Result<u64> {
@@ -94,7 +94,7 @@ fn split_range(offset: u64, length: usize) -> (u64, usize, usize) {
 }
 
 impl EncryptedPages {
-    fn open(file: Arc<dyn File>, key: Secret, rng: Rng, is_writable: bool) -> io::Result<Self> {
+    fn open(file: Arc<dyn File>, key: KeyRing, rng: Rng, is_writable: bool) -> io::Result<Self> {
         let page_count = count_pages(&*file)?;
         let overlay = (!is_writable).then(|| Mutex::new(Overlay { page_count, pages: BTreeMap::new() }));
         Ok(Self {
@@ -122,7 +122,7 @@ impl EncryptedPages {
         let (offset, length) = locate_page(index);
         let mut stored = vec![0; length];
         self.file.read_at(offset, &mut stored)?;
-        let mut page = match decrypt_bytes(&self.key, &index.to_le_bytes(), &stored) {
+        let mut page = match self.key.decrypt_bytes(&index.to_le_bytes(), &stored) {
             Some(page) => page,
             None if (is_new || may_be_blank) && stored.iter().all(|&byte| byte == 0) => Zeroizing::default(),
             None if self.is_repairing.load(Ordering::Relaxed) => Zeroizing::default(),
@@ -145,7 +145,7 @@ impl EncryptedPages {
         if rest.iter().any(|&byte| byte != 0) {
             return Err(io::Error::other("the database's header exceeds one sector"));
         }
-        let stored = encrypt_bytes(&self.key, &index.to_le_bytes(), content, &mut self.rng.lock());
+        let stored = self.key.encrypt_bytes(&index.to_le_bytes(), content, &mut self.rng.lock());
         self.file.write_at(offset, &stored)
     }
 }
@@ -200,6 +200,7 @@ impl redb::StorageBackend for EncryptedPages {
 
 #[cfg(test)]
 mod tests {
+    use qpost_protocol::keys::Secret;
     use qpost_runtime::{Disk, MemoryDisk};
     use rand::SeedableRng;
     use redb::StorageBackend;
@@ -211,7 +212,12 @@ mod tests {
         for is_writable in [true, false] {
             let file = MemoryDisk::new().open_file("database").unwrap();
             let open_pages = |is_writable| {
-                EncryptedPages::open(file.clone(), Secret::from_bytes([1; 32]), Rng::seed_from_u64(1), is_writable)
+                EncryptedPages::open(
+                    file.clone(),
+                    Secret::from_bytes([1; 32]).into(),
+                    Rng::seed_from_u64(1),
+                    is_writable,
+                )
             };
             let (stored, page_bytes) = (open_pages(true).unwrap(), PAGE_BYTES as u64);
             stored.set_len(3 * page_bytes).unwrap();

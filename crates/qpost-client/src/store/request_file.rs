@@ -6,15 +6,15 @@
 
 use parking_lot::Mutex;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
-use qpost_protocol::keys::Secret;
 use qpost_runtime::Environment;
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
 use super::SpaceReserve;
 use crate::Identity;
-use crate::cipher::{OVERHEAD_BYTES, decrypt_bytes, encrypt_bytes};
+use crate::cipher::OVERHEAD_BYTES;
 use crate::error::{ClientError, Result, is_disk_full};
+use crate::key_ring::KeyRing;
 use crate::session::RequestState;
 
 pub const REQUEST_FILE: &str = "requests.state";
@@ -27,14 +27,14 @@ const LENGTH_CONTEXT: &[u8] = b"length";
 
 pub struct RequestFile {
     environment: Environment,
-    key: Secret,
+    key: KeyRing,
     /// It keeps a read from overlapping a write.
     lock: Mutex<()>,
 }
 
 impl RequestFile {
-    pub fn new(environment: Environment, key: Secret) -> Self {
-        Self { environment, key, lock: Mutex::default() }
+    pub fn new(environment: Environment, key: impl Into<KeyRing>) -> Self {
+        Self { environment, key: key.into(), lock: Mutex::default() }
     }
 
     /// Returns `None` if the file is absent.
@@ -60,9 +60,9 @@ impl RequestFile {
 
     fn write_halves(&self, state: &RequestState) -> std::io::Result<()> {
         let (_guard, disk, mut rng) = (self.lock.lock(), &self.environment.disk, self.environment.entropy.create_rng());
-        let ciphertext = encrypt_bytes(&self.key, &[], &encode_record(FILE_VERSION, state), &mut rng);
+        let ciphertext = self.key.encrypt_bytes(&[], &encode_record(FILE_VERSION, state), &mut rng);
         let content =
-            [encrypt_bytes(&self.key, LENGTH_CONTEXT, &(ciphertext.len() as u32).to_le_bytes(), &mut rng), ciphertext]
+            [self.key.encrypt_bytes(LENGTH_CONTEXT, &(ciphertext.len() as u32).to_le_bytes(), &mut rng), ciphertext]
                 .concat();
         let stored = disk.read_file(REQUEST_FILE)?.unwrap_or_default();
         let half_length = stored.len() / 2;
@@ -108,12 +108,12 @@ impl RequestFile {
 
     fn decrypt_half(&self, half: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
         let (encrypted_length, rest) = half.split_at_checked(size_of::<u32>() + OVERHEAD_BYTES)?;
-        let (length, rest) = match decrypt_bytes(&self.key, LENGTH_CONTEXT, encrypted_length) {
+        let (length, rest) = match self.key.decrypt_bytes(LENGTH_CONTEXT, encrypted_length) {
             Some(length) => (*length.first_chunk()?, rest),
             // Release 0.2.0 does not encrypt the length.
             None => half.split_first_chunk().map(|(&length, rest)| (length, rest))?,
         };
-        decrypt_bytes(&self.key, &[], rest.get(..u32::from_le_bytes(length) as usize)?)
+        self.key.decrypt_bytes(&[], rest.get(..u32::from_le_bytes(length) as usize)?)
     }
 }
 
@@ -121,6 +121,7 @@ impl RequestFile {
 mod tests {
     use std::sync::Arc;
 
+    use qpost_protocol::keys::Secret;
     use qpost_runtime::{Disk, MemoryDisk};
 
     use super::*;

@@ -199,8 +199,10 @@ fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
     if change_directory_passphrase(directory, &identity, passphrase.as_ref())? {
         print_remark("identity.key had other hard links, which keep the old passphrase, or none.");
     }
-    // Opening the store pads its files. The passphrase has changed even if that fails.
-    let _ = open_client(directory).with_identity(identity).get_status();
+    // Opening the store also pads its files. The passphrase has changed even if that fails.
+    if let Err(error) = open_client(directory).with_identity(identity).reload_identity(passphrase.as_ref()) {
+        print_remark(format!("The store keeps its old key until `qpost client run` next starts: {error}"));
+    }
     print_line(if remove { "Removed the passphrase." } else { "Set the passphrase. Earlier backups keep the old one." })
         .context("the passphrase is changed, but the result cannot be printed")
 }

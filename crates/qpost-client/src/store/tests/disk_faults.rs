@@ -53,8 +53,7 @@ fn a_full_disk_stays_readable_and_accepts_writes_once_it_has_space() {
 fn a_crashed_database_is_readable_without_a_write() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.queue_message(&bob, "text");
-    let (disk, key) =
-        (alice.disk.copy_contents(), alice.client.context.identity.storage_key.derive_secret("pages", &()));
+    let (disk, key) = (alice.disk.copy_contents(), alice.client.context.identity.storage_key.derive_keys("pages"));
     let database =
         pages::open_encrypted_database(disk.open_file(DATABASE_FILE).unwrap(), key, Rng::seed_from_u64(1), false)
             .unwrap();
@@ -74,7 +73,7 @@ fn a_crashed_database_is_readable_without_a_write() {
 
 #[test]
 fn a_power_loss_before_any_sync_of_a_commit_keeps_a_whole_commit() {
-    let key = Secret::from_bytes([1; 32]);
+    let key = KeyRing::from(Secret::from_bytes([1; 32]));
     let open_store = |disk: &MemoryDisk| Store::open(&create_environment(disk, 7), &key, Arc::new(())).unwrap();
     let write_values = |store: &Store, value: u32| {
         store.update(|records| (0..500).try_for_each(|index| records.insert(SLOT_COUNT, (index, 0, 0), &value)))
@@ -82,8 +81,7 @@ fn a_power_loss_before_any_sync_of_a_commit_keeps_a_whole_commit() {
     for seed in 0..384 {
         let disk = MemoryDisk::new();
         let file = FaultyFile::open_database(&disk);
-        let database =
-            DatabaseHandle::open(file.clone(), key.derive_secret("pages", &()), Entropy::from_seed(seed)).unwrap();
+        let database = DatabaseHandle::open(file.clone(), key.derive_keys("pages"), Entropy::from_seed(seed)).unwrap();
         let store = Store { database, ..open_store(&MemoryDisk::new()) };
         (1..=3).for_each(|value| write_values(&store, value).unwrap());
         file.fail_syncs(seed as usize % 3, usize::MAX);

@@ -181,7 +181,7 @@ impl File for FaultyFile {
 fn open_faulty_store(party: &Party) -> (Store, Arc<FaultyFile>) {
     let (key, file) =
         (&party.client.context.identity.storage_key, FaultyFile::open_database(&party.disk.copy_contents()));
-    let database = DatabaseHandle::open(file.clone(), key.derive_secret("pages", &()), Entropy::from_seed(1)).unwrap();
+    let database = DatabaseHandle::open(file.clone(), key.derive_keys("pages"), Entropy::from_seed(1)).unwrap();
     let store = Store::open(&create_environment(&party.disk.copy_contents(), 7), key, Arc::new(())).unwrap();
     (Store { database, ..store }, file)
 }

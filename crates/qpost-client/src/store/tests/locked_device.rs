@@ -42,7 +42,6 @@ fn file_lengths_do_not_depend_on_the_name_or_the_mailbox_count() {
 }
 
 #[test]
-#[should_panic(expected = "the old identity opens later mail")]
 fn identity_from_before_a_passphrase_change_opens_no_later_mail() {
     let [alice, bob] = [0, 1].map(Party::create);
     let (context, old_identity) = (&alice.client.context, alice.disk.read_file(IDENTITY_FILE).unwrap().unwrap());
@@ -63,4 +62,30 @@ fn opening_erases_a_temporary_copy_of_the_identity() {
     let identity = Identity::unlock(&environment, Passphrase::refuse_request).unwrap();
     Client::open_unlocked(environment, Arc::new(identity), Arc::new(())).unwrap();
     assert!(!temporary_path.exists());
+}
+
+#[test]
+fn old_identity_opens_no_key_of_a_text_and_the_new_one_opens_all_mail() {
+    let [alice, bob] = [0, 1].map(Party::create);
+    alice.queue_message(&bob, "earlier");
+    let context = &alice.client.context;
+    let [old_identity, other_process] =
+        [(); 2].map(|()| Identity::unlock(&context.environment, Passphrase::refuse_request).unwrap());
+    let count_readable_keys = || {
+        let key_file =
+            KeyFile::new(alice.disk.open_file(KEY_FILE).unwrap(), old_identity.storage_key.derive_keys("key file"));
+        let slots = context.store.read(|records| records.list_key_generations()).unwrap();
+        slots.into_iter().filter(|&(slot, _)| key_file.read_key(slot).is_ok()).count()
+    };
+    assert!(count_readable_keys() > 0);
+    for _ in 0..2 {
+        change_passphrase(&context.environment, &other_process, None).unwrap();
+        alice.queue_message(&bob, "before the reload");
+        run_call(alice.client.reload_identity(None));
+        assert_eq!(count_readable_keys(), 0);
+        alice.queue_message(&bob, "later");
+    }
+    // This would drop the keys of the store.
+    assert!(change_passphrase(&context.environment, &old_identity, None).is_err());
+    assert_eq!(run_call(Party::open(alice.disk.copy_contents(), 7).client.list_outbox()).len(), 5);
 }

@@ -15,6 +15,7 @@ mod scale;
 
 use futures::executor::block_on;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::keys::Secret;
 use qpost_runtime::{Entropy, MemoryDisk};
 use rand::SeedableRng;
 
