@@ -21,7 +21,7 @@ use crate::client::Context;
 
 /// The key holders that are asked for one page at most. A fifth of all are a majority of these with a probability
 /// below 4e-5.
-const SAMPLE_SIZE: usize = 32;
+pub const SAMPLE_SIZE: usize = 32;
 /// The age in rounds of the latest check at which a sample is asked, and that at which mail is held.
 pub const RENEWED_CHECK_ROUNDS: u64 = 4;
 pub const MAX_CHECK_ROUNDS: u64 = 6;
@@ -35,6 +35,11 @@ pub fn has_recent_check(session: &Session, view: &View, max_rounds: u64) -> bool
 
 fn count_sample_majority(view: &View) -> usize {
     view.epoch.holders.len().min(SAMPLE_SIZE) / 2 + 1
+}
+
+/// Returns the number of sampled key holders that includes an honest one.
+pub fn count_confirming_senders(view: &View) -> usize {
+    count_sample_majority(view).min(view.epoch.threshold + 1)
 }
 
 /// Asks a sample of key holders for the revocations after the first `known_count`, and returns the highest total that one
@@ -70,7 +75,7 @@ pub async fn download_revocations(
 ) -> bool {
     let admitted: Arc<BTreeSet<_>> = Arc::new(admissions.iter().map(|client| (&client.grant.value).into()).collect());
     let majority_count = count_sample_majority(view);
-    let min_sender_count = majority_count.min(view.epoch.threshold + 1);
+    let min_sender_count = count_confirming_senders(view);
     for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
         if revoked.len() >= target_count {
             break;

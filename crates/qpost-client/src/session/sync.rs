@@ -1,6 +1,6 @@
 //! Downloads of the epoch and the directory, whenever the public status shows that they have changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -20,7 +20,10 @@ use tokio::time::Instant;
 use super::acknowledgements::{find_clock_error, find_majority_offset, get_clock_quorum};
 use super::connection::Backoff;
 use super::query::{MAX_CANDIDATES, ServerQuery};
-use super::revocations::{RENEWED_CHECK_ROUNDS, download_revocations, has_recent_check, query_revoked_count};
+use super::revocations::{
+    RENEWED_CHECK_ROUNDS, SAMPLE_SIZE, count_confirming_senders, download_revocations, has_recent_check,
+    query_revoked_count,
+};
 use super::view::{View, verify_proof};
 use super::{ProblemSource, Session};
 use crate::client::Context;
@@ -369,6 +372,9 @@ impl Synchronizer<'_> {
         while length < status.directory_length.min(capacity)
             && let Some(mut page) = self.download_page(view, length as usize).await
         {
+            if !self.replace_discarded_admissions(view, length, &page).await? {
+                break;
+            }
             length = status.directory_length.min(length + page.len() as u32);
             let mut known_ids = context.run_blocking(Context::open_directory).await?.list_ids();
             page.retain(|admission| known_ids.insert(admission.get_id()));
@@ -393,6 +399,45 @@ impl Synchronizer<'_> {
                 .await?;
         }
         Ok(Some(checked_count))
+    }
+
+    /// Replaces the stored admissions whose identifiers have joined with other keys after a restart discarded them. `page`
+    /// starts at the ledger's `start_index`. Returns false if too few key holders confirm a replacement.
+    async fn replace_discarded_admissions(
+        &self,
+        view: &View,
+        start_index: u32,
+        page: &[ClientAdmission],
+    ) -> Result<bool> {
+        let read_directory = |context: &Context| -> Result<_> {
+            let directory = context.open_directory()?;
+            Ok((directory.read_admissions()?, directory.get_revoked().clone()))
+        };
+        let (mut admissions, revoked) = self.session.context.run_blocking(read_directory).await?;
+        let new_admissions = BTreeMap::from_iter(page.iter().map(|admission| (admission.get_id(), admission)));
+        let mut replacements = Vec::new();
+        for admission in &mut admissions {
+            if let Some(&new) = new_admissions.get(&admission.get_id()).filter(|&&new| new != admission) {
+                admission.clone_from(new);
+                replacements.push(new);
+            }
+        }
+        if replacements.is_empty() {
+            return Ok(true);
+        }
+        // Whoever has a used invitation can sign other keys, so one server's page proves nothing.
+        let request = Request::GetDirectory { start_index };
+        let mut query = ServerQuery::with_sample_size(self.session, view, SAMPLE_SIZE, &request);
+        let mut sender_count = 0;
+        while sender_count < count_confirming_senders(view) {
+            let Some(exchange) = query.receive_response().await else { return Ok(false) };
+            if let Response::Directory { admissions, .. } = exchange.response {
+                sender_count += usize::from(replacements.iter().all(|&new| admissions.contains(new)));
+            }
+        }
+        let replace_directory =
+            move |context: &Context| Directory::replace(&context.get_download_environment(), &admissions, revoked);
+        self.session.context.run_blocking(replace_directory).await.map(|()| true)
     }
 
     /// Downloads revocations until `revoked` has `target_count`, and adds them to the directory. Returns whether no server

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use qpost_protocol::Digest;
 use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::index::TagKey;
 
 use crate::directory::{Contact, Directory};
@@ -14,14 +16,17 @@ use crate::mailboxes::find_claimed_owner;
 #[derive(Default)]
 pub struct TagKeys {
     keys: Vec<TagKey>,
+    /// Of the admissions. A restart can replace one.
+    digest: Digest,
 }
 
 impl TagKeys {
     /// Returns the keys of all senders in `directory`. Their admissions are not verified, because a
     /// false one only adds a key that matches nothing, or matches cells that fail authentication.
     pub fn derive_keys(&mut self, secret: &MessageSecret, directory: &Directory) -> Result<&[TagKey]> {
-        if self.keys.len() != directory.get_length() {
-            let admissions = directory.read_admissions()?;
+        let admissions = directory.read_admissions()?;
+        let digest = hash_value("tag key admissions", &admissions);
+        if std::mem::replace(&mut self.digest, digest) != digest {
             let message_keys = BTreeMap::from_iter(
                 admissions.iter().map(|admission| (admission.get_id(), admission.keys.value.message_key)),
             );

@@ -58,7 +58,7 @@ impl Peer {
     /// Returns whether no cell at all may be sent to the peer.
     pub fn is_held(&self, directory: &Directory) -> Result<bool> {
         Ok(self.state.is_blocked
-            || directory.get_revoked().contains(self.contact.id)
+            || directory.is_revoked(&self.contact)?
             || directory.list_namesakes(&self.contact)?.iter().any(|other| other.id > self.contact.id))
     }
 

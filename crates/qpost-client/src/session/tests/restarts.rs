@@ -1,6 +1,7 @@
 //! Restarts of the network that lose rows.
 
 use qpost_field::Fp;
+use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
 
@@ -102,4 +103,50 @@ fn every_mailbox_joins_again_after_a_restart_has_discarded_its_admission() {
         network.run_rounds(4.0);
         assert_eq!(network.servers.lock().directory.len(), 5, "is_client_restarted is {is_client_restarted}");
     }
+}
+
+/// Client 1 joins, a restart discards that, and client 1 joins again on a new device, which is host 2.
+fn replace_discarded_device(network: &mut Network) {
+    network.simulation.crash_host(network.clients[1].host);
+    network.run_rounds(2.0);
+    network.servers.lock().directory.truncate(1);
+    network.servers.lock().root_position = ChainPosition::from_restart_stage(9);
+    network.start_epoch();
+    network.run_rounds(2.0);
+    network.start_client(|environment| create_client(environment, 1));
+    network.run_rounds(4.0);
+}
+
+#[test]
+fn keys_that_a_restart_has_discarded_are_replaced_in_the_directory() {
+    let mut network = Network::new(2);
+    network.run_rounds(3.0);
+    replace_discarded_device(&mut network);
+    network.queue_message(0, 1, "question");
+    network.queue_message(2, 0, "answer");
+    network.run_rounds(6.0);
+    assert_eq!([network.list_texts(2), network.list_texts(0)], [["question"], ["answer"]]);
+}
+
+#[test]
+fn contact_whose_pinned_key_a_restart_has_discarded_counts_as_revoked() {
+    let mut network = Network::new(2);
+    network.accept_contact(0, 1);
+    network.run_rounds(3.0);
+    replace_discarded_device(&mut network);
+    let result = network.call_client(0, async |client| client.queue_message("client1", "text").await);
+    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))));
+    assert!(network.call_client(0, Client::list_notices).unwrap()[0].is_revoked);
+}
+
+#[test]
+#[should_panic(expected = "the new device's message is unread")]
+fn new_device_is_read_although_its_discarded_key_is_pinned() {
+    let mut network = Network::new(2);
+    network.accept_contact(0, 1);
+    network.run_rounds(3.0);
+    replace_discarded_device(&mut network);
+    network.queue_message(2, 0, "text");
+    network.run_rounds(6.0);
+    assert!(!network.list_texts(0).is_empty(), "the new device's message is unread");
 }

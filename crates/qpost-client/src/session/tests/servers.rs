@@ -113,6 +113,8 @@ pub struct Servers {
     /// The row of the latest reset of the mailboxes.
     pub mailbox_first_row: u64,
     pub restarts: RestartLog,
+    /// The position of the chain's root, which a restart advances.
+    pub root_position: ChainPosition,
     /// The probability that a response is replaced by a mutation that still decodes.
     pub mutation_probability: f64,
     /// The submission and the recipient of each published cell.
@@ -169,8 +171,12 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
 
 /// Returns a proof of `epoch` that the first `signer_count` founders have signed in `round`.
 pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof {
+    prove_epoch_at(ChainPosition::default(), epoch, round, signer_count)
+}
+
+fn prove_epoch_at(position: ChainPosition, epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof {
     let keys = (0..SERVER_COUNT).map(|id| get_seed(id).get_signing_key().get_verifying_key()).collect();
-    let signers = SignerSet { position: ChainPosition::default(), threshold: 2, keys };
+    let signers = SignerSet { position, threshold: 2, keys };
     let (height, epoch_digest) = (epoch.number + round, epoch.compute_digest());
     let statement = EpochStatement { height, round, epoch_digest, state_digest: [0; 32], successor_digest: None };
     let message = signers.compute_message(get_network(), &statement);
@@ -206,6 +212,7 @@ impl Servers {
             listener_count: SERVER_COUNT,
             mailbox_first_row: 0,
             restarts: RestartLog::default(),
+            root_position: ChainPosition::default(),
             epochs,
             directory,
             revoked,
@@ -329,7 +336,10 @@ impl Servers {
             }
             Request::GetEpoch { .. } => {
                 let round = self.statement_round.unwrap_or(self.get_parameters().get_round_at(unix_millis));
-                Response::Epoch { proof: Box::new(prove_epoch(&self.epochs[status.epoch as usize], round, 7)), status }
+                Response::Epoch {
+                    proof: Box::new(prove_epoch_at(self.root_position, &self.epochs[status.epoch as usize], round, 7)),
+                    status,
+                }
             }
             Request::GetStatus { round } => Response::Status { round, status: self.forged_status.unwrap_or(status) },
             Request::GetDirectory { start_index } => {
