@@ -39,6 +39,8 @@ const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
 const MAX_STORAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A download of the directory is stored after this many admissions (1.1 MB), so that short sessions complete it.
 const MAX_UNSTORED_ADMISSIONS: usize = 4096;
+/// The fraction of a round from which a starting client checks the revocations before it has its committee's status.
+const LATE_START_TIME: f64 = 0.4;
 
 /// An accepted epoch, without its key holders, once the threshold has fallen below the bound of the invitation. It
 /// replaces that bound if [`EPOCH_FILE`] is lost.
@@ -128,7 +130,14 @@ async fn follow_statuses(
         }
         if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
             let checked_count = synchronizer.check_directory(&view, status).await?;
-            if checked_count >= status.revoked_count && !has_recent_check(session, &view, RENEWED_CHECK_ROUNDS) {
+            // The check is as late as possible: after the committee's status, unless that leaves too little time.
+            let (parameters, unix_millis) = (view.get_parameters(), session.get_network_clock().get_unix_millis());
+            let is_late =
+                unix_millis >= parameters.get_round_time(parameters.get_round_at(unix_millis), LATE_START_TIME);
+            if (agreed_status.is_some() || is_late)
+                && checked_count >= status.revoked_count
+                && !has_recent_check(session, &view, RENEWED_CHECK_ROUNDS)
+            {
                 synchronizer.check_revocations(&view, status, checked_count).await?;
             }
         }
