@@ -23,12 +23,14 @@ use super::{
     open_environment, open_identity_environment, open_private_file,
 };
 use crate::error::{ClientError, Result, is_disk_full};
-use crate::store::{enable_mirrors, enable_reserve};
+use crate::store::{enable_mirrors, enable_reserve, has_file};
 use crate::{Client, Identity, Passphrase, PassphraseSource};
 
 /// The time that requests in progress get to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An empty file that exists from the start of a run with a proxy until the store has that proxy.
+const PENDING_PROXY_FILE: &str = "pending-proxy";
 
 /// The settings of [`run_daemon`].
 #[derive(Default)]
@@ -69,6 +71,9 @@ pub async fn run_daemon(
     if !is_acquired(daemon_lock.try_lock())? {
         return Err(ClientError::AlreadyRunning);
     }
+    // An empty file needs no block. If even that fails, a start that is stopped before it has stored the proxy fails.
+    let marker_result =
+        socks5_address.as_ref().map_or(Ok(()), |_| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
     let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
     let _store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
@@ -81,7 +86,7 @@ pub async fn run_daemon(
     let client = tokio::select! {
         biased;
         client = retry_while_disk_is_full(|| ready(open_client())) => client?,
-        () = &mut shutdown => return Ok(()),
+        () = &mut shutdown => return Ok(marker_result?),
     };
     let store_proxy = || client.set_proxy_address(socks5_address.clone());
     // A shutdown ends only the retries.
@@ -94,8 +99,14 @@ pub async fn run_daemon(
         tokio::select! {
             biased;
             result = retry_while_disk_is_full(store_proxy) => result?,
-            () = &mut shutdown => return Ok(()),
+            () = &mut shutdown => return Ok(marker_result?),
         }
+    }
+    if has_file(&*environment.disk, PENDING_PROXY_FILE)? {
+        if socks5_address.is_none() && !removes_proxy {
+            return Err(ClientError::UnknownProxy);
+        }
+        environment.disk.remove_file(PENDING_PROXY_FILE)?;
     }
     client.check_proxy_setting().await?;
 
