@@ -23,7 +23,7 @@ use super::{
     open_environment, open_identity_environment, open_private_file,
 };
 use crate::error::{ClientError, Result, is_disk_full};
-use crate::store::{enable_mirrors, enable_reserve, has_file};
+use crate::store::{enable_mirrors, enable_reserve, has_file, remove_empty_mirrors};
 use crate::{Client, Identity, Passphrase, PassphraseSource};
 
 /// The time that requests in progress get to finish at shutdown.
@@ -85,7 +85,7 @@ pub async fn run_daemon(
     };
     let client = tokio::select! {
         biased;
-        client = retry_while_disk_is_full(|| ready(open_client())) => client?,
+        client = retry_while_disk_is_full(|| ready(open_client().inspect_err(|_| _ = remove_empty_mirrors(&*environment.disk)))) => client?,
         () = &mut shutdown => return Ok(marker_result?),
     };
     let store_proxy = || client.set_proxy_address(socks5_address.clone());

@@ -282,3 +282,13 @@ fn start_that_is_stopped_before_it_stores_its_proxy_prevents_a_direct_connection
     run_briefly(DaemonOptions { removes_proxy: true, ..DaemonOptions::default() }).unwrap();
     run_briefly(DaemonOptions::default()).unwrap();
 }
+
+#[test]
+fn failed_first_start_on_a_damaged_store_leaves_no_empty_mirror() {
+    let directory = create_directory();
+    LocalClient::new(directory.path()).get_status().unwrap();
+    std::fs::write(directory.path().join("messages.redb"), [7; 20_000]).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    assert!(runtime.block_on(run_daemon(directory.path(), DaemonOptions::default(), async {})).is_err());
+    assert!(!directory.path().join("messages.redb.mirror").exists(), "an empty mirror remains");
+}

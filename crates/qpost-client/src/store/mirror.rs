@@ -10,7 +10,7 @@ use qpost_runtime::{Disk, Environment, File};
 use redb::{ReadableDatabase, ReadableTable};
 
 use super::pages::{count_pages, is_authentic_page, locate_page, open_encrypted_database};
-use super::{RECORDS, has_file};
+use super::{DATABASE_FILE, KEY_FILE, RECORDS, has_file};
 use crate::error::{ClientError, Result};
 use crate::key_ring::KeyRing;
 
@@ -21,6 +21,17 @@ const COPY_BYTES: usize = 64 << 10;
 /// Makes every later opening of the store on `disk` maintain the mirrors.
 pub fn enable_mirrors(disk: &dyn Disk) -> io::Result<()> {
     [DATABASE_MIRROR_FILE, KEY_MIRROR_FILE].into_iter().try_for_each(|name| disk.open_file(name).map(drop))
+}
+
+/// Removes the mirrors that a failed opening has left empty, because a user could copy one over the store.
+pub fn remove_empty_mirrors(disk: &dyn Disk) -> io::Result<()> {
+    for (name, mirror_name) in [(DATABASE_FILE, DATABASE_MIRROR_FILE), (KEY_FILE, KEY_MIRROR_FILE)] {
+        let has_content = |name| Ok::<_, io::Error>(has_file(disk, name)? && disk.open_file(name)?.get_length()? > 0);
+        if has_content(name)? && !has_content(mirror_name)? {
+            disk.remove_file(mirror_name)?;
+        }
+    }
+    Ok(())
 }
 
 /// Empties the mirrors of a store that has been removed.
@@ -81,8 +92,10 @@ pub fn attach_key_mirror(disk: &dyn Disk, primary: Arc<dyn File>, key: KeyRing) 
     // If this fails, reads use the mirror.
     let _ = copy_range(&*file.mirror, &*file.primary, primary_length..mirror_length);
     let result = copy_range(&*file.primary, &*file.mirror, mirror_length..primary_length);
-    // A mirror that holds any key must receive every erasure.
-    Ok(if result.is_err() && file.mirror.get_length()? == 0 { file.primary } else { Arc::new(file) })
+    // A user could copy an incomplete mirror over the key file. One that remains must receive every erasure.
+    let is_removed = result.is_err() && mirror_length == 0 && disk.erase_file(KEY_MIRROR_FILE).is_ok();
+    let is_empty = is_removed || (result.is_err() && file.mirror.get_length()? == 0);
+    Ok(if is_empty { file.primary } else { Arc::new(file) })
 }
 
 /// Two files that get the same writes. Each read must cover exactly one ciphertext.

@@ -41,7 +41,7 @@ use serde::de::DeserializeOwned;
 pub use creation::{NEW_CLIENT_FILE, has_file};
 pub use export::ExportedRecord;
 pub use key_file::KEY_FILE;
-pub use mirror::enable_mirrors;
+pub use mirror::{enable_mirrors, remove_empty_mirrors};
 pub use receiving::DeferredCell;
 pub use reserve::{SpaceReserve, enable_reserve};
 pub use sending::{Counters, SubmittedPayload};

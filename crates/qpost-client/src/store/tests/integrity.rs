@@ -383,3 +383,16 @@ fn mirror_that_is_enabled_after_damage_has_every_intact_page() {
         assert!(mirror == disk.read_file(DATABASE_FILE).unwrap(), "offset is {offset}");
     }
 }
+
+#[test]
+fn first_opening_on_a_full_disk_leaves_no_incomplete_key_mirror() {
+    let alice = create_conversation().0;
+    for free_bytes in [0, 4096] {
+        let disk = alice.disk.copy_contents();
+        enable_mirrors(&disk).unwrap();
+        disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+        assert_eq!(Party::open(disk.clone(), 7).list_texts(), ["kept"]);
+        let [mirror, keys] = [&format!("{KEY_FILE}.mirror"), KEY_FILE].map(|name| disk.read_file(name).unwrap());
+        assert!(mirror.is_none() || mirror == keys, "the mirror is incomplete, free_bytes is {free_bytes}");
+    }
+}
