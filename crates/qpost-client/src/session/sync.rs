@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qpost_net::discover_endpoint;
-use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Epoch, ThresholdBound};
 use qpost_protocol::wire::{PublicStatus, Request, Response};
+use qpost_protocol::{ClientId, ClientSet};
 use qpost_runtime::Environment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ const LATE_START_TIME: f64 = 0.4;
 const THRESHOLD_FILE: &str = "threshold.bin";
 /// The generation of a restarted network, and how many of its admissions and revocations the client has downloaded.
 const RESTART_FILE: &str = "restart.bin";
+/// The identifier and the new message key of each confirmed replacement of a discarded admission.
+const REPLACEMENT_FILE: &str = "replaced-keys.bin";
 
 /// The content of [`EPOCH_FILE`].
 #[derive(Serialize, Deserialize)]
@@ -444,8 +446,13 @@ impl Synchronizer<'_> {
                 sender_count += usize::from(replacements.iter().all(|&new| admissions.contains(new)));
             }
         }
-        let replace_directory =
-            move |context: &Context| Directory::replace(&context.get_download_environment(), &admissions, revoked);
+        let new_keys = Vec::from_iter(replacements.iter().map(|new| (new.get_id(), new.keys.value.message_key)));
+        let replace_directory = move |context: &Context| {
+            let (environment, mut keys) = (&context.get_download_environment(), read_replaced_keys(context)?);
+            keys.extend(new_keys);
+            write_record_file(environment, REPLACEMENT_FILE, &keys)?;
+            Directory::replace(environment, &admissions, revoked)
+        };
         self.session.context.run_blocking(replace_directory).await.map(|()| true)
     }
 
@@ -527,6 +534,11 @@ fn read_replaceable_record<T: DeserializeOwned>(environment: &Environment, name:
         Err(ClientError::Damaged { .. }) => Ok(None),
         result => result,
     }
+}
+
+/// Returns the content of [`REPLACEMENT_FILE`]. Without it, a contact whose pinned key was replaced counts as revoked.
+pub fn read_replaced_keys(context: &Context) -> Result<BTreeMap<ClientId, [u8; 32]>> {
+    Ok(read_replaceable_record(&context.get_download_environment(), REPLACEMENT_FILE)?.unwrap_or_default())
 }
 
 fn read_bootstrap(context: &Context) -> Result<Vec<Endpoint>> {

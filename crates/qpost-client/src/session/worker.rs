@@ -17,6 +17,7 @@ use super::builder::Fetch;
 use super::content::{FetchPlan, Mail, PollChoice};
 use super::prepared_rounds::PreparedRounds;
 use super::reader::Reader;
+use super::sync::read_replaced_keys;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::CellResult;
@@ -246,6 +247,9 @@ impl Worker {
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
         let directory = context.open_directory()?;
+        for (id, message_key) in read_replaced_keys(context)? {
+            records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
+        }
         let client_count = directory.get_length().max(self.reader.get_directory_length());
         // Only the first mailbox sends cells without a text, so that receipts stay sparse.
         let contacts = if client == self.secret.get_id() { records.load_slot_owners()? } else { Vec::new() };

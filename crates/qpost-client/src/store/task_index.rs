@@ -30,6 +30,9 @@ pub struct PeerState {
     pub last_turn: u64,
     /// The messages that have been removed from the timeline.
     pub deleted_count: u64,
+    /// Whether the pinned key has been replaced since the latest approval. It has its own record.
+    #[serde(skip)]
+    pub has_changed_key: bool,
 }
 
 /// Work that a conversation can have, ordered by a due value.
@@ -58,6 +61,7 @@ impl Peer {
     /// Returns whether no cell at all may be sent to the peer.
     pub fn is_held(&self, directory: &Directory) -> Result<bool> {
         Ok(self.state.is_blocked
+            || self.state.has_changed_key
             || directory.is_revoked(&self.contact)?
             || directory.list_namesakes(&self.contact)?.iter().any(|other| other.id > self.contact.id))
     }
@@ -103,7 +107,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// A store of release 0.1.0 has approvals, but no states.
     pub(super) fn get_peer_state(&self, id: ClientId) -> Result<PeerState> {
         match self.get(PEER_STATES, (id.0.into(), 0, 0))? {
-            Some(state) => Ok(state),
+            Some(state) => Ok(PeerState { has_changed_key: self.has_changed_key(id)?, ..state }),
             None => Ok(PeerState { is_approved: self.find_approval(id)?.is_some(), ..PeerState::default() }),
         }
     }

@@ -129,24 +129,37 @@ fn keys_that_a_restart_has_discarded_are_replaced_in_the_directory() {
 }
 
 #[test]
-fn contact_whose_pinned_key_a_restart_has_discarded_counts_as_revoked() {
+fn replacement_of_a_pinned_key_is_a_key_change() {
     let mut network = Network::new(2);
     network.accept_contact(0, 1);
-    network.run_rounds(3.0);
+    network.queue_message(0, 1, "to the old device");
+    network.queue_message(1, 0, "from the old device");
+    network.run_rounds(5.0);
     replace_discarded_device(&mut network);
     let result = network.call_client(0, async |client| client.queue_message("client1", "text").await);
-    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))));
-    assert!(network.call_client(0, Client::list_notices).unwrap()[0].is_revoked);
+    assert!(matches!(result, Err(ClientError::KeyChanged(_))), "the key change is not reported");
+    assert_eq!(network.call_client(0, Client::list_notices).unwrap()[0].trust, crate::Trust::Changed);
+    let cell_count = network.servers.lock().list_cell_rounds(0, 1).len();
+    network.queue_message(2, 0, "from the new device");
+    network.run_rounds(8.0);
+    assert_eq!(network.list_texts(0), ["from the old device", "from the new device"]);
+    assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), cell_count);
+    network.accept_contact(0, 1);
+    network.queue_message(0, 1, "to the new device");
+    network.run_rounds(8.0);
+    let inbox = network.call_client(2, async |client| client.list_inbox(0).await).unwrap();
+    assert_eq!(inbox.last().map(|message| &*message.text), Some("to the new device"));
 }
 
 #[test]
-#[should_panic(expected = "the new device's message is unread")]
-fn new_device_is_read_although_its_discarded_key_is_pinned() {
+fn contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key() {
     let mut network = Network::new(2);
     network.accept_contact(0, 1);
-    network.run_rounds(3.0);
-    replace_discarded_device(&mut network);
-    network.queue_message(2, 0, "text");
-    network.run_rounds(6.0);
-    assert!(!network.list_texts(0).is_empty(), "the new device's message is unread");
+    network.run_rounds(2.0);
+    let admissions = [network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
+    let disk = network.simulation.get_environment(network.clients[0].host).disk;
+    disk.replace_file(DIRECTORY_FILE, &encode_directory(&admissions)).unwrap();
+    network.run_rounds(2.0);
+    let result = network.call_client(0, async |client| client.queue_message("client1", "text").await);
+    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "mail is sent to the discarded key");
 }
