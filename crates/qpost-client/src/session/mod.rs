@@ -241,7 +241,7 @@ async fn run_request_writer(session: &Session, mut states: watch::Receiver<Optio
 }
 
 async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let (start_unix_millis, own_context) = (context.store.get_corrected_clock().get_unix_millis(), context.clone());
+    let (local_start_millis, own_context) = (context.environment.clock.get_unix_millis(), context.clone());
     let sessions = &context.run_blocking(move |_| create_sessions(&own_context)).await?;
     // Each round adds a bounded number of jobs, and waits until all earlier ones are done.
     let (builder_sender, mut builder_receiver) = mpsc::unbounded_channel();
@@ -282,7 +282,7 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
         let run_mailbox = |session: &Arc<Session>| {
             rounds::run_rounds(
                 session.clone(),
-                start_unix_millis,
+                local_start_millis,
                 view_receiver.clone(),
                 status_sender.clone(),
                 builder_sender.clone(),

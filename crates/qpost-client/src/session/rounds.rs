@@ -102,7 +102,7 @@ struct RoundLoop {
 /// Waits for the first epoch, and then takes part in every round.
 pub async fn run_rounds(
     session: Arc<Session>,
-    start_unix_millis: u64,
+    local_start_millis: u64,
     mut views: watch::Receiver<Option<Arc<View>>>,
     statuses: watch::Sender<Option<PublicStatus>>,
     builder_jobs: mpsc::UnboundedSender<BuilderJob>,
@@ -110,9 +110,11 @@ pub async fn run_rounds(
 ) {
     let Some(view) = views.wait_for(Option::is_some).await.ok().and_then(|view| view.clone()) else { return };
     let parameters = view.get_parameters();
+    tokio::time::sleep(parameters.get_round_duration().mul_f64(ClientTimeline::STARTUP_DELAY)).await;
+    // The stored offset can be stale, and is corrected by now.
+    let start_unix_millis = local_start_millis.saturating_add_signed(session.get_clock_offset());
     let first_round = parameters.get_round_at(start_unix_millis.saturating_add(parameters.round_millis / 2));
     let meter = TrafficMeter { round: first_round, ..TrafficMeter::default() };
-    tokio::time::sleep(parameters.get_round_duration().mul_f64(ClientTimeline::STARTUP_DELAY)).await;
     let (delivery_sender, deliveries) = mpsc::channel(DELIVERY_QUEUE_LENGTH);
     let (members, choice, acknowledgements, gateways) = Default::default();
     let mut round_loop = RoundLoop {
@@ -679,7 +681,7 @@ impl RoundLoop {
         }
         // The meter starts one round ahead if the client started late in a round. More is a clock correction.
         if self.meter.round > current_round + 1 {
-            self.meter = TrafficMeter { round: current_round + 1, start_totals: totals, ..TrafficMeter::default() };
+            self.meter = TrafficMeter { round: current_round, start_totals: totals, ..TrafficMeter::default() };
         }
     }
 }
