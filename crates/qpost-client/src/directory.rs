@@ -207,6 +207,13 @@ impl Directory {
         &self.index.revoked
     }
 
+    /// Returns whether `contact` is revoked, or its identifier has joined with another key after a restart discarded it.
+    pub fn is_revoked(&self, contact: &Contact) -> Result<bool> {
+        let has_other_key = |admission: &ClientAdmission| admission.keys.value.message_key != contact.message_key;
+        Ok(self.index.revoked.contains(contact.id)
+            || !self.list_contacts(|entry| entry.id == contact.id, has_other_key)?.is_empty())
+    }
+
     /// Returns every admission, unverified.
     pub fn read_admissions(&self) -> Result<Vec<ClientAdmission>> {
         self.index.entries.iter().map(|entry| self.read_admission(entry)).collect()

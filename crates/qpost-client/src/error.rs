@@ -49,8 +49,9 @@ pub enum ClientError {
     MismatchedKeyFile,
     /// The store may have lost the proxy that the user has set.
     #[error(
-        "this client was restored or has lost its store, so it cannot tell whether you use a proxy; run it once with \
-         --socks5 ADDRESS, or with --no-proxy to let the servers see this device's IP address"
+        "this client was restored, has lost its store or was stopped during a start, so it cannot tell whether you \
+         use a proxy; run it once with --socks5 ADDRESS, or with --no-proxy to let the servers see this \
+         device's IP address"
     )]
     UnknownProxy,
     /// A commit has failed after it may have become durable.

@@ -64,7 +64,6 @@ fn clock_steps_keep_the_promises_about_mail() {
 }
 
 #[test]
-#[should_panic(expected = "UniformTraffic")]
 fn client_skips_no_round_after_that_of_a_clock_step() {
     assert_promises(Scenario::ClockSteps, 0..6);
 }

@@ -125,9 +125,10 @@ impl<'a> Contacts<'a> {
             Some(approval) if approval.is_verified => Trust::Verified,
             Some(_) => Trust::Accepted,
             None if has_known_namesake && replacement_id.is_none() => Trust::Changed,
+            None if store.read(|records| records.has_changed_key(id))? => Trust::Changed,
             None => Trust::Unverified,
         };
-        let is_revoked = self.directory.get_revoked().contains(id);
+        let is_revoked = self.directory.is_revoked(contact)?;
         let flags = store.read(|records| records.get_peer_flags(id))?;
         Ok(ContactCard {
             id,

@@ -5,15 +5,17 @@ use redb::ReadableTable;
 
 use super::task_index::PeerState;
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, COUNTERS, INBOX, PEER_STATES, PEERS, RawKey, Records, TIMELINE, Table, Transaction};
+use super::{ALL_KEYS, COUNTERS, INBOX, PEER_STATES, PEERS, RATCHETS, RawKey, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
 use crate::directory::Contact;
-use crate::error::Result;
+use crate::error::{ClientError, Result};
 
 /// By peer. Each has a record in [`PEERS`], which pins the approved key.
 const APPROVALS: Table<KeyApproval> = Table::new(63);
 /// By blocked peer: the inbox index of the first message that arrived during the block.
 const FIRST_HIDDEN_INDICES: Table<u64> = Table::new(24);
+/// By peer whose pinned key has been replaced, until the next approval.
+const CHANGED_KEYS: Table<()> = Table::new(91);
 
 /// What a [`crate::ContactCard`] shows of a conversation.
 #[derive(Default)]
@@ -42,6 +44,10 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         Ok(PeerFlags { is_accepted, is_blocked, has_answered: peer.state.has_answered, has_unreadable_mail })
     }
 
+    pub fn has_changed_key(&self, id: ClientId) -> Result<bool> {
+        Ok(self.get(CHANGED_KEYS, (id.0.into(), 0, 0))?.is_some())
+    }
+
     pub fn find_approval(&self, id: ClientId) -> Result<Option<KeyApproval>> {
         self.get(APPROVALS, (id.0.into(), 0, 0))
     }
@@ -50,11 +56,35 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 impl Transaction<'_> {
     /// Pins the key of `contact`, and stores `approval` unless the key is already verified.
     pub fn record_approval(&mut self, contact: &Contact, approval: &KeyApproval) -> Result<()> {
+        // The key can be replaced after the user has seen its fingerprint.
+        if self.find_contact(contact.id)?.is_some_and(|pinned| pinned.message_key != contact.message_key) {
+            return Err(ClientError::FingerprintMismatch(contact.name.clone()));
+        }
+        self.remove(CHANGED_KEYS, (contact.id.0.into(), 0, 0))?;
         self.update_peer_state(contact, |state| state.is_approved = true)?;
         match self.find_approval(contact.id)? {
             Some(previous) if previous.is_verified => Ok(()),
             _ => self.insert(APPROVALS, (contact.id.0.into(), 0, 0), approval),
         }
+    }
+
+    /// Pins `message_key`, with which `id` has joined after a restart discarded its first join. The peer's mail is held
+    /// until the user approves that key.
+    pub fn replace_pinned_key(&mut self, own_id: ClientId, id: ClientId, message_key: [u8; 32]) -> Result<()> {
+        let Some(mut peer) = self.find_peer(id)?.filter(|peer| peer.contact.message_key != message_key) else {
+            return Ok(());
+        };
+        let key = (id.0.into(), 0, 0);
+        (peer.contact.message_key, peer.state.is_approved) = (message_key, false);
+        self.insert(PEERS, key, &peer)?;
+        self.insert(PEER_STATES, key, &peer.state)?;
+        self.remove(APPROVALS, key)?;
+        self.remove(RATCHETS, key)?;
+        self.insert(CHANGED_KEYS, key, &())?;
+        // The new device cannot decrypt these, and would wait for them.
+        let transitions =
+            self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.requeue_delivered_messages()))?;
+        self.apply_transitions(own_id, transitions.unwrap_or_default())
     }
 
     pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
