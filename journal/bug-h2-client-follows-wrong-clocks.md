@@ -8,6 +8,9 @@ no round twice, so it skipped them after the correction.
 **Fix.** A step forward of over a second needs as many servers as a saved submission: 70%. That also applies to the survey of key
 holders. A step back still needs a majority, since a slow clock uses up no future round.
 
+The first version still used only the first 70% of the answers to a request for the status, so one slow member among them kept a slow
+client uncorrected. The lab's scenario `clock-steps` showed that. The client now waits while further answers can decide the step.
+
 **Rejected.** Using the rounds again would build two sharings of one input, and the members that hold the first would refuse the second.
 
 **Tests.** `online_client_skips_no_round_after_most_clocks_are_corrected` and

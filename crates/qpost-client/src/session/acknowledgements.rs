@@ -170,6 +170,14 @@ impl AcknowledgementSet {
         values.get(values.len().checked_sub(self.sizes.reconstruct_count)?).copied()
     }
 
+    /// Returns whether the outstanding answers decide if the clock moves far forward from `current_offset`.
+    pub fn is_clock_undecided(&self, current_offset: i64) -> bool {
+        let is_ahead = |answer: &&Answer| answer.clock_offset.saturating_sub(current_offset) > MAX_MAJORITY_STEP_MILLIS;
+        let ahead_count = self.iter_answers().filter(is_ahead).count();
+        let outstanding_count = self.answers.len() - self.count_answers();
+        (ahead_count + 1..=ahead_count + outstanding_count).contains(&self.sizes.save_count)
+    }
+
     pub fn find_clock_offset(&self, current_offset: i64) -> Option<i64> {
         let offsets = self.iter_answers().map(|answer| answer.clock_offset).collect();
         find_majority_offset(current_offset, offsets, self.sizes.member_count)
@@ -241,6 +249,15 @@ mod tests {
             let expected = if ahead_count >= 11 { 60_000 } else { 5 };
             assert_eq!(acknowledgements.find_clock_offset(5), Some(expected), "ahead_count is {ahead_count}");
         }
+    }
+
+    #[test]
+    fn early_answers_of_slow_members_do_not_end_a_step_forward() {
+        let is_undecided = |slow_count, ahead_count| {
+            create_acknowledgements(&[(slow_count, Ok(()), 0), (ahead_count, Ok(()), 60_000)]).is_clock_undecided(0)
+        };
+        let counts = [(1, 10), (4, 7), (4, 11), (5, 6), (11, 0)];
+        assert_eq!(counts.map(|(slow, ahead)| is_undecided(slow, ahead)), [true, true, false, false, false]);
     }
 
     #[test]

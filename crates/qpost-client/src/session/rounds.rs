@@ -604,7 +604,8 @@ impl RoundLoop {
                     return;
                 };
                 let answer = acknowledgements.build_answer(Ok(()), status, current_offset, received_unix_millis);
-                if acknowledgements.record_answer(server, answer) {
+                acknowledgements.record_answer(server, answer);
+                if acknowledgements.is_saved() && !acknowledgements.is_clock_undecided(current_offset) {
                     self.close_status_acknowledgements();
                 }
             }
