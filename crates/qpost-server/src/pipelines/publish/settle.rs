@@ -45,7 +45,10 @@ fn report_commit(publisher: &Publisher, state: &LedgerState) {
         threshold: state.threshold,
         delivered: committed.delivered.clone(),
     });
-    publisher.context.progress.lock().waiting_reason = None;
+    // A commit does not end the wait of a server whose join is delayed.
+    if state.members.contains_key(&publisher.context.id) {
+        publisher.context.progress.lock().waiting_reason = None;
+    }
 }
 
 /// Removes the expired rows, and returns the latest commit's mailboxes if this server holds them.
