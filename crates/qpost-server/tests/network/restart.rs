@@ -404,7 +404,11 @@ fn lost_rows_are_resent_and_older_ones_stay_readable() {
     assert_eq!(plan.count_lost_rows(&survey.ledger), 5);
     cluster.submit_order(order).unwrap();
     cluster.start_client(1);
-    cluster.assert_all_read(30);
+    // The texts have two senders, so the shuffle's columns decide their order.
+    let log = cluster.clients[1].1.clone();
+    cluster.simulation.run_until(30 * ROUND, || log.lock().read_texts.len() >= 2).unwrap();
+    log.lock().read_texts.sort();
+    cluster.assert_all_read(0);
 }
 
 fn remove_revocation_log(cluster: &mut Cluster) {
