@@ -271,14 +271,17 @@ fn daemon_waits_for_space_to_store_its_proxy() {
 fn start_that_is_stopped_before_it_stores_its_proxy_prevents_a_direct_connection() {
     let directory = create_directory();
     LocalClient::new(directory.path()).get_status().unwrap();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let run_briefly = |options| runtime.block_on(run_daemon(directory.path(), options, async {}));
+    // Dropping a runtime waits for its cancelled write, which has the store open.
+    let run_briefly = |options| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(run_daemon(directory.path(), options, async {}))
+    };
     let reserve_path = directory.path().join("reserved-space");
     std::os::unix::fs::symlink("/dev/full", &reserve_path).unwrap();
     run_briefly(DaemonOptions { socks5_address: Some("127.0.0.1:1".into()), ..DaemonOptions::default() }).unwrap();
     std::fs::remove_file(reserve_path).unwrap();
     let result = run_briefly(DaemonOptions::default());
-    assert!(matches!(result, Err(ClientError::UnknownProxy)), "the client ran without its proxy");
+    assert!(matches!(result, Err(ClientError::UnknownProxy)), "the run without a proxy has {result:?}");
     run_briefly(DaemonOptions { removes_proxy: true, ..DaemonOptions::default() }).unwrap();
     run_briefly(DaemonOptions::default()).unwrap();
 }
