@@ -261,6 +261,8 @@ fn a_message_without_a_receipt_is_suspended_after_two_resends() {
         assert_eq!(sender.list_states(), [state]);
         assert_eq!(sender.conversation.outgoing.iter_progress().next().unwrap().1.is_suspended, round == 30);
     }
+    // The timeouts of `Party` are 0, so this is the last round before the next one ends.
+    sender.apply_retention(29);
     let (payload, cell) = sender.take_payload(98);
     assert_eq!((payload.floor, cell), (1, Vec::new()));
     sender.apply_retention(99);
