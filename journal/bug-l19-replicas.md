@@ -9,7 +9,7 @@ their gateway skipped four honest members. That needs t of at least 5, and so 25
 
 ## Fix
 
-From t = 5, a member acknowledges only a whole upload, a *replica*. One honest acknowledgement is then enough.
+From t = 5, a member acknowledges only a whole upload, a *replica*. The honest ones among any eleven then suffice, down to one.
 
 | part | change |
 |---|---|
@@ -31,9 +31,12 @@ revoked, storage is full, or its round is overdue. Shares and their thresholds a
 ## Tests
 
 `saved_cell_survives_nine_byzantine_members_that_drop_it` failed before the fix.
-`saved_cell_survives_five_byzantine_members_with_the_gateway_and_a_stall_that_outlasts_its_epoch` adds restarts and a stall, and
+`saved_cell_survives_five_byzantine_members_with_the_gateway_and_a_stall_that_outlasts_its_epoch` adds restarts and a stall, and fails without replicas. It passes without
+the later release, which thus rests on reading the code.
 `submission_with_a_replica_is_saved_in_its_round_although_its_gateway_relays_nothing` covers the further gateways. The test of the
 sender's resend now needs 11 members that drop the cell, instead of 9.
+
+A model that tested it on 25 processes wiped the submissions of 9 members, and the message arrived, also after a stall of 18 rounds.
 
 ## Cost
 

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use super::channel::AttemptChannel;
 use super::{Attempt, Manifest};
 
-/// After a session of this many rounds, its pipeline pauses. The next one would otherwise fill the links at once, and no
-/// row, mailbox or poll would ever pass.
+/// After a session of this many rounds, its pipeline pauses. The next one would otherwise fill the links at once, and
+/// delay rows, mailboxes and polls until its end.
 const LONG_SESSION_ROUNDS: u32 = 4;
 const PAUSE_ROUNDS: u32 = 4;
 

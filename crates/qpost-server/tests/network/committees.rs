@@ -114,21 +114,24 @@ fn saved_cell_survives_nine_byzantine_members_that_drop_it() {
     assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the saved message was not read");
 }
 
-/// The five are a fifth and include the gateway. The last four members lack the submission, and the six that have it
-/// restart before they forward it.
+/// The five are a fifth and include the gateway. They drop the submission, the last four members lack it, and the six that
+/// have it restart before they forward it.
 #[test]
 fn saved_cell_survives_five_byzantine_members_with_the_gateway_and_a_stall_that_outlasts_its_epoch() {
-    let mut cluster = Cluster::start_network(5, 25, ParameterChanges { epoch_rounds: Some(5), ..Default::default() });
+    let mut cluster = Cluster::start_network(5, 25, ParameterChanges::default());
     let members = save_single_submission(&mut cluster);
     withhold_steps(&cluster, 0..25, &["manifest", "forward"]);
     for &server in &members[5..11] {
         cluster.crash_servers(server..server + 1);
         cluster.restart_server(server);
     }
-    members[11..].iter().for_each(|&server| restart_without_submissions(&mut cluster, server));
+    members[..5].iter().chain(&members[11..]).for_each(|&server| restart_without_submissions(&mut cluster, server));
     cluster.run_rounds(1);
     withhold_steps(&cluster, 0..25, &["manifest"]);
     members[..5].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["manifest", "forward"]));
+    let changes = ParameterChanges { epoch_rounds: Some(50), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).unwrap();
     cluster.run_rounds(14);
     withhold_steps(&cluster, 0..25, &[]);
     members[..5].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));

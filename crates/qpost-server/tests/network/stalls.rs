@@ -66,7 +66,7 @@ fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
 #[test]
 fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
     let changes = ParameterChanges { client_capacity: Some(300), ..Default::default() };
-    let mut cluster = Cluster::start_network(1, 10, changes);
+    let mut cluster = Cluster::start_network(2, 10, changes);
     cluster.crash_servers(0..10);
     for server in 0..10 {
         cluster.servers[server].log.lock().upload_mbit_per_second = 1.try_into().ok();

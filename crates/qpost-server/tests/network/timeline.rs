@@ -129,16 +129,16 @@ fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_po
     let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     for &host in &hosts {
-        cluster.simulation.set_host_bandwidth(host, NonZeroU64::new(6_000_000));
-        cluster.simulation.set_host_delay(host, Duration::from_millis(15));
+        cluster.simulation.set_host_bandwidth(host, NonZeroU64::new(4_000_000));
+        cluster.simulation.set_host_delay(host, Duration::from_millis(40));
     }
     cluster.run_rounds(2);
     let steady_delay = get_commit_delay(&cluster);
     hosts.iter().for_each(|&host| cluster.simulation.pause_host(host));
-    cluster.simulation.run_for(ROUND * 7 / 10).unwrap();
+    cluster.simulation.run_for(ROUND * 6 / 10).unwrap();
     hosts.iter().for_each(|&host| cluster.simulation.resume_host(host));
-    cluster.simulation.run_for(ROUND * 7 / 10).unwrap();
-    assert!(steady_delay < 0.85 && get_commit_delay(&cluster) > 1.0, "steady_delay {steady_delay}");
+    cluster.simulation.run_for(ROUND * 8 / 10).unwrap();
+    assert!((0.7..0.85).contains(&steady_delay) && get_commit_delay(&cluster) > 1.0, "steady_delay {steady_delay}");
 
     cluster.simulation.run_for(ROUND * 36 / 10).unwrap();
     assert!(get_commit_delay(&cluster) < steady_delay + 0.05, "{} after {steady_delay}", get_commit_delay(&cluster));
