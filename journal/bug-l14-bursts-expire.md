@@ -62,6 +62,10 @@ unconfirmed from its first timeout, which is no later than the expiry of its fir
 `receipt_is_overdue_from_the_first_timeout_until_it_arrives`. `a_message_without_a_receipt_is_suspended_after_two_resends` asserted that no
 further resend follows, and now asserts that one does.
 
+A model that tested this found that the resend of one suspended message lowered the floor below another, which hid their successor for a
+retention period. Such a resend now holds the floor only if no later message is backing off
+(`resend_of_one_suspended_message_does_not_hide_the_successor_of_another`).
+
 **Cost.** Up to 7 copies instead of 3 in the first 52 periods, and 16 scans of all conversations per period.
 
 ## Open

@@ -260,10 +260,17 @@ impl Outgoing {
         self.messages.extract_if(..gap_sequence.unwrap_or(0), is_delivered).for_each(drop);
     }
 
-    /// Returns the lowest sequence number for which the recipient should wait.
+    /// Returns the lowest sequence number for which the recipient should wait. The resend of a suspended message counts only
+    /// if no later one is backing off, because the recipient would wait for that one too.
     pub fn get_floor(&self) -> u64 {
-        let first = self.messages.values().find(|message| !message.is_backing_off() && !message.is_floor_update());
-        first.map_or(self.next_sequence, |message| message.header.sequence)
+        let mut floor = None;
+        for message in self.messages.values().filter(|message| !message.is_floor_update()) {
+            floor = floor.or(Some(message.header.sequence)).filter(|_| !message.is_backing_off());
+            if !message.is_suspended() {
+                break;
+            }
+        }
+        floor.unwrap_or(self.next_sequence)
     }
 
     /// Iterates over the outbox identifier and the progress of each message.

@@ -23,7 +23,7 @@ use crate::error::{ClientError, Result};
 pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
 /// By peer, under its text key: the ratchet before each of the latest receiving chains, oldest first. A sender that is
 /// restored from a plain copy repeats keys, which only these states still have. A restored client starts with those of its
-/// backup. They reveal no text that the store lacks, because each deletion erases them, as does a resend of a deleted text.
+/// backup. They reveal no text that the store lacks, because each deletion erases them.
 pub(super) const RATCHET_SNAPSHOTS: Table<Erasable<Vec<Ratchet>>> = Table::new(71);
 /// By peer, only in a backup: the sessions that a pending session request names.
 pub(super) const FAILED_SESSIONS: Table<(ClientId, Vec<SessionId>)> = Table::new(74);
@@ -269,7 +269,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the plaintext of `cell`. If `ratchet` lacks its key, requests a new session, and tries the snapshots.
-    /// Erases them if the cell repeats a deleted text.
+    /// If the cell repeats a deleted text, no snapshot keeps its key.
     fn decrypt_cell(
         &mut self,
         ratchet: &mut Ratchet,
@@ -280,20 +280,27 @@ impl Transaction<'_> {
         let mut snapshots = self.load_snapshots(cell.sender)?;
         let snapshot = (snapshots.is_empty() || !ratchet.has_receiving_chain(message)).then(|| ratchet.clone());
         let mut plaintext = ratchet.decrypt_message(message, pair_key);
-        let snapshot = snapshot.filter(|_| plaintext.is_some());
+        let mut snapshot = snapshot.filter(|_| plaintext.is_some());
         if plaintext.is_none() {
             let due_round = ratchet.record_failure(message.session_id, &mut self.rng);
             self.schedule_request(cell.sender, due_round)?;
-            plaintext = snapshots.iter_mut().rev().find_map(|snapshot| snapshot.decrypt_message(message, pair_key));
+            plaintext = snapshots.iter().rev().find_map(|snapshot| snapshot.clone().decrypt_message(message, pair_key));
         }
+        let mut has_erased_key = false;
         if let Some((payload, _)) = plaintext.as_ref().and_then(|plaintext| Payload::decode_plaintext(plaintext))
             && self.repeats_deleted_text(cell.sender, &payload)?
         {
-            if !snapshots.is_empty() {
-                self.rotate_text_key(cell.sender)?;
+            // A decryption erases the key of this cell, and keeps those of the other cells of its chain.
+            for snapshot in &mut snapshots {
+                has_erased_key |= snapshot.decrypt_message(message, pair_key).is_some();
             }
-        } else if let Some(snapshot) = snapshot {
-            push_bounded(&mut snapshots, snapshot, MAX_RATCHET_SNAPSHOTS);
+            snapshot = snapshot.filter(|_| !snapshots.is_empty()).map(|_| ratchet.clone());
+        }
+        if has_erased_key {
+            self.rotate_text_key(cell.sender)?;
+        }
+        if has_erased_key || snapshot.is_some() {
+            snapshot.into_iter().for_each(|snapshot| push_bounded(&mut snapshots, snapshot, MAX_RATCHET_SNAPSHOTS));
             self.insert_text(RATCHET_SNAPSHOTS, key, cell.sender, &snapshots)?;
         }
         Ok(plaintext)

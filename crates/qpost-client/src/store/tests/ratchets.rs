@@ -457,10 +457,31 @@ fn no_snapshot_decrypts_the_resend_of_a_deleted_message() {
     let key = (alice.contact.id.0.into(), 0, 0);
     let old_record = bob.update(|records| records.get(RATCHET_SNAPSHOTS, key)).unwrap();
     alice.apply_retention(1);
-    bob.receive_cell(&alice, &alice.submit_cell(3, CellResult::Delivered).unwrap(), None);
-    assert!(bob.update(|records| records.get_erasable(RATCHET_SNAPSHOTS, key)).is_none());
+    let resend = alice.submit_cell(3, CellResult::Delivered).unwrap();
+    alice.receive_cell(&bob, &bob.send_message(&alice, "reply", 4), None);
+    // The cell of a new chain is decrypted in the same transaction.
+    let later_cell = alice.send_message(&bob, "later", 5);
+    let arrival = Arrival { round: 3, row: 3 };
+    bob.update(|records| records.record_frame(&bob.secret, &alice.contact, decode(&resend.1).unwrap(), arrival));
+    bob.receive_cell(&alice, &later_cell, None);
+    let Ok(Frame::Message(message)) = decode(&resend.1) else { panic!("the cell has no message") };
+    for mut snapshot in bob.update(|records| records.load_snapshots(alice.contact.id)) {
+        assert!(snapshot.decrypt_message(&message, &bob.secret.derive_incoming_key(&alice.contact)).is_none());
+    }
     assert!(bob.update(|records| records.decrypt_record(&old_record)).is_none());
-    assert_eq!(bob.list_texts(), ["kept"]);
+    assert_eq!(bob.list_texts(), ["kept", "later"]);
+}
+
+#[test]
+fn restored_recipient_decrypts_the_cell_after_the_resend_of_a_deleted_message() {
+    let (alice, bob) = create_answered_pair();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "deleted", 1), None);
+    bob.delete_conversation(&alice);
+    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+    alice.apply_retention(1);
+    bob.receive_cell(&alice, &alice.submit_cell(2, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 3), None);
+    assert_eq!(bob.list_texts(), ["report"]);
 }
 
 #[test]
@@ -480,4 +501,19 @@ fn message_that_was_queued_in_a_backup_may_arrive_after_its_cancellation() {
     let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
     alice.queue_message(&bob, "after the restore");
     assert_eq!([1, 0].map(|id| run_call(alice.client.cancel_message(id))), [false, true]);
+}
+
+#[test]
+fn restored_recipient_starts_a_session_before_a_cell_is_undecryptable() {
+    let (alice, bob) = create_answered_pair();
+    let backup = run_call(bob.client.create_backup());
+    bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "question", 2), None);
+    exchange_cells(&alice, &bob, 3..10);
+    let bob = restore_from_backup(&backup, 7);
+    exchange_cells(&alice, &bob, 10..30);
+    let cell = alice.send_message(&bob, "report", 30);
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!(bob.list_texts(), ["report"]);
 }

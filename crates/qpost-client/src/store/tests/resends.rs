@@ -124,3 +124,19 @@ fn tombstone_does_not_take_the_result_of_the_cancelled_cell_of_its_round() {
     exchange_cells(&alice, &bob, 2..50);
     assert_eq!(bob.list_texts(), ["successor"]);
 }
+
+#[test]
+fn resend_of_one_suspended_message_does_not_hide_the_successor_of_another() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "first", 0);
+    run_timeouts(&alice, 1..8);
+    alice.send_message(&bob, "second", 8);
+    run_timeouts(&alice, 9..60);
+    let third_cell = alice.send_message(&bob, "third", 60);
+    let resends = run_timeouts(&alice, 61..66);
+    bob.receive_cell(&alice, &third_cell, Some(0));
+    bob.receive_cell(&alice, &resends[0], None);
+    let mut texts = bob.list_texts();
+    texts.sort();
+    assert_eq!(texts, ["first", "third"]);
+}
