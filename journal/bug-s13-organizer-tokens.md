@@ -11,7 +11,7 @@ offline `reissue`, so the test now submits one.
 **Fix for credentials.** Each credential has a signed time of issue, which its queries carry. `revoke --online-keys` ends those before its own
 time, and those of earlier releases, which have none. A list of keys was rejected, because an old copy of the directory would miss some.
 
-**Tests.** `reissue_voids_the_earlier_invitation` and `monitoring_credential_can_be_revoked`.
+**Tests.** `next_revocation_order_voids_an_invitation_that_reissue_has_replaced` and `monitoring_credential_can_be_revoked`.
 
 **Cost.** After `revoke --online-keys` the monitor needs a new credential, and an earlier order that was not submitted must be signed again. Orders
 have token version 4, and a query has 105 more bytes.

@@ -232,13 +232,13 @@ pub struct RestartPlan {
     pub is_reencoding_needed: bool,
 }
 
-/// Returns the maximal ranges in `rows` that more than `max_gap_count` of `holdings` lack, in ascending order.
-fn list_lost_rows(holdings: &[&Holdings], rows: &Range<u64>, max_gap_count: usize) -> Vec<Range<u64>> {
+/// Returns the maximal ranges in `rows` that more than `max_gap_count` of `gap_lists` cover, in ascending order.
+fn list_lost_rows(gap_lists: &[&[Range<u64>]], rows: &Range<u64>, max_gap_count: usize) -> Vec<Range<u64>> {
     let mut changes: BTreeMap<u64, isize> = BTreeMap::new();
-    for holding in holdings {
+    for &gaps in gap_lists {
         // The clamp keeps one server from counting twice for a row.
         let mut previous_end = rows.start;
-        for range in &holding.missing_rows {
+        for range in gaps {
             let start = range.start.max(previous_end).min(rows.end);
             previous_end = range.end.max(start).min(rows.end);
             *changes.entry(start).or_default() += 1;
@@ -255,6 +255,31 @@ fn list_lost_rows(holdings: &[&Holdings], rows: &Range<u64>, max_gap_count: usiz
         }
     }
     lost_rows
+}
+
+/// Returns the maximal ranges in `rows` that repair cannot verify, because no single code has k + t shares in `holdings`.
+fn list_unrepairable_rows(
+    ledger: &LedgerSummary,
+    holdings: &[&Holdings],
+    threshold: usize,
+    rows: Range<u64>,
+) -> Vec<Range<u64>> {
+    let list_for_code =
+        |lanes: usize, gap_lists: Vec<&[Range<u64>]>| match holdings.len().checked_sub(lanes.saturating_add(threshold))
+        {
+            Some(max_gap_count) => list_lost_rows(&gap_lists, &rows, max_gap_count),
+            None => Vec::from_iter((!rows.is_empty()).then(|| rows.clone())),
+        };
+    if ledger.reencoding_lanes.is_empty() {
+        return list_for_code(ledger.code_lanes, holdings.iter().map(|holding| &holding.missing_rows[..]).collect());
+    }
+    let lost_by_code = Vec::from_iter(ledger.reencoding_lanes.iter().enumerate().map(|(index, &lanes)| {
+        let gap_lists = holdings
+            .iter()
+            .map(|holding| holding.missing_rows_by_code.get(index).map_or(std::slice::from_ref(&rows), Vec::as_slice));
+        list_for_code(lanes, gap_lists.collect())
+    }));
+    list_lost_rows(&Vec::from_iter(lost_by_code.iter().map(Vec::as_slice)), &rows, lost_by_code.len() - 1)
 }
 
 /// Merges the ascending `ranges` across their shortest gaps, until at most `max_count` remain.
@@ -318,12 +343,7 @@ impl Survey {
             let quorum = degree.map(|degree| get_dealer_quorum(threshold, degree.min(survivor_count)));
             quorum.is_some_and(|quorum| options.is_discarding_shares || holder_count < quorum)
         };
-        // Repair verifies a row against k + t shares.
-        let max_gap_count = survivor_count.checked_sub(ledger.code_lanes.saturating_add(threshold));
-        let find_lost_rows = |rows: Range<u64>| match max_gap_count {
-            Some(count) => list_lost_rows(&holdings, &rows, count),
-            None => Vec::from_iter((!rows.is_empty()).then_some(rows)),
-        };
+        let find_lost_rows = |rows| list_unrepairable_rows(ledger, &holdings, threshold, rows);
         let first_latest_row = ledger.rows.end.saturating_sub(ledger.latest_row_count).max(ledger.rows.start);
         let are_mailboxes_reset = is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares);
         let are_latest_rows_lost = are_mailboxes_reset && !find_lost_rows(first_latest_row..ledger.rows.end).is_empty();
@@ -372,6 +392,7 @@ mod tests {
             parameters: key.sign_value(network, Parameters::derive_defaults(500, 100, Duration::from_secs(60), 0)),
             threshold: 100,
             code_lanes: 72,
+            reencoding_lanes: Vec::new(),
             members: (0..500).map(|id| (ServerId(id), endpoint.clone())).collect(),
             rows: 10..90,
             latest_row_count: 0,
@@ -383,7 +404,12 @@ mod tests {
             let missing_rows = Vec::from_iter((!is_holder).then_some(10..50));
             (
                 ServerId(id),
-                Holdings { has_sealed_shares: is_holder, has_mailbox_shares: is_holder, missing_rows, chain_key: None },
+                Holdings {
+                    has_sealed_shares: is_holder,
+                    has_mailbox_shares: is_holder,
+                    missing_rows,
+                    ..Holdings::default()
+                },
             )
         };
         Survey {
@@ -464,6 +490,22 @@ mod tests {
             let plan = plan_restart(&survey, Some(60)).unwrap();
             let lost_count = plan.count_lost_rows(&survey.ledger);
             assert_eq!((plan.discarded_rows, plan.voided_rows, lost_count), expected);
+        }
+    }
+
+    #[test]
+    fn row_needs_enough_holders_in_one_code_of_a_reencoding() {
+        for (holder_counts, expected_count) in [([131, 99], 80), ([132, 0], 0), ([0, 100], 0)] {
+            let mut survey = create_survey(300, 300);
+            survey.ledger.reencoding_lanes = vec![72, 40];
+            for (index, holdings) in survey.holdings.values_mut().enumerate() {
+                let has_codes = [index < holder_counts[0], 300 - index <= holder_counts[1]];
+                let list_missing_rows = |has_rows: bool| Vec::from_iter((!has_rows).then_some(10..90));
+                holdings.missing_rows = list_missing_rows(has_codes.contains(&true));
+                holdings.missing_rows_by_code = has_codes.map(list_missing_rows).into();
+            }
+            let lost_count = plan_restart(&survey, Some(60)).unwrap().count_lost_rows(&survey.ledger);
+            assert_eq!(lost_count, expected_count, "holder_counts is {holder_counts:?}");
         }
     }
 

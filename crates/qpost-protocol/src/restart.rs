@@ -55,6 +55,8 @@ pub struct LedgerSummary {
     pub threshold: usize,
     /// The most lanes of a stored dropbox code.
     pub code_lanes: usize,
+    /// The lanes of each stored code during a re-encoding. It is empty at other times.
+    pub reencoding_lanes: Vec<usize>,
     /// The membership.
     pub members: Vec<(ServerId, Endpoint)>,
     /// The dropbox rows within retention.
@@ -76,6 +78,8 @@ pub struct Holdings {
     pub has_mailbox_shares: bool,
     /// The retained rows that it lacks in every code, in ascending order. The first range may cover held rows too.
     pub missing_rows: Vec<Range<u64>>,
+    /// The same for each single code of [`LedgerSummary::reencoding_lanes`].
+    pub missing_rows_by_code: Vec<Vec<Range<u64>>>,
     /// Its key for the signer set of a restart at this stage.
     pub chain_key: Option<VerifyingKey>,
 }

@@ -1,5 +1,7 @@
 //! Serves the bearers of the organizer's orders and survey permits.
 
+use std::ops::Range;
+
 use futures::future::join_all;
 use qpost_net::Connection;
 use qpost_protocol::admission::Order;
@@ -96,20 +98,26 @@ pub async fn serve_restart(
     send_response(&*context.observer, &mut sender, &result.unwrap_or_else(Response::Refused)).await
 }
 
-async fn build_report(inbound: &Inbound) -> ServerReport {
-    let state = &inbound.context.get_view().state;
-    let mut missing_rows = find_absent_rows(&inbound.dropbox, state);
+/// Merges the oldest of `missing_rows`, until at most [`MAX_REPORTED_RANGES`] remain.
+fn limit_ranges(mut missing_rows: Vec<Range<u64>>) -> Vec<Range<u64>> {
     if let excess_count @ 1.. = missing_rows.len().saturating_sub(MAX_REPORTED_RANGES) {
         missing_rows[excess_count].start = missing_rows[0].start;
         missing_rows.drain(..excess_count);
     }
+    missing_rows
+}
+
+async fn build_report(inbound: &Inbound) -> ServerReport {
+    let state = &inbound.context.get_view().state;
+    let find_missing_rows = |code| limit_ranges(inbound.dropbox.find_absent_rows(&[code], state.rows.clone()));
     let (environment, position) = (inbound.context.environment.clone(), ChainPosition::from_restart_stage(state.stage));
     let chain_key = inbound.context.environment.run_blocking(move || ensure_chain_key(&environment, position)).await;
     let holdings = Holdings {
         chain_key: chain_key.ok().map(|key| key.get_verifying_key()),
         has_sealed_shares: inbound.results.load_shuffled_shares(state).await.is_some(),
         has_mailbox_shares: inbound.results.load_mailboxes(state).await.is_some(),
-        missing_rows,
+        missing_rows: limit_ranges(find_absent_rows(&inbound.dropbox, state)),
+        missing_rows_by_code: state.list_reencoding_codes().into_iter().map(find_missing_rows).collect(),
     };
     let returning_admission =
         Some(&inbound.context.identity.admission).filter(|own| state.is_return_allowed(own)).cloned();

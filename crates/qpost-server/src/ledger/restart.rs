@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use qpost_dropbox::Encoding;
 use qpost_protocol::admission::{Order, ServerAdmission};
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::restart::{LedgerSummary, MAX_RESTART_RECORDS, Restart, RestartLog, RestartRecord, StateId};
@@ -22,6 +23,11 @@ impl LedgerState {
         StateId { height: self.height, digest: self.compute_digest() }
     }
 
+    /// Returns the stored codes of an upgraded state during a re-encoding, and none at other times.
+    pub fn list_reencoding_codes(&self) -> Vec<Encoding> {
+        if self.is_upgraded() && self.is_reencoding() { self.build_repair_view().list_encodings() } else { Vec::new() }
+    }
+
     pub fn build_summary(&self) -> LedgerSummary {
         let released_lanes = self.extension.released_codes.iter().map(|code| code.lanes);
         let body_layout = self.find_committed_bodies().map(|(_, layout)| layout);
@@ -33,6 +39,7 @@ impl LedgerState {
             parameters: self.parameters.clone(),
             threshold: self.threshold,
             code_lanes: released_lanes.chain(self.codes.stored_lanes.iter().copied()).fold(1, usize::max),
+            reencoding_lanes: self.list_reencoding_codes().into_iter().map(Encoding::get_lanes).collect(),
             members: self.members.iter().map(|(&id, member)| (id, member.get_endpoint().clone())).collect(),
             rows: self.rows.clone(),
             latest_row_count: body_layout.map_or(0, |layout| layout.get_row_count()),

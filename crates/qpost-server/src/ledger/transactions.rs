@@ -175,6 +175,13 @@ impl LedgerState {
         if let Some(known) = self.directory.find_client(id) {
             return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
         }
+        // An online key can name only those mailboxes of a client that have joined.
+        let (grant, mut revoked) =
+            (&client.grant.value, self.revoked_clients.iter().filter_map(|id| self.directory.find_client(id)));
+        let is_sibling = |other: &ClientAdmission| {
+            other.grant.value.invitation_key == grant.invitation_key && other.grant.value.name == grant.name
+        };
+        require_condition(!(self.is_activated() && revoked.any(is_sibling)), Refusal::Revoked)?;
         // The organizer may have invited the client before its order for more mailboxes has reached an epoch.
         let has_mailbox = (id.0 as usize) < self.epoch.parameters.value.client_capacity;
         require_condition(has_mailbox, Refusal::Unavailable)?;

@@ -509,7 +509,7 @@ fn old_copy_of_the_directory_revokes_the_later_slots_of_an_operator() {
 }
 
 #[test]
-fn reissue_voids_the_earlier_invitation() {
+fn next_revocation_order_voids_an_invitation_that_reissue_has_replaced() {
     let mut cluster =
         Cluster::start_network(17, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
     let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);

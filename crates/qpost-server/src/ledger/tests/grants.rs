@@ -190,6 +190,17 @@ fn further_mailbox_of_an_admitted_client_is_accepted_after_the_invitation_expire
 }
 
 #[test]
+fn further_mailbox_of_a_revoked_client_is_refused() {
+    let mut state = create_genesis_state(10);
+    join_client(&mut state, 0, "editor").unwrap();
+    state.try_transaction(create_order(Order::RevokeClientGrant(create_target(ClientId(0), "editor"), None))).unwrap();
+    assert_eq!(join_client(&mut state, 1, "editor"), Err(Refusal::Revoked.into()));
+    let mut new_device = state.directory.find_client(ClientId(0)).unwrap().clone();
+    (new_device.grant.value.id, new_device.grant.value.invitation_key) = (ClientId(1), get_key(1).get_verifying_key());
+    assert_eq!(state.check_client_admission(&new_device, 5), Ok(()));
+}
+
+#[test]
 fn backup_from_before_a_change_of_address_is_admitted() {
     let mut state = create_genesis_state(10);
     assign_slot(&mut state, 10, 200, 200).unwrap();
