@@ -14,6 +14,9 @@ rows read as corrupt while the probe succeeded, so the server forgot them, and t
 - A volume that was never seen can still be mounted over an open dropbox. An index is therefore never saved over another valid one: the tasks restart and read it.
 - Corruption is confirmed with a new handle between two probes, because a handle from before an outage keeps failing.
 
+A model that tested the fix found that `server status` did not name a volume that was absent at the start. It now checks the volumes itself
+(`server_status_names_a_volume_that_is_not_mounted`).
+
 **Rejected.** Refusing every empty directory would stop a server whose files were deleted, or whose disk was replaced.
 
 **Tests.** `unmounted_volume_is_neither_read_as_empty_nor_written`, `dangling_link_and_absent_root_are_not_empty_directories`,

@@ -10,5 +10,8 @@ the signature. `sign` says so. Revocations and replaced invitations stay refused
 
 **Test.** `client_of_a_discarded_block_joins_again_after_its_invitation_has_expired`.
 
-**Cost.** Unused invitations of that time are extended too, because the record of their use is what the restart has lost. A client that stays
+**A regression, found by a model that tested the fix.** Orders left out a replaced invitation after its original expiry, although a restart had
+extended it. The registry now records the extension (`invitation_that_a_restart_has_extended_is_revoked_after_its_replacement`).
+
+**Cost.** Unused invitations of that time are extended too, because the record of their use is what the restart has lost. Only `client init` and `server init` still refuse them. A client that stays
 offline for those 30 days needs a new invitation.

@@ -147,7 +147,10 @@ async fn find_latest_summary(
         unchecked_heights[index] = None;
         latest = latest.into_iter().chain(proven).max_by_key(get_height);
     }
-    latest.ok_or_else(|| {
+    // A ledger without any certificate has no proof. Its reports can at least invent no member.
+    let has_known_members =
+        |summary: &LedgerSummary| summary.members.iter().all(|(_, endpoint)| request.bootstrap.contains(endpoint));
+    latest.or_else(|| find_agreed_summary(reports, 0).filter(has_known_members)).ok_or_else(|| {
         AdminError::Unavailable(match reports.len() {
             0 => "no server answered the survey: check the connection, and that the request has not expired; if its \
                   servers have been replaced, run `qpost network import-members` and sign a new request"
@@ -439,6 +442,9 @@ mod tests {
             let result = find_latest_summary(&environment, &request, &reports.collect(), None).await;
             assert_eq!(result.is_ok(), report_count == 3, "report_count is {report_count}");
         }
+        let request = SurveyRequest { bootstrap: vec![endpoint.clone()], ..request };
+        let reports = [(endpoint.transport_key, (endpoint, report))].into();
+        find_latest_summary(&environment, &request, &reports, None).await.expect("the organizer knows every member");
     }
 
     #[test]

@@ -88,6 +88,8 @@ pub struct Registry {
     pub lowered_threshold: Option<usize>,
     /// The key of each invitation that `reissue` has replaced, with its name and expiry.
     pub replaced_invitations: BTreeMap<VerifyingKey, (String, u64)>,
+    /// The Unix time until which a restart may have extended invitations, or 0.
+    pub extended_expiry_unix_millis: u64,
     /// The number of members in the latest imported file, or 0. Its epoch may still have key holders that have left.
     pub member_count: usize,
 }
@@ -143,10 +145,9 @@ impl Registry {
         let is_active = |name: &str| {
             self.servers.iter().chain(&self.clients).any(|invitee| invitee.name == name && invitee.is_active())
         };
-        let usable = self
-            .replaced_invitations
-            .iter()
-            .filter(|(_, (name, expiry))| *expiry >= ledger_unix_millis && is_active(name));
+        let usable = self.replaced_invitations.iter().filter(|(_, (name, expiry))| {
+            self.extended_expiry_unix_millis.max(*expiry) >= ledger_unix_millis && is_active(name)
+        });
         orders.extend(usable.map(|(&key, _)| Order::RevokeInvitation(key)));
         orders
     }

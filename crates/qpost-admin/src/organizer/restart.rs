@@ -84,12 +84,15 @@ impl Organizer {
         ledger: &LedgerSummary,
         &RestartPlan { threshold, has_consensus_quorum, ref survivors, .. }: &RestartPlan,
         may_lower_threshold: bool,
+        extended_expiry_unix_millis: u64,
     ) -> Result<Parameters, AdminError> {
         let mut parameters =
             self.find_later_epoch(ledger).map_or(&ledger.parameters, |epoch| &epoch.parameters).value.clone();
         self.update_registry(|registry| {
             let signed = registry.get_parameters()?.clone();
             if !has_consensus_quorum {
+                registry.extended_expiry_unix_millis =
+                    registry.extended_expiry_unix_millis.max(extended_expiry_unix_millis);
                 parameters.retention_rounds = parameters.retention_rounds.max(signed.retention_rounds);
                 parameters.storage_budget_bytes = parameters.storage_budget_bytes.max(signed.storage_budget_bytes);
                 if signed.client_capacity <= get_max_client_capacity(survivors.len()) {
@@ -136,7 +139,8 @@ impl Organizer {
         }
         let (signers, signer_ids) = survey.build_signers(&plan)?;
         let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
-        let parameters = self.assign_restart_parameters(&survey.ledger, &plan, may_lower_threshold)?;
+        let extended_expiry = self.compute_expiry(REJOIN_LIFETIME);
+        let parameters = self.assign_restart_parameters(&survey.ledger, &plan, may_lower_threshold, extended_expiry)?;
         let restart = Restart {
             parameters: self.signing_key.sign_value(network, parameters),
             stage: survey.ledger.stage,
@@ -163,7 +167,7 @@ impl Organizer {
                 let start_unix_millis = survey.ledger.parameters.value.get_round_time(survey.ledger.round, 0.0);
                 let [server_count, client_count] =
                     [&self.registry.servers, &self.registry.clients].map(|invitees| invitees.len() as u32);
-                (start_unix_millis..self.compute_expiry(REJOIN_LIFETIME), server_count, client_count)
+                (start_unix_millis..extended_expiry, server_count, client_count)
             }),
         };
         let endpoints = survivors

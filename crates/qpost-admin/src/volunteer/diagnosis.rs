@@ -68,6 +68,13 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         }
         None => vec![create_stopped_finding()],
     };
+    // A server that starts without one of its volumes has no status yet.
+    if let Err(error) = environment.disk.list_files("")
+        && error.kind() == std::io::ErrorKind::ResourceBusy
+    {
+        let action = "correct that; a running server resumes by itself".to_owned();
+        findings.insert(0, Finding { is_blocking: true, condition: error.to_string(), action });
+    }
     let volumes = walkdir::WalkDir::new(directory).max_depth(1).into_iter().flatten();
     let available_disk_bytes = volumes.filter_map(|entry| fs4::available_space(entry.path()).ok()).min();
     findings.extend(available_disk_bytes.and_then(find_disk_finding));

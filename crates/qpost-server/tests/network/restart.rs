@@ -713,3 +713,22 @@ fn further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order() {
     cluster.run_rounds(20);
     assert!(has_joined_restart(&cluster, 15), "the network stays split");
 }
+
+#[test]
+fn invitation_that_a_restart_has_extended_is_revoked_after_its_replacement() {
+    let mut cluster =
+        Cluster::start_network(25, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
+    cluster.run_rounds(2);
+    cluster.network.organizer.invite_clients(&["client2".into()], ROUND).unwrap();
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    let members = crate::organizer::query_members(&mut cluster);
+    let organizer = &mut cluster.network.organizer;
+    organizer.import_membership(members).unwrap();
+    organizer.reissue_client(ClientId(2), 100 * ROUND).unwrap();
+    let file = organizer.revoke_targets(&RevocationTargets::default()).unwrap();
+    assert!(matches!(file.orders[0].value, Order::RevokeInvitation(_)));
+}

@@ -179,3 +179,11 @@ fn statuses_name_each_fault() {
     assert_failure(root, "network submit order.txt --members members.txt", "0 servers confirmed the revocation");
     assert!(query_json(root, "server status --dir net/servers/0")["monthly_bytes"]["sent"].as_u64() > Some(0));
 }
+
+#[test]
+fn server_status_names_a_volume_that_is_not_mounted() {
+    let directory = crate::stored_formats::copy_stored_directories("0.2.0");
+    let root = directory.path();
+    fs::write(root.join("server/.dropbox.mount-point"), "").unwrap();
+    assert!(run_qpost(root, "server status --dir server").contains("server/dropbox is not mounted"));
+}
