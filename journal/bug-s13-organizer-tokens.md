@@ -11,9 +11,14 @@ offline `reissue`, so the test now submits one.
 **Fix for credentials.** Each credential has a signed time of issue, which its queries carry. `revoke --online-keys` ends those before its own
 time, and those of earlier releases, which have none. A list of keys was rejected, because an old copy of the directory would miss some.
 
+**A regression, found by a model that tested the fix.** The credentials in order files ended too. After a revocation by a fast clock, an old copy
+of the directory could submit no order at all. Those credentials are now exempt, and last their 30 days
+(`old_copy_of_the_directory_submits_orders_after_a_revocation_of_online_keys_by_a_fast_clock`). Such a copy still signs a usable monitoring credential
+only with a clock that is past the revocation's time, which the error says.
+
 **Tests.** `next_revocation_order_voids_an_invitation_that_reissue_has_replaced` and `monitoring_credential_can_be_revoked`.
 
-**Cost.** After `revoke --online-keys` the monitor needs a new credential, and an earlier order that was not submitted must be signed again. Orders
+**Cost.** After `revoke --online-keys` the monitor needs a new credential. Orders
 have token version 4, and a query has 105 more bytes.
 
 **Open (H16).** The organizer never reuses a server id, and `expired_server_ids_are_reused` is expected to fail. The offline directory cannot tell

@@ -205,7 +205,7 @@ pub(crate) async fn run_health_query(
         }
     }
     if answers.is_revoked(credential.membership.get_epoch().map_or(0, |epoch| epoch.threshold)) {
-        return Err(AdminError::InvalidInput("the token is revoked, like all that precede `qpost network revoke --online-keys`: ask the organizer to sign a new one".into()));
+        return Err(AdminError::InvalidInput("the token is revoked, like all that precede `qpost network revoke --online-keys`: ask the organizer to sign a new one, with a clock that is not behind the one that signed that order".into()));
     }
     let epoch = credential
         .membership

@@ -330,7 +330,8 @@ impl Organizer {
 
     fn sign_orders(&self, orders: Vec<Order>) -> OrderFile {
         let network = self.get_network();
-        let confirmers = Confirmers::Membership(Box::new(self.authorize_monitor(ORDER_LIFETIME)));
+        // No wrong clock and no old copy of the directory may keep an order from being submitted.
+        let confirmers = Confirmers::Membership(Box::new(self.sign_credential(ORDER_LIFETIME, u64::MAX)));
         let orders = orders.into_iter().map(|order| self.signing_key.sign_value(network, order)).collect();
         OrderFile { network, orders, confirmers }
     }

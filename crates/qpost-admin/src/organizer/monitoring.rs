@@ -16,12 +16,16 @@ use crate::monitor::{MembersFile, MonitorCredential};
 impl Organizer {
     /// Generates a monitor's key, and signs its permit, which expires after `lifetime`.
     pub fn authorize_monitor(&self, lifetime: Duration) -> MonitorCredential {
+        self.sign_credential(lifetime, self.get_registration_time())
+    }
+
+    /// Returns a credential that a revocation of the online keys ends only if that has a time after `unix_millis`.
+    pub(super) fn sign_credential(&self, lifetime: Duration, unix_millis: u64) -> MonitorCredential {
         let network = self.get_network();
         let secret = ExchangeSecret(Secret::generate(&mut self.environment.entropy.create_rng()));
         let permit =
             MonitorPermit { transport_key: secret.get_public_key(), expiry_unix_millis: self.compute_expiry(lifetime) };
-        let registration =
-            MonitorRegistration { transport_key: permit.transport_key, unix_millis: self.get_registration_time() };
+        let registration = MonitorRegistration { transport_key: permit.transport_key, unix_millis };
         MonitorCredential {
             network,
             registration: Some(Box::new(self.signing_key.sign_value(network, registration))),

@@ -709,7 +709,10 @@ fn further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order() {
     let mut cluster = submit_to_majority_after_restart(24, sign_epoch_change);
     let changes = ParameterChanges { min_threshold: Some(1), ..Default::default() };
     let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    // Otherwise the part that answers first gets the order.
+    cluster.crash_servers(5..16);
     cluster.submit_order(order).unwrap();
+    (5..16).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(20);
     assert!(has_joined_restart(&cluster, 15), "the network stays split");
 }
@@ -731,4 +734,16 @@ fn invitation_that_a_restart_has_extended_is_revoked_after_its_replacement() {
     organizer.reissue_client(ClientId(2), 100 * ROUND).unwrap();
     let file = organizer.revoke_targets(&RevocationTargets::default()).unwrap();
     assert!(matches!(file.orders[0].value, Order::RevokeInvitation(_)));
+}
+
+#[test]
+fn old_copy_of_the_directory_submits_orders_after_a_revocation_of_online_keys_by_a_fast_clock() {
+    let mut cluster = Cluster::start_network(26, 10, ParameterChanges::default());
+    let environment = cluster.simulation.get_environment(cluster.organizer_host);
+    let disk = std::sync::Arc::new(cluster.simulation.get_disk(cluster.organizer_host).copy_contents());
+    let fast = Environment { disk, clock: environment.clock.with_offset(86_400_000), ..environment };
+    let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
+    cluster.submit_order(Organizer::open(&fast).unwrap().revoke_targets(&targets).unwrap()).unwrap();
+    let order = cluster.network.organizer.revoke_client(ClientId(1)).unwrap();
+    cluster.submit_order(order).unwrap();
 }

@@ -149,14 +149,19 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
         lines.push("Invitations: those that were valid in that round stay valid for 30 days, so that later members can join again.".into());
         if !organizer.get_registry().online_keys.is_empty() {
             lines.push(format!(
-                "Repeat each `revoke-online` since round {} that you have not imported, unless it is listed below.",
+                "Repeat each `revoke-online` since round {} that you have not imported, unless it succeeded and is listed below.",
                 ledger.round
             ));
         }
-        let online_orders = organizer.list_online_orders(survey)?.into_iter().map(|order| order.value);
-        let mut revocations =
-            Vec::from_iter(online_orders.filter(|order| matches!(order, Order::RevokeClientGrant(..))));
-        revocations.extend(organizer.get_registry().list_unconfirmed_revocations());
+        for order in organizer.list_online_orders(survey)? {
+            if let Order::RevokeClientGrant(..) = order.value {
+                lines.push(format!(
+                    "Repeats {}, unless its key's limit, expiry or revocation made that `revoke-online` fail.",
+                    describe_order(&order.value)
+                ));
+            }
+        }
+        let revocations = organizer.get_registry().list_unconfirmed_revocations();
         lines.extend(revocations.iter().map(|order| format!("Includes {}.", describe_order(order))));
     }
     if plan.is_reencoding_needed {
