@@ -302,7 +302,11 @@ impl Organizer {
         }
         // The ledger refuses a higher capacity, so an earlier order for one must not reach this order.
         let (member_count, threshold) = self.read_confirmed_size()?;
-        let max_capacity = derive_capacity_limit(member_count, threshold).max(confirmed.client_capacity);
+        let derive_limits = |parameters: &Parameters| {
+            let threshold = threshold.max(parameters.min_threshold);
+            (threshold, derive_capacity_limit(member_count, threshold).max(confirmed.client_capacity))
+        };
+        let (_, max_capacity) = derive_limits(&parameters);
         if parameters.client_capacity > max_capacity {
             parameters.client_capacity = self.registry.clients.len().min(max_capacity);
         }
@@ -316,10 +320,11 @@ impl Organizer {
             }
             let invited_count = registry.servers.iter().filter(|server| !server.is_revoked()).count();
             changes.apply_changes(&mut parameters, registry.list_endpoints().len(), invited_count)?;
+            let (threshold, max_capacity) = derive_limits(&parameters);
             if parameters.client_capacity > max_capacity {
                 return Err(AdminError::InvalidInput(format!(
                     "client_capacity must be at most {max_capacity} for {member_count} members with privacy threshold \
-                     {threshold}, but is {}; if they have changed, run `qpost network import-members` first",
+                     {threshold}, but is {}; if they have changed, or an earlier order has set it, run `qpost network import-members` first",
                     parameters.client_capacity
                 )));
             }

@@ -372,3 +372,12 @@ fn capacity_that_the_ledger_refuses_is_not_signed_and_reaches_no_later_order() {
     organizer.set_parameters(&ParameterChanges::default()).unwrap();
     assert_eq!(organizer.registry.get_parameters().unwrap().client_capacity, OPTIONS.client_capacity);
 }
+
+#[test]
+fn capacity_is_bounded_by_the_threshold_of_its_own_order() {
+    let mut organizer = Organizer::create(&create_memory_environment()).unwrap();
+    let admissions = admit_servers(&mut organizer, "a a b b c c d d e e f f g g");
+    organizer.found_network(admissions, &OPTIONS).unwrap();
+    let changes = ParameterChanges { min_threshold: Some(3), client_capacity: Some(10_000), ..Default::default() };
+    assert_error(organizer.set_parameters(&changes), "at most 9362");
+}
