@@ -507,7 +507,7 @@ mod tests {
             for (index, holdings) in survey.holdings.values_mut().enumerate() {
                 let has_codes = [index < holder_counts[0], 300 - index <= holder_counts[1]];
                 let list_missing_rows = |has_rows: bool| Vec::from_iter((!has_rows).then_some(10..90));
-                holdings.missing_rows = list_missing_rows(has_codes.contains(&true));
+                holdings.missing_rows = Vec::from_iter((!has_codes.contains(&true)).then_some(10..90));
                 holdings.missing_rows_by_code = has_codes.map(list_missing_rows).into();
             }
             let lost_count = plan_restart(&survey, Some(60)).unwrap().count_lost_rows(&survey.ledger);

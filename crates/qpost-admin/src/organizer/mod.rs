@@ -304,7 +304,7 @@ impl Organizer {
         let (member_count, threshold) = self.read_confirmed_size()?;
         let derive_limits = |parameters: &Parameters| {
             let threshold = threshold.max(parameters.min_threshold);
-            (threshold, derive_capacity_limit(member_count, threshold).max(confirmed.client_capacity))
+            (threshold, derive_capacity_limit(member_count, threshold.min(member_count)).max(confirmed.client_capacity))
         };
         let (_, max_capacity) = derive_limits(&parameters);
         if parameters.client_capacity > max_capacity {
@@ -353,7 +353,7 @@ impl Organizer {
     fn read_confirmed_size(&self) -> Result<(usize, usize), AdminError> {
         match self.registry.membership.get_epoch() {
             Some(epoch) if self.registry.member_count == 0 => Ok((epoch.holders.len(), epoch.threshold)),
-            Some(epoch) => Ok((self.registry.member_count, epoch.threshold)),
+            Some(epoch) => Ok((self.registry.member_count.min(self.registry.servers.len()), epoch.threshold)),
             None => {
                 self.read_genesis().map(|genesis| (genesis.value.servers.len(), genesis.value.signers.value.threshold))
             }

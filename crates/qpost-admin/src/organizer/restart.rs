@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qpost_protocol::admission::Order;
+use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, get_max_client_capacity};
@@ -27,7 +27,12 @@ impl Organizer {
         let (network, expiry_unix_millis) = (self.get_network(), self.compute_expiry(PERMIT_LIFETIME));
         let permit = self.signing_key.sign_value(network, SurveyPermit { expiry_unix_millis });
         let (_, threshold) = self.read_confirmed_size()?;
-        Ok(SurveyRequest { network, permit, bootstrap: self.registry.list_known_endpoints(), threshold })
+        Ok(SurveyRequest { network, permit, bootstrap: self.list_survey_endpoints(), threshold })
+    }
+
+    /// A restart that has no certificate yet can be surveyed only if this lists all of its survivors.
+    fn list_survey_endpoints(&self) -> Vec<Endpoint> {
+        [self.registry.list_known_endpoints(), self.registry.survivor_endpoints.clone()].concat()
     }
 
     /// Returns the orders of online keys in `survey` whose targets the registry has not revoked, with the registrations of
@@ -170,11 +175,18 @@ impl Organizer {
                 (start_unix_millis..extended_expiry, server_count, client_count)
             }),
         };
-        let endpoints = survivors
+        let endpoints: Vec<_> = survivors
             .map(|(_, endpoint)| endpoint)
             .chain(returning.map(|server| &server.keys.value.endpoint))
             .cloned()
             .collect();
+        let known_endpoints = self.list_survey_endpoints();
+        self.update_registry(|registry| {
+            registry
+                .survivor_endpoints
+                .extend(endpoints.iter().filter(|endpoint| !known_endpoints.contains(endpoint)).cloned());
+            Ok(())
+        })?;
         let confirmers = Confirmers::Survivors { endpoints, threshold: plan.threshold };
         let order = self.signing_key.sign_value(network, Order::ExtendedRestart(restart, Box::new(extension)));
         Ok((OrderFile { network, orders: vec![order], confirmers }, plan))

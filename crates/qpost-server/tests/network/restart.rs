@@ -747,3 +747,22 @@ fn old_copy_of_the_directory_submits_orders_after_a_revocation_of_online_keys_by
     let order = cluster.network.organizer.revoke_client(ClientId(1)).unwrap();
     cluster.submit_order(order).unwrap();
 }
+
+#[test]
+fn restart_without_a_certificate_is_repeated_with_at_most_t_unconfirmed_survivors() {
+    let mut cluster = Cluster::start_network(27, 25, ParameterChanges::default());
+    let mut registry = cluster.network.organizer.get_registry().clone();
+    registry.servers[24].endpoint = None;
+    cluster.network.organizer.restore_registry(registry).unwrap();
+    cluster.run_rounds(2);
+    cluster.crash_servers(0..17);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.crash_servers(17..20);
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(30);
+}
