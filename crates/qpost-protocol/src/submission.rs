@@ -125,7 +125,18 @@ pub fn split_submission(
     cell: &[Fp],
     rng: &mut impl CryptoRng,
 ) -> SubmissionUpload {
-    let (Layout { packing, sharing, .. }, nonce) = (Layout::new(epoch, id), generate_nonce(rng));
+    split_submission_with_nonce(epoch, id, keys, cell, generate_nonce(rng))
+}
+
+/// Like [`split_submission`], with a random `nonce` that no other sharing uses.
+pub fn split_submission_with_nonce(
+    epoch: &Epoch,
+    id: SubmissionId,
+    keys: &[LinkKey],
+    cell: &[Fp],
+    nonce: Nonce,
+) -> SubmissionUpload {
+    let Layout { packing, sharing, .. } = Layout::new(epoch, id);
     SubmissionUpload {
         nonce,
         envelopes: sharing.seal_envelopes(keys, &nonce, &(), &packing.pack_elements(cell), 0).into(),

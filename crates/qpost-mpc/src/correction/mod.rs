@@ -24,7 +24,7 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use self::decoder::{Assignment, Decoder};
 use self::erasures::{distribute_erasures, encode_flags, request_flags};
-use self::nonces::{combine_nonce_syndromes, erase_conflicting_shares, share_nonces};
+use self::nonces::{DealtNonces, compare_nonces, erase_conflicting_shares, share_nonces};
 use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::error::require_argument;
 use crate::layer::{Request, Shared, collect_all_dealings, open, open_privately, take_array};
@@ -69,6 +69,8 @@ pub(crate) struct Correction {
     pub ambiguous: Vec<usize>,
     /// The invalid inputs that could be valid with more present dealers, refuted or not, in ascending order.
     pub unproven: Vec<usize>,
+    /// The nonce of the sharing that each input now has, if nonces were dealt and this server has corrected shares.
+    pub nonces: Option<Vec<Nonce>>,
 }
 
 /// The verified dealings of some sharings.
@@ -95,12 +97,17 @@ pub(crate) async fn correct_sharings<C: Channel>(
     let mut inputs = Vec::from_iter(0..sharings.input_count);
     Coin(session.get_transcript()).shuffle_items("correction order", &mut inputs);
     let nonces = nonces.map(|nonces| share_nonces(sharings, nonces)).transpose()?;
-    let (mut dealt, conflicting_nonces) = deal_sharings(session, sharings, nonces.as_ref(), &inputs, min_lanes).await?;
-    if let Some((nonces, dealt_nonces)) = nonces.zip(conflicting_nonces) {
-        erase_conflicting_shares(session, sharings, nonces, dealt_nonces, &inputs).await?;
-        (dealt, _) = deal_sharings(session, sharings, None, &inputs, min_lanes).await?;
-    }
-    decode_sharings(session, sharings, dealt, &inputs).await
+    let (mut dealt, dealt_nonces) = deal_sharings(session, sharings, nonces.as_ref(), &inputs, min_lanes).await?;
+    let nonces = match nonces.zip(dealt_nonces) {
+        Some((nonces, DealtNonces::Conflicting(dealt_nonces))) => {
+            let nonces = erase_conflicting_shares(session, sharings, nonces, *dealt_nonces, &inputs).await?;
+            (dealt, _) = deal_sharings(session, sharings, None, &inputs, min_lanes).await?;
+            nonces
+        }
+        Some((_, DealtNonces::Equal(nonces))) => Some(nonces),
+        None => None,
+    };
+    Ok(Correction { nonces, ..decode_sharings(session, sharings, dealt, &inputs).await? })
 }
 
 /// Decodes each column of the dealings, and replaces the shares of `sharings` by the corrected ones.
@@ -149,19 +156,19 @@ async fn decode_sharings<C: Channel>(
         decoder.get_present_dealers(column).len() < quorum + threshold || unconfirmed.contains(&column)
     };
     let unproven = list_inputs(invalid_columns.iter().copied().filter(is_unproven).collect());
-    Ok(Correction { invalid: list_inputs(invalid_columns), ambiguous, unproven })
+    Ok(Correction { invalid: list_inputs(invalid_columns), ambiguous, unproven, nonces: None })
 }
 
 /// Has every holder deal `[row, 1; column]`, where a column is an index into `inputs`, and verifies the degrees.
-/// The same messages carry `nonces`, which therefore have the same dealers and erasures. Their dealings are returned
-/// if the present dealers of some input have different nonces, and those of the shares must then be discarded.
+/// The same messages carry `nonces`, which therefore have the same dealers and erasures. If those conflict, the
+/// dealings of the shares must be discarded.
 async fn deal_sharings<C: Channel>(
     session: &mut Session<C>,
     sharings: &ClientSharings,
     nonces: Option<&ClientSharings>,
     inputs: &[usize],
     min_lanes: usize,
-) -> Result<(Dealt, Option<Dealt>), MpcError> {
+) -> Result<(Dealt, Option<DealtNonces>), MpcError> {
     let config = &session.config;
     let mut max_lanes = session.latest_receivers.len().saturating_sub(3 * config.threshold) / 2;
     if config.is_robust {
@@ -197,8 +204,8 @@ async fn deal_sharings<C: Channel>(
     let dealt = Dealt { decoder: create_decoder(dealings, sharings), values };
     let Some((nonce_dealings, nonces)) = all_dealings.pop().zip(nonces) else { return Ok((dealt, None)) };
     let decoder = create_decoder(nonce_dealings, nonces);
-    let [syndromes] = open(session, Step::InputNonces, [&combine_nonce_syndromes(&decoder, inputs.len())]).await?;
-    Ok((dealt, (!syndromes.is_zero()).then(|| Dealt { decoder, values: nonce_values.flatten() })))
+    let nonces = compare_nonces(session, Dealt { decoder, values: nonce_values.flatten() }, inputs).await?;
+    Ok((dealt, Some(nonces)))
 }
 
 fn merge_assignments(assignment: &mut Assignment, other: Assignment) {
