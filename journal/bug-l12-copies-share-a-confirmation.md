@@ -7,20 +7,18 @@
 **First fix.** A gateway that has verified two sharings of a submission tells the client. A copy whose gateway failed, lacked a part
 or withheld the notice still trusted the confirmation.
 
-**Fix.** The last element of a body was random and unused, since the stamp replaces it after the shuffle. It is now the cell's
-identifier. The servers open it after the input layer, the commit records it, and each confirmation lists the latest 32. A client
-stores the identifier with its mail before it submits, and resends if the committed one differs. Two copies draw the same
-identifier with probability 2^-31.
+**Fix.** The first element of a sharing's public nonce is the cell's identifier. After the input layer all honest dealers have the same
+nonces: named dealers by their digest, and those of a correction because its test now opens the nonces too, or decodes them after a
+conflict. They broadcast the identifiers in a Reed-Solomon code, so t wrong symbols change nothing. The commit records them, and each
+confirmation lists the latest 32. A client stores the identifier with its mail before it submits, and resends if the committed one
+differs. Two copies draw the same identifier with probability 2^-31.
 
 | option | verdict |
 |---|---|
 | Trust only a round whose own fetch was answered | The fetch and the cell can come from different copies, and a sender would no longer learn of a delivery after an absence. |
 | Find the cell's own tag in the index pages | It takes at least 12 polls per cell, and two copies' cells to one recipient have the same tag. |
-| Confirm the nonce of the committed sharing | Exact, but only the dealers know the nonces, and a correction would need another way to publish them. |
-| Confirm an element of the cell | Chosen. It passes through every correction with the cell, and each server decodes it itself. |
-
-The opened sharings hold no other element, and any t servers and the secrets determine them, so they reveal only the identifiers.
-The round loop draws one in every round, with or without mail.
+| Open the unused last element of the body | Built first, and withdrawn. The element is random, but no unmasked part of a valid cell may be opened before the commit. |
+| Confirm the nonce of the committed sharing | Chosen. It is public, and no part of the cell. |
 
 **Tests.** `message_is_resent_after_the_commit_of_a_copy_that_no_gateway_reports` and
 `copy_whose_cell_is_dropped_shows_no_delivery_although_no_gateway_sees_both` failed before.
@@ -29,7 +27,7 @@ The round loop draws one in every round, with or without mail.
 
 | part | cost |
 |---|---|
-| Shuffle | One more exchange, of 0.14 MB per server |
+| Shuffle | One more exchange for each epoch, of 0.14 MB per server |
 | Block | 20 KB |
 | Mailbox reply | 129 bytes, so 0.65 MB that each server sends and receives per round |
 | Ledger state | 1.1 MB |

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 1 | tag: a PRF of the pair's key, both mailboxes and the submission round |
 //! | 1120 | 4,340 bytes: the Elligator representative of an ephemeral key, then the AEAD ciphertext |
-//! | 1 | the random cell identifier; the servers open it, and replace it with the stamp of the index |
+//! | 1 | random; the servers replace it with the stamp of the index |
 //!
 //! The plaintext is an authenticator under the pair's key, a version, the [`Frame`] and zeros.
 

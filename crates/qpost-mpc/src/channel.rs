@@ -68,7 +68,7 @@ define_steps! {
     InputSyndromes = "input_syndromes",
     /// Opens the errors of a dealer's shares of the clients' sharings to that dealer.
     InputErrors = "input_errors",
-    /// Opens the identifier of each cell, before the shuffle.
+    /// Broadcasts the cells' identifiers, which are parts of the public nonces.
     CellIds = "cell_ids",
     /// Opens the constraints on the addresses.
     Validation = "validation",

@@ -188,7 +188,7 @@ impl Traffic {
             ..matrices
         });
         self.add_dealings(Step::Input, &Vec::from_iter(groups.chain([matrices])));
-        self.add_opening(Step::CellIds, plane_count * block_count.div_ceil(lanes.product));
+        self.add_opening(Step::CellIds, cell_count.div_ceil(lanes.product));
 
         let stripe_count = grid.choose_stripe_count(lanes.product);
         let (striped_size, count_planes) = (stripe_count * block_size, |count: usize| count.div_ceil(stripe_count));

@@ -1,7 +1,7 @@
 //! What a mailbox reply states about its client's submissions.
 //!
 //! It lists the latest committed ones however old they are, so a client that returns after any absence resends none of them.
-//! Each has its *cell identifier*: the random last element of its body, which the servers open before the shuffle. It
+//! Each has its *cell identifier*: a part of the public nonce of its sharing. It
 //! tells a client its own cell from the one that a copy has submitted in the same round.
 
 use std::ops::Range;
@@ -11,10 +11,16 @@ use serde::{Deserialize, Serialize};
 use tinyvec::ArrayVec;
 
 use crate::Round;
+use crate::input::Nonce;
 
 /// The committed submissions of one client that a [`Confirmation`] lists. A client has at most as many unresolved ones.
 pub const CONFIRMED_SUBMISSION_COUNT: usize = 32;
 const MAX_RUN_LENGTH: Round = CONFIRMED_SUBMISSION_COUNT as Round;
+
+/// Returns the cell identifier of the submission whose sharing has `nonce`.
+pub fn get_cell_id(nonce: &Nonce) -> Fp {
+    nonce[0]
+}
 
 /// What became of a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

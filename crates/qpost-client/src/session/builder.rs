@@ -7,14 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use qpost_field::Fp;
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::codec::encode;
-use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::FETCH_CELLS;
-use qpost_protocol::poll::{FetchScheme, FetchSecrets, split_fetch};
+use qpost_protocol::poll::{FetchScheme, FetchSecrets, Nonce, split_fetch};
 use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply};
-use qpost_protocol::submission::{EntryShare, split_submission};
+use qpost_protocol::submission::{EntryShare, split_submission_with_nonce};
 use qpost_protocol::wire::{Request, ShareSource};
 use qpost_protocol::{ClientId, ServerId, SubmissionId};
 use rand::RngExt;
@@ -84,7 +82,7 @@ pub enum BuilderJob {
     Build {
         plan: Box<Plan>,
         choice: u8,
-        cell_id: Fp,
+        nonce: Nonce,
         mail: Option<Box<Mail>>,
         polls: Option<Box<PollChoice>>,
         response: oneshot::Sender<Requests>,
@@ -146,10 +144,10 @@ impl Builder {
                     let _ = response.send(Box::new(plan));
                 }
             }
-            BuilderJob::Build { plan, choice, cell_id, mail, polls, response } => {
+            BuilderJob::Build { plan, choice, nonce, mail, polls, response } => {
                 if self.reservations.remove(&plan.id.client) == Some(plan.id) {
                     let needs_other_committee = plan.needs_other_committee;
-                    let (submits, relay) = self.build_submission(context, &plan, choice, cell_id, mail);
+                    let (submits, relay) = self.build_submission(context, &plan, choice, nonce, mail);
                     let fetch = self.build_fetch(context, *plan, polls);
                     // If the round loop has ended, the next session resends the cell.
                     let _ = response.send(Requests { submits, relay, fetch, needs_other_committee });
@@ -208,7 +206,7 @@ impl Builder {
         context: &Context,
         &Plan { ref view, id, .. }: &Plan,
         choice: u8,
-        cell_id: Fp,
+        nonce: Nonce,
         mail: Option<Box<Mail>>,
     ) -> (Vec<SubmitFrames>, Vec<u8>) {
         let (SubmissionId { round, client }, epoch) = (id, view.epoch.number);
@@ -217,8 +215,7 @@ impl Builder {
         let dummy_recipient = Contact { id: client, name: String::new(), message_key: rng.random() };
         let dummy = Mail { recipient: dummy_recipient, mailbox: client, frame: Frame::Dummy };
         let Mail { recipient, mailbox, frame } = mail.map_or(dummy, |mail| *mail);
-        let mut body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
-        body[STAMP_INDEX] = cell_id;
+        let body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
         #[cfg(feature = "lab")]
         let body = context.intercept_body(id, is_real.then_some(recipient.id), body);
         #[cfg(feature = "lab")]
@@ -230,7 +227,7 @@ impl Builder {
         }
         let cell = build_cell(view.get_parameters().get_cell_layout(), &body, is_real.then_some(mailbox));
         let committee = view.committees.get_committee(client, choice);
-        let upload = split_submission(&view.epoch, id, &view.keys[&client], &cell, &mut rng);
+        let upload = split_submission_with_nonce(&view.epoch, id, &view.keys[&client], &cell, nonce);
         let replica_digest = view.epoch.has_replicas().then(|| upload.compute_digest(epoch, id));
         let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share });
         let encode_frames = |(&member, share): (&ServerId, EntryShare)| SubmitFrames {

@@ -8,8 +8,10 @@ use std::time::Duration;
 use qpost_field::Fp;
 use qpost_net::TrafficTotals;
 use qpost_protocol::codec::encode;
+use qpost_protocol::confirmation::get_cell_id;
 use qpost_protocol::epoch::COMMITTEE_CHOICES;
 use qpost_protocol::parameters::{FETCH_CELLS, SEND_CELLS};
+use qpost_protocol::poll::Nonce;
 use qpost_protocol::schedule::ClientTimeline;
 use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
@@ -70,8 +72,8 @@ struct RoundLoop {
     deliveries: mpsc::Receiver<Box<Delivery>>,
     members: BTreeMap<ServerId, Member>,
     choice: u8,
-    /// The identifier of this round's cell, real or dummy.
-    cell_id: Fp,
+    /// The nonce of this round's submission, real or dummy. The worker stores its cell identifier before the sharing exists.
+    nonce: Nonce,
     /// The lower bound of a status's `revoked_count`.
     committed_revoked_count: u32,
     needs_other_committee: bool,
@@ -129,7 +131,7 @@ pub async fn run_rounds(
         deliveries,
         members,
         choice,
-        cell_id: Fp::ZERO,
+        nonce: Nonce::default(),
         needs_other_committee: false,
         committed_revoked_count: 0,
         acknowledgements,
@@ -171,7 +173,7 @@ impl RoundLoop {
 
     fn request_cell(&self, round: Round, may_send_mail: bool) -> CellRequest {
         let id = SubmissionId { round, client: self.get_client_id() };
-        CellRequest::start(&self.session, &self.jobs, self.view.clone(), id, self.cell_id, may_send_mail)
+        CellRequest::start(&self.session, &self.jobs, self.view.clone(), id, get_cell_id(&self.nonce), may_send_mail)
     }
 
     /// Returns whether the device's clock has been set, or the device suspended, since [`Self::clock_reading`].
@@ -206,7 +208,8 @@ impl RoundLoop {
 
     /// Returns `None` as soon as the clock has stepped, or is no longer in `round`.
     async fn run_round(&mut self, round: Round) -> Option<()> {
-        self.cell_id = Fp::random(&mut self.session.environment.entropy.create_rng());
+        let mut rng = self.session.environment.entropy.create_rng();
+        self.nonce = std::array::from_fn(|_| Fp::random(&mut rng));
         self.report_saved_submission();
         self.report_traffic(round);
         self.gateways.retain(|fetch_round, _| fetch_round.abs_diff(round) <= REPLY_ROUNDS);
@@ -479,7 +482,7 @@ impl RoundLoop {
         self.queue_builder_job(BuilderJob::Build {
             plan,
             choice: self.choice,
-            cell_id: self.cell_id,
+            nonce: self.nonce,
             mail,
             polls,
             response,

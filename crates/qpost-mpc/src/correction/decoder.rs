@@ -144,6 +144,24 @@ impl Decoder {
         })
     }
 
+    /// Returns `[row, 1; column]`: what the first of each column's dealers has dealt. Only public values may be opened so.
+    pub fn select_first_values(&self, assignment: &Assignment) -> Shared {
+        self.dealings.as_ref().map(|dealings| {
+            let layout = self.get_product_layout([self.layout.plane_count, 1, self.layout.column_count]);
+            let mut values = Tensor::zeros(layout);
+            for (dealers, columns) in assignment {
+                let Some(&index) = self.list_indices(dealers).first() else { continue };
+                for (tile, selector) in self.compute_selectors(columns) {
+                    for row in 0..layout.plane_count {
+                        values.get_plane_mut(tile, row)[0] +=
+                            selector * dealings.shares[(index, row * layout.get_tile_count() + tile)];
+                    }
+                }
+            }
+            values
+        })
+    }
+
     /// Returns `[index, syndrome; lane]`: all syndromes of the first digest of `columns_by_lane[lane][index]`, among its
     /// present dealers. Each erasure makes one of the last syndromes zero.
     pub fn pack_syndromes(&self, columns_by_lane: &[Vec<usize>]) -> Shared {

@@ -238,10 +238,13 @@ async fn correct_mixed_sharings(has_third_nonce: bool) -> (Vec<usize>, usize) {
         recorded_steps.lock().extend(((envelope.sender.0, envelope.receiver.0) == (18, 19)).then_some(envelope.step));
         Action::Deliver
     });
+    const FIRST_NONCE: Fp = Fp::new(5);
     let protocol = async |session: &mut Session<_>| {
         let own_id = session.config.own_id;
         let is_second = |input: usize| (4..4 + input).contains(&usize::from(own_id.0));
-        let get_nonce = |input| [Fp::new(if own_id.0 < 4 && has_third_nonce { 2 } else { is_second(input).into() }); 2];
+        let get_nonce = |input| {
+            [Fp::new(if own_id.0 < 4 && has_third_nonce { 2 } else { is_second(input).into() }) + FIRST_NONCE; 2]
+        };
         let get_share = |input: usize| {
             let difference = Fp::new(is_second(input).into());
             Some(Vec::from_iter(shares[&own_id][input].iter().map(|&share| share + difference)))
@@ -260,6 +263,12 @@ async fn correct_mixed_sharings(has_third_nonce: bool) -> (Vec<usize>, usize) {
         let correction = correct_sharings(session, &mut sharings, Some(&nonces), 1).await?;
         for (input, share) in sharings.shares.unwrap().into_iter().flatten().enumerate() {
             assert!(correction.invalid.contains(&input) || share == shares[&own_id][input], "input {input} is altered");
+        }
+        for (input, &nonce) in correction.nonces.as_ref().unwrap().iter().enumerate() {
+            assert!(
+                correction.invalid.contains(&input) || nonce == [FIRST_NONCE; 2],
+                "input {input} has a wrong nonce"
+            );
         }
         assert_eq!(correction.ambiguous, []);
         Ok(correction.invalid)

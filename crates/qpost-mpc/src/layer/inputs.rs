@@ -15,7 +15,7 @@ pub(crate) struct ClientInputs {
     /// The holders that deal first. One that lacks an input abstains. If there are none, the layer starts with a
     /// correction. The caller must ensure that the honest ones have the same nonce for each input.
     pub dealers: ServerSet,
-    /// The nonce of each share, and any value for a missing one. It is unused if all holders are dealers.
+    /// The nonce of each share, and any value for a missing one. After a correction, all honest dealers have the same.
     pub nonces: Vec<Nonce>,
 }
 
@@ -28,8 +28,12 @@ impl ClientInputs {
     ) -> Result<Vec<Correction>, MpcError> {
         let mut corrections = Vec::new();
         for Self { sharings, dealers, nonces } in groups {
-            let nonces = (*dealers != sharings.holders).then_some(&nonces[..]);
-            corrections.push(correct_sharings(session, sharings, nonces, min_lanes).await?);
+            let dealt_nonces = (*dealers != sharings.holders).then_some(&nonces[..]);
+            let mut correction = correct_sharings(session, sharings, dealt_nonces, min_lanes).await?;
+            if let Some(corrected_nonces) = correction.nonces.take() {
+                *nonces = corrected_nonces;
+            }
+            corrections.push(correction);
             *dealers = sharings.holders.clone();
         }
         Ok(corrections)
@@ -53,17 +57,17 @@ impl ClientInputs {
 pub(crate) async fn run_input_layer<C: Channel>(
     session: &mut Session<C>,
     step: Step,
-    mut groups: Vec<ClientInputs>,
+    groups: &mut [ClientInputs],
     min_lanes: usize,
     create_requests: impl Fn(&[Shared<Vec<&[Fp]>>]) -> Vec<Request>,
 ) -> Result<(Layer, Vec<Correction>), MpcError> {
     groups.iter().try_for_each(|group| group.sharings.check_lengths())?;
     let request_inputs = |groups: &[ClientInputs]| ClientInputs::map_shares(groups, &create_requests);
     if groups.iter().all(|group| !group.dealers.is_empty())
-        && let Some(layer) = try_requests(session, step, request_inputs(&groups)).await?
+        && let Some(layer) = try_requests(session, step, request_inputs(groups)).await?
     {
         return Ok((layer, groups.iter().map(|_| Correction::default()).collect()));
     }
-    let corrections = ClientInputs::correct_groups(session, &mut groups, min_lanes).await?;
-    Ok((run_requests(session, step, request_inputs(&groups)).await?, corrections))
+    let corrections = ClientInputs::correct_groups(session, groups, min_lanes).await?;
+    Ok((run_requests(session, step, request_inputs(groups)).await?, corrections))
 }

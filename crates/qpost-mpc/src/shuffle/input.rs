@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use qpost_field::Fp;
 use qpost_protocol::ServerSet;
+use qpost_protocol::confirmation::get_cell_id;
 use qpost_protocol::parameters::{CellLayout, get_degree};
 use qpost_protocol::poll::Nonce;
 
@@ -11,8 +12,9 @@ use super::grid::{Grid, Slot};
 use crate::coin::Coin;
 use crate::correction::ClientSharings;
 use crate::error::require_argument;
-use crate::layer::{ClientInputs, Request, Shared, run_input_layer, take_array};
-use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
+use crate::layer::{ClientInputs, Request, Shared, open, run_input_layer, take_array};
+use crate::tensor::compute_lane_weights;
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// The submissions of one epoch. Everything but `shares`, `refuted` and `nonces` is the same on all participants.
 pub struct InputGroup {
@@ -34,7 +36,7 @@ pub struct InputGroup {
     pub shares: Option<Vec<Option<Vec<Fp>>>>,
     /// The indices of the submissions that this server lacks because their client has sent it no valid share.
     pub refuted: BTreeSet<usize>,
-    /// The nonce of each of `shares`, and any value for a missing one. It is unused if all holders are dealers.
+    /// The nonce of each of `shares`, and zeros for a missing one.
     pub nonces: Vec<Nonce>,
 }
 
@@ -84,6 +86,8 @@ pub(super) struct Inputs {
     pub invalid: BTreeSet<usize>,
     /// The invalid submissions that could be valid with more holders, in ascending order.
     pub unproven: Vec<usize>,
+    /// The identifier of each submission's cell.
+    pub cell_ids: Vec<Fp>,
     /// A coin that was drawn after the cells were fixed.
     pub coin: Coin,
 }
@@ -91,6 +95,27 @@ pub(super) struct Inputs {
 /// Returns the rows of `permutations`, `[j, i; b]`, that apply to `cells`.
 pub(super) fn select_input_planes(permutations: Shared, cells: &Shared) -> Shared {
     permutations.map(|permutations| permutations.slice_rows(0..cells.get_layout().row_count))
+}
+
+/// Tells all participants the cell identifiers of `group`, which are the first elements of the public nonces. No share of a
+/// cell is involved.
+///
+/// All honest dealers have the nonces of the sharings that they have dealt. Each sends its symbol of their Reed-Solomon
+/// code, which has up to `max_lanes` of them per codeword.
+async fn broadcast_cell_ids<C: Channel>(
+    session: &mut Session<C>,
+    ClientInputs { sharings, dealers, nonces }: &ClientInputs,
+    max_lanes: usize,
+) -> Result<Vec<Fp>, MpcError> {
+    let lanes = balance_lanes(sharings.input_count, max_lanes.min(sharings.degree + 1));
+    let layout = Layout::new([1, 1, sharings.input_count], lanes, lanes - 1);
+    let weights = compute_lane_weights(lanes, session.get_own_point());
+    let encode_tile = |tile: usize, _, _| {
+        nonces.iter().skip(tile * lanes).zip(&weights).map(|(nonce, &weight)| get_cell_id(nonce) * weight).sum()
+    };
+    let symbols = sharings.shares.as_ref().map(|_| Tensor::from_fn(layout, encode_tile));
+    let [cell_ids] = open(session, Step::CellIds, [&Shared::new(layout, dealers.clone(), symbols)]).await?;
+    Ok(cell_ids.get_row(0, 0))
 }
 
 /// Reshares `groups`, in the order that the transcript seeds, and the first stage's `permutations`, `[j, b; i]`.
@@ -123,7 +148,12 @@ pub(super) async fn reshare_inputs<C: Channel>(
         sources.chain([permutations.clone()]).map(|source| Request::transpose(source, block_lanes)).collect()
     };
     let (mut layer, corrections) =
-        run_input_layer(session, Step::Input, inputs, lanes.product, create_requests).await?;
+        run_input_layer(session, Step::Input, &mut inputs, lanes.product, create_requests).await?;
+
+    let mut cell_ids = Vec::new();
+    for group in &inputs {
+        cell_ids.extend(broadcast_cell_ids(session, group, lanes.product).await?);
+    }
 
     let (mut invalid, mut unproven, mut first_index) = (BTreeSet::new(), Vec::new(), 0);
     for (correction, layout) in corrections.iter().zip(&layouts) {
@@ -139,5 +169,5 @@ pub(super) async fn reshare_inputs<C: Channel>(
     });
     let [permutations] = take_array(&mut layer.results);
     let permutations = select_input_planes(permutations, &cells);
-    Ok(Inputs { cells, permutations, slots, invalid, unproven, coin: layer.coin })
+    Ok(Inputs { cells, permutations, slots, invalid, unproven, cell_ids, coin: layer.coin })
 }

@@ -10,11 +10,9 @@ mod released;
 mod validate;
 
 use qpost_field::Fp;
-use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::CellLayout;
 
 pub(crate) use self::grid::Grid;
-use self::grid::Slot;
 pub use self::input::InputGroup;
 use self::input::{Inputs, reshare_inputs, select_input_planes};
 use self::permutation::generate_permutations;
@@ -27,7 +25,7 @@ pub use self::released::{ShuffledLayout, ShuffledShares, complete_sealed_round};
 pub(crate) use self::validate::TERM_COUNT;
 use self::validate::{discard_slots, find_invalid_cells, request_constraints};
 use crate::error::require_argument;
-use crate::layer::{Request, Shared, open, run_layer, take_array};
+use crate::layer::{Request, Shared, run_layer, take_array};
 use crate::products::{Factors, LeftFactor, ProductChecks};
 use crate::publish::{SecondStage, run_second_stage};
 use crate::{Channel, Destination, Lanes, Layout, MpcError, RoundOutput, Session, Step, Tensor};
@@ -45,8 +43,8 @@ pub struct Rejections {
 
 /// Validates and shuffles the submissions of `groups`, and delivers their positions to the mailboxes of `destination`.
 ///
-/// Besides the random identifiers, it opens nothing that depends on a valid cell or on the permutations, so a failed
-/// attempt can be repeated. Without `preparations`, it first computes the permutations.
+/// It opens nothing that depends on a valid cell or on the permutations, so a failed attempt can be repeated. Without
+/// `preparations`, it first computes the permutations.
 pub async fn shuffle_cells<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
@@ -82,12 +80,10 @@ async fn run_shuffle<C: Channel>(
         combine_preparations(preparations, submission_count, client_capacity, threshold)?
     };
     let cell_layout = CellLayout::from_capacity(client_capacity);
-    let Inputs { cells, permutations, slots, mut invalid, unproven, coin } =
+    let Inputs { cells, permutations, slots, mut invalid, unproven, cell_ids, coin } =
         reshare_inputs(session, (grid, cell_layout, lanes), groups, &first_permutations).await?;
     #[cfg(feature = "lab")]
     session.channel.get_interceptor().observe_slots(&Vec::from_iter(slots.iter().map(|slot| (slot.plane, slot.block))));
-
-    let cell_ids = open_cell_ids(session, &cells, &slots).await?;
 
     // The constraints share the first stage's layer, which is repeated if one fails.
     let requests = request_constraints(&cells, cell_layout, coin, lanes.check, threshold).into();
@@ -104,19 +100,6 @@ async fn run_shuffle<C: Channel>(
     invalid.extend(malformed);
     let output = run_second_stage(session, lanes, stage, cell_layout, destination).await?;
     Ok((output, Rejections { invalid: invalid.into_iter().collect(), unproven, cell_ids }))
-}
-
-/// Returns the last body element of each of the `slots` of `cells`, `[w, i; b]`. Its sharings hold no other element, and
-/// the stamp replaces it after the shuffle, so it links no submission to a published body.
-async fn open_cell_ids<C: Channel>(
-    session: &mut Session<C>,
-    cells: &Shared,
-    slots: &[Slot],
-) -> Result<Vec<Fp>, MpcError> {
-    let plane_count = cells.get_layout().row_count;
-    let ids = cells.as_ref().map(|cells| cells.gather_rows(1, plane_count, |_, plane| Some((STAMP_INDEX, plane))));
-    let [ids] = open(session, Step::CellIds, [&ids]).await?;
-    Ok(slots.iter().map(|slot| ids.get_value(0, slot.plane, slot.block)).collect())
 }
 
 /// Moves position i of each block of `cells`, `[w, i; b]`, to position j. The cells at position j of all blocks form

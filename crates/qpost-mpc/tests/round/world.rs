@@ -24,6 +24,11 @@ pub type Results<T> = BTreeMap<ServerId, Result<T, MpcError>>;
 
 pub type Shuffled = (RoundOutput, Rejections);
 
+/// Returns the cell identifier of the submission with `index` in its group.
+pub fn create_cell_id(index: usize) -> Fp {
+    Fp::new(index as u32 + 1).pow(5)
+}
+
 /// Returns servers with sparse identifiers.
 pub fn create_servers(indices: impl IntoIterator<Item = u16>) -> ServerSet {
     indices.into_iter().map(get_server).collect()
@@ -177,7 +182,9 @@ impl World {
             shares: (group.shares.get(&own_id))
                 .map(|shares| shares.iter().map(|share| (!share.is_empty()).then(|| share.clone())).collect()),
             refuted: Default::default(),
-            nonces: vec![Default::default(); group.shares.get(&own_id).map_or(0, Vec::len)],
+            nonces: (group.shares.get(&own_id).into_iter().flatten().enumerate())
+                .map(|(index, share)| if share.is_empty() { Default::default() } else { [create_cell_id(index); 2] })
+                .collect(),
         };
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {

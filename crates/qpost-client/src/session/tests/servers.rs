@@ -10,7 +10,7 @@ use qpost_net::{Credentials, InboundConnection, Mesh, Traffic};
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
 use qpost_protocol::chain::{ChainElement, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation, Outcome};
+use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation, Outcome, get_cell_id};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::index::{STAMP_INDEX, encode_stamp};
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret, Signed};
@@ -393,7 +393,13 @@ impl Servers {
         Ok(())
     }
 
-    fn reconstruct_cell(&self, id: SubmissionId, epoch: &Epoch, shares: &[(ServerId, EntryShare)]) -> Option<Vec<Fp>> {
+    /// Returns the cell and its identifier.
+    fn reconstruct_cell(
+        &self,
+        id: SubmissionId,
+        epoch: &Epoch,
+        shares: &[(ServerId, EntryShare)],
+    ) -> Option<(Vec<Fp>, Fp)> {
         let reconstruct_share = |(index, key): (usize, LinkKey)| {
             let pieces: Vec<_> =
                 shares.iter().map(|(member, share)| (*member, share.get_piece(epoch, id, index))).collect();
@@ -406,10 +412,14 @@ impl Servers {
                 || true,
                 &mut 0,
             )
-            .map(|share| share.elements)
         };
         let shares = self.derive_link_keys(id.client, epoch.number).into_iter().enumerate().map(reconstruct_share);
-        Some(reconstruct_elements(shares.collect::<Option<_>>()?, epoch.input_lanes, 0))
+        let shares = shares.collect::<Option<Vec<_>>>()?;
+        let cell_id = get_cell_id(&shares[0].nonce);
+        Some((
+            reconstruct_elements(shares.into_iter().map(|share| share.elements).collect(), epoch.input_lanes, 0),
+            cell_id,
+        ))
     }
 
     /// Publishes the cells of `round` and earlier in one row, and answers the fetches.
@@ -421,12 +431,12 @@ impl Servers {
             let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
             let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
             self.outcomes.insert(id, if cell.is_some() { Outcome::Delivered } else { Outcome::Lost });
-            let Some(cell) =
+            let Some((cell, cell_id)) =
                 cell.filter(|_| !matches!(self.faults.get(&id.round), Some(Fault::OtherCopy | Fault::UnreportedCopy)))
             else {
                 continue;
             };
-            self.cell_ids.insert(id, cell[STAMP_INDEX]);
+            self.cell_ids.insert(id, cell_id);
             let column = (id.client.0 as usize + 5 * row as usize) % COLUMN_COUNT;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
             if cell[CellLayout::FLAG_INDEX] != Fp::ONE {
@@ -456,8 +466,8 @@ impl Servers {
             .collect::<Vec<_>>();
         let latest = &delivered[delivered.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT)..];
         // Another copy's cell has the identifier 1.
-        let get_cell_id = |round| self.cell_ids.get(&SubmissionId { round, ..id }).copied().unwrap_or(Fp::ONE);
-        let confirmation = Confirmation::new(round, round + 1, latest).with_cell_ids(round, get_cell_id);
+        let find_cell_id = |round| self.cell_ids.get(&SubmissionId { round, ..id }).copied().unwrap_or(Fp::ONE);
+        let confirmation = Confirmation::new(round, round + 1, latest).with_cell_ids(round, find_cell_id);
         let reply = fetch.build_mailbox_reply(&sums, self, confirmation);
         let mut responses = vec![Response::Mailbox { round, reply }];
         if fault != Some(Fault::DropPollReplies) {
