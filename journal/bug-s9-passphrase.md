@@ -21,7 +21,8 @@ releases stored. Write access is checked first, and a later error says that the 
 before it changes it, so later mail is only under the new key. The keys of the texts and ratchets are rewritten at once, so the old
 file opens no earlier text either. Later backups and page sessions use the new key too. A running daemon reads the new file, for
 which the command sends it the key that the passphrase derives. A change is refused if the file differs from the one that was
-unlocked, since it would drop a key.
+unlocked, since it would drop a key. So is an opening of the store: a model that tested the fix found that a command which had
+unlocked the old file reported an intact store as damaged (`identity_that_was_unlocked_before_a_passphrase_change_reports_no_damage`).
 
 **Rejected.** Re-encrypting every page needs a stopped client and space for a second store, and a crash must not split the two.
 

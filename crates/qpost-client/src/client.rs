@@ -181,6 +181,7 @@ impl Client {
         identity: Arc<Identity>,
         observer: Arc<dyn Observer>,
     ) -> Result<Self> {
+        identity.refuse_changed_file(&environment)?;
         let store = Store::open(&environment, &identity.storage_key, observer.clone())?;
         if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
             environment.disk.remove_file(RESTORE_MARKER_FILE)?;

@@ -99,6 +99,16 @@ impl Identity {
         Ok(Self { file_digest, ..Self::decode_plaintext(&protected.decrypt(get_passphrase)?)? })
     }
 
+    /// Fails if another process has rewritten the file, because the store may then be under a key that `self` lacks.
+    pub(crate) fn refuse_changed_file(&self, environment: &Environment) -> Result<()> {
+        if read_protected_identity(environment).is_ok_and(|file| compute_file_digest(&file) != *self.file_digest.lock())
+        {
+            let message = format!("{IDENTITY_FILE} has changed meanwhile, as by a new passphrase; repeat the command");
+            return Err(io::Error::other(message).into());
+        }
+        Ok(())
+    }
+
     /// Adopts the storage keys that another process has added to the file, which `key` decrypts.
     pub(crate) fn load_added_keys(&self, environment: &Environment, key: Option<Secret>) -> Result<()> {
         let stored = Self::decode_plaintext(&read_protected_identity(environment)?.decrypt_with_key(key)?)?;
@@ -237,11 +247,7 @@ pub fn change_passphrase(
     passphrase: Option<&Passphrase>,
 ) -> Result<()> {
     let _lock = lock_identity(environment)?;
-    // The store may be under a key that only the file has.
-    if compute_file_digest(&read_protected_identity(environment)?) != *identity.file_digest.lock() {
-        let message = format!("another process has changed {IDENTITY_FILE} meanwhile; repeat the command");
-        return Err(io::Error::other(message).into());
-    }
+    identity.refuse_changed_file(environment)?;
     let new_key = Secret::generate(&mut environment.entropy.create_rng());
     replace_and_erase_identity(environment, identity, passphrase, Some(new_key))
 }

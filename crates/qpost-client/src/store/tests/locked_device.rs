@@ -89,3 +89,15 @@ fn old_identity_opens_no_key_of_a_text_and_the_new_one_opens_all_mail() {
     assert!(change_passphrase(&context.environment, &old_identity, None).is_err());
     assert_eq!(run_call(Party::open(alice.disk.copy_contents(), 7).client.list_outbox()).len(), 5);
 }
+
+#[test]
+fn identity_that_was_unlocked_before_a_passphrase_change_reports_no_damage() {
+    let alice = Party::create(0);
+    let context = &alice.client.context;
+    let old_identity = Identity::unlock(&context.environment, Passphrase::refuse_request).unwrap();
+    change_passphrase(&context.environment, &context.identity, None).unwrap();
+    alice.queue_message(&Party::create(1), "later");
+    let environment = create_environment(&alice.disk.copy_contents(), 7);
+    let error = Client::open_unlocked(environment, Arc::new(old_identity), Arc::new(())).err().unwrap().to_string();
+    assert!(error.ends_with("repeat the command"), "{error}");
+}
