@@ -9,7 +9,8 @@ use crate::world::*;
 async fn assert_rejections(world: &mut World, groups: &[SharedGroup], mut messages: Vec<Message>, expected: &[usize]) {
     let shuffled = unwrap_results(world.run_shuffle(groups).await);
     assert!(shuffled.values().all(|(_, rejections)| rejections.invalid == expected));
-    let cell_ids = groups.iter().flat_map(|group| (0..group.shares.values().next().unwrap().len()).map(create_cell_id));
+    let cell_ids =
+        groups.iter().flat_map(|group| (0..group.shares.values().next().map_or(0, Vec::len)).map(create_cell_id));
     for (index, cell_id) in cell_ids.enumerate().filter(|(index, _)| !expected.contains(index)) {
         assert!(shuffled.values().all(|(_, rejections)| rejections.cell_ids[index] == cell_id), "index is {index}");
     }
