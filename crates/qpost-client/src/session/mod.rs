@@ -35,7 +35,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::codec::encode;
 use qpost_protocol::wire::Hello;
-use qpost_runtime::{Clock, Environment, Socks5Sockets};
+use qpost_runtime::{Clock, Environment, Rng, Socks5Sockets};
 use tokio::sync::{mpsc, watch};
 
 pub use builder::Builder;
@@ -86,6 +86,8 @@ struct Session {
     environment: Environment,
     credentials: Credentials,
     traffic: Traffic,
+    /// The generator of the choices that servers see. No work on mail draws from it.
+    public_rng: Mutex<Rng>,
     /// Whether a submission has been saved since the servers last failed to answer, which proves that the ledger has the admission.
     is_admitted: AtomicBool,
 }
@@ -191,6 +193,7 @@ fn create_sessions(context: &Arc<Context>) -> Result<Vec<Arc<Session>>> {
             environment: environment.clone(),
             credentials: Credentials { network: identity.network, secret: identity.seed.get_transport_secret() },
             traffic: context.usage_meter.create_counter(),
+            public_rng: environment.entropy.create_rng().into(),
             is_admitted: is_admitted.into(),
         }))
     };

@@ -146,8 +146,11 @@ impl<'a> ServerQuery<'a> {
 }
 
 fn sample_holders(session: &Session, view: &View, sample_size: usize) -> Vec<Endpoint> {
-    let mut rng = session.context.environment.entropy.create_rng();
-    view.epoch.holders.sample(&mut rng, sample_size).map(|holder| holder.endpoint.clone()).collect()
+    view.epoch
+        .holders
+        .sample(&mut *session.public_rng.lock(), sample_size)
+        .map(|holder| holder.endpoint.clone())
+        .collect()
 }
 
 /// Runs `future` with `timeout`, which starts again while the client's downlink is busy.
