@@ -1,4 +1,7 @@
 //! When dropbox rows expire: after the retention period, or earlier if the dropbox exceeds its storage budget.
+//!
+//! Ages and checkpoints are in *retention rounds*, which advance only while rounds commit. Servers cannot tell an outage
+//! from clocks that are all ahead, and nobody can read in either.
 
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
@@ -12,10 +15,29 @@ const MIN_RETENTION_CHECKPOINTS: u64 = 28;
 /// The rounds for which a row stays stored after retention. A client polls on a status that is up to 3 rounds
 /// old, and accepts the reply 2 rounds later.
 pub(super) const EXPIRY_DELAY_ROUNDS: u64 = 5;
+/// The most retention rounds between two commits.
+const MAX_COMMIT_GAP_ROUNDS: u64 = 10;
 
 impl LedgerState {
+    /// Returns the retention round of `round`, if no commit precedes it but those on the ledger.
+    fn get_retention_round(&self, round: Round) -> Round {
+        let Some(activation) = self.find_activation() else { return round };
+        let last_counted_round = activation.expiry_round.saturating_add(MAX_COMMIT_GAP_ROUNDS);
+        round.min(last_counted_round).saturating_sub(activation.skipped_round_count)
+    }
+
     /// Returns the oldest row that is within retention in `round`, which may be later than the latest block's.
     pub fn find_first_pollable_row(&self, round: Round) -> u64 {
+        self.find_first_unexpired_row(self.get_retention_round(round))
+    }
+
+    /// Returns the oldest row that is within retention `round_count` rounds after the latest block, if all of them commit.
+    pub fn predict_first_pollable_row(&self, round_count: u64) -> u64 {
+        self.find_first_unexpired_row(self.get_retention_round(self.round).saturating_add(round_count))
+    }
+
+    /// Returns the oldest row that is within retention in the retention round `round`.
+    fn find_first_unexpired_row(&self, round: Round) -> u64 {
         let retention_rounds = self.get_parameters().retention_rounds;
         let is_expired = |&&(checkpoint_round, _): &&_| round.saturating_sub(checkpoint_round) > retention_rounds;
         (self.row_checkpoints.iter().take_while(is_expired).chain(&self.extension.budget_expiries))
@@ -52,11 +74,12 @@ impl LedgerState {
 
     /// Returns the rounds of rows that the storage budget holds, at the mean rate of the stored ones.
     fn estimate_budget_rounds(&self) -> u64 {
-        let (first_round, first_row) = self.row_checkpoints.front().copied().unwrap_or((self.round, self.rows.end));
+        let round = self.get_retention_round(self.round);
+        let (first_round, first_row) = self.row_checkpoints.front().copied().unwrap_or((round, self.rows.end));
         let row_bytes = self.get_budget_code().get_row_bytes();
         let added_bytes = u128::from(self.rows.end - first_row) * u128::from(row_bytes);
         let budget =
-            u128::from(self.get_parameters().storage_budget_bytes) * u128::from((self.round - first_round).max(1));
+            u128::from(self.get_parameters().storage_budget_bytes) * u128::from((round - first_round).max(1));
         budget.checked_div(added_bytes).and_then(|round_count| round_count.try_into().ok()).unwrap_or(u64::MAX)
     }
 
@@ -73,17 +96,21 @@ impl LedgerState {
     }
 
     pub(super) fn expire_rows(&mut self) {
-        if self.row_checkpoints.back().is_none_or(|&(round, _)| self.round - round >= self.get_checkpoint_interval()) {
-            self.row_checkpoints.push_back((self.round, self.rows.end));
+        let now = self.get_retention_round(self.round);
+        if self.is_activated() {
+            (self.activation.expiry_round, self.activation.skipped_round_count) = (self.round, self.round - now);
+        }
+        if self.row_checkpoints.back().is_none_or(|&(round, _)| now - round >= self.get_checkpoint_interval()) {
+            self.row_checkpoints.push_back((now, self.rows.end));
         }
         while let Some(row_count) = self.find_budget_expiry() {
-            self.extension.budget_expiries.push_back((self.round, row_count));
+            self.extension.budget_expiries.push_back((now, row_count));
         }
         let storage_rounds = self.get_parameters().retention_rounds.saturating_add(EXPIRY_DELAY_ROUNDS);
         for (checkpoints, max_age) in
             [(&mut self.row_checkpoints, storage_rounds), (&mut self.extension.budget_expiries, EXPIRY_DELAY_ROUNDS)]
         {
-            while let Some((_, row_count)) = checkpoints.pop_front_if(|(round, _)| self.round - *round > max_age) {
+            while let Some((_, row_count)) = checkpoints.pop_front_if(|(round, _)| now - *round > max_age) {
                 self.rows.start = self.rows.start.max(row_count);
             }
         }
@@ -96,7 +123,7 @@ impl LedgerState {
     fn find_budget_expiry(&self) -> Option<u64> {
         let first_row = self.find_first_pollable_row(self.round);
         let &(round, row_count) = self.row_checkpoints.iter().find(|&&(_, row_count)| row_count > first_row)?;
-        let is_old = self.round - round > self.get_parameters().get_min_retention_rounds();
+        let is_old = self.get_retention_round(self.round) - round > self.get_parameters().get_min_retention_rounds();
         (self.is_upgraded() && self.is_over_budget() && is_old).then_some(row_count)
     }
 }

@@ -33,7 +33,7 @@ impl Outage {
         let elapsed_rounds = self.start_time.elapsed().div_duration_f64(state.get_parameters().get_round_duration());
         let (disk, first_row) = (
             environment.disk.clone(),
-            state.find_first_pollable_row(state.round.saturating_add(elapsed_rounds as u64)),
+            state.predict_first_pollable_row(elapsed_rounds as u64),
         );
         if let Err(error) = environment.run_blocking(move || Dropbox::remove_expired_segments(&*disk, first_row)).await
         {

@@ -16,6 +16,7 @@ mod crafted_client;
 mod departures;
 mod disk;
 mod endorsement;
+mod expiry;
 mod long_scans;
 mod lost_keys;
 mod malformed;

@@ -51,3 +51,15 @@ fn a_budget_below_7_days_refuses_submissions_and_expires_no_younger_row() {
 fn budget_of_8_days_refuses_no_submission_under_a_retention_of_a_year() {
     assert!(!list_states_with_retention(8, 365 * DAY_ROUNDS).iter().any(LedgerState::is_storage_full));
 }
+
+#[test]
+fn jump_of_40_days_counts_as_10_rounds_of_retention() {
+    let mut state = create_state_with_parameters(10, Parameters::derive_defaults(10, 8, Duration::from_secs(3600), 0));
+    state.run_rounds(20 * DAY_ROUNDS as usize, &create_set(0..10));
+    state.round += 40 * DAY_ROUNDS;
+    assert_eq!(state.find_first_pollable_row(state.round), 0, "the jump has expired rows");
+    state.run_rounds(10 * DAY_ROUNDS as usize - 9, &create_set(0..10));
+    assert_eq!(state.find_first_pollable_row(state.round), 0);
+    state.run_rounds(3, &create_set(0..10));
+    assert_eq!(state.find_first_pollable_row(state.round), 1);
+}
