@@ -8,11 +8,14 @@
 
 **Fix.** An earlier admission with the same keys may download the ledger's state, which now keeps the admission of a departed server
 too. The server stores the current admission and starts again with its address. The earlier address can never join. A server that
-is reachable on the earlier host may be a leftover copy, so it stops and names the later address.
+the later address does not reach may be a leftover copy, so it stops and names that address.
+
+A model that tested the first version started a leftover copy whose earlier address was unreachable. It took that as proof of being
+at the later one, and ran as a twin. Members now dial the later address, and the server adopts it only if a connection arrives.
 
 **Tests.** `backup_from_before_a_change_of_address_is_admitted` failed before.
 `restored_backup_adopts_the_later_address_as_a_member_and_after_its_departure`,
-`backup_on_the_earlier_host_stops_and_names_the_later_address` and
+`backup_on_the_earlier_host_stops_and_names_the_later_address`, `unreachable_leftover_copy_stops_and_keeps_its_identity` and
 `earlier_address_of_a_departed_server_neither_joins_nor_undoes_the_change`.
 
 **Cost.** One admission per departed slot in the state. An unreachable server downloads a snapshot whenever its own has expired. A

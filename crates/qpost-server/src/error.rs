@@ -51,10 +51,10 @@ pub enum ServerError {
     /// The server has stored the address that the ledger has for it. It starts again with that address.
     #[error("identity.key is from before a change of address; the server now uses {0}")]
     AddressChanged(String),
-    /// The server runs on the host that it had before a change of address.
+    /// The ledger has a later address of the server, which does not reach this process.
     #[error(
-        "this server has moved to {0}: run it there, or stop it there and give it this address with \
-         `qpost server set-address`"
+        "this server has moved to {0}, which does not reach this process: run it there, or stop it there and \
+         give it this address with `qpost server set-address`"
     )]
     Moved(String),
     /// The task that accepts connections has ended.

@@ -78,8 +78,7 @@ impl LedgerState {
         let (first_round, first_row) = self.row_checkpoints.front().copied().unwrap_or((round, self.rows.end));
         let row_bytes = self.get_budget_code().get_row_bytes();
         let added_bytes = u128::from(self.rows.end - first_row) * u128::from(row_bytes);
-        let budget =
-            u128::from(self.get_parameters().storage_budget_bytes) * u128::from((round - first_round).max(1));
+        let budget = u128::from(self.get_parameters().storage_budget_bytes) * u128::from((round - first_round).max(1));
         budget.checked_div(added_bytes).and_then(|round_count| round_count.try_into().ok()).unwrap_or(u64::MAX)
     }
 

@@ -1,34 +1,77 @@
 //! How a server whose `identity.key` precedes a change of its address gets the current one.
 
-use qpost_protocol::admission::ServerAdmission;
+use qpost_protocol::delegation::ServerCredential;
+use tokio::time::sleep;
 
+use super::presence::INTRODUCTION_TIMEOUT;
+use super::reachability::{JOIN_ANSWER_COUNT, test_credential_reachability};
+use super::{Membership, sample_endpoints};
 use crate::ServerError;
-use crate::context::Context;
-use crate::identity::Identity;
+use crate::identity::{Identity, parse_port};
 use crate::ledger::LedgerState;
 
-fn find_host(admission: &ServerAdmission) -> Option<&str> {
-    Some(admission.keys.value.endpoint.address.rsplit_once(':')?.0)
+/// Returns once a connection arrives at `port`, or never if this host cannot listen there.
+async fn wait_for_connection(membership: &Membership, port: u16) {
+    for host in ["[::]", "0.0.0.0"] {
+        if let Ok(mut listener) = membership.context.environment.sockets.listen(&format!("{host}:{port}")).await
+            && listener.accept_stream().await.is_ok()
+        {
+            return;
+        }
+    }
+    std::future::pending().await
+}
+
+/// Asks members of `state` to dial the address of `credential`. Returns whether that reaches this process, or a new
+/// port of its host, or `None` if no member answers.
+async fn test_own_address(
+    membership: &Membership,
+    state: &LedgerState,
+    credential: ServerCredential,
+) -> Result<Option<bool>, ServerError> {
+    let Membership { context, presence, .. } = membership;
+    let port = parse_port(&credential.admission.keys.value.endpoint.address)?;
+    // Clients dial the earlier address until the next epoch.
+    let is_port_new = port != parse_port(&context.identity.admission.keys.value.endpoint.address)?;
+    // The introductions of a test of the earlier address must not count.
+    sleep(INTRODUCTION_TIMEOUT).await;
+    while presence.take_introduction().is_some() {}
+    let wait_for_introduction = async {
+        while presence.take_introduction().is_none() {
+            presence.wait_for_introduction().await;
+        }
+    };
+    let request_dials = async {
+        let peers = sample_endpoints(context, state.members.values().map(|member| member.get_endpoint()));
+        let answer = test_credential_reachability(context, &credential, peers, JOIN_ANSWER_COUNT).await.is_reachable();
+        sleep(INTRODUCTION_TIMEOUT).await;
+        answer
+    };
+    Ok(tokio::select! {
+        biased;
+        () = wait_for_connection(membership, port), if is_port_new => Some(true),
+        () = wait_for_introduction => Some(true),
+        answer = request_dials => answer.map(|_| false),
+    })
 }
 
 /// If `state` has a later address of this server, stores it and fails with [`ServerError::AddressChanged`].
 ///
-/// A server that `is_reachable` on its earlier host fails with [`ServerError::Moved`] instead. It may be a leftover copy
-/// of one that runs at the later address.
-pub async fn adopt_moved_address(
-    context: &Context,
-    state: &LedgerState,
-    is_reachable: bool,
-) -> Result<(), ServerError> {
-    let Identity { admission, delegation, .. } = &context.identity;
-    let moved = state.find_moved_admission(admission, delegation.as_ref());
+/// A server that this address does not reach fails with [`ServerError::Moved`] instead. It may be a leftover copy of one
+/// that runs there.
+pub async fn adopt_moved_address(membership: &Membership, state: &LedgerState) -> Result<(), ServerError> {
+    let context = &membership.context;
+    let moved = state.find_moved_admission(&context.identity.admission, context.identity.delegation.as_ref());
     let Some(moved) = moved.filter(|_| state.has_current_certificate(context.get_round())) else { return Ok(()) };
     let address = moved.keys.value.endpoint.address.clone();
-    if is_reachable && find_host(moved) != find_host(admission) {
-        return Err(ServerError::Moved(address));
+    match test_own_address(membership, state, ServerCredential { admission: moved.clone(), delegation: None }).await? {
+        None => Ok(()),
+        Some(false) => Err(ServerError::Moved(address)),
+        Some(true) => {
+            let (identity, environment) =
+                (Identity { admission: moved.clone(), ..context.identity.clone() }, context.environment.clone());
+            context.environment.run_blocking(move || identity.write_identity(&environment, None)).await?;
+            Err(ServerError::AddressChanged(address))
+        }
     }
-    let (identity, environment) =
-        (Identity { admission: moved.clone(), ..context.identity.clone() }, context.environment.clone());
-    context.environment.run_blocking(move || identity.write_identity(&environment, None)).await?;
-    Err(ServerError::AddressChanged(address))
 }

@@ -98,8 +98,6 @@ struct MembershipTask<'a> {
     failed_test_count: u32,
     /// Whether this server stays out of the mesh because it is unreachable.
     is_withdrawn: bool,
-    /// The result of the latest test of reachability before a join, if a server answered.
-    is_reachable: Option<bool>,
 }
 
 impl MembershipTask<'_> {
@@ -207,9 +205,8 @@ impl MembershipTask<'_> {
         let mut known =
             sample_endpoints(context, self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap));
         let reachability = test_reachability(context, known.clone(), JOIN_ANSWER_COUNT).await;
-        self.is_reachable = reachability.is_reachable();
-        let is_reachable = self.is_reachable == Some(true);
-        let unreachable_reason = (self.is_reachable == Some(false))
+        let is_reachable = reachability.is_reachable() == Some(true);
+        let unreachable_reason = (reachability.is_reachable() == Some(false))
             .then(|| reachability.describe_failure(&context.identity.admission.keys.value.endpoint.address));
         if let Some(reason) = &unreachable_reason {
             // Otherwise only a download shows whether the ledger has a later address.
@@ -267,11 +264,7 @@ impl MembershipTask<'_> {
             _ = context.ledger.wait_for_block(view.state.height) => return Ok(()),
             result = self.request_join(view, &announcement) => result,
         };
-        match (&result, self.is_reachable) {
-            (Ok(view), Some(is_reachable)) => adopt_moved_address(context, &view.state, is_reachable).await?,
-            (Err(_), Some(false)) => adopt_moved_address(context, &view.state, false).await?,
-            _ => {}
-        }
+        adopt_moved_address(self.membership, &result.as_ref().unwrap_or(view).state).await?;
         match result {
             Ok(view) => {
                 // The mesh serves only members, and a server may leave the membership before a slow download ends.
@@ -329,7 +322,6 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         next_test_time: Instant::now() + REACHABILITY_TEST_ROUNDS * membership.context.parameters.get_round_duration(),
         failed_test_count: 0,
         is_withdrawn: false,
-        is_reachable: None,
     };
     let mut last_connected_time = Instant::now();
     loop {

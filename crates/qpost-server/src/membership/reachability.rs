@@ -9,6 +9,7 @@ use futures::StreamExt;
 use qpost_net::connect;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::delegation::ServerCredential;
 use qpost_protocol::query::Query;
 use qpost_protocol::wire::Hello;
 use tokio::time::timeout;
@@ -48,8 +49,8 @@ impl Reachability {
     }
 }
 
-async fn request_dial_back(context: &Context, peer: Endpoint) -> Option<bool> {
-    let hello = encode(&Hello::Query(Query::DialBack(context.identity.build_credential())));
+async fn request_dial_back(context: &Context, credential: &ServerCredential, peer: Endpoint) -> Option<bool> {
+    let hello = encode(&Hello::Query(Query::DialBack(Box::new(credential.clone()))));
     let credentials = context.identity.get_credentials();
     let connection = connect(&context.environment, &credentials, &peer, &hello, &context.traffic).await.ok()?;
     let (_sender, mut receiver) = connection.split();
@@ -58,7 +59,17 @@ async fn request_dial_back(context: &Context, peer: Endpoint) -> Option<bool> {
 
 /// Asks `peers` to dial this server, until `answer_count` of them have given the same answer.
 pub async fn test_reachability(context: &Context, peers: Vec<Endpoint>, answer_count: usize) -> Reachability {
-    let requests = futures::stream::iter(peers).map(|peer| request_dial_back(context, peer));
+    test_credential_reachability(context, &context.identity.build_credential(), peers, answer_count).await
+}
+
+/// Does the same for the address in `credential`, which has this server's keys.
+pub async fn test_credential_reachability(
+    context: &Context,
+    credential: &ServerCredential,
+    peers: Vec<Endpoint>,
+    answer_count: usize,
+) -> Reachability {
+    let requests = futures::stream::iter(peers).map(|peer| request_dial_back(context, credential, peer));
     let (mut answers, mut result) = (requests.buffer_unordered(CONCURRENT_REQUESTS), Reachability::default());
     let count_answers = async {
         while result.success_count.max(result.failure_count) < answer_count

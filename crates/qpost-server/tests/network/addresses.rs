@@ -47,8 +47,8 @@ fn restored_backup_adopts_the_later_address_as_a_member_and_after_its_departure(
     }
 }
 
-#[test]
-fn backup_on_the_earlier_host_stops_and_names_the_later_address() {
+/// Moves a server to another host, and starts its backup on the first one, where it listens on `port`.
+fn assert_leftover_copy_stops(port: u16) {
     let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
     let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
     let slot = grant.select_slot(None).unwrap();
@@ -68,7 +68,19 @@ fn backup_on_the_earlier_host_stops_and_names_the_later_address() {
     cluster.wait_until_serving(other, 5);
     cluster.run_rounds(2);
     disk.replace_file(IDENTITY_FILE, &backup).unwrap();
+    cluster.servers[SERVER].log.lock().listen_address = Some(format!("0.0.0.0:{port}"));
     cluster.wipe_server(SERVER);
     let error = cluster.simulation.run_for(3 * ROUND).unwrap_err().to_string();
     assert!(error.contains("this server has moved to server11:7400"), "{error}");
+    assert_eq!(disk.read_file(IDENTITY_FILE).unwrap(), Some(backup));
+}
+
+#[test]
+fn backup_on_the_earlier_host_stops_and_names_the_later_address() {
+    assert_leftover_copy_stops(7400);
+}
+
+#[test]
+fn unreachable_leftover_copy_stops_and_keeps_its_identity() {
+    assert_leftover_copy_stops(7401);
 }
