@@ -141,6 +141,7 @@ async fn block_covers_an_earlier_key_whose_mail_arrives_later() {
     let fixture = Fixture::new(&["kiona", "ana", "Ana"]);
     let client = &fixture.client;
     assert_eq!(client.set_blocked(ClientId(2), true).await.unwrap().trust, Trust::Unverified);
+    assert!(client.get_contact(ClientId(1)).await.unwrap().is_blocked);
     // This stores the earlier key, as a message from it does.
     let fingerprint = client.get_contact(ClientId(1)).await.unwrap().fingerprint;
     assert!(client.approve_key(ClientId(1), KeyApproval { fingerprint, is_verified: false }).await.unwrap().is_blocked);

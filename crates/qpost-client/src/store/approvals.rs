@@ -38,7 +38,9 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     }
 
     pub fn get_peer_flags(&self, id: ClientId) -> Result<PeerFlags> {
-        let Some(peer) = self.find_peer(id)? else { return Ok(PeerFlags::default()) };
+        let Some(peer) = self.find_peer(id)? else {
+            return Ok(PeerFlags { is_blocked: self.get_peer_state(id)?.is_blocked, ..PeerFlags::default() });
+        };
         let (is_accepted, is_blocked) = (peer.is_accepted(), peer.state.is_blocked);
         let has_unreadable_mail = !is_accepted && !is_blocked && self.load_ratchet(id)?.has_request();
         Ok(PeerFlags { is_accepted, is_blocked, has_answered: peer.state.has_answered, has_unreadable_mail })
