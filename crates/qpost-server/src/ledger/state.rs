@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use qpost_consensus::Validators;
 use qpost_mpc::{BodyLayout, MailboxLayout, get_commit_quorum};
-use qpost_protocol::admission::{Genesis, Order};
+use qpost_protocol::admission::{Genesis, Order, ServerAdmission};
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
@@ -14,6 +14,7 @@ use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::parameters::{
     COLUMN_COUNT, Parameters, get_dealer_quorum, get_product_quorum, get_round_quorum, get_threshold,
 };
+use qpost_protocol::wire::Refusal;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -188,6 +189,11 @@ impl LedgerState {
     pub fn get_validators(&self) -> Validators {
         let members = self.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key));
         Validators { members: members.collect(), proposers: self.get_active_members() }
+    }
+
+    /// Returns whether the join of `server` must wait, because it would raise the threshold.
+    pub fn is_join_delayed(&self, server: &ServerAdmission) -> bool {
+        self.check_join_limits(server) == Err(Refusal::ThresholdDelayed)
     }
 
     /// Returns the latest committed round, or 0 if there is none.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
 use qpost_protocol::restart::RestartLog;
+use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -48,6 +49,9 @@ fn report_commit(publisher: &Publisher, state: &LedgerState) {
     // A commit does not end the wait of a server whose join is delayed.
     if state.members.contains_key(&publisher.context.id) {
         publisher.context.progress.lock().waiting_reason = None;
+    } else if state.is_join_delayed(&publisher.context.identity.admission) {
+        let reason = format!("cannot join yet: {}", Refusal::ThresholdDelayed);
+        publisher.context.progress.lock().waiting_reason.get_or_insert(reason);
     }
 }
 
