@@ -5,7 +5,7 @@ use tokio::time::sleep;
 
 use super::presence::INTRODUCTION_TIMEOUT;
 use super::reachability::{JOIN_ANSWER_COUNT, test_credential_reachability};
-use super::{Membership, sample_endpoints};
+use super::{Membership, list_peers, sample_endpoints};
 use crate::ServerError;
 use crate::identity::{Identity, parse_port};
 use crate::ledger::LedgerState;
@@ -64,8 +64,13 @@ pub async fn adopt_moved_address(membership: &Membership, state: &LedgerState) -
     let moved = state.find_moved_admission(&context.identity.admission, context.identity.delegation.as_ref());
     let Some(moved) = moved.filter(|_| state.has_current_certificate(context.get_round())) else { return Ok(()) };
     let address = moved.keys.value.endpoint.address.clone();
+    // A leftover copy would take the connections of the server that runs at that address.
+    context.mesh.set_peers(Vec::new());
     match test_own_address(membership, state, ServerCredential { admission: moved.clone(), delegation: None }).await? {
-        None => Ok(()),
+        None => {
+            context.mesh.set_peers(list_peers(membership, state));
+            Ok(())
+        }
         Some(false) => Err(ServerError::Moved(address)),
         Some(true) => {
             let (identity, environment) =
