@@ -14,4 +14,4 @@ input quorum. The ledger remembers the lost keys of superseded epochs, and one w
 **Tests.** `message_that_is_saved_after_half_of_the_epoch_keys_are_lost_is_delivered`, which failed before, and
 `open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist`.
 
-**Cost.** A server that has lost its disk acknowledges nothing until the next epoch. After such a restart, mail waits 2 more rounds.
+**Cost.** A server that has lost its disk acknowledges nothing until the next epoch, which starts early if a committee needs it. After such a restart, mail waits 2 more rounds.

@@ -54,7 +54,9 @@ impl LedgerState {
     /// Returns whether some entry committee of the current epoch has too few active members to save.
     fn has_failing_committee(&self) -> bool {
         let active: ServerSet = self.get_active_members().into_iter().collect();
-        let is_gone = |id| !active.contains(id);
+        // A member without its key acknowledges nothing.
+        let lost = if self.is_activated() { self.get_lost_key_members() } else { ServerSet::default() };
+        let is_gone = |id| !active.contains(id) || lost.contains(id);
         let sizes = self.epoch.get_committee_sizes();
         let tolerated_count = sizes.member_count - sizes.save_count;
         self.epoch.holders.iter().filter(|holder| is_gone(holder.id)).count() > tolerated_count

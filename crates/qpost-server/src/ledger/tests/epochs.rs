@@ -130,3 +130,15 @@ fn open_epochs_beyond_their_part_of_a_snapshot_refuse_submissions_until_they_clo
     state.run_rounds(1, &create_set(0..10));
     assert!(state.is_submission_pending(0, get_submission(0)) && !state.is_storage_full());
 }
+
+#[test]
+fn epoch_starts_early_when_lost_keys_keep_a_committee_from_saving() {
+    let mut state = create_genesis_state(100);
+    state.run_rounds(2, &create_set(0..100));
+    let committee = state.epoch.assign_committees().get_committee(ClientId(7), 0);
+    for (&ServerId(id), expected_epoch) in committee.iter().zip([0, 0, 0, 0, 1]) {
+        let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(id, state.round).value };
+        state.try_transaction(Transaction::AnnounceKey(sign_value(id, announcement))).unwrap();
+        assert_eq!(state.epoch.number, expected_epoch);
+    }
+}
