@@ -70,16 +70,21 @@ because there were five causes:
 | An attempt ended after two or four rounds. | A shuffle also gets the time that its bytes need on the announced links. |
 | A step's expected transfer counted for at most 0.65 rounds. | It counts in full. |
 | A late dealer's next messages waited behind its dealings, and timed out. | A longer transfer raises the later timeouts of its session. |
-| The pacer exceeded a declared uplink, and pulls added copies. | It keeps to a declared uplink for 20 rounds of backlog, and [pulls pause](bug-h15-overloaded-servers.md). |
-| The next shuffle filled the links at once, which left little room for rows and polls. | After a session of over 4 rounds, the pipeline pauses for 4. |
+| Pulls added copies to the full links. | [Pulls pause](bug-h15-overloaded-servers.md). |
+| The next shuffle filled the links at once, which left little room for rows and polls. | After a session of over 4 rounds, the pipeline pauses for half as long, and at least 4. |
 
 `shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits` failed before the fix, and with only the first, second and fourth change.
-`mail_is_read_between_shuffles_that_take_over_four_rounds` took 44 rounds, and 89 without the pause. In five simulated networks of 10 or 12 servers with 300 to 700
-mailboxes and 1 Mbit/s, a round committed every 9 to 28 rounds, and the message was read. Such long attempts still abort more often: with 600
-mailboxes, rounds committed, but one of three runs had not read its message after 120 rounds.
+`mail_is_read_between_shuffles_that_take_over_four_rounds` covers reading. On 10 simulated servers with 1 Mbit/s, a message was read after 26
+to 47 rounds with 300 mailboxes. With 600, two runs took 53 and 107 rounds, and one had not read it after 120: such long attempts often abort.
 
-**Cost.** A Byzantine leader can hold a shuffle for longer by its transfer time, or three times that on such links. A server that declares
-less than its real uplink no longer exceeds it. A slow uplink that is not declared still gets the timeouts of 20 Mbit/s.
+A model that tested the fix on processes found two faults:
+
+- The first version also kept the pacer to a declared uplink. A network that declared too little had worked by exceeding it, and now read
+  nothing. That change was undone (`servers_that_declare_too_little_exceed_it_and_deliver_sooner`).
+- Finished shuffles were discarded, because their announcements were queued behind dealings. That timeout now rises too.
+
+**Cost.** A Byzantine leader can hold a shuffle for longer by its transfer time, or three times that on such links. A slow uplink that is not
+declared still gets the timeouts of 20 Mbit/s. Polls get no more time, so links that cannot carry one round's replies read nothing.
 
 ## A backoff that never met the backlog's window
 

@@ -120,6 +120,8 @@ pub struct Attempt<'a> {
     own_report: OnceLock<Vec<u8>>,
     /// The session's [transfer counter](qpost_mpc::Session::get_transfer_counter).
     transfer_millis: OnceLock<Arc<AtomicU64>>,
+    /// The time by which long transfers have raised the timeouts of the ended session.
+    backlog_time: OnceLock<Duration>,
     trace: Mutex<AttemptTrace>,
 }
 
@@ -151,6 +153,7 @@ impl<'a> Attempt<'a> {
             quorum,
             own_report: OnceLock::new(),
             transfer_millis: OnceLock::new(),
+            backlog_time: OnceLock::new(),
             trace: Mutex::new(trace),
         }
     }
@@ -207,6 +210,11 @@ impl<'a> Attempt<'a> {
             }
             sleep_until(deadline).await;
         }
+    }
+
+    /// Returns how long the announcements of the result may take. They can be queued behind the session's dealings.
+    pub fn get_announcement_timeout(&self) -> Duration {
+        self.context.timeouts.announcement + self.backlog_time.get().copied().unwrap_or_default()
     }
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {

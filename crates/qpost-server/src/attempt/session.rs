@@ -15,10 +15,10 @@ use tokio::time::Instant;
 use super::channel::AttemptChannel;
 use super::{Attempt, Manifest};
 
-/// After a session of this many rounds, its pipeline pauses. The next one would otherwise fill the links at once, and
+/// After a session of this many rounds, its pipeline pauses for half as long. The next one would otherwise fill the links at once, and
 /// delay rows, mailboxes and polls until its end.
 const LONG_SESSION_ROUNDS: u32 = 4;
-const PAUSE_ROUNDS: u32 = 4;
+const MIN_PAUSE_ROUNDS: u32 = 4;
 
 /// A session whose evidence and trace are recorded however it ends, also when the attempt is cancelled.
 pub struct AttemptSession<'a> {
@@ -90,9 +90,13 @@ impl Drop for AttemptSession<'_> {
         let round_duration = attempt.context.parameters.get_round_duration();
         // A suspended process has long waits too.
         let transfer_time = Duration::from_millis(self.session.get_transfer_counter().load(Ordering::Relaxed));
-        if transfer_time.min(trace.iter().map(|wait| wait.duration).sum()) > LONG_SESSION_ROUNDS * round_duration {
-            *attempt.driver.pause_end.lock() = Some(Instant::now() + PAUSE_ROUNDS * round_duration);
+        let duration = transfer_time.min(trace.iter().map(|wait| wait.duration).sum());
+        if duration > LONG_SESSION_ROUNDS * round_duration {
+            *attempt.driver.pause_end.lock() =
+                Some(Instant::now() + (duration / 2).max(MIN_PAUSE_ROUNDS * round_duration));
         }
+        let overdue_timeout = self.session.get_config().timeouts.overdue;
+        _ = attempt.backlog_time.set(overdue_timeout.saturating_sub(attempt.context.timeouts.overdue));
         let layer_count = trace.iter().filter(|wait| wait.step == Step::DegreeCheck).count();
         let late_count = trace.iter().filter(|wait| wait.late_servers.contains(attempt.context.id)).count();
         // The others wait for a server that pauses while it deals, so it is rarely late.

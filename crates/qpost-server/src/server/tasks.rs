@@ -40,12 +40,9 @@ const ENTRY_BATCHES_PER_ROUND: u32 = 100;
 /// Returns the pacing for an uplink. A tenth of its speed is left for clients. See journal/pacing.md.
 fn select_pacing(upload_mbit_per_second: Option<NonZeroU32>, round_duration: Duration, timeouts: Timeouts) -> Pacing {
     const DEFAULT_MBIT_PER_SECOND: f64 = 20.0;
-    const MAX_PACING_ROUNDS: u32 = 20;
     let default_speed = DEFAULT_MBIT_PER_SECOND * (60.0 / round_duration.as_secs_f64()).max(1.0);
     let mbit_per_second = upload_mbit_per_second.map_or(default_speed, |speed| speed.get().into());
-    // Only the default speed may be too low. Writes above a declared one would delay every later message in the link's queue.
-    let max_delay = if upload_mbit_per_second.is_some() { MAX_PACING_ROUNDS * round_duration } else { timeouts.pacing };
-    Pacing { bytes_per_second: (0.9 * mbit_per_second * 1e6 / 8.0) as u64, max_delay }
+    Pacing { bytes_per_second: (0.9 * mbit_per_second * 1e6 / 8.0) as u64, max_delay: timeouts.pacing }
 }
 
 pub(super) async fn start_tasks(

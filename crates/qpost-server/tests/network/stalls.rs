@@ -63,16 +63,26 @@ fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     assert!(cluster.simulation.get_elapsed() - start_time > 5 * ROUND);
 }
 
-#[test]
-fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
+/// Restarts a network of 300 mailboxes with declared uplinks of 1 Mbit/s, and queues a text.
+fn start_slow_network(seed: u64, bits_per_second: u64) -> Cluster {
     let changes = ParameterChanges { client_capacity: Some(300), ..Default::default() };
-    let mut cluster = Cluster::start_network(2, 10, changes);
+    let mut cluster = Cluster::start_network(seed, 10, changes);
     cluster.crash_servers(0..10);
     for server in 0..10 {
         cluster.servers[server].log.lock().upload_mbit_per_second = 1.try_into().ok();
-        cluster.simulation.set_host_bandwidth(cluster.servers[server].host, 1_000_000.try_into().ok());
+        cluster.simulation.set_host_bandwidth(cluster.servers[server].host, bits_per_second.try_into().ok());
         cluster.restart_server(server);
     }
     cluster.send_text(0, 1);
-    cluster.assert_all_read(60);
+    cluster
+}
+
+#[test]
+fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
+    (1..=2).for_each(|seed| start_slow_network(seed, 1_000_000).assert_all_read(60));
+}
+
+#[test]
+fn servers_that_declare_too_little_exceed_it_and_deliver_sooner() {
+    start_slow_network(3, 1_000_000_000).assert_all_read(25);
 }

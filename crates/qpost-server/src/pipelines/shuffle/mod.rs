@@ -57,7 +57,7 @@ async fn run_until_commit(rounds: &Rounds, attempt: &Attempt<'_>, view: &LedgerV
         };
         announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {
-            sleep(rounds.context.timeouts.announcement).await;
+            sleep(attempt.get_announcement_timeout()).await;
             // With enough holders only consensus is left, and a new attempt would not help it.
             if rounds.context.ledger.has_ready_action() {
                 std::future::pending::<()>().await;
