@@ -23,7 +23,8 @@ few copies are new, the mesh pauses the pulls of attempts for 4 rounds, and for 
 Before the fix, the observed server took almost no part in the commits from 17 ms on.
 
 **Test.** `rounds_commit_and_polls_are_answered_while_messages_queue_for_the_processor` had 5 commits in 27 rounds without
-the pause. The test of a network with little spare time got slower links, since its commits had become twice as fast.
+the pause. The test of a network with little spare time got longer delays, since its commits had become twice as fast. With
+less bandwidth instead, the commit times of single rounds varied by more than that test allows.
 
 **Cost.** During a pause, a lost packet waits for TCP, and a broken path gets its detour only after half the idle timeout.
 
