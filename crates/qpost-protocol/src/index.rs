@@ -121,12 +121,15 @@ pub fn compute_fingerprint(entries: &[IndexEntry]) -> u32 {
 
 /// Returns the rows of the `entries` whose tag belongs to one of `keys`. An entry matches by chance
 /// with a probability of 2^-31 for each key and round.
+///
+/// A stored row can be of any age, since stalls do not count toward retention. The start of `plausible_rounds` therefore
+/// only extends the search of a stamp that omits its older rounds.
 pub fn find_tagged_rows(entries: &[IndexEntry], keys: &[TagKey], plausible_rounds: RangeInclusive<Round>) -> Vec<u64> {
     type RowsByTag = BTreeMap<u32, Vec<u64>>;
     // By block, and by the first and last offset in it.
     let mut blocks: BTreeMap<u64, BTreeMap<[usize; 2], RowsByTag>> = BTreeMap::new();
     for entry in entries {
-        let Some(rounds) = decode_stamp(entry.stamp, &plausible_rounds) else { continue };
+        let Some(rounds) = decode_stamp(entry.stamp, &(0..=*plausible_rounds.end())) else { continue };
         let (mut first_round, last_round) = rounds.into_inner();
         if last_round - first_round + 1 == 1 << MAX_SPAN_EXPONENT {
             first_round = last_round.saturating_sub(SATURATED_SPAN_ROUNDS).min(*plausible_rounds.start());
@@ -191,6 +194,13 @@ mod tests {
             let entries = read_entries(code, &page_body, get_page_rows(code, 100 * u64::from(seed)));
             assert!(find_tagged_rows(&entries, &keys, 0..=100_000).is_empty());
         }
+    }
+
+    #[test]
+    fn cell_from_before_a_long_outage_is_found() {
+        let (keys, mut body) = ([TagKey(Secret::from_bytes([1; 32]))], [Fp::ONE; BODY_ELEMENTS]);
+        (body[TAG_INDEX], body[STAMP_INDEX]) = (keys[0].compute_tag(10), encode_stamp(10..=11));
+        assert_eq!(find_tagged_rows(&[IndexEntry::from_body(7, &body)], &keys, 900_000..=1_000_000), [7]);
     }
 
     #[test]
