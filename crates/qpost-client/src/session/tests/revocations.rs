@@ -63,7 +63,8 @@ fn first_submission_waits_for_the_authenticated_revocation_count() {
 #[test]
 fn revocation_that_statuses_conceal_is_found_although_no_mailbox_reply_arrives() {
     let mut network = Network::new(2);
-    network.run_rounds(2.0);
+    // The last reply arrives at 2.3.
+    network.run_rounds(2.4);
     network.add_faults(&Vec::from_iter((2..20).map(|round| (round, Fault::DropFetches))));
     revoke_online(&network, |_| Some(0));
     network.servers.lock().forged_revoked = Some(ClientSet::default());
