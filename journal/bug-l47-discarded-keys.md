@@ -16,3 +16,11 @@ counts as revoked.
 **Cost.** Up to 17 downloads of one page per replacement.
 
 **Limit.** A cell that is read before the replacement counts as undecryptable, until its sender resends it.
+
+**Regression.** A model that tested the fix let another person join with the discarded identifier, from an organizer's old backup. That
+person's mail had the earlier contact's name, and after an approval it got that contact's messages. A pin now moves only if the names are
+equal (`other_person_with_a_discarded_identifier_gets_neither_its_name_nor_its_mail`).
+
+**Open.** A client that has pinned the earlier contact shows it as revoked, and can neither read nor write to the other person, until
+the organizer invites that person under a new identifier. Conversations are stored by identifier, so one cannot hold two people.
+`other_person_with_a_pinned_identifier_is_read` is expected to fail.

@@ -248,7 +248,14 @@ impl Worker {
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
         let directory = context.open_directory()?;
         for (id, message_key) in read_replaced_keys(context)? {
-            records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
+            // The identifier can have passed to another person, who must get neither the name nor the mail.
+            if let Some(pinned) = records.find_contact(id)?.filter(|pinned| pinned.message_key != message_key)
+                && directory
+                    .find_by_id(id)?
+                    .is_some_and(|new| (new.name, new.message_key) == (pinned.name, message_key))
+            {
+                records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
+            }
         }
         let client_count = directory.get_length().max(self.reader.get_directory_length());
         // Only the first mailbox sends cells without a text, so that receipts stay sparse.

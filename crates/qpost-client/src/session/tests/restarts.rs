@@ -107,13 +107,19 @@ fn every_mailbox_joins_again_after_a_restart_has_discarded_its_admission() {
 
 /// Client 1 joins, a restart discards that, and client 1 joins again on a new device, which is host 2.
 fn replace_discarded_device(network: &mut Network) {
+    replace_discarded_client(network, "client1");
+}
+
+/// The same, with `name` in the new grant.
+fn replace_discarded_client(network: &mut Network, name: &str) {
     network.simulation.crash_host(network.clients[1].host);
     network.run_rounds(2.0);
     network.servers.lock().directory.truncate(1);
     network.servers.lock().root_position = ChainPosition::from_restart_stage(9);
     network.start_epoch();
     network.run_rounds(2.0);
-    network.start_client(|environment| create_client(environment, 1));
+    let invitation = crate::testing::create_invitation(ClientId(1), name.to_owned());
+    network.start_client(|environment| crate::init_client(environment, &invitation).unwrap());
     network.run_rounds(4.0);
 }
 
@@ -162,4 +168,32 @@ fn contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key() {
     network.run_rounds(2.0);
     let result = network.call_client(0, async |client| client.queue_message("client1", "text").await);
     assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "mail is sent to the discarded key");
+}
+
+/// Client 0 has written to client 1, whose identifier a restart then passes to another person, on host 2.
+fn reuse_pinned_identifier() -> Network {
+    let mut network = Network::new(2);
+    network.queue_message(0, 1, "only for client1");
+    network.run_rounds(5.0);
+    replace_discarded_client(&mut network, "other");
+    network.queue_message(2, 0, "from another person");
+    network.run_rounds(6.0);
+    network
+}
+
+#[test]
+fn other_person_with_a_discarded_identifier_gets_neither_its_name_nor_its_mail() {
+    let mut network = reuse_pinned_identifier();
+    network.accept_contact(0, 1);
+    network.run_rounds(8.0);
+    assert!(network.list_texts(2).is_empty(), "another person has read the mail");
+    let inbox = network.call_client(0, async |client| client.list_inbox(0).await).unwrap();
+    assert!(inbox.iter().all(|message| message.from != "client1"), "another person's mail has the contact's name");
+    assert!(network.call_client(0, Client::list_notices).unwrap()[0].is_revoked);
+}
+
+#[test]
+#[should_panic(expected = "the other person's message is unread")]
+fn other_person_with_a_pinned_identifier_is_read() {
+    assert!(!reuse_pinned_identifier().list_texts(0).is_empty(), "the other person's message is unread");
 }
