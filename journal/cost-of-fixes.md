@@ -17,3 +17,17 @@ qpost-lab run --workload W --dir D --round-seconds 3 --history H --report R
 
 Every run read all 143 messages. A tmpfs hides the added fsyncs, the lab's clients have no mirrors, and the dropbox is too small for long fetches,
 so those costs are not in these figures. Each bug's file states them.
+
+## The later fixes
+
+The same method, from "Record the unconfirmed leads" to "Explain why no verifier can refuse an unused restart order". Other tenants of
+the host disturbed one run of each build.
+
+| per round: median (range) | before | after |
+|---|---|---|
+| Busiest server, MB | 7.86 (7.83 to 7.87) | 9.22 (9.14 to 9.24) |
+| Client, bytes | 61,447 | 61,474 |
+| Median server's CPU, s | 0.258 (0.245 to 0.259) | 0.287 (0.273 to 0.303) |
+| Deadline to commit, p50, s | 0.247 (0.244 to 0.247) | 0.255 (0.246 to 0.283) |
+
+Every run read all 143 messages. The replicas of L19 probably cause most of the added bytes. No fix was measured alone.
