@@ -140,3 +140,13 @@ fn resend_of_one_suspended_message_does_not_hide_the_successor_of_another() {
     texts.sort();
     assert_eq!(texts, ["first", "third"]);
 }
+
+#[test]
+#[should_panic(expected = "the message is not marked")]
+fn receipt_of_a_blocked_recipient_becomes_overdue() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "text", 0);
+    run_call(alice.client.set_blocked(bob.contact.id, true));
+    run_timeouts(&alice, 1..2 * RETENTION_ROUNDS);
+    assert!(run_call(alice.client.get_outbox_message(0)).delivery.is_receipt_overdue, "the message is not marked");
+}
