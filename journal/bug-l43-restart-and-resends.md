@@ -10,12 +10,16 @@
 
 **Test.** `resend_after_a_restart_follows_the_unblocking_of_its_recipient`.
 
-## A recipient that was restored earlier
+## A recipient that was restored earlier: open
 
-A model that tested the fixes lost a delivered message whose sender then deleted it. Its recipient had been restored long before, but
-told the sender only once a cell was undecryptable. A restored client now starts a session with each accepted contact in that contact's
-next receipt slot (`restored_recipient_starts_a_session_before_a_cell_is_undecryptable`). That costs one cell per contact, which shows the
-contact the restore. A message from before the sender has read that cell is still exposed.
+A model that tested the fixes lost a delivered message whose sender then deleted it. Its recipient had been restored before, but tells
+the sender only once a cell is undecryptable. `restored_recipient_starts_a_session_before_a_cell_is_undecryptable` is expected to fail.
+
+**Failed attempt.** A restored client started a session with each accepted contact in that contact's next receipt slot. That passed the
+test, but not the case on processes, whose sender writes before the slot. Another model then showed that a trial run of a backup moved
+every contact to a session that the original lacks, so it was undone
+(`trial_run_of_a_backup_leaves_the_sessions_of_the_original_usable`). The original would have to detect the copy's earlier
+submissions, and start sessions again.
 
 ## A deleted message: open
 

@@ -153,11 +153,6 @@ impl Conversation {
         self.outgoing.requeue_messages()
     }
 
-    /// Makes a cell due in the peer's next receipt slot, whose new session replaces those that a restore has lost.
-    pub fn announce_restore(&mut self) {
-        self.incoming.repeat_receipts(0);
-    }
-
     /// Records what became of the submission of `round`, which carried `fragments`, or only receipts if there are none.
     pub fn record_result(&mut self, fragments: &[FragmentIndex], round: Round, result: CellResult) -> Vec<Transition> {
         // A resend of the fragments would repeat the receipts, but the user can cancel it.

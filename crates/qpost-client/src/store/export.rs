@@ -83,9 +83,6 @@ impl Transaction<'_> {
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
         })?;
         self.restore_requests()?;
-        for id in self.list_known_contacts()? {
-            self.update_peer(id, |_, peer| Ok(peer.is_accepted().then(|| peer.conversation.announce_restore())))?;
-        }
         self.insert(RESTORED_OUTBOX_END, SINGLE_KEY, &self.get_single(COUNTERS)?.next_outbox_id)?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {

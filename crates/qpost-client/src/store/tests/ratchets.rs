@@ -504,6 +504,7 @@ fn message_that_was_queued_in_a_backup_may_arrive_after_its_cancellation() {
 }
 
 #[test]
+#[should_panic(expected = "the delivered message is lost")]
 fn restored_recipient_starts_a_session_before_a_cell_is_undecryptable() {
     let (alice, bob) = create_answered_pair();
     let backup = run_call(bob.client.create_backup());
@@ -515,5 +516,14 @@ fn restored_recipient_starts_a_session_before_a_cell_is_undecryptable() {
     let cell = alice.send_message(&bob, "report", 30);
     alice.delete_conversation(&bob);
     bob.receive_cell(&alice, &cell, None);
+    assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
+}
+
+#[test]
+fn trial_run_of_a_backup_leaves_the_sessions_of_the_original_usable() {
+    let (alice, bob) = create_answered_pair();
+    exchange_cells(&alice, &bob, 1..10);
+    exchange_cells(&alice, &restore_from_backup(&run_call(bob.client.create_backup()), 7), 10..30);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 30), None);
     assert_eq!(bob.list_texts(), ["report"]);
 }
