@@ -218,6 +218,14 @@ impl Incoming {
             None => match self.buffered.values().next().filter(|first| first.has_timed_out(watermark)) {
                 None => return Ok(None),
                 Some(first) if first.is_complete() => (first.header, None),
+                // Rows do not age during an outage, so a pending one can have the rest of the message at any time.
+                Some(_) if watermark.lowest_pending_row.is_some() => {
+                    let successor = self.buffered.values().find(|message| message.is_complete());
+                    let Some(successor) = successor.filter(|message| message.has_timed_out(watermark)) else {
+                        return Ok(None);
+                    };
+                    (successor.header, None)
+                }
                 Some(&BufferedMessage { header, .. }) => {
                     self.buffered.remove(&(header.sequence, header.id));
                     return Ok(Some(Step::Discard(header)));

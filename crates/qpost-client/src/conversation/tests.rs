@@ -293,3 +293,34 @@ fn retention_does_not_restart_a_message_that_has_a_queued_fragment() {
     recipient.receive_payload(&sender.take_payload(RETENTION_ROUNDS).0, RETENTION_ROUNDS, None);
     assert!(recipient.inbox == [(text, 0)]);
 }
+
+#[test]
+fn fragments_outlast_an_outage_while_rows_are_pending() {
+    let (mut sender, mut recipient, text) = (Party::default(), Party::default(), "x".repeat(CELL_TEXT_BYTES + 1));
+    recipient.receive_payload(&sender.send_message(&text, 1), 2, Some(2));
+    let last_payload = sender.take_payload(2).0;
+    recipient.read_messages(3 * RETENTION_ROUNDS, Some(2));
+    recipient.receive_payload(&last_payload, 3 * RETENTION_ROUNDS, None);
+    assert!(recipient.inbox == [(text, 0)]);
+}
+
+#[test]
+fn kept_fragments_do_not_hold_a_successor_beyond_its_timeout() {
+    let (mut sender, mut recipient) = (Party::default(), Party::default());
+    recipient.receive_payload(&sender.send_message(&"x".repeat(CELL_TEXT_BYTES + 1), 1), 2, Some(2));
+    sender.take_payload(2);
+    recipient.receive_payload(&sender.send_message("second", 3), 3, Some(2));
+    recipient.read_messages(3 * RETENTION_ROUNDS, Some(2));
+    assert_eq!(recipient.list_inbox(), [("second", 1)]);
+}
+
+#[test]
+#[should_panic(expected = "the saved message is lost")]
+fn fragments_outlast_an_outage_while_the_other_cells_are_only_saved() {
+    let (mut sender, mut recipient, text) = (Party::default(), Party::default(), "x".repeat(CELL_TEXT_BYTES + 1));
+    recipient.receive_payload(&sender.send_message(&text, 1), 2, None);
+    let last_payload = sender.take_payload(2).0;
+    recipient.read_messages(3 * RETENTION_ROUNDS, None);
+    recipient.receive_payload(&last_payload, 3 * RETENTION_ROUNDS + 2, None);
+    assert!(recipient.inbox == [(text, 0)], "the saved message is lost");
+}
