@@ -81,10 +81,12 @@ A model that tested the fix on processes found two faults:
 
 - The first version also kept the pacer to a declared uplink. A network that declared too little had worked by exceeding it, and now read
   nothing. That change was undone (`servers_that_declare_too_little_exceed_it_and_deliver_sooner`).
-- Finished shuffles were discarded, because their announcements were queued behind dealings. That timeout now rises too.
+- Finished shuffles were discarded, because a server announces its result only once it has the previous commit's rows, which wait behind the
+  dealings. Both timeouts now rise by the transfer time beyond one round. Raising only that of the announcements did not help.
 
 **Cost.** A Byzantine leader can hold a shuffle for longer by its transfer time, or three times that on such links. A slow uplink that is not
-declared still gets the timeouts of 20 Mbit/s. Polls get no more time, so links that cannot carry one round's replies read nothing.
+declared still gets the timeouts of 20 Mbit/s. Polls get no more time, so links that cannot carry one round's replies read nothing:
+`delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round` is expected to fail.
 
 ## A backoff that never met the backlog's window
 

@@ -120,8 +120,6 @@ pub struct Attempt<'a> {
     own_report: OnceLock<Vec<u8>>,
     /// The session's [transfer counter](qpost_mpc::Session::get_transfer_counter).
     transfer_millis: OnceLock<Arc<AtomicU64>>,
-    /// The time by which long transfers have raised the timeouts of the ended session.
-    backlog_time: OnceLock<Duration>,
     trace: Mutex<AttemptTrace>,
 }
 
@@ -153,7 +151,6 @@ impl<'a> Attempt<'a> {
             quorum,
             own_report: OnceLock::new(),
             transfer_millis: OnceLock::new(),
-            backlog_time: OnceLock::new(),
             trace: Mutex::new(trace),
         }
     }
@@ -202,8 +199,8 @@ impl<'a> Attempt<'a> {
     async fn wait_for_deadline(&self, timeout: Duration) {
         let start = Instant::now();
         loop {
-            let counter = self.transfer_millis.get().filter(|_| self.driver.topic == Topic::Round);
-            let transfer_time = Duration::from_millis(counter.map_or(0, |millis| millis.load(Ordering::Relaxed)));
+            let transfer_time =
+                if self.driver.topic == Topic::Round { self.get_transfer_time() } else { Duration::ZERO };
             let deadline = start + timeout + transfer_time;
             if Instant::now() >= deadline {
                 return;
@@ -212,9 +209,14 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Returns how long the announcements of the result may take. They can be queued behind the session's dealings.
-    pub fn get_announcement_timeout(&self) -> Duration {
-        self.context.timeouts.announcement + self.backlog_time.get().copied().unwrap_or_default()
+    /// Returns the time that the session's bytes may need on the announced links.
+    fn get_transfer_time(&self) -> Duration {
+        Duration::from_millis(self.transfer_millis.get().map_or(0, |millis| millis.load(Ordering::Relaxed)))
+    }
+
+    /// Returns `timeout`, plus the session's transfer time beyond one round. Rows and announcements are queued behind it.
+    pub fn extend_timeout(&self, timeout: Duration) -> Duration {
+        timeout + self.get_transfer_time().saturating_sub(self.context.parameters.get_round_duration())
     }
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {

@@ -2,7 +2,6 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qpost_mpc::layer::{SessionKeys, get_spare_count};
@@ -89,14 +88,11 @@ impl Drop for AttemptSession<'_> {
         trace.iter().for_each(|wait| attempt.record_wait(wait.step.get_name(), wait.duration, &wait.late_servers));
         let round_duration = attempt.context.parameters.get_round_duration();
         // A suspended process has long waits too.
-        let transfer_time = Duration::from_millis(self.session.get_transfer_counter().load(Ordering::Relaxed));
-        let duration = transfer_time.min(trace.iter().map(|wait| wait.duration).sum());
+        let duration = attempt.get_transfer_time().min(trace.iter().map(|wait| wait.duration).sum());
         if duration > LONG_SESSION_ROUNDS * round_duration {
             *attempt.driver.pause_end.lock() =
                 Some(Instant::now() + (duration / 2).max(MIN_PAUSE_ROUNDS * round_duration));
         }
-        let overdue_timeout = self.session.get_config().timeouts.overdue;
-        _ = attempt.backlog_time.set(overdue_timeout.saturating_sub(attempt.context.timeouts.overdue));
         let layer_count = trace.iter().filter(|wait| wait.step == Step::DegreeCheck).count();
         let late_count = trace.iter().filter(|wait| wait.late_servers.contains(attempt.context.id)).count();
         // The others wait for a server that pauses while it deals, so it is rarely late.

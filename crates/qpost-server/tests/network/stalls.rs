@@ -86,3 +86,22 @@ fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
 fn servers_that_declare_too_little_exceed_it_and_deliver_sooner() {
     start_slow_network(3, 1_000_000_000).assert_all_read(25);
 }
+
+/// A server's shares of the replies to 12 clients take over two rounds at 100 kbit/s, and clients wait for no later reply.
+#[test]
+#[should_panic(expected = "the delivered message was not read")]
+fn delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round() {
+    let options = ClusterOptions { client_count: 12, has_jitter: false, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(4, 10, ParameterChanges::default(), options);
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    let log = cluster.clients[0].1.clone();
+    cluster.simulation.run_until(5 * ROUND, || log.lock().delivered_count > 0).unwrap();
+    cluster
+        .servers
+        .iter()
+        .for_each(|server| cluster.simulation.set_host_bandwidth(server.host, 100_000.try_into().ok()));
+    cluster.start_client(1);
+    cluster.run_rounds(30);
+    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the delivered message was not read");
+}
