@@ -11,7 +11,7 @@ too. The server stores the current admission and starts again with its address. 
 the later address does not reach may be a leftover copy, so it stops and names that address.
 
 A model that tested the first version started a leftover copy whose earlier address was unreachable. It took that as proof of being
-at the later one, and ran as a twin. Members now dial the later address, and the server adopts it only if a connection arrives.
+at the later one, and ran as a twin. Members now dial the later address, and the server adopts it only if they reach it. At a new port, where it does not serve yet, any connection counts, unless a server with its keys answers at that address.
 
 **Tests.** `backup_from_before_a_change_of_address_is_admitted` failed before.
 `restored_backup_adopts_the_later_address_as_a_member_and_after_its_departure`,

@@ -1,5 +1,8 @@
 //! How a server whose `identity.key` precedes a change of its address gets the current one.
 
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use qpost_protocol::delegation::ServerCredential;
 use tokio::time::sleep;
 
@@ -10,13 +13,13 @@ use crate::ServerError;
 use crate::identity::{Identity, parse_port};
 use crate::ledger::LedgerState;
 
-/// Returns once a connection arrives at `port`, or never if this host cannot listen there.
-async fn wait_for_connection(membership: &Membership, port: u16) {
+/// Accepts and closes connections at `port`, if this host can listen there, and sets `has_connection` at the first.
+async fn watch_port(membership: &Membership, port: u16, has_connection: &AtomicBool) -> Infallible {
     for host in ["[::]", "0.0.0.0"] {
-        if let Ok(mut listener) = membership.context.environment.sockets.listen(&format!("{host}:{port}")).await
-            && listener.accept_stream().await.is_ok()
-        {
-            return;
+        if let Ok(mut listener) = membership.context.environment.sockets.listen(&format!("{host}:{port}")).await {
+            while listener.accept_stream().await.is_ok() {
+                has_connection.store(true, Ordering::Relaxed);
+            }
         }
     }
     std::future::pending().await
@@ -47,11 +50,13 @@ async fn test_own_address(
         sleep(INTRODUCTION_TIMEOUT).await;
         answer
     };
+    let has_connection = AtomicBool::new(false);
     Ok(tokio::select! {
         biased;
-        () = wait_for_connection(membership, port), if is_port_new => Some(true),
+        never = watch_port(membership, port, &has_connection), if is_port_new => match never {},
         () = wait_for_introduction => Some(true),
-        answer = request_dials => answer.map(|_| false),
+        // Anybody can cause a connection, so it counts only if no server with these keys answers at that address.
+        answer = request_dials => answer.map(|is_reachable| !is_reachable && has_connection.load(Ordering::Relaxed)),
     })
 }
 
