@@ -34,7 +34,7 @@ pub struct Activation {
     pub earlier_budgets: Vec<(u64, usize)>,
     /// Whether the open epochs and their outcomes exceeded their part of a snapshot at the latest commit.
     pub is_snapshot_full: bool,
-    /// The round of the block with the latest commit, or of the activation.
+    /// The round of the block with the latest commit.
     pub expiry_round: Round,
     /// The rounds of stalls and of jumps of the clocks up to `expiry_round`, which do not count toward retention.
     pub skipped_round_count: u64,
@@ -107,7 +107,7 @@ impl LedgerState {
             is_activated: true,
             budget_lanes: self.derive_budget_lanes(),
             budget_threshold: self.threshold,
-            expiry_round: self.round,
+            expiry_round: self.derive_expiry_round(),
             revocation_rounds: Arc::new(self.revoked_clients.iter().map(|id| (id, self.round)).collect()),
             ..Activation::default()
         };

@@ -15,29 +15,30 @@ const MIN_RETENTION_CHECKPOINTS: u64 = 28;
 /// The rounds for which a row stays stored after retention. A client polls on a status that is up to 3 rounds
 /// old, and accepts the reply 2 rounds later.
 pub(super) const EXPIRY_DELAY_ROUNDS: u64 = 5;
-/// The most retention rounds between two commits.
-const MAX_COMMIT_GAP_ROUNDS: u64 = 10;
+/// The most time between two commits that counts toward retention. It is the longest interval of checkpoints, so a server
+/// with a full disk, which follows no ledger, can still delete the next group of rows.
+const MAX_COMMIT_GAP_MILLIS: u64 = 6 * 3600 * 1000;
+/// The lower bound of that time in rounds.
+const MIN_COMMIT_GAP_ROUNDS: u64 = 10;
 
 impl LedgerState {
+    /// Returns the latest round in which a state before the activation is known to have committed.
+    pub(super) fn derive_expiry_round(&self) -> Round {
+        let rounds = self.row_checkpoints.iter().chain(&self.extension.budget_expiries).map(|&(round, _)| round);
+        rounds.fold(self.get_committed_round(), Round::max).min(self.round)
+    }
+
     /// Returns the retention round of `round`, if no commit precedes it but those on the ledger.
     fn get_retention_round(&self, round: Round) -> Round {
         let Some(activation) = self.find_activation() else { return round };
-        let last_counted_round = activation.expiry_round.saturating_add(MAX_COMMIT_GAP_ROUNDS);
+        let max_gap_rounds = (MAX_COMMIT_GAP_MILLIS / self.get_parameters().round_millis).max(MIN_COMMIT_GAP_ROUNDS);
+        let last_counted_round = activation.expiry_round.saturating_add(max_gap_rounds);
         round.min(last_counted_round).saturating_sub(activation.skipped_round_count)
     }
 
     /// Returns the oldest row that is within retention in `round`, which may be later than the latest block's.
     pub fn find_first_pollable_row(&self, round: Round) -> u64 {
-        self.find_first_unexpired_row(self.get_retention_round(round))
-    }
-
-    /// Returns the oldest row that is within retention `round_count` rounds after the latest block, if all of them commit.
-    pub fn predict_first_pollable_row(&self, round_count: u64) -> u64 {
-        self.find_first_unexpired_row(self.get_retention_round(self.round).saturating_add(round_count))
-    }
-
-    /// Returns the oldest row that is within retention in the retention round `round`.
-    fn find_first_unexpired_row(&self, round: Round) -> u64 {
+        let round = self.get_retention_round(round);
         let retention_rounds = self.get_parameters().retention_rounds;
         let is_expired = |&&(checkpoint_round, _): &&_| round.saturating_sub(checkpoint_round) > retention_rounds;
         (self.row_checkpoints.iter().take_while(is_expired).chain(&self.extension.budget_expiries))

@@ -1,15 +1,15 @@
-//! Time in which no round commits does not count toward retention.
+//! At most 6 hours between two commits count toward retention.
 
 use qpost_admin::ParameterChanges;
 
-use crate::cluster::{Cluster, ROUND};
+use crate::cluster::{Cluster, ClusterOptions};
 
-const STEP_ROUNDS: u32 = 40;
+/// Exceeds the default retention of 30 days.
+const STEP_MILLIS: i64 = 40 * 24 * 3600 * 1000;
 
-/// Returns a network with a retention of 30 rounds, and a delivered message for client 1, which is offline.
+/// Returns a network with a delivered message for client 1. Both clients are offline.
 fn start_with_unread_message(seed: u64) -> Cluster {
-    let changes = ParameterChanges { retention_rounds: Some(30), ..Default::default() };
-    let mut cluster = Cluster::start_network(seed, 10, changes);
+    let mut cluster = Cluster::start_network(seed, 10, ParameterChanges::default());
     cluster.stop_client(1);
     cluster.send_text(0, 1);
     cluster.run_rounds(4);
@@ -18,16 +18,17 @@ fn start_with_unread_message(seed: u64) -> Cluster {
     cluster
 }
 
+fn step_all_clocks(cluster: &mut Cluster) {
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host).chain([cluster.clients[1].0]));
+    hosts.into_iter().for_each(|host| cluster.simulation.step_clock(host, STEP_MILLIS));
+}
+
 #[test]
 fn clocks_that_are_all_ahead_by_more_than_retention_expire_no_mail() {
     let mut cluster = start_with_unread_message(1);
-    let step_millis = (STEP_ROUNDS * ROUND).as_millis() as i64;
-    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
-    hosts.iter().for_each(|&host| cluster.simulation.step_clock(host, step_millis));
-    cluster.run_rounds(4);
-    assert!(cluster.get_status(0).last_committed_round > Some(STEP_ROUNDS.into()));
-    hosts.iter().for_each(|&host| cluster.simulation.step_clock(host, -step_millis));
-    cluster.run_rounds(STEP_ROUNDS);
+    step_all_clocks(&mut cluster);
+    cluster.run_rounds(10);
+    assert!(cluster.get_status(0).last_committed_round > Some(300_000));
     cluster.start_client(1);
     cluster.assert_all_read(10);
 }
@@ -36,8 +37,24 @@ fn clocks_that_are_all_ahead_by_more_than_retention_expire_no_mail() {
 fn outage_that_is_longer_than_retention_expires_no_mail() {
     let mut cluster = start_with_unread_message(2);
     cluster.crash_servers(0..10);
-    cluster.run_rounds(STEP_ROUNDS);
+    step_all_clocks(&mut cluster);
     (0..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(10);
     cluster.start_client(1);
     cluster.assert_all_read(10);
+}
+
+#[test]
+fn new_mail_is_read_after_all_disks_were_full_for_longer_than_retention() {
+    let changes =
+        ParameterChanges { storage_budget_bytes: Some(1 << 30), retention_rounds: Some(30), ..Default::default() };
+    let options = ClusterOptions { client_count: 2, has_jitter: true, row_count: 260 };
+    let mut cluster = Cluster::start_with_options(3, 10, changes, options);
+    cluster.wait_until_serving(0, 4);
+    let disks = Vec::from_iter(cluster.servers.iter().map(|server| cluster.simulation.get_disk(server.host)));
+    disks.iter().for_each(|disk| disk.set_capacity(Some(disk.get_used_bytes())));
+    cluster.run_rounds(34);
+    disks.iter().for_each(|disk| disk.set_capacity(None));
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(8);
 }
