@@ -6,6 +6,7 @@ mod isolation;
 mod local_faults;
 mod mailboxes;
 mod malformed;
+mod memory;
 mod reading;
 mod receipts;
 mod restarts;
