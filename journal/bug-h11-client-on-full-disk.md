@@ -18,3 +18,6 @@ of a restore, which the next one replaces.
 **The proxy setting.** A model that tested the fix found that `client run` exited on a full disk if it had to store a new proxy
 setting, as after a restore. That write lay outside the retry loop, which also missed a full disk that the database reported. The
 daemon now waits for space, and connects to nobody meanwhile. `daemon_waits_for_space_to_store_its_proxy` failed before.
+
+Another model found that the waiting daemon kept the store locked, so that reading and backups hung. Each failed attempt now unlocks it
+(`store_is_readable_while_the_daemon_waits_for_space_to_store_its_proxy`).

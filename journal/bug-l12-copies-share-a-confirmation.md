@@ -23,6 +23,9 @@ differs. Two copies draw the same identifier with probability 2^-31.
 **Tests.** `message_is_resent_after_the_commit_of_a_copy_that_no_gateway_reports` and
 `copy_whose_cell_is_dropped_shows_no_delivery_although_no_gateway_sees_both` failed before.
 
+On processes, two copies that keep running both hold their mail. A model therefore killed both once they were saved in one round: the
+earlier code lost a `delivered` message, and this one did not, in two runs.
+
 **Cost**, calculated for 500 servers and 5,000 clients:
 
 | part | cost |

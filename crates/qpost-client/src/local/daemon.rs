@@ -74,8 +74,6 @@ pub async fn run_daemon(
     // An empty file needs no block. If even that fails, a start that is stopped before it has stored the proxy fails.
     let marker_result =
         socks5_address.as_ref().map_or(Ok(()), |_| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
-    let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
-    let _store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
     let (identity, mut shutdown) = (Arc::new(identity), Box::pin(shutdown));
     let open_client = || {
@@ -83,25 +81,19 @@ pub async fn run_daemon(
         enable_reserve(&*environment.disk)?;
         Client::open_unlocked(environment.clone(), identity.clone(), Arc::new(()))
     };
-    let client = tokio::select! {
-        biased;
-        client = retry_while_disk_is_full(|| ready(open_client().inspect_err(|_| _ = remove_empty_mirrors(&*environment.disk)))) => client?,
-        () = &mut shutdown => return Ok(marker_result?),
+    // A failed attempt closes and unlocks the store, so that commands can read it while the disk is full.
+    let prepare_client = || async {
+        let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
+        let store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
+        let client = open_client().inspect_err(|_| _ = remove_empty_mirrors(&*environment.disk))?;
+        if socks5_address.is_some() || removes_proxy {
+            client.set_proxy_address(socks5_address.clone()).await?;
+        }
+        Ok((store_lock, client))
     };
-    let store_proxy = || client.set_proxy_address(socks5_address.clone());
-    // A shutdown ends only the retries.
-    if (socks5_address.is_some() || removes_proxy)
-        && let Err(error) = store_proxy().await
-    {
-        if !is_caused_by_full_disk(&error) {
-            return Err(error);
-        }
-        tokio::select! {
-            biased;
-            result = retry_while_disk_is_full(store_proxy) => result?,
-            () = &mut shutdown => return Ok(marker_result?),
-        }
-    }
+    let Some((_store_lock, client)) = retry_while_disk_is_full(prepare_client, &mut shutdown).await? else {
+        return Ok(marker_result?);
+    };
     if has_file(&*environment.disk, PENDING_PROXY_FILE)? {
         if socks5_address.is_none() && !removes_proxy {
             return Err(ClientError::UnknownProxy);
@@ -121,7 +113,8 @@ pub async fn run_daemon(
     let hold_api_file = async {
         let publish =
             || publish_endpoint(directory, &endpoint).map_err(|error| add_path(error, &directory.join(API_FILE)));
-        let _api_file = retry_while_disk_is_full(|| ready(publish().map_err(ClientError::from))).await?;
+        let _api_file =
+            retry_while_disk_is_full(|| ready(publish().map_err(ClientError::from)), std::future::pending()).await?;
         std::future::pending().await
     };
     let result = tokio::select! {
@@ -138,9 +131,11 @@ pub async fn run_daemon(
     result
 }
 
+/// Returns `None` if `shutdown` completes between two attempts.
 async fn retry_while_disk_is_full<T, Attempt: Future<Output = Result<T>>>(
     operation: impl Fn() -> Attempt,
-) -> Result<T> {
+    mut shutdown: impl Future<Output = ()> + Unpin,
+) -> Result<Option<T>> {
     let mut is_reported = false;
     loop {
         match operation().await {
@@ -149,9 +144,11 @@ async fn retry_while_disk_is_full<T, Attempt: Future<Output = Result<T>>>(
                     tracing::warn!("{error}; the client keeps trying");
                 }
             }
-            result => return result,
+            result => return result.map(Some),
         }
-        tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+        if tokio::time::timeout(FULL_DISK_RETRY_DELAY, &mut shutdown).await.is_ok() {
+            return Ok(None);
+        }
     }
 }
 

@@ -271,7 +271,6 @@ fn daemon_waits_for_space_to_store_its_proxy() {
 fn start_that_is_stopped_before_it_stores_its_proxy_prevents_a_direct_connection() {
     let directory = create_directory();
     LocalClient::new(directory.path()).get_status().unwrap();
-    // Dropping a runtime waits for its cancelled write, which has the store open.
     let run_briefly = |options| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(run_daemon(directory.path(), options, async {}))
@@ -294,4 +293,19 @@ fn failed_first_start_on_a_damaged_store_leaves_no_empty_mirror() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     assert!(runtime.block_on(run_daemon(directory.path(), DaemonOptions::default(), async {})).is_err());
     assert!(!directory.path().join("messages.redb.mirror").exists(), "an empty mirror remains");
+}
+
+#[test]
+fn store_is_readable_while_the_daemon_waits_for_space_to_store_its_proxy() {
+    let directory = create_directory();
+    let client = LocalClient::new(directory.path());
+    client.get_status().unwrap();
+    std::os::unix::fs::symlink("/dev/full", directory.path().join("reserved-space")).unwrap();
+    let options = DaemonOptions { socks5_address: Some("127.0.0.1:1".into()), ..DaemonOptions::default() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut result = None;
+    // The daemon first polls this while it waits.
+    let read_inbox = async { result = Some(tokio::task::spawn_blocking(move || client.list_inbox(0)).await.unwrap()) };
+    runtime.block_on(run_daemon(directory.path(), options, read_inbox)).unwrap();
+    assert!(result.unwrap().unwrap().is_empty());
 }
