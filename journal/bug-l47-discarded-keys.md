@@ -24,3 +24,13 @@ equal (`other_person_with_a_discarded_identifier_gets_neither_its_name_nor_its_m
 **Open.** A client that has pinned the earlier contact shows it as revoked, and can neither read nor write to the other person, until
 the organizer invites that person under a new identifier. Conversations are stored by identifier, so one cannot hold two people.
 `other_person_with_a_pinned_identifier_is_read` is expected to fail.
+
+**Saved mail.** That model also found that a cell which was saved under the old key became `delivered`, and blocked all later mail to the
+new device. Moving a pin now requeues the unresolved mail too (`message_that_is_saved_under_a_replaced_key_is_resent`).
+
+**Also open**, with no fix tried:
+
+- A client that has lost its directory over the restart records no replacement, so the pinned contact stays revoked and unread
+  (`pinned_key_is_replaced_although_the_directory_was_lost`). Confirming only the pinned keys would show the servers its contacts.
+- The ledger lists no revocation of a client whose join was discarded, and contacts keep writing to it
+  (`mail_waits_for_a_contact_whose_join_a_restart_has_discarded`).

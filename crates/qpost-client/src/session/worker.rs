@@ -255,6 +255,7 @@ impl Worker {
                     .is_some_and(|new| (new.name, new.message_key) == (pinned.name, message_key))
             {
                 records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
+                self.fail_unresolved_submissions(records)?;
             }
         }
         let client_count = directory.get_length().max(self.reader.get_directory_length());
@@ -299,7 +300,8 @@ impl Worker {
         Ok(())
     }
 
-    /// Requeues the submitted mail of every mailbox, whose later confirmation could be for a row that a restart has lost.
+    /// Requeues the submitted mail of every mailbox, whose later confirmation could be for a row or a key that a restart has
+    /// discarded.
     fn fail_unresolved_submissions(&mut self, records: &mut Transaction) -> Result<()> {
         let mut ids = Vec::new();
         for (&client, Submissions { wire, taken_round }) in &self.mailboxes {

@@ -4,6 +4,7 @@ use qpost_field::Fp;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
+use qpost_runtime::Disk;
 
 use super::mailboxes::create_editor;
 use super::*;
@@ -112,12 +113,20 @@ fn replace_discarded_device(network: &mut Network) {
 
 /// The same, with `name` in the new grant.
 fn replace_discarded_client(network: &mut Network, name: &str) {
+    discard_join(network);
+    start_new_device(network, name);
+}
+
+fn discard_join(network: &mut Network) {
     network.simulation.crash_host(network.clients[1].host);
     network.run_rounds(2.0);
     network.servers.lock().directory.truncate(1);
     network.servers.lock().root_position = ChainPosition::from_restart_stage(9);
     network.start_epoch();
     network.run_rounds(2.0);
+}
+
+fn start_new_device(network: &mut Network, name: &str) {
     let invitation = crate::testing::create_invitation(ClientId(1), name.to_owned());
     network.start_client(|environment| crate::init_client(environment, &invitation).unwrap());
     network.run_rounds(4.0);
@@ -196,4 +205,52 @@ fn other_person_with_a_discarded_identifier_gets_neither_its_name_nor_its_mail()
 #[should_panic(expected = "the other person's message is unread")]
 fn other_person_with_a_pinned_identifier_is_read() {
     assert!(!reuse_pinned_identifier().list_texts(0).is_empty(), "the other person's message is unread");
+}
+
+#[test]
+fn message_that_is_saved_under_a_replaced_key_is_resent() {
+    let mut network = Network::new(2);
+    network.run_rounds(3.0);
+    discard_join(&mut network);
+    network.queue_message(0, 1, "saved");
+    network.run_rounds(0.9);
+    assert_eq!(network.list_states(0), [MessageState::Saved]);
+    network.simulation.crash_host(network.clients[0].host);
+    start_new_device(&mut network, "client1");
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(3.0);
+    network.accept_contact(0, 1);
+    network.queue_message(0, 1, "later");
+    network.run_rounds(10.0);
+    assert_eq!(network.list_texts(2), ["saved", "later"]);
+}
+
+#[test]
+#[should_panic(expected = "the new device's message is unread")]
+fn pinned_key_is_replaced_although_the_directory_was_lost() {
+    let mut network = Network::new(2);
+    network.accept_contact(0, 1);
+    network.run_rounds(3.0);
+    network.simulation.crash_host(network.clients[0].host);
+    replace_discarded_device(&mut network);
+    network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(3.0);
+    network.queue_message(2, 0, "text");
+    network.run_rounds(6.0);
+    assert!(!network.list_texts(0).is_empty(), "the new device's message is unread");
+}
+
+/// The ledger lists no revocation of a client that has not joined, so only the missing admission shows it.
+#[test]
+#[should_panic(expected = "mail left for a device that may be revoked")]
+fn mail_waits_for_a_contact_whose_join_a_restart_has_discarded() {
+    let mut network = Network::new(2);
+    network.accept_contact(0, 1);
+    network.run_rounds(3.0);
+    discard_join(&mut network);
+    network.run_rounds(4.0);
+    let _ = network.call_client(0, async |client| client.queue_messages_by_id(vec![ClientId(1)], "text").await);
+    network.run_rounds(4.0);
+    assert!(network.servers.lock().list_cell_rounds(0, 1).is_empty(), "mail left for a device that may be revoked");
 }
