@@ -29,7 +29,7 @@ keep it, but have no signed order to submit. `restart_keeps_an_online_revocation
 known server answered, that could invent members, and get their keys signed as the new root. The majority must now also exceed t
 (`coalition_that_answers_alone_must_prove_its_state`). A survey of at most t servers therefore always downloads the chain. A model that tested this found that a ledger without any certificate could no longer be
 restarted. If nobody has a proof, a smaller majority now counts, provided that the organizer knows all members that it names.
-That includes the survivors of each signed restart, which may have stalled before its first certificate
+That includes the survivors, even revoked ones, of each signed restart, which may have stalled before its first certificate
 (`restart_without_a_certificate_is_repeated_with_at_most_t_unconfirmed_survivors`).
 
 **Tests.** `returning_servers_replace_the_rows_that_a_released_restart_order_discarded`,

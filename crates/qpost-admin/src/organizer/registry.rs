@@ -90,7 +90,7 @@ pub struct Registry {
     pub replaced_invitations: BTreeMap<VerifyingKey, (String, u64)>,
     /// The Unix time until which a restart may have extended invitations, or 0.
     pub extended_expiry_unix_millis: u64,
-    /// The survivors of the signed restarts, if no import or confirmation had listed them.
+    /// The survivors of the signed restarts, including those that were revoked since.
     pub survivor_endpoints: Vec<Endpoint>,
     /// The number of members in the latest imported file, or 0. Its epoch may still have key holders that have left.
     pub member_count: usize,

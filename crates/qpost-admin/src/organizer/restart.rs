@@ -32,7 +32,9 @@ impl Organizer {
 
     /// A restart that has no certificate yet can be surveyed only if this lists all of its survivors.
     fn list_survey_endpoints(&self) -> Vec<Endpoint> {
-        [self.registry.list_known_endpoints(), self.registry.survivor_endpoints.clone()].concat()
+        let mut endpoints = self.registry.list_known_endpoints();
+        endpoints.retain(|endpoint| !self.registry.survivor_endpoints.contains(endpoint));
+        [endpoints, self.registry.survivor_endpoints.clone()].concat()
     }
 
     /// Returns the orders of online keys in `survey` whose targets the registry has not revoked, with the registrations of
@@ -180,7 +182,7 @@ impl Organizer {
             .chain(returning.map(|server| &server.keys.value.endpoint))
             .cloned()
             .collect();
-        let known_endpoints = self.list_survey_endpoints();
+        let known_endpoints = self.registry.survivor_endpoints.clone();
         self.update_registry(|registry| {
             registry
                 .survivor_endpoints

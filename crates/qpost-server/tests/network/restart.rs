@@ -760,6 +760,7 @@ fn restart_without_a_certificate_is_repeated_with_at_most_t_unconfirmed_survivor
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.crash_servers(17..20);
     cluster.submit_order(order).unwrap();
+    cluster.network.organizer.revoke_server(ServerId(17)).unwrap();
     cluster.run_rounds(2);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.submit_order(order).unwrap();
