@@ -39,3 +39,6 @@ key keeps its current one, with which it has not signed the handover. A server t
 **Cost.** For up to 5 commits, a certificate needs one more active signer per four absent ones: 276 instead of 251 with 100 of 500
 absent. Such an element has up to twice the bytes, and the departure of the absent members can cause one more handover. A server
 that gives notice of its departure is still dropped at once, and signs again one handover after its return.
+
+**Still open.** The fault thus remains for such a server, as `members_that_return_after_a_notice_of_departure_sign_in_place_of_others`
+shows. Half a weight would fix it too, but `member_that_announces_its_departure_stops_being_a_signer` requires that it has none.

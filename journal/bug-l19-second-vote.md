@@ -19,3 +19,6 @@ that the others cannot decide without the restored server. In one run it has nev
 servers saw its vote. Its disk and all that it receives are equal in both runs. It thus either votes twice in the second run, or
 stops the ledger for good in the first, which needs only a lost disk while 3 of 10 servers are down. The second vote is harmless
 unless the Byzantine servers and those that lose their disks within that height are a third, which no consensus protocol tolerates.
+
+**Still open.** A server on an old copy of its disk has an intact log, so it abstains only if a peer reports its vote
+(`server_on_an_old_copy_of_its_disk_votes_only_once`). Abstaining after every start would cover it, and was not built.

@@ -172,3 +172,22 @@ fn server_that_loses_its_disk_within_a_stalled_height_votes_only_once() {
     cluster.interceptor.lock().is_dropped = |_, _| false;
     cluster.wait_for_height(3);
 }
+
+/// An old copy has an intact log, so the server cannot tell it from its latest disk.
+#[test]
+#[should_panic(expected = "two proposals at (3, 0)")]
+fn server_on_an_old_copy_of_its_disk_votes_only_once() {
+    let mut cluster = Cluster::new(0, 4);
+    cluster.decide_blocks(2);
+    cluster.run_for(1000);
+    let host = get_host(cluster.get_next_proposer());
+    let old_disk = cluster.simulation.get_disk(host).copy_contents();
+    cluster.interceptor.lock().is_dropped = |_, _| true;
+    cluster.update_world(|world| world.target_height = 3);
+    cluster.run_for(100);
+    cluster.simulation.restart_host_with_disk(host, old_disk);
+    cluster.run_for(100);
+    cluster.interceptor.lock().votes.clear();
+    cluster.interceptor.lock().is_dropped = |_, _| false;
+    cluster.wait_for_height(3);
+}

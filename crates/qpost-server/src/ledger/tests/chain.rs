@@ -275,3 +275,20 @@ fn earlier_notice_of_departure_does_not_drop_an_absent_signer() {
     state.hand_over_chain();
     assert_eq!((state.chain.get_position().index, &state.chain.signer_ids), (1, &create_set(0..15)));
 }
+
+/// Servers 8 and 9 return as servers 0 to 2 fail, which leaves a quorum for consensus and for rounds.
+#[test]
+#[should_panic(expected = "a consensus quorum cannot certify")]
+fn members_that_return_after_a_notice_of_departure_sign_in_place_of_others() {
+    let mut state = create_certified_state(10);
+    state.hand_over_chain();
+    (8..10).for_each(|id| state.try_leave(id).unwrap());
+    while state.chain.pending.is_some() {
+        state.try_certify(usize::MAX).unwrap();
+        let announced = state.chain.announcements.keys().copied().collect();
+        state.announce_chain_keys(&create_set(0..8).difference(&announced), &ServerSet::default());
+    }
+    state.run_rounds(1, &create_set(3..10));
+    assert_eq!(state.members.len(), 10);
+    assert!(state.has_signer_quorum(&create_set(3..10)), "a consensus quorum cannot certify");
+}
