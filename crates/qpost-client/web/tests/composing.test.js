@@ -228,22 +228,6 @@ test("the previous conversation takes no text while a suspended client delays th
   }
 });
 
-test("a deletion includes the text whose sending a suspended client has delayed", async () => {
-  const page = await openConversation("Dee");
-  await writeDraft(page, "Regretted");
-  daemon.kill("SIGSTOP");
-  try {
-    await getButton(page, "Send").click();
-    await getButton(page, "Delete conversation").click();
-  } finally {
-    daemon.kill("SIGCONT");
-  }
-  await page.locator(".sent .text", { hasText: "Regretted" }).waitFor();
-  await getButton(page, "Delete").click();
-  await page.locator("#no-conversation").waitFor();
-  assert.deepEqual(await listRecipients("Regretted"), []);
-});
-
 test("the warning about an unanswered send survives a reconnection", async () => {
   const page = await openConversation("Dee");
   const delayedSave = await delayNextSave(page, "Perhaps sent");
@@ -266,6 +250,22 @@ test("a conversation keeps its position through a reconnection", async () => {
   await page.unrouteAll({ behavior: "wait" });
   await waitForRefresh(page);
   assert.equal(await page.locator("#history").evaluate((history) => history.scrollTop), 500);
+});
+
+test("a deletion includes the text whose sending a suspended client has delayed", async () => {
+  const page = await openConversation("Dee");
+  await writeDraft(page, "Regretted");
+  daemon.kill("SIGSTOP");
+  try {
+    await getButton(page, "Send").click();
+    await getButton(page, "Delete conversation").click();
+  } finally {
+    daemon.kill("SIGCONT");
+  }
+  await page.locator(".sent .text", { hasText: "Regretted" }).waitFor();
+  await getButton(page, "Delete").click();
+  await page.locator("#no-conversation").waitFor();
+  assert.deepEqual(await listRecipients("Regretted"), []);
 });
 
 test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);
