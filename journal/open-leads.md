@@ -10,3 +10,11 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - An order can raise t so far that the current client capacity exceeds the limit for that threshold.
 - The marker of a volume has a race, which 15,234 unmounts did not trigger. Removing a mount point abandons its volume.
 - With declared uplinks of 5 Mbit/s and rounds of 2 s, no round committed for over 100 rounds (one run, on a build that kept to the declared rate).
+- After repeated restores, one pair's messages took 130 rounds (one run, on a build that announced restores).
+- With shaped uplinks of 12 Mbit/s and rounds of 2 s, reading took up to 38 rounds after the last change to slow shuffles, and 24 before (three runs).
+- `record_participation` forgets departed servers by wall-clock rounds, so an outage may shorten the time in which they can return.
+- `assign_restart_parameters` bounds the capacity by the default threshold, not by the restart's.
+- The holder of a used invitation may count against the connections and the quota of the real mailbox.
+- A leftover copy of a server may still adopt the later address while the moved server is down.
+- `assert_delivery` in the lab's Byzantine tests allows 5 rounds, although four cells of one column may take longer. Two of those tests failed
+  under one build's random draws, probably for that reason, and can fail again when the draws change.
