@@ -18,3 +18,5 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A leftover copy of a server may still adopt the later address while the moved server is down.
 - `assert_delivery` in the lab's Byzantine tests allows 5 rounds, although four cells of one column may take longer. Two of those tests failed
   under one build's random draws, probably for that reason, and can fail again when the draws change.
+- `simulate --scenario clock-steps --clients 6 --seeds 8` fails `uniform_traffic`. A client whose clock has just stepped back by 2 days stops
+  without reporting its last round. Whether it sent in that round is unknown.

@@ -361,6 +361,13 @@ fn submissions_that_reach_too_few_servers_do_not_stop_the_round() {
     assert!(outcome.verdict.messages_read > 0 && outcome.participant_count == 10);
 }
 
+/// The scenario at which `corrupting_any_step_keeps_the_promises` fails.
+#[test]
+#[should_panic(expected = "latency Some(6)")]
+fn messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies() {
+    assert_delivery(&Scenario::new(20, 2, &["poll reply"], CorruptionMode::LastElement));
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn corrupting_any_step_keeps_the_promises() {
