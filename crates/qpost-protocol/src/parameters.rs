@@ -233,6 +233,17 @@ pub fn derive_capacity_limit(server_count: usize, threshold: usize) -> usize {
     (MAX_DEALT_BYTES / mailbox_bytes).min(MAX_SNAPSHOT_CLIENTS)
 }
 
+/// Returns the most mailboxes with which an order may change `old_threshold` to `threshold`. The `old_capacity` may
+/// exceed [`derive_capacity_limit`] after departures, but no order may lower that limit below it.
+pub fn derive_order_capacity_limit(
+    server_count: usize,
+    (old_threshold, old_capacity): (usize, usize),
+    threshold: usize,
+) -> usize {
+    let limit = derive_capacity_limit(server_count, threshold);
+    if limit < derive_capacity_limit(server_count, old_threshold) { limit } else { limit.max(old_capacity) }
+}
+
 /// Returns l_in, the lanes of a client's sharing among `holder_count` key holders.
 ///
 /// At most two thirds of them reshare it. It survives `threshold` that withhold it, and the departure of 13%, which is

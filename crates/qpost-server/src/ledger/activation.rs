@@ -58,6 +58,10 @@ pub struct Activation {
     pub committed_revoked_count: u32,
     /// What the latest restarts have discarded, oldest first.
     pub restarts: Vec<RestartRecord>,
+    /// What clients are told of the latest restart before the activation. Servers remove no rows for it.
+    pub released_restart: Option<RestartRecord>,
+    /// The latest order for parameters. A server proposes it again if it is later than a restart that discards it.
+    pub parameter_order: Option<Arc<Signed<Order>>>,
     /// The orders that have revoked servers, keys or invitations, or registered online keys. A server proposes them again
     /// if a restart discards them.
     pub repeatable_orders: Arc<Vec<Signed<Order>>>,
