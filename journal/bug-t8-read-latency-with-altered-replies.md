@@ -5,7 +5,14 @@
 **How it showed.** With 2 of 20 servers altering poll replies, one message was read after 6 rounds. The test's other 207 scenarios meet their
 limits, and the checker finds no broken promise in any of the 208, including its own deadline for reading.
 
-**Cause.** Not established. Two recipients in that run have consecutive cells in one column, for which the promises allow 6 rounds. If that
-is the cause, the test's flat limit holds only for some random draws, and `assert_timely_reads` should replace it. Otherwise a fix has slowed reading.
+**Cause.** The cells that client 0 sent in rounds 1 and 2 are both in column 11. Their recipient polls that column in rounds 3, 5 and 7. Its
+gateway in round 3 is Byzantine, and alters that cell. The client must not repeat the half, since that would reveal a real poll, so it reads
+the second cell in round 8. Without faults, the same cells take 4 rounds. No fix has slowed reading: other random draws avoided this gateway.
 
-**Test.** `messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies` is expected to fail. The ignored test is unchanged.
+**Test.** `messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies` is expected to fail.
+
+## The flat limit was also wrong without faults
+
+Three consecutive cells in one column can need 6 rounds. In 20 seeds without any fault, 60 clients each wrote to the next in 4 rounds. One of
+the 4,800 messages took 6 rounds, and 15 took 5. `assert_delivery` now allows the later of 5 rounds and the round in which a network without
+faults reads those columns. It excuses no fault. `every_message_is_read_in_its_earliest_round_without_faults` shows that this bound is exact.

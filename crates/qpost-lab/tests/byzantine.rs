@@ -1,5 +1,6 @@
 //! Runs the real servers and clients on virtual time, while some servers corrupt their messages.
 
+mod earliest_read;
 mod read_model;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use qpost_server::INBOUND_STEPS;
 use rayon::prelude::*;
 use serde_json::json;
 
+use self::earliest_read::find_earliest_read_round;
 use self::read_model::{FetchFault, assert_timely_reads};
 
 /// The steps that are not part of a multi-party computation.
@@ -185,12 +187,22 @@ fn list_step_scenarios(server_count: usize, byzantine_count: usize, mode: Corrup
     steps.map(|step| Scenario::new(server_count, byzantine_count, &[step], mode)).collect()
 }
 
-/// Asserts that every promise holds, and that every message is read within 5 rounds.
+/// Asserts that every promise holds, and that every message is read within 5 rounds. If a network without faults would need
+/// longer for its columns, it must be read as early as there.
 fn assert_delivery(scenario: &Scenario) -> Outcome {
     let outcome = scenario.simulate();
     assert!(outcome.verdict.violations.is_empty(), "{scenario:?}: {:#?}", outcome.verdict.violations);
-    let max_latency = outcome.max_latency;
-    assert!(max_latency.is_some_and(|rounds| rounds <= MAX_DELIVERY_ROUNDS), "{scenario:?}: latency {max_latency:?}");
+    for entry in &outcome.history.entries {
+        let &Entry::Queued { round, from, to, sha256: ref expected_hash, .. } = entry else { continue };
+        let earliest_round = find_earliest_read_round(&outcome.trace, (round, from, to));
+        let deadline = (round + MAX_DELIVERY_ROUNDS).max(earliest_round.unwrap_or(0));
+        let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
+        let read_round = outcome.history.entries.iter().find(is_read_entry).map(Entry::get_round);
+        assert!(
+            read_round.is_some_and(|round| round <= deadline),
+            "{scenario:?}: {entry:?} is read too late: read_round is {read_round:?}, expected at most {deadline}"
+        );
+    }
     outcome
 }
 
@@ -363,9 +375,27 @@ fn submissions_that_reach_too_few_servers_do_not_stop_the_round() {
 
 /// The scenario at which `corrupting_any_step_keeps_the_promises` fails.
 #[test]
-#[should_panic(expected = "latency Some(6)")]
+#[should_panic(expected = "is read too late")]
 fn messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies() {
     assert_delivery(&Scenario::new(20, 2, &["poll reply"], CorruptionMode::LastElement));
+}
+
+/// A bound that is too late would weaken `assert_delivery`.
+#[test]
+fn every_message_is_read_in_its_earliest_round_without_faults() {
+    let scenario = Scenario { client_count: 12, round_count: 8, ..Scenario::new(10, 0, &[], CorruptionMode::Omit) };
+    let Outcome { history, trace, .. } = scenario.simulate();
+    let (mut earliest_rounds, mut read_rounds) = (BTreeMap::new(), BTreeMap::new());
+    for entry in &history.entries {
+        match *entry {
+            Entry::Queued { round, from, to, ref sha256, .. } => {
+                earliest_rounds.insert(sha256, find_earliest_read_round(&trace, (round, from, to)));
+            }
+            Entry::Read { round, ref sha256, .. } => _ = read_rounds.insert(sha256, Some(round)),
+            _ => {}
+        }
+    }
+    assert_eq!((read_rounds.len(), read_rounds), (96, earliest_rounds));
 }
 
 #[test]
