@@ -87,10 +87,14 @@ pub struct RevokedClients {
     pub by_organizer: ClientSet,
     /// The ledger may have refused these, because the key's permit was expired, revoked or used up.
     pub by_online_keys: ClientSet,
+    /// The organizer's targets that are not admitted. A restart may have discarded their joins.
+    pub unadmitted_by_organizer: BTreeSet<Target<ClientId>>,
+    /// The same for online keys.
+    pub unadmitted_by_online_keys: BTreeSet<Target<ClientId>>,
 }
 
 /// Returns the clients that a page of `orders` revokes, up to the first order that is not authentic. An order with a
-/// name counts only if that is the name of the `admitted` client.
+/// name revokes its identifier only if that is the name of the `admitted` client.
 pub fn list_revoked_clients(
     network: NetworkId,
     admitted: &BTreeSet<Target<ClientId>>,
@@ -106,6 +110,8 @@ pub fn list_revoked_clients(
             Order::RevokeClientGrant(target, Some(_)) if admitted.contains(target) => {
                 clients.by_online_keys.insert(target.id)
             }
+            Order::RevokeClientGrant(target, None) => clients.unadmitted_by_organizer.insert(target.clone()),
+            Order::RevokeClientGrant(target, Some(_)) => clients.unadmitted_by_online_keys.insert(target.clone()),
             _ => continue,
         };
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
 use crate::chain::{ChainPosition, EpochProof};
+use crate::codec::hash_value;
 use crate::delegation::ServerCredential;
 use crate::keys::Signed;
 use crate::parameters::Parameters;
@@ -15,7 +16,7 @@ use crate::query::Query;
 use crate::reply::{MailboxReply, PollReply};
 use crate::restart::{ServerReport, SurveyPermit};
 use crate::submission::{EntryShare, ShareDigest, SubmissionUpload};
-use crate::{ClientId, Round};
+use crate::{ClientId, Digest, Round};
 
 /// The size limit of a request.
 pub const MAX_REQUEST_BYTES: usize = 256 << 10;
@@ -123,6 +124,15 @@ pub enum Request {
         /// The current round.
         round: Round,
     },
+    /// Confirms a page that another server has sent. The answer is [`Response::DirectoryDigest`].
+    GetDirectoryDigest {
+        /// The generation of the chain. A server in another one refuses, because a restart can discard admissions.
+        generation: u64,
+        /// The index of the first admission, in ledger order.
+        start_index: u32,
+        /// The number of admissions, at most [`DIRECTORY_PAGE_ENTRIES`].
+        length: u32,
+    },
 }
 
 /// A server's response.
@@ -185,6 +195,13 @@ pub enum Response {
     },
     /// Answers [`Hello::Restart`] if its parameters are newer than the ledger's.
     OrderRequested,
+    /// The result of [`compute_directory_digest`] for the requested admissions.
+    DirectoryDigest(Digest),
+}
+
+/// Returns the hash of consecutive `admissions` of the directory.
+pub fn compute_directory_digest(admissions: &[ClientAdmission]) -> Digest {
+    hash_value("directory page", &admissions)
 }
 
 /// What a server knows of the public state.
@@ -202,7 +219,7 @@ pub struct PublicStatus {
     pub retention_rounds: u64,
     /// The number of admissions in the directory.
     pub directory_length: u32,
-    /// The number of revoked clients.
+    /// The number of orders that [`Request::GetRevocations`] lists.
     pub revoked_count: u32,
 }
 

@@ -14,6 +14,7 @@ mod prepared_rounds;
 mod query;
 mod reader;
 mod request_state;
+mod restarted_directory;
 mod revocations;
 mod rounds;
 mod sync;

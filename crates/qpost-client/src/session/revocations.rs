@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qpost_protocol::admission::ClientAdmission;
-use qpost_protocol::revocation::list_revoked_clients;
+use qpost_protocol::revocation::{Target, list_revoked_clients};
 use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Request, Response};
 use qpost_protocol::{ClientId, ClientSet};
 
@@ -61,8 +61,27 @@ pub async fn query_revoked_count(session: &Session, view: &View, known_count: u3
     Some(known_count.saturating_add(length as u32))
 }
 
-/// Adds the clients that the ledger's orders revoke, until `revoked` has `target_count`. It starts at the first page,
-/// since a server may have sent the known ones out of order.
+/// The result of [`download_revocations`].
+#[derive(Default)]
+pub struct Revocations {
+    pub ids: ClientSet,
+    /// Whether the ledger also lists the orders for clients that it has not admitted, as it does after a restart.
+    pub is_restarted: bool,
+    /// The targets of those orders that enough key holders have sent.
+    pub listed_targets: BTreeSet<Target<ClientId>>,
+    /// The targets of those that the organizer has signed. The ledger's list may lack one, so they do not count as its entries.
+    pub signed_targets: BTreeSet<Target<ClientId>>,
+}
+
+impl Revocations {
+    /// Returns the number of the ledger's orders that these account for.
+    pub fn count_orders(&self) -> usize {
+        self.ids.len() + self.listed_targets.len()
+    }
+}
+
+/// Adds the ledger's orders to `revoked`, until it has `target_count`. It starts at the first page, since a server may have
+/// sent the known ones out of order.
 ///
 /// Returns whether no revocation is missing. If most sampled servers answer and none has a further one, `target_count`
 /// is false, and must not stop all mail.
@@ -70,23 +89,28 @@ pub async fn download_revocations(
     session: &Session,
     view: &View,
     admissions: &[ClientAdmission],
-    revoked: &mut ClientSet,
+    revoked: &mut Revocations,
     target_count: usize,
 ) -> bool {
     let admitted: Arc<BTreeSet<_>> = Arc::new(admissions.iter().map(|client| (&client.grant.value).into()).collect());
     let majority_count = count_sample_majority(view);
     let min_sender_count = count_confirming_senders(view);
     for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
-        if revoked.len() >= target_count {
+        if revoked.count_orders() >= target_count {
             break;
         }
         let request = Request::GetRevocations { start_index: start_index as u32 };
         let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
         let (mut page, mut sender_counts, mut answer_count) =
-            (ClientSet::default(), BTreeMap::<ClientId, usize>::new(), 0);
-        while page.len() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
+            (Revocations::default(), BTreeMap::<ClientId, usize>::new(), 0);
+        let mut target_sender_counts = BTreeMap::<Target<ClientId>, usize>::new();
+        while page.count_orders() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
             let Some(exchange) = query.receive_response().await else {
-                return answer_count >= majority_count && sender_counts.keys().all(|&id| revoked.contains(id));
+                let is_known =
+                    |target| revoked.listed_targets.contains(target) || revoked.signed_targets.contains(target);
+                return answer_count >= majority_count
+                    && sender_counts.keys().all(|&id| revoked.ids.contains(id))
+                    && target_sender_counts.keys().all(is_known);
             };
             let Response::Revocations(orders) = exchange.response else { continue };
             answer_count += 1;
@@ -94,16 +118,28 @@ pub async fn download_revocations(
             let verify_page =
                 move |context: &Context| list_revoked_clients(context.identity.network, &admitted, &orders);
             let clients = session.context.run_blocking(verify_page).await;
-            page = page.union(&clients.by_organizer);
+            page.ids = page.ids.union(&clients.by_organizer);
             for id in clients.by_online_keys.iter() {
                 let sender_count = sender_counts.entry(id).or_default();
                 *sender_count += 1;
-                if *sender_count >= min_sender_count || revoked.contains(id) {
-                    page.insert(id);
+                if *sender_count >= min_sender_count || revoked.ids.contains(id) {
+                    page.ids.insert(id);
                 }
             }
-            *revoked = revoked.union(&page);
+            revoked.ids = revoked.ids.union(&page.ids);
+            if !revoked.is_restarted {
+                continue;
+            }
+            for target in clients.unadmitted_by_organizer.union(&clients.unadmitted_by_online_keys) {
+                let sender_count = target_sender_counts.entry(target.clone()).or_default();
+                *sender_count += 1;
+                if *sender_count == min_sender_count {
+                    page.listed_targets.insert(target.clone());
+                    revoked.listed_targets.insert(target.clone());
+                }
+            }
+            revoked.signed_targets.extend(clients.unadmitted_by_organizer);
         }
     }
-    revoked.len() >= target_count
+    revoked.count_orders() >= target_count
 }

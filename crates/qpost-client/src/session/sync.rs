@@ -1,16 +1,16 @@
 //! Downloads of the epoch and the directory, whenever the public status shows that they have changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qpost_net::discover_endpoint;
+use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Epoch, ThresholdBound};
 use qpost_protocol::wire::{PublicStatus, Request, Response};
-use qpost_protocol::{ClientId, ClientSet};
 use qpost_runtime::Environment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,9 +20,9 @@ use tokio::time::Instant;
 use super::acknowledgements::{find_clock_error, find_majority_offset, get_clock_quorum};
 use super::connection::Backoff;
 use super::query::{MAX_CANDIDATES, ServerQuery};
+use super::restarted_directory::RestartedDirectory;
 use super::revocations::{
-    RENEWED_CHECK_ROUNDS, SAMPLE_SIZE, count_confirming_senders, download_revocations, has_recent_check,
-    query_revoked_count,
+    RENEWED_CHECK_ROUNDS, Revocations, download_revocations, has_recent_check, query_revoked_count,
 };
 use super::view::{View, verify_proof};
 use super::{ProblemSource, Session};
@@ -45,10 +45,6 @@ const LATE_START_TIME: f64 = 0.4;
 /// An accepted epoch, without its key holders, once the threshold has fallen below the bound of the invitation. It
 /// replaces that bound if [`EPOCH_FILE`] is lost.
 const THRESHOLD_FILE: &str = "threshold.bin";
-/// The generation of a restarted network, and how many of its admissions and revocations the client has downloaded.
-const RESTART_FILE: &str = "restart.bin";
-/// The identifier and the new message key of each confirmed replacement of a discarded admission.
-const REPLACEMENT_FILE: &str = "replaced-keys.bin";
 
 /// The content of [`EPOCH_FILE`].
 #[derive(Serialize, Deserialize)]
@@ -64,6 +60,7 @@ struct Synchronizer<'a> {
     views: watch::Sender<Option<Arc<View>>>,
     /// The admissions and the revocations in the directory after its latest refresh.
     directory_counts: (usize, usize),
+    restarted_directory: RestartedDirectory,
 }
 
 /// Runs [`follow_statuses`], and starts it again after an I/O error.
@@ -112,7 +109,13 @@ async fn follow_statuses(
         Ok((verifier, epoch.map(|(epoch, statement)| View::new(identity, epoch, statement, None))))
     };
     let (verifier, view) = session.context.run_blocking(read_epoch).await?;
-    let mut synchronizer = Synchronizer { session, verifier, views, directory_counts: (0, 0) };
+    let mut synchronizer = Synchronizer {
+        session,
+        verifier,
+        views,
+        directory_counts: (0, 0),
+        restarted_directory: RestartedDirectory::default(),
+    };
     if let Some(view) = view {
         synchronizer.publish_view(view);
     }
@@ -314,17 +317,20 @@ impl Synchronizer<'_> {
 
     /// Refreshes the directory by `status`, and publishes and returns the count up to which it lacks no revocation.
     async fn check_directory(&mut self, view: &View, status: PublicStatus) -> Result<u32> {
-        let has_all_revocations = self.refresh_directory(view, status).await?;
-        let restart_count = self.refresh_restarted_directory(view, status).await?;
-        let (length, revoked_count) = self.directory_counts;
-        let checked_count = (revoked_count as u32).max(if has_all_revocations { status.revoked_count } else { 0 });
-        let (checked_count, shared) = (restart_count.unwrap_or(checked_count), &self.session.shared);
-        let mut counts = shared.directory_counts.lock();
-        // The ledger's counts fall only at a restart.
-        *counts = (
-            counts.0.min(status.directory_length as usize).max(length),
-            counts.1.min(status.revoked_count as usize).max(revoked_count),
-        );
+        let (generation, shared) = (self.verifier.get_next_position().generation, &self.session.shared);
+        let checked_count = if generation == 0 {
+            let has_all_revocations = self.refresh_directory(view, status).await?;
+            (self.directory_counts.1 as u32).max(if has_all_revocations { status.revoked_count } else { 0 })
+        } else {
+            let checked_count =
+                self.restarted_directory.refresh_entries(self.session, view, generation, status).await?;
+            self.directory_counts = self.restarted_directory.get_counts();
+            checked_count
+        };
+        let ((length, revoked_count), mut counts) = (self.directory_counts, shared.directory_counts.lock());
+        // The ledger's counts fall only at a restart. After one, an order need not add a revoked identifier.
+        let min_revoked_count = if generation == 0 { counts.1.min(status.revoked_count as usize) } else { 0 };
+        *counts = (counts.0.min(status.directory_length as usize).max(length), min_revoked_count.max(revoked_count));
         shared.checked_revoked_count.store(checked_count, Ordering::Relaxed);
         Ok(checked_count)
     }
@@ -367,104 +373,16 @@ impl Synchronizer<'_> {
         self.store_revocations(view, revoked, target_revoked_count).await
     }
 
-    /// In a restarted network, the directory can hold entries that the ledger lacks, so its counts conceal new ones. This
-    /// downloads by the ledger's counts instead, and returns how many of its revocations are known.
-    async fn refresh_restarted_directory(&mut self, view: &View, status: PublicStatus) -> Result<Option<u32>> {
-        let (context, generation @ 1..) = (&self.session.context, self.verifier.get_next_position().generation) else {
-            return Ok(None);
-        };
-        let read_counts = |context: &Context| {
-            read_replaceable_record::<(u64, (u32, u32))>(&context.get_download_environment(), RESTART_FILE)
-        };
-        let stored =
-            context.run_blocking(read_counts).await?.filter(|&(stored_generation, _)| stored_generation == generation);
-        let old_counts @ (mut length, mut revoked_count) = stored.map_or((0, 0), |(_, counts)| counts);
-        let capacity = view.get_parameters().client_capacity as u32;
-        while length < status.directory_length.min(capacity)
-            && let Some(mut page) = self.download_page(view, length as usize).await
-        {
-            if !self.replace_discarded_admissions(view, length, &page).await? {
-                break;
-            }
-            length = status.directory_length.min(length + page.len() as u32);
-            let mut known_ids = context.run_blocking(Context::open_directory).await?.list_ids();
-            page.retain(|admission| known_ids.insert(admission.get_id()));
-            if !page.is_empty() {
-                self.store_admissions(page).await?;
-            }
-        }
-        let mut checked_count = revoked_count;
-        if revoked_count < status.revoked_count
-            && self.store_revocations(view, ClientSet::default(), status.revoked_count.min(capacity) as usize).await?
-        {
-            checked_count = status.revoked_count;
-        }
-        // A false status must not conceal the entries that later reach its counts.
-        (length, revoked_count) = (length.min(status.directory_length), checked_count.min(status.revoked_count));
-        if (length, revoked_count) != old_counts {
-            let record = (generation, (length, revoked_count));
-            context
-                .run_blocking(move |context| {
-                    write_record_file(&context.get_download_environment(), RESTART_FILE, &record)
-                })
-                .await?;
-        }
-        Ok(Some(checked_count))
-    }
-
-    /// Replaces the stored admissions whose identifiers have joined with other keys after a restart discarded them. `page`
-    /// starts at the ledger's `start_index`. Returns false if too few key holders confirm a replacement.
-    async fn replace_discarded_admissions(
-        &self,
-        view: &View,
-        start_index: u32,
-        page: &[ClientAdmission],
-    ) -> Result<bool> {
-        let read_directory = |context: &Context| -> Result<_> {
-            let directory = context.open_directory()?;
-            Ok((directory.read_admissions()?, directory.get_revoked().clone()))
-        };
-        let (mut admissions, revoked) = self.session.context.run_blocking(read_directory).await?;
-        let new_admissions = BTreeMap::from_iter(page.iter().map(|admission| (admission.get_id(), admission)));
-        let mut replacements = Vec::new();
-        for admission in &mut admissions {
-            if let Some(&new) = new_admissions.get(&admission.get_id()).filter(|&&new| new != admission) {
-                admission.clone_from(new);
-                replacements.push(new);
-            }
-        }
-        if replacements.is_empty() {
-            return Ok(true);
-        }
-        // Whoever has a used invitation can sign other keys, so one server's page proves nothing.
-        let request = Request::GetDirectory { start_index };
-        let mut query = ServerQuery::with_sample_size(self.session, view, SAMPLE_SIZE, &request);
-        let mut sender_count = 0;
-        while sender_count < count_confirming_senders(view) {
-            let Some(exchange) = query.receive_response().await else { return Ok(false) };
-            if let Response::Directory { admissions, .. } = exchange.response {
-                sender_count += usize::from(replacements.iter().all(|&new| admissions.contains(new)));
-            }
-        }
-        let new_keys = Vec::from_iter(replacements.iter().map(|new| (new.get_id(), new.keys.value.message_key)));
-        let replace_directory = move |context: &Context| {
-            let (environment, mut keys) = (&context.get_download_environment(), read_replaced_keys(context)?);
-            keys.extend(new_keys);
-            write_record_file(environment, REPLACEMENT_FILE, &keys)?;
-            Directory::replace(environment, &admissions, revoked)
-        };
-        self.session.context.run_blocking(replace_directory).await.map(|()| true)
-    }
-
     /// Downloads revocations until `revoked` has `target_count`, and adds them to the directory. Returns whether no server
     /// has a further one.
-    async fn store_revocations(&mut self, view: &View, mut revoked: ClientSet, target_count: usize) -> Result<bool> {
+    async fn store_revocations(&mut self, view: &View, ids: ClientSet, target_count: usize) -> Result<bool> {
         let context = &self.session.context;
         let admissions = context.run_blocking(|context| context.open_directory()?.read_admissions()).await?;
+        let mut revocations = Revocations { ids, ..Revocations::default() };
         let has_all_revocations =
-            download_revocations(self.session, view, &admissions, &mut revoked, target_count).await;
+            download_revocations(self.session, view, &admissions, &mut revocations, target_count).await;
         let old_revoked = context.run_blocking(Context::open_directory).await?.get_revoked().clone();
-        let revoked = revoked.union(&old_revoked);
+        let revoked = revocations.ids.union(&old_revoked);
         self.directory_counts.1 = revoked.len();
         if revoked != old_revoked {
             context
@@ -487,7 +405,9 @@ impl Synchronizer<'_> {
     ) -> Result<bool> {
         let mut admissions = Vec::new();
         while start_index < target_length && known_ids.len() < target_length {
-            let Some(page) = self.download_page(view, start_index).await else { break };
+            let request = Request::GetDirectory { start_index: start_index as u32 };
+            let mut query = ServerQuery::new(self.session, Some(view), &[], &request);
+            let Some(page) = receive_page(self.session, view, &mut query).await else { break };
             start_index += page.len();
             admissions.extend(page.into_iter().filter(|admission| known_ids.insert(admission.get_id())));
             if admissions.len() >= MAX_UNSTORED_ADMISSIONS {
@@ -506,39 +426,35 @@ impl Synchronizer<'_> {
         };
         self.session.context.run_blocking(append_admissions).await
     }
+}
 
-    /// Returns a non-empty page of authentic admissions. They are verified now as well as at first
-    /// use, because downloading a replacement at first use would reveal a recipient.
-    async fn download_page(&self, view: &View, start_index: usize) -> Option<Vec<ClientAdmission>> {
-        let request = Request::GetDirectory { start_index: start_index as u32 };
-        let mut query = ServerQuery::new(self.session, Some(view), &[], &request);
-        loop {
-            let Response::Directory { admissions, .. } = query.receive_response().await?.response else { continue };
-            let capacity = view.get_parameters().client_capacity;
-            let verify_page = move |context: &Context| {
-                let is_valid = |admission: &ClientAdmission| {
-                    (admission.get_id().0 as usize) < capacity && admission.is_authentic(context.identity.network)
-                };
-                (!admissions.is_empty() && admissions.iter().all(is_valid)).then_some(admissions)
+/// Returns the next non-empty page of authentic admissions that `query` receives. They are verified now as well as at first
+/// use, because downloading a replacement at first use would reveal a recipient.
+pub async fn receive_page(session: &Session, view: &View, query: &mut ServerQuery<'_>) -> Option<Vec<ClientAdmission>> {
+    loop {
+        let Response::Directory { admissions, .. } = query.receive_response().await?.response else { continue };
+        let capacity = view.get_parameters().client_capacity;
+        let verify_page = move |context: &Context| {
+            let is_valid = |admission: &ClientAdmission| {
+                (admission.get_id().0 as usize) < capacity && admission.is_authentic(context.identity.network)
             };
-            if let Some(page) = self.session.context.run_blocking(verify_page).await {
-                return Some(page);
-            }
+            (!admissions.is_empty() && admissions.iter().all(is_valid)).then_some(admissions)
+        };
+        if let Some(page) = session.context.run_blocking(verify_page).await {
+            return Some(page);
         }
     }
 }
 
 /// Reads a file whose absence is safe: it makes the client stricter, or repeats a download.
-fn read_replaceable_record<T: DeserializeOwned>(environment: &Environment, name: &'static str) -> Result<Option<T>> {
+pub fn read_replaceable_record<T: DeserializeOwned>(
+    environment: &Environment,
+    name: &'static str,
+) -> Result<Option<T>> {
     match read_record_file(environment, name) {
         Err(ClientError::Damaged { .. }) => Ok(None),
         result => result,
     }
-}
-
-/// Returns the content of [`REPLACEMENT_FILE`]. Without it, a contact whose pinned key was replaced counts as revoked.
-pub fn read_replaced_keys(context: &Context) -> Result<BTreeMap<ClientId, [u8; 32]>> {
-    Ok(read_replaceable_record(&context.get_download_environment(), REPLACEMENT_FILE)?.unwrap_or_default())
 }
 
 fn read_bootstrap(context: &Context) -> Result<Vec<Endpoint>> {

@@ -17,7 +17,7 @@ use super::builder::Fetch;
 use super::content::{FetchPlan, Mail, PollChoice};
 use super::prepared_rounds::PreparedRounds;
 use super::reader::Reader;
-use super::sync::read_replaced_keys;
+use super::restarted_directory::PinCheck;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::CellResult;
@@ -109,6 +109,7 @@ pub struct Worker {
     /// mail is taken in them.
     closed_rounds: BTreeSet<Round>,
     reader: Reader,
+    pin_check: PinCheck,
 }
 
 impl Worker {
@@ -188,7 +189,13 @@ impl Worker {
     /// a crash or a failed `FinishCell`, and that dummy's results must not count for it.
     fn load(context: &Context) -> Result<Self> {
         let (secret, reader) = (context.identity.derive_message_secret(), Reader::load(context)?);
-        let mut worker = Self { secret, mailboxes: BTreeMap::new(), closed_rounds: BTreeSet::new(), reader };
+        let mut worker = Self {
+            secret,
+            mailboxes: BTreeMap::new(),
+            closed_rounds: BTreeSet::new(),
+            reader,
+            pin_check: PinCheck::default(),
+        };
         context.store.update(|records| {
             for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
                 let (wire, client) = (records.load_wire_state(index)?, admission.get_id());
@@ -247,16 +254,9 @@ impl Worker {
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
         let directory = context.open_directory()?;
-        for (id, message_key) in read_replaced_keys(context)? {
-            // The identifier can have passed to another person, who must get neither the name nor the mail.
-            if let Some(pinned) = records.find_contact(id)?.filter(|pinned| pinned.message_key != message_key)
-                && directory
-                    .find_by_id(id)?
-                    .is_some_and(|new| (new.name, new.message_key) == (pinned.name, message_key))
-            {
-                records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
-                self.fail_unresolved_submissions(records)?;
-            }
+        for (id, message_key) in self.pin_check.list_replaced_keys(context, records, &directory, round)? {
+            records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
+            self.fail_unresolved_submissions(records)?;
         }
         let client_count = directory.get_length().max(self.reader.get_directory_length());
         // Only the first mailbox sends cells without a text, so that receipts stay sparse.

@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 
 use qpost_net::Connection;
-use qpost_protocol::SubmissionId;
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::submission::ShareDigest;
-use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response, ShareSource};
+use qpost_protocol::wire::{
+    DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response, ShareSource, compute_directory_digest,
+};
+use qpost_protocol::{ClientId, SubmissionId};
 use qpost_runtime::Clock;
 use tokio::sync::{mpsc, watch};
 
@@ -25,6 +27,8 @@ const RESPONSE_QUEUE_LENGTH: usize = 8;
 pub const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUESTS: usize = 128;
 const MAX_EPOCH_REQUESTS: usize = 8;
+/// The times that the whole directory is hashed. A client repeats a request after another server has sent a false page.
+const MAX_DIRECTORY_DIGESTS: usize = 4;
 
 /// A client's latest submission whose share comes from its gateway.
 #[derive(Clone)]
@@ -42,7 +46,7 @@ fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
         row_count: state.rows.end,
         retention_rounds: state.estimate_retention_rounds(),
         directory_length: state.directory.get_admissions().len() as u32,
-        revoked_count: state.revoked_clients.len() as u32,
+        revoked_count: state.client_revocations.len() as u32,
     }
 }
 
@@ -100,6 +104,28 @@ fn read_directory_page<T: Clone>(
     has_quota.then_some(page).ok_or(Refusal::OverQuota)
 }
 
+/// Answers [`Request::GetDirectoryDigest`].
+fn build_digest_response(
+    inbound: &Inbound,
+    quotas: &Quotas,
+    client: ClientId,
+    generation: u64,
+    (start_index, length): (usize, usize),
+) -> Result<Response, Refusal> {
+    if length > DIRECTORY_PAGE_ENTRIES {
+        return Err(Refusal::Malformed);
+    }
+    let state = &inbound.context.get_view().state;
+    let admissions = state.directory.get_admissions();
+    let page = admissions.get(start_index..start_index.saturating_add(length));
+    let page = page.filter(|_| state.chain.get_position().generation == generation).ok_or(Refusal::Unavailable)?;
+    let (resource, limit) = (Resource::DirectoryDigest(client), MAX_DIRECTORY_DIGESTS * admissions.len());
+    if !quotas.use_resource(inbound.context.get_round(), resource, length, limit) {
+        return Err(Refusal::OverQuota);
+    }
+    Ok(Response::DirectoryDigest(compute_directory_digest(page)))
+}
+
 async fn handle_request(
     inbound: &Inbound,
     quotas: &Quotas,
@@ -142,6 +168,9 @@ async fn handle_request(
             let directory = &inbound.context.get_view().state.directory;
             read_directory_page(inbound, quotas, Resource::Directory(client), directory.get_admissions(), start_index)
                 .map(|admissions| Response::Directory { start_index, admissions })
+        }
+        (Request::GetDirectoryDigest { generation, start_index, length }, _) => {
+            build_digest_response(inbound, quotas, client, generation, (start_index as usize, length as usize))
         }
         (Request::GetRevocations { start_index }, _) => {
             let orders = &inbound.context.get_view().state.client_revocations;

@@ -12,6 +12,8 @@ pub enum Resource {
     Epoch(ClientId),
     /// Counted in admissions.
     Directory(ClientId),
+    /// Counted in admissions.
+    DirectoryDigest(ClientId),
     /// Counted in orders.
     Revocations(ClientId),
     ServerRequest(ServerId),

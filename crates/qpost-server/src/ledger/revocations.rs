@@ -142,6 +142,9 @@ impl LedgerState {
         }
         if self.directory.find_client(target.id).is_some() {
             self.revoke_client(target.id, order);
+        } else if self.is_activated() && self.chain.get_position().generation > 0 {
+            // A restart may have discarded the join, which the client's contacts still know.
+            Arc::make_mut(&mut self.client_revocations).push(order.clone());
         }
     }
 }

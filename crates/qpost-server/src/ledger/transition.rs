@@ -142,7 +142,7 @@ impl LedgerState {
         self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));
         self.committed_threshold = self.threshold;
         if self.is_activated() {
-            self.activation.committed_revoked_count = self.revoked_clients.len() as u32;
+            self.activation.committed_revoked_count = self.client_revocations.len() as u32;
             self.activation.probe_rounds = [None; 2];
             self.prune_departed_servers();
         }

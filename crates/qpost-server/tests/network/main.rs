@@ -14,6 +14,7 @@ mod conversations;
 mod copied_clients;
 mod crafted_client;
 mod departures;
+mod discarded_joins;
 mod disk;
 mod endorsement;
 mod expiry;

@@ -4,6 +4,7 @@ use qpost_field::Fp;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
+use qpost_protocol::revocation::Target;
 use qpost_runtime::Disk;
 
 use super::mailboxes::create_editor;
@@ -226,7 +227,6 @@ fn message_that_is_saved_under_a_replaced_key_is_resent() {
 }
 
 #[test]
-#[should_panic(expected = "the new device's message is unread")]
 fn pinned_key_is_replaced_although_the_directory_was_lost() {
     let mut network = Network::new(2);
     network.accept_contact(0, 1);
@@ -241,16 +241,82 @@ fn pinned_key_is_replaced_although_the_directory_was_lost() {
     assert!(!network.list_texts(0).is_empty(), "the new device's message is unread");
 }
 
-/// The ledger lists no revocation of a client that has not joined, so only the missing admission shows it.
+/// Revokes the grant of `name` for identifier 1, which the ledger has not admitted.
+fn revoke_discarded_client(network: &mut Network, name: &str) {
+    network.servers.lock().revoked_targets.push(Target { id: ClientId(1), name: name.to_owned() });
+}
+
 #[test]
-#[should_panic(expected = "mail left for a device that may be revoked")]
-fn mail_waits_for_a_contact_whose_join_a_restart_has_discarded() {
+fn mail_waits_for_a_revoked_contact_whose_join_a_restart_has_discarded() {
+    for is_directory_lost in [false, true] {
+        let mut network = Network::new(2);
+        network.accept_contact(0, 1);
+        network.run_rounds(3.0);
+        discard_join(&mut network);
+        network.simulation.crash_host(network.clients[0].host);
+        if is_directory_lost {
+            network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
+        }
+        revoke_discarded_client(&mut network, "client1");
+        network.simulation.restart_host(network.clients[0].host);
+        network.run_rounds(0.001);
+        network.call_client(0, async |client| client.queue_messages_by_id(vec![ClientId(1)], "text").await).unwrap();
+        network.run_rounds(8.0);
+        assert!(network.servers.lock().list_cell_rounds(0, 1).is_empty(), "mail left for the revoked device");
+        assert!(network.call_client(0, Client::list_notices).unwrap()[0].is_revoked);
+    }
+}
+
+#[test]
+fn revocation_of_a_discarded_client_does_not_affect_the_next_person_with_its_identifier() {
+    for is_directory_lost in [false, true] {
+        let mut network = Network::new(2);
+        network.run_rounds(3.0);
+        discard_join(&mut network);
+        if is_directory_lost {
+            network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
+        }
+        revoke_discarded_client(&mut network, "client1");
+        network.run_rounds(3.0);
+        start_new_device(&mut network, "other");
+        network.call_client(0, async |client| client.queue_message("other", "question").await).unwrap();
+        network.queue_message(2, 0, "answer");
+        network.run_rounds(6.0);
+        assert_eq!([network.list_texts(2), network.list_texts(0)], [["question"], ["answer"]]);
+
+        network.servers.lock().revoked.insert(ClientId(1));
+        network.run_rounds(3.0);
+        let result = network.call_client(0, async |client| client.queue_message("other", "text").await);
+        assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "the second revocation is unknown");
+    }
+}
+
+#[test]
+fn revocation_of_another_name_does_not_affect_a_discarded_client() {
+    let mut network = Network::new(2);
+    network.run_rounds(3.0);
+    discard_join(&mut network);
+    revoke_discarded_client(&mut network, "other");
+    network.run_rounds(3.0);
+    network.queue_message(0, 1, "text");
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(8.0);
+    assert_eq!(network.list_texts(1), ["text"]);
+}
+
+#[test]
+fn t_servers_cannot_replace_a_pinned_key_in_a_restarted_network() {
     let mut network = Network::new(2);
     network.accept_contact(0, 1);
     network.run_rounds(3.0);
-    discard_join(&mut network);
-    network.run_rounds(4.0);
-    let _ = network.call_client(0, async |client| client.queue_messages_by_id(vec![ClientId(1)], "text").await);
-    network.run_rounds(4.0);
-    assert!(network.servers.lock().list_cell_rounds(0, 1).is_empty(), "mail left for a device that may be revoked");
+    network.servers.lock().root_position = ChainPosition::from_restart_stage(9);
+    let forged_directory = vec![network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
+    network.servers.lock().forged_directory = Some(forged_directory);
+    network.start_epoch();
+    for _ in 0..20 {
+        network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
+        network.run_rounds(2.0);
+        assert_eq!(network.get_status(0).directory_length, 2);
+        assert!(network.call_client(0, Client::list_notices).unwrap().is_empty(), "a forged key was accepted");
+    }
 }

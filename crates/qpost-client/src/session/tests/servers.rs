@@ -21,7 +21,9 @@ use qpost_protocol::position::Position;
 use qpost_protocol::restart::RestartLog;
 use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, reconstruct_pieces};
-use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, PublicStatus, Refusal, Request, Response, ShareSource};
+use qpost_protocol::wire::{
+    Hello, MAX_REQUEST_BYTES, PublicStatus, Refusal, Request, Response, ShareSource, compute_directory_digest,
+};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
 use qpost_simulation::find_mutation;
@@ -86,6 +88,10 @@ pub struct Servers {
     /// The admissions in one response.
     pub page_length: usize,
     pub revoked: ClientSet,
+    /// The revoked clients that are not admitted. Their orders follow those of `revoked`.
+    pub revoked_targets: Vec<Target<ClientId>>,
+    /// The directory whose pages servers 0 and 1 send instead of `directory`.
+    pub forged_directory: Option<Vec<ClientAdmission>>,
     /// The mailboxes that servers do not admit.
     pub refused: ClientSet,
     /// The other servers do not listen after the next start.
@@ -217,6 +223,8 @@ impl Servers {
             directory,
             revoked,
             faults,
+            revoked_targets: Vec::new(),
+            forged_directory: None,
             forged_revoked: None,
             online_revoked: BTreeMap::new(),
             page_length: 2,
@@ -281,8 +289,10 @@ impl Servers {
             row_count: self.rows.len() as u64,
             retention_rounds: self.get_parameters().retention_rounds,
             directory_length: self.directory.len() as u32,
-            revoked_count: self.forged_revoked.as_ref().unwrap_or(&self.revoked).len() as u32,
+            revoked_count: (self.forged_revoked.as_ref().unwrap_or(&self.revoked).len() + self.revoked_targets.len())
+                as u32,
         };
+        let directory = self.forged_directory.as_ref().filter(|_| server.0 < 2).unwrap_or(&self.directory);
         let response = match request.clone() {
             Request::Relay { round, upload, .. } => {
                 let id = SubmissionId { round, client };
@@ -343,9 +353,15 @@ impl Servers {
             }
             Request::GetStatus { round } => Response::Status { round, status: self.forged_status.unwrap_or(status) },
             Request::GetDirectory { start_index } => {
-                let admissions =
-                    self.directory.iter().skip(start_index as usize).take(self.page_length).cloned().collect();
+                let admissions = directory.iter().skip(start_index as usize).take(self.page_length).cloned().collect();
                 Response::Directory { start_index, admissions }
+            }
+            Request::GetDirectoryDigest { generation, start_index, length } => {
+                let page = directory.get(start_index as usize..(start_index + length) as usize);
+                match page.filter(|_| generation == self.root_position.generation) {
+                    Some(page) => Response::DirectoryDigest(compute_directory_digest(page)),
+                    None => Response::Refused(Refusal::Unavailable),
+                }
             }
             Request::GetRevocations { .. } if self.online_revoked.contains_key(&server) => {
                 match &self.online_revoked[&server] {
@@ -358,7 +374,10 @@ impl Servers {
                     Some(forged) => (get_seed(server.0).get_signing_key(), forged),
                     None => (get_organizer_key(), &self.revoked),
                 };
-                let orders = revoked.iter().map(|id| signer.sign_value(get_network(), Order::RevokeClient(id)));
+                let grant_orders =
+                    self.revoked_targets.iter().map(|target| Order::RevokeClientGrant(target.clone(), None));
+                let orders = revoked.iter().map(Order::RevokeClient).chain(grant_orders);
+                let orders = orders.map(|order| signer.sign_value(get_network(), order));
                 Response::Revocations(orders.skip(start_index as usize).collect())
             }
             _ => panic!("a client sent a server's request"),

@@ -1,0 +1,284 @@
+//! The directory of a network that has been restarted.
+//!
+//! A restart can discard joins, after which an identifier can join with other keys or another name. The directory therefore
+//! starts with the *confirmed* admissions, which are the ledger's first ones according to a sample of key holders. The
+//! discarded ones follow, because their clients may join again. No request depends on which keys the store has pinned.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
+
+use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::wire::{PublicStatus, Request, Response, compute_directory_digest};
+use qpost_protocol::{ClientId, ClientSet, Digest, Round};
+use serde::{Deserialize, Serialize};
+
+use super::Session;
+use super::query::ServerQuery;
+use super::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, download_revocations};
+use super::sync::{read_replaceable_record, receive_page};
+use super::view::View;
+use crate::client::Context;
+use crate::directory::Directory;
+use crate::error::Result;
+use crate::identity::write_record_file;
+use crate::mailboxes::find_claimed_owner;
+use crate::store::Transaction;
+
+/// Holds a [`Progress`].
+const RESTART_FILE: &str = "restart.bin";
+/// The interval of [`PinCheck`] while the directory is unchanged. A request of the user can pin a key of an earlier version.
+const PIN_CHECK_ROUNDS: u64 = 16;
+
+/// What has been downloaded in one generation. Each count holds only while the directory matches its digest.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Progress {
+    generation: u64,
+    confirmed_count: usize,
+    confirmed_digest: Digest,
+    /// The ledger's orders that the revoked identifiers reflect.
+    order_count: u32,
+    revoked_digest: Digest,
+}
+
+impl Progress {
+    fn read_file(context: &Context) -> Result<Option<Self>> {
+        read_replaceable_record(&context.get_download_environment(), RESTART_FILE)
+    }
+
+    /// Returns the confirmed part of `admissions`, which is empty if the directory has been lost or replaced.
+    fn select_confirmed<'a>(&self, admissions: &'a [ClientAdmission]) -> &'a [ClientAdmission] {
+        let confirmed = admissions.get(..self.confirmed_count).unwrap_or_default();
+        if compute_directory_digest(confirmed) == self.confirmed_digest { confirmed } else { &[] }
+    }
+}
+
+fn compute_revoked_digest(revoked: &ClientSet) -> Digest {
+    hash_value("revoked clients", &Vec::from_iter(revoked.iter()))
+}
+
+/// The content of the directory during a download.
+struct Entries {
+    admissions: Vec<ClientAdmission>,
+    revoked: ClientSet,
+    progress: Progress,
+}
+
+impl Entries {
+    fn load_files(context: &Context, generation: u64) -> Result<Self> {
+        let directory = context.open_directory()?;
+        let (admissions, revoked) = (directory.read_admissions()?, directory.get_revoked().clone());
+        let stored = Progress::read_file(context)?.filter(|stored| stored.generation == generation).unwrap_or_default();
+        let confirmed_count = stored.select_confirmed(&admissions).len();
+        let order_count =
+            if stored.revoked_digest == compute_revoked_digest(&revoked) { stored.order_count } else { 0 };
+        Ok(Self { admissions, revoked, progress: Progress { generation, confirmed_count, order_count, ..stored } })
+    }
+
+    fn get_confirmed(&self) -> &[ClientAdmission] {
+        &self.admissions[..self.progress.confirmed_count]
+    }
+
+    fn replace_directory(&self, context: &Context) -> Result<()> {
+        Directory::replace(&context.get_download_environment(), &self.admissions, self.revoked.clone())
+    }
+
+    fn store_progress(mut self, context: &Context) -> Result<Self> {
+        self.progress.confirmed_digest = compute_directory_digest(self.get_confirmed());
+        self.progress.revoked_digest = compute_revoked_digest(&self.revoked);
+        write_record_file(&context.get_download_environment(), RESTART_FILE, &self.progress).map(|()| self)
+    }
+
+    /// Stores the confirmed `page` after the earlier ones, in place of any other admissions with its identifiers.
+    fn store_page(mut self, context: &Context, page: Vec<ClientAdmission>) -> Result<Self> {
+        let names = BTreeMap::from_iter(page.iter().map(|new| (new.get_id(), &new.grant.value.name)));
+        // An order revokes an identifier only together with a name, so the orders are applied again.
+        if names.keys().any(|&id| self.revoked.contains(id)) {
+            self.progress.order_count = 0;
+        }
+        let unconfirmed = self.admissions.split_off(self.progress.confirmed_count);
+        self.admissions.extend_from_slice(&page);
+        self.progress.confirmed_count = self.admissions.len();
+        for old in &unconfirmed {
+            match names.get(&old.get_id()) {
+                None => self.admissions.push(old.clone()),
+                Some(&name) if *name != old.grant.value.name => _ = self.revoked.remove(old.get_id()),
+                Some(_) => {}
+            }
+        }
+        if unconfirmed.is_empty() {
+            context.open_directory()?.append_admissions(&context.get_download_environment(), page)?;
+        } else if !unconfirmed.starts_with(&page) {
+            self.replace_directory(context)?;
+        }
+        self.store_progress(context)
+    }
+
+    /// Stores `revocations`, which were downloaded for a list of `order_count` orders. `capacity` bounds the identifiers.
+    fn store_revocations(
+        mut self,
+        context: &Context,
+        revocations: Revocations,
+        order_count: u32,
+        capacity: usize,
+    ) -> Result<Self> {
+        let admissions = self.admissions.iter().chain(context.identity.iter_admissions());
+        let names = BTreeMap::from_iter(admissions.map(|admission| (admission.get_id(), &admission.grant.value.name)));
+        let confirmed_ids = ClientSet::from_iter(self.get_confirmed().iter().map(ClientAdmission::get_id));
+        let (mut ids, mut revoked) = (revocations.ids.clone(), self.revoked.clone());
+        self.progress.order_count = order_count.min(revocations.count_orders() as u32);
+        for target in revocations.listed_targets.union(&revocations.signed_targets) {
+            // The store can have a contact that a lost directory has had.
+            if (target.id.0 as usize) < capacity && names.get(&target.id).is_none_or(|&name| *name == target.name) {
+                ids.insert(target.id);
+            } else if confirmed_ids.contains(target.id) && self.progress.order_count == order_count {
+                // The identifier has passed to another person, who stays revoked only by an order in `ids`.
+                revoked.remove(target.id);
+            }
+        }
+        let revoked = revoked.union(&ids);
+        if revoked != self.revoked {
+            self.revoked = revoked;
+            self.replace_directory(context)?;
+        }
+        self.store_progress(context)
+    }
+}
+
+/// The state of the directory after its latest refresh.
+#[derive(Default)]
+pub struct RestartedDirectory {
+    progress: Progress,
+    length: usize,
+    revoked: ClientSet,
+}
+
+impl RestartedDirectory {
+    /// Returns the number of admissions, and that of the revoked identifiers.
+    pub fn get_counts(&self) -> (usize, usize) {
+        (self.length, self.revoked.len())
+    }
+
+    /// Downloads the admissions and orders that `status` counts, and returns the count up to which no order is missing.
+    pub async fn refresh_entries(
+        &mut self,
+        session: &Session,
+        view: &View,
+        generation: u64,
+        status: PublicStatus,
+    ) -> Result<u32> {
+        let (context, capacity) = (&session.context, view.get_parameters().client_capacity);
+        let target_length = (status.directory_length as usize).min(capacity);
+        if self.progress.generation != generation {
+            // The count is of another list of orders.
+            session.shared.checked_revoked_count.store(0, Ordering::Relaxed);
+        }
+        let directory = context.run_blocking(Context::open_directory).await?;
+        if (self.progress.generation, self.length, &self.revoked)
+            == (generation, directory.get_length(), directory.get_revoked())
+            && self.progress.confirmed_count >= target_length
+            && self.progress.order_count >= status.revoked_count
+        {
+            return Ok(self.progress.order_count);
+        }
+        let mut entries = context.run_blocking(move |context| Entries::load_files(context, generation)).await?;
+        while entries.progress.confirmed_count < target_length
+            && let Some(page) = download_confirmed_page(session, view, generation, entries.get_confirmed().len()).await
+        {
+            entries = context.run_blocking(move |context| entries.store_page(context, page)).await?;
+        }
+        let mut has_all_revocations = false;
+        if entries.progress.order_count < status.revoked_count {
+            let (mut revocations, order_count) =
+                (Revocations { is_restarted: true, ..Revocations::default() }, status.revoked_count);
+            has_all_revocations =
+                download_revocations(session, view, entries.get_confirmed(), &mut revocations, order_count as usize)
+                    .await;
+            let store_revocations =
+                move |context: &Context| entries.store_revocations(context, revocations, order_count, capacity);
+            entries = context.run_blocking(store_revocations).await?;
+        }
+        *self = Self { progress: entries.progress, length: entries.admissions.len(), revoked: entries.revoked };
+        Ok(if has_all_revocations { status.revoked_count } else { self.progress.order_count })
+    }
+}
+
+/// Returns the ledger's admissions from `start_index` on. Whoever has a used invitation can sign other keys, and a discarded
+/// admission stays authentic, so one server's page proves nothing.
+async fn download_confirmed_page(
+    session: &Session,
+    view: &View,
+    generation: u64,
+    start_index: usize,
+) -> Option<Vec<ClientAdmission>> {
+    let (start_index, mut unconfirmed_digests) = (start_index as u32, BTreeSet::new());
+    let mut page_query = ServerQuery::new(session, Some(view), &[], &Request::GetDirectory { start_index });
+    loop {
+        let page = receive_page(session, view, &mut page_query).await?;
+        let digest = compute_directory_digest(&page);
+        if unconfirmed_digests.insert(digest) {
+            let request = Request::GetDirectoryDigest { generation, start_index, length: page.len() as u32 };
+            if confirm_digest(session, view, &request, digest).await {
+                return Some(page);
+            }
+        }
+    }
+}
+
+/// Returns whether enough key holders to include an honest one answer `request` with `digest`.
+async fn confirm_digest(session: &Session, view: &View, request: &Request, digest: Digest) -> bool {
+    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, request);
+    let (min_sender_count, mut sender_count, mut other_count) = (count_confirming_senders(view), 0, 0);
+    query.start_requests(min_sender_count - 1);
+    while sender_count.max(other_count) < min_sender_count
+        && let Some(exchange) = query.receive_response().await
+    {
+        match exchange.response {
+            Response::DirectoryDigest(answer) if answer == digest => sender_count += 1,
+            _ => other_count += 1,
+        }
+    }
+    sender_count >= min_sender_count
+}
+
+/// The worker's comparison of the pinned keys with the confirmed admissions.
+#[derive(Default)]
+pub struct PinCheck {
+    /// The round of the latest comparison, and the digest of its admissions.
+    latest: Option<(Round, Digest)>,
+}
+
+impl PinCheck {
+    /// Returns each pinned contact whose identifier and name the ledger has admitted with another key, and that key.
+    pub fn list_replaced_keys(
+        &mut self,
+        context: &Context,
+        records: &Transaction,
+        directory: &Directory,
+        round: Round,
+    ) -> Result<Vec<(ClientId, [u8; 32])>> {
+        let Some(progress) = Progress::read_file(context)? else { return Ok(Vec::new()) };
+        let is_current = |(checked_round, digest): (Round, Digest)| {
+            checked_round.abs_diff(round) < PIN_CHECK_ROUNDS && digest == progress.confirmed_digest
+        };
+        if self.latest.is_some_and(is_current) {
+            return Ok(Vec::new());
+        }
+        let (admissions, mut keys) = (directory.read_admissions()?, Vec::new());
+        let confirmed = progress.select_confirmed(&admissions);
+        // `directory` can be older than `progress`.
+        self.latest = (!confirmed.is_empty()).then_some((round, progress.confirmed_digest));
+        let confirmed = BTreeMap::from_iter(confirmed.iter().map(|admission| (admission.get_id(), admission)));
+        for id in records.list_known_contacts()? {
+            // The identifier can have passed to another person, who must get neither the name nor the mail.
+            if let Some((pinned, new)) = records.find_contact(id)?.zip(confirmed.get(&id))
+                && pinned.name == new.grant.value.name
+                && pinned.message_key != new.keys.value.message_key
+                && find_claimed_owner(new).is_none()
+            {
+                keys.push((id, new.keys.value.message_key));
+            }
+        }
+        Ok(keys)
+    }
+}
