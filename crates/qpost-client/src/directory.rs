@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::compute_name_key;
+use crate::contacts::get_ledger_id;
 use crate::error::{ClientError, Result};
 use crate::mailboxes::{find_claimed_owner, is_mailbox_of};
 
@@ -158,8 +159,10 @@ impl Directory {
         Ok(environment.disk.replace_file(RECENT_FILE, &encode_directory(&[recent, admissions].concat()))?)
     }
 
-    pub fn contains_id(&self, id: ClientId) -> bool {
-        self.index.entries.iter().any(|entry| entry.id == id)
+    /// Returns whether the identifier of `contact` is listed with its name.
+    pub fn contains_contact(&self, contact: &Contact) -> Result<bool> {
+        let entry = self.index.entries.iter().find(|entry| entry.id == get_ledger_id(contact.id));
+        entry.map_or(Ok(false), |entry| Ok(self.read_admission(entry)?.grant.value.name == contact.name))
     }
 
     pub fn list_ids(&self) -> ClientSet {
@@ -210,8 +213,8 @@ impl Directory {
     /// Returns whether `contact` is revoked, or its identifier has joined with another key after a restart discarded it.
     pub fn is_revoked(&self, contact: &Contact) -> Result<bool> {
         let has_other_key = |admission: &ClientAdmission| admission.keys.value.message_key != contact.message_key;
-        Ok(self.index.revoked.contains(contact.id)
-            || !self.list_contacts(|entry| entry.id == contact.id, has_other_key)?.is_empty())
+        let id = get_ledger_id(contact.id);
+        Ok(self.index.revoked.contains(id) || !self.list_contacts(|entry| entry.id == id, has_other_key)?.is_empty())
     }
 
     /// Returns every admission, unverified.
@@ -231,12 +234,23 @@ impl Directory {
 
     /// Returns the other clients that have had the name of `contact`.
     pub fn list_namesakes(&self, contact: &Contact) -> Result<Vec<Contact>> {
-        self.list_by_name(&contact.name, Some(contact.id))
+        self.list_by_name(&contact.name, Some(get_ledger_id(contact.id)))
+    }
+
+    /// Returns the client to which the name of `contact` has passed. That has a higher identifier, unless a restart has
+    /// discarded the join of `contact`.
+    pub fn find_replacement(&self, contact: &Contact) -> Result<Option<Contact>> {
+        let Some(other) = self.list_namesakes(contact)?.into_iter().max_by_key(|other| other.id) else {
+            return Ok(None);
+        };
+        Ok((other.id > get_ledger_id(contact.id) || !self.contains_contact(contact)?).then_some(other))
     }
 
     /// Returns the further mailboxes of the client `id`, unverified.
     pub fn list_extra_mailboxes(&self, id: ClientId) -> Result<Vec<ClientAdmission>> {
-        let Some(owner) = self.index.entries.iter().find(|entry| entry.id == id) else { return Ok(Vec::new()) };
+        let Some(owner) = self.index.entries.iter().find(|entry| entry.id == get_ledger_id(id)) else {
+            return Ok(Vec::new());
+        };
         let entries = self
             .index
             .entries
@@ -252,7 +266,9 @@ impl Directory {
     pub fn choose_mailbox(&self, id: ClientId, rng: &mut Rng) -> Result<ClientId> {
         let mailboxes = self.list_extra_mailboxes(id)?;
         let mailbox = mailboxes.get(rng.random_range(0..=mailboxes.len()));
-        Ok(mailbox.filter(|mailbox| mailbox.is_authentic(self.network)).map_or(id, ClientAdmission::get_id))
+        Ok(mailbox
+            .filter(|mailbox| mailbox.is_authentic(self.network))
+            .map_or(get_ledger_id(id), ClientAdmission::get_id))
     }
 
     fn list_by_name(&self, name: &str, excluded_id: Option<ClientId>) -> Result<Vec<Contact>> {

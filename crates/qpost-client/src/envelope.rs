@@ -23,6 +23,7 @@ use rand::{Rng as _, RngExt};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
+use crate::contacts::get_ledger_id;
 use crate::conversation::Frame;
 use crate::directory::Contact;
 
@@ -132,10 +133,14 @@ impl MessageSecret {
 
     /// Returns the frame of `cell` if `sender` created it for this client.
     pub fn authenticate_cell(&self, cell: UnverifiedCell, sender: &Contact) -> Option<Frame> {
+        self.is_cell_from(&cell, sender).then_some(cell.frame)
+    }
+
+    pub fn is_cell_from(&self, cell: &UnverifiedCell, sender: &Contact) -> bool {
         let pair_key = self.derive_incoming_key(sender);
-        let (authenticator, content) = cell.plaintext.split_at_checked(AUTHENTICATOR_BYTES)?;
+        let Some((authenticator, content)) = cell.plaintext.split_at_checked(AUTHENTICATOR_BYTES) else { return false };
         let expected = compute_authenticator(&pair_key, &cell.representative, content);
-        bool::from(authenticator.ct_eq(&expected)).then_some(cell.frame)
+        authenticator.ct_eq(&expected).into()
     }
 
     /// Returns the key of the tags on the cells from `mailbox` of `sender` to this client's first mailbox.
@@ -145,7 +150,8 @@ impl MessageSecret {
 
     /// Returns the key of one direction of a pair.
     fn derive_pair_key(&self, peer: &RistrettoPoint, sender: ClientId, recipient: ClientId) -> Secret {
-        to_secret(&(*self.scalar * peer)).derive_secret("pair key", &(self.network, sender, recipient))
+        let context = (self.network, get_ledger_id(sender), get_ledger_id(recipient));
+        to_secret(&(*self.scalar * peer)).derive_secret("pair key", &context)
     }
 
     /// Each key encrypts one plaintext, so the nonce is constant.
@@ -216,7 +222,11 @@ fn bind_sending_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -> TagK
 
 /// Lets the search for the cells of one `mailbox` omit those of the other mailboxes of `owner`.
 pub(crate) fn bind_receiving_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -> TagKey {
-    if mailbox == owner { key } else { TagKey(key.0.derive_secret("receiving mailbox", &mailbox)) }
+    if get_ledger_id(mailbox) == get_ledger_id(owner) {
+        key
+    } else {
+        TagKey(key.0.derive_secret("receiving mailbox", &mailbox))
+    }
 }
 
 #[cfg(test)]

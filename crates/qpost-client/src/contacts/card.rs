@@ -4,6 +4,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::keys::NetworkId;
 use serde::{Deserialize, Serialize};
 
+use super::get_ledger_id;
 use crate::directory::Contact;
 
 /// Eight groups of five digits have 132 bits.
@@ -26,7 +27,7 @@ pub enum Trust {
 /// An admitted client.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ContactCard {
-    /// The client's identifier.
+    /// The client's identifier. If it has passed from another stored contact, a multiple of 2^24 is added.
     pub id: ClientId,
     /// The name that the organizer signed.
     pub name: String,
@@ -67,7 +68,7 @@ impl KeyApproval {
 /// Digits can be read aloud in any language.
 pub(super) fn compute_fingerprint(network: NetworkId, contact: &Contact) -> String {
     let mut hasher = blake3::Hasher::new_derive_key("qpost contact fingerprint 1");
-    hasher.update(&network.0).update(&contact.id.0.to_le_bytes()).update(&contact.message_key);
+    hasher.update(&network.0).update(&get_ledger_id(contact.id).0.to_le_bytes()).update(&contact.message_key);
     let mut reader = hasher.update(contact.name.as_bytes()).finalize_xof();
     let groups = [(); GROUP_COUNT].map(|()| {
         let mut bytes = [0; 8];

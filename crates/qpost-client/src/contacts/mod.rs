@@ -1,6 +1,7 @@
 //! Contacts: the directory, combined with the keys that this client has used or approved.
 
 mod card;
+mod local_id;
 mod name;
 mod search;
 #[cfg(test)]
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qpost_protocol::ClientId;
 
 pub use card::{ContactCard, KeyApproval, Trust};
+pub(crate) use local_id::{get_ledger_id, list_id_holders};
 pub use name::compute_name_key;
 pub use search::SearchQuery;
 
@@ -21,6 +23,7 @@ use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
 use crate::store::Transaction;
 use card::compute_fingerprint;
+use local_id::resolve_local_id;
 
 /// The number of similar names that an error lists.
 const MAX_SUGGESTIONS: usize = 5;
@@ -29,7 +32,7 @@ const MAX_SUGGESTIONS: usize = 5;
 pub(crate) struct Contacts<'a> {
     context: &'a Context,
     directory: Directory,
-    /// The identifiers of the stored contacts by name key. It is loaded only if the directory lacks a contact.
+    /// The identifiers of the stored contacts by name key.
     stored_ids: OnceCell<BTreeMap<String, Vec<ClientId>>>,
 }
 
@@ -41,7 +44,7 @@ impl<'a> Contacts<'a> {
     /// Returns the identifier of the latest client named `name`. A partial match is an error, never a guess.
     pub fn resolve_name(&self, name: &str) -> Result<ClientId> {
         if let Some(contact) = self.directory.find_by_name(name)? {
-            return Ok(contact.id);
+            return self.resolve_local_id(&contact);
         }
         if self.directory.get_length() == 0 {
             return Err(ClientError::EmptyDirectory);
@@ -80,25 +83,43 @@ impl<'a> Contacts<'a> {
         if id == self.context.identity.get_id() {
             return Ok(self.context.identity.admission.clone().into());
         }
-        match self.context.store.read(|records| records.find_contact(id))? {
-            Some(contact) => Ok(contact),
-            None => self.directory.find_by_id(id)?.ok_or(ClientError::UnknownContact(id)),
+        if let Some(contact) = self.find_pinned(id)? {
+            return Ok(contact);
         }
+        let holders = list_id_holders(&self.directory, id, |id| self.find_pinned(id))?;
+        holders.into_iter().find(|holder| holder.id == id).ok_or(ClientError::UnknownContact(id))
+    }
+
+    fn find_pinned(&self, id: ClientId) -> Result<Option<Contact>> {
+        self.context.store.read(|records| records.find_contact(id))
+    }
+
+    fn resolve_local_id(&self, listed: &Contact) -> Result<ClientId> {
+        resolve_local_id(listed, |id| self.find_pinned(id))
     }
 
     fn get_card(&self, id: ClientId) -> Result<ContactCard> {
         self.create_card(&self.get_contact(id)?)
     }
 
-    /// Returns the other clients that have had the name of `contact`. While the directory is being downloaded again,
-    /// only the store has them.
+    /// Returns the other clients that have had the name of `contact`. Only the store has those that a restart has discarded,
+    /// or that a new download of the directory has not reached.
     fn list_namesake_ids(&self, contact: &Contact) -> Result<BTreeSet<ClientId>> {
-        let mut ids = BTreeSet::from_iter(self.directory.list_namesakes(contact)?.iter().map(|other| other.id));
-        if !self.directory.contains_id(contact.id) {
-            let stored_ids = self.load_stored_ids()?.get(&compute_name_key(&contact.name));
-            ids.extend(stored_ids.into_iter().flatten().filter(|&&id| id != contact.id));
-        }
+        let namesakes = self.directory.list_namesakes(contact)?;
+        let mut ids = namesakes.iter().map(|other| self.resolve_local_id(other)).collect::<Result<BTreeSet<_>>>()?;
+        let stored_ids = self.load_stored_ids()?.get(&compute_name_key(&contact.name));
+        ids.extend(stored_ids.into_iter().flatten().filter(|&&id| id != contact.id));
         Ok(ids)
+    }
+
+    /// Returns the one of `namesake_ids` that now has the name of `contact`, if any.
+    fn find_replacement_id(&self, contact: &Contact, namesake_ids: &BTreeSet<ClientId>) -> Result<Option<ClientId>> {
+        if let Some(replacement) = self.directory.find_replacement(contact)? {
+            return self.resolve_local_id(&replacement).map(Some);
+        }
+        let latest_id = namesake_ids.iter().copied().max_by_key(|&id| get_ledger_id(id));
+        let later_id = latest_id.filter(|&id| get_ledger_id(id) > get_ledger_id(contact.id));
+        Ok(if later_id.is_some() && self.directory.contains_contact(contact)? { None } else { later_id })
     }
 
     fn load_stored_ids(&self) -> Result<&BTreeMap<String, Vec<ClientId>>> {
@@ -120,7 +141,7 @@ impl<'a> Contacts<'a> {
         for &other_id in &other_ids {
             has_known_namesake |= store.read(|records| records.find_contact(other_id))?.is_some();
         }
-        let replacement_id = other_ids.into_iter().max().filter(|&other_id| other_id > id);
+        let replacement_id = self.find_replacement_id(contact, &other_ids)?;
         let trust = match store.read(|records| records.find_approval(id))? {
             Some(approval) if approval.is_verified => Trust::Verified,
             Some(_) => Trust::Accepted,
@@ -151,12 +172,13 @@ impl<'a> Contacts<'a> {
             .filter_map(|admission| Some((query.compute_rank(&admission.grant.value.name)?, admission.get_id())))
             .collect();
         matches.sort();
-        let cards = matches.into_iter().filter_map(|(_, id)| match self.get_card(id) {
-            // The admission is not authentic.
-            Err(ClientError::UnknownContact(_)) => None,
-            Ok(card) if card.replacement_id.is_some() => None,
-            result => Some(result),
-        });
+        let find_card = |id| -> Result<_> {
+            // The directory returns no admission that is not authentic.
+            let Some(listed) = self.directory.find_by_id(id)? else { return Ok(None) };
+            let card = self.get_card(self.resolve_local_id(&listed)?)?;
+            Ok(card.replacement_id.is_none().then_some(card))
+        };
+        let cards = matches.into_iter().filter_map(|(_, id)| find_card(id).transpose());
         cards.take(limit).collect()
     }
 
@@ -221,9 +243,12 @@ impl Client {
     pub async fn set_blocked(&self, id: ClientId, is_blocked: bool) -> Result<ContactCard> {
         self.use_contacts(move |contacts| {
             let contact = contacts.get_contact(id)?;
-            let namesake_ids = contacts.list_namesake_ids(&contact)?;
+            let mut namesake_ids = contacts.list_namesake_ids(&contact)?;
+            if let Some(replacement_id) = contacts.find_replacement_id(&contact, &namesake_ids)? {
+                namesake_ids.retain(|&other| other != replacement_id && get_ledger_id(other) < get_ledger_id(id));
+            }
             let update_contacts = |records: &mut Transaction| {
-                for &earlier_id in namesake_ids.range(..id) {
+                for &earlier_id in &namesake_ids {
                     records.set_blocked_by_id(earlier_id, is_blocked)?;
                 }
                 records.set_blocked(&contact, is_blocked)

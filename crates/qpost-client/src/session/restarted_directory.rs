@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
-use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::admission::{ClientAdmission, Grant};
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::revocation::Target;
 use qpost_protocol::wire::{PublicStatus, Request, Response, compute_directory_digest};
 use qpost_protocol::{ClientId, ClientSet, Digest, Round};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ use super::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, dow
 use super::sync::{read_replaceable_record, receive_page};
 use super::view::View;
 use crate::client::Context;
+use crate::contacts::{compute_name_key, get_ledger_id};
 use crate::directory::Directory;
 use crate::error::Result;
 use crate::identity::write_record_file;
@@ -89,7 +91,7 @@ impl Entries {
         write_record_file(&context.get_download_environment(), RESTART_FILE, &self.progress).map(|()| self)
     }
 
-    /// Stores the confirmed `page` after the earlier ones, in place of any other admissions with its identifiers.
+    /// Stores the confirmed `page` after the earlier ones, in place of any discarded admissions with its identifiers or names.
     fn store_page(mut self, context: &Context, page: Vec<ClientAdmission>) -> Result<Self> {
         let names = BTreeMap::from_iter(page.iter().map(|new| (new.get_id(), &new.grant.value.name)));
         // An order revokes an identifier only together with a name, so the orders are applied again.
@@ -99,11 +101,24 @@ impl Entries {
         let unconfirmed = self.admissions.split_off(self.progress.confirmed_count);
         self.admissions.extend_from_slice(&page);
         self.progress.confirmed_count = self.admissions.len();
+        // The highest identifier has a name, but an old copy of the organizer's directory can invite it under a lower one.
+        let known_grants = BTreeSet::from_iter(unconfirmed.iter().map(|old| Target::from(&old.grant.value)));
+        let new_grants = page.iter().filter(|new| find_claimed_owner(new).is_none()).map(|new| &new.grant.value);
+        let new_grants = new_grants.filter(|&grant| !known_grants.contains(&grant.into()));
+        let new_grants = BTreeMap::from_iter(new_grants.map(|grant| (compute_name_key(&grant.name), grant)));
         for old in &unconfirmed {
-            match names.get(&old.get_id()) {
-                None => self.admissions.push(old.clone()),
-                Some(&name) if *name != old.grant.value.name => _ = self.revoked.remove(old.get_id()),
-                Some(_) => {}
+            let (id, grant) = (old.get_id(), &old.grant.value);
+            let is_superseded = |new: &&Grant<_>| new.id < id;
+            match names.get(&id) {
+                Some(&name) if *name == grant.name => {}
+                None if !new_grants.get(&compute_name_key(&grant.name)).is_some_and(is_superseded) => {
+                    self.admissions.push(old.clone())
+                }
+                _ if self.revoked.contains(id) => {
+                    self.revoked.remove(id);
+                    self.progress.order_count = 0;
+                }
+                _ => {}
             }
         }
         if unconfirmed.is_empty() {
@@ -271,7 +286,7 @@ impl PinCheck {
         let confirmed = BTreeMap::from_iter(confirmed.iter().map(|admission| (admission.get_id(), admission)));
         for id in records.list_known_contacts()? {
             // The identifier can have passed to another person, who must get neither the name nor the mail.
-            if let Some((pinned, new)) = records.find_contact(id)?.zip(confirmed.get(&id))
+            if let Some((pinned, new)) = records.find_contact(id)?.zip(confirmed.get(&get_ledger_id(id)))
                 && pinned.name == new.grant.value.name
                 && pinned.message_key != new.keys.value.message_key
                 && find_claimed_owner(new).is_none()

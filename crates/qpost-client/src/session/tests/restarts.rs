@@ -203,13 +203,96 @@ fn other_person_with_a_discarded_identifier_gets_neither_its_name_nor_its_mail()
 }
 
 #[test]
-#[should_panic(expected = "the other person's message is unread")]
 fn other_person_with_a_pinned_identifier_is_read() {
     assert!(!reuse_pinned_identifier().list_texts(0).is_empty(), "the other person's message is unread");
 }
 
 #[test]
-fn message_that_is_saved_under_a_replaced_key_is_resent() {
+fn other_person_with_a_pinned_identifier_has_a_conversation_and_the_same_fingerprint() {
+    let mut network = reuse_pinned_identifier();
+    let card = network.call_client(0, async |client| client.resolve_contact("other").await).unwrap();
+    let own_card = network.call_client(2, async |client| client.get_contact(ClientId(1)).await).unwrap();
+    assert!(card.fingerprint == own_card.fingerprint && !card.is_revoked && card.replacement_id.is_none());
+    let found_cards = network.call_client(0, async |client| client.search_contacts("other", 10).await).unwrap();
+    assert_eq!(Vec::from_iter(found_cards.iter().map(|card| card.id)), [card.id]);
+    let queue_by_old_id = async |client: &Client| client.queue_messages_by_id(vec![ClientId(1)], "text").await;
+    assert!(matches!(network.call_client(0, queue_by_old_id), Err(ClientError::RevokedRecipient(_))));
+    network.call_client(0, async |client| client.queue_message("other", "reply").await).unwrap();
+    network.run_rounds(6.0);
+    assert_eq!((network.list_texts(2), network.list_states(2)), (vec!["reply".to_owned()], vec![MessageState::Read]));
+
+    // The first person is invited again, under another identifier.
+    let invitation = crate::testing::create_invitation(ClientId(2), "client1".to_owned());
+    network.start_client(|environment| crate::init_client(environment, &invitation).unwrap());
+    network.servers.lock().revoked.insert(ClientId(1));
+    network.run_rounds(4.0);
+    let queue_text = |name| network.call_client(0, async |client| client.queue_message(name, "text").await);
+    assert!(matches!(queue_text("client1"), Err(ClientError::KeyChanged(_))), "the key change is not reported");
+    assert!(matches!(queue_text("other"), Err(ClientError::RevokedRecipient(_))), "the revocation is not applied");
+}
+
+#[test]
+fn discarded_admission_does_not_hide_a_contact_who_is_invited_under_a_lower_identifier() {
+    for is_pinned in [false, true] {
+        let mut network = Network::new(3);
+        if is_pinned {
+            network.accept_contact(0, 2);
+        }
+        network.run_rounds(3.0);
+        network.simulation.crash_host(network.clients[2].host);
+        replace_discarded_client(&mut network, "client2");
+        if is_pinned {
+            let notices = network.call_client(0, Client::list_notices).unwrap();
+            assert_eq!((notices.len(), notices[0].id, notices[0].trust), (1, ClientId(1), crate::Trust::Changed));
+            let queue_by_old_id = async |client: &Client| client.queue_messages_by_id(vec![ClientId(2)], "text").await;
+            assert!(matches!(network.call_client(0, queue_by_old_id), Err(ClientError::RevokedRecipient(_))));
+            network.accept_contact(0, 1);
+        }
+        network.queue_message(0, 2, "text");
+        network.run_rounds(6.0);
+        assert_eq!(network.list_texts(3), ["text"], "is_pinned is {is_pinned}");
+    }
+}
+
+#[test]
+fn discarded_revocation_does_not_affect_the_next_person_with_its_identifier() {
+    let mut network = Network::new(2);
+    network.servers.lock().revoked.insert(ClientId(1));
+    network.run_rounds(3.0);
+    network.servers.lock().revoked = Default::default();
+    replace_discarded_client(&mut network, "other");
+    network.call_client(0, async |client| client.queue_message("other", "text").await).unwrap();
+    network.run_rounds(6.0);
+    assert_eq!(network.list_texts(2), ["text"]);
+}
+
+#[test]
+fn cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key() {
+    let mut network = Network::new(2);
+    network.accept_contact(0, 1);
+    network.run_rounds(3.0);
+    network.simulation.crash_host(network.clients[0].host);
+    replace_discarded_device(&mut network);
+    network.queue_message(2, 0, "text");
+    network.run_rounds(3.0);
+    let page_length = std::mem::take(&mut network.servers.lock().page_length);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(7.0);
+    network.servers.lock().page_length = page_length;
+    network.run_rounds(4.0);
+    assert_eq!(network.list_texts(0), ["text"]);
+}
+
+#[test]
+fn first_message_that_is_saved_under_a_replaced_key_is_encrypted_again() {
+    let mut network = replace_key_of_saved_message();
+    network.run_rounds(4.0);
+    assert_eq!(network.get_status(2).undecryptable_cell_count, 0);
+    assert_eq!(network.list_texts(2), ["saved"]);
+}
+
+/// Client 0 saves its first message to client 1 under a discarded key, and then approves the key of host 2.
+fn replace_key_of_saved_message() -> Network {
     let mut network = Network::new(2);
     network.run_rounds(3.0);
     discard_join(&mut network);
@@ -221,6 +304,12 @@ fn message_that_is_saved_under_a_replaced_key_is_resent() {
     network.simulation.restart_host(network.clients[0].host);
     network.run_rounds(3.0);
     network.accept_contact(0, 1);
+    network
+}
+
+#[test]
+fn message_that_is_saved_under_a_replaced_key_is_resent() {
+    let mut network = replace_key_of_saved_message();
     network.queue_message(0, 1, "later");
     network.run_rounds(10.0);
     assert_eq!(network.list_texts(2), ["saved", "later"]);

@@ -1,0 +1,54 @@
+//! The identifiers of contacts in the store and the API.
+//!
+//! A restart can discard a join, after which an old copy of the organizer's directory can assign the identifier to another
+//! person. A conversation keeps its *local* identifier for good. That is the ledger's, plus [`MAX_CLIENT_CAPACITY`] for each
+//! earlier person with that identifier whom the store has pinned.
+
+use qpost_protocol::ClientId;
+use qpost_protocol::parameters::MAX_CLIENT_CAPACITY;
+
+use crate::directory::{Contact, Directory};
+use crate::error::{ClientError, Result};
+
+/// Returns the identifier that the contact with the local identifier `id` has on the ledger.
+pub(crate) fn get_ledger_id(id: ClientId) -> ClientId {
+    ClientId(id.0 % MAX_CLIENT_CAPACITY as u32)
+}
+
+/// Returns the pinned contacts with the ledger identifier of `id`, and then the `listed` one unless its name is among them.
+/// All have their local identifiers. `find_pinned` reads the store.
+fn list_holders(
+    id: ClientId,
+    listed: Option<Contact>,
+    find_pinned: impl Fn(ClientId) -> Result<Option<Contact>>,
+) -> Result<Vec<Contact>> {
+    let mut contacts: Vec<Contact> = Vec::new();
+    for id in (get_ledger_id(id).0..=u32::MAX).step_by(MAX_CLIENT_CAPACITY).map(ClientId) {
+        let Some(pinned) = find_pinned(id)? else {
+            let listed = listed.filter(|listed| contacts.iter().all(|pinned| pinned.name != listed.name));
+            contacts.extend(listed.map(|listed| Contact { id, ..listed }));
+            break;
+        };
+        contacts.push(pinned);
+    }
+    Ok(contacts)
+}
+
+/// Returns every contact that has or has had the ledger identifier of `id`, with the key that is in use.
+pub(crate) fn list_id_holders(
+    directory: &Directory,
+    id: ClientId,
+    find_pinned: impl Fn(ClientId) -> Result<Option<Contact>>,
+) -> Result<Vec<Contact>> {
+    list_holders(id, directory.find_by_id(get_ledger_id(id))?, find_pinned)
+}
+
+/// Returns the local identifier of the `listed` contact of the directory.
+pub(super) fn resolve_local_id(
+    listed: &Contact,
+    find_pinned: impl Fn(ClientId) -> Result<Option<Contact>>,
+) -> Result<ClientId> {
+    let holders = list_holders(listed.id, Some(listed.clone()), find_pinned)?;
+    let holder = holders.iter().find(|holder| holder.name == listed.name);
+    holder.map(|holder| holder.id).ok_or(ClientError::UnknownContact(listed.id))
+}
