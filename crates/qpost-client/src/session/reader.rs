@@ -16,6 +16,7 @@ use super::content::{FetchPlan, PollChoice};
 use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
+use crate::contacts::{get_ledger_id, list_id_holders};
 use crate::conversation::{Arrival, Frame};
 use crate::envelope::{MessageSecret, bind_receiving_mailbox};
 use crate::error::Result;
@@ -304,10 +305,9 @@ impl Reader {
             // Release 0.1.0 addressed some dummies to their own sender.
             return Ok(CellVerdict::Accepted);
         }
-        let sender = match records.find_contact(cell.claimed_sender)? {
-            None => context.open_directory()?.find_by_id(cell.claimed_sender)?,
-            contact => contact,
-        };
+        // After a restart, the sender can have a key or a name that the directory or the store has yet to replace.
+        let senders = list_id_holders(&context.open_directory()?, cell.claimed_sender, |id| records.find_contact(id))?;
+        let sender = senders.into_iter().find(|sender| self.secret.is_cell_from(&cell, sender));
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         let row = match &frame {
@@ -353,7 +353,7 @@ impl Reader {
     }
 
     fn read_messages(&self, context: &Context, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
-        let is_revoked = |id| Ok(context.open_directory()?.get_revoked().contains(id));
+        let is_revoked = |id| Ok(context.open_directory()?.get_revoked().contains(get_ledger_id(id)));
         let watermark = records.compute_watermark(&self.backlog, round, view.get_parameters().retention_rounds)?;
         records.decrypt_cells(&self.secret, watermark)?;
         records.read_messages(watermark, is_revoked)

@@ -82,6 +82,8 @@ impl Transaction<'_> {
         self.insert(PEER_STATES, key, &peer.state)?;
         self.remove(APPROVALS, key)?;
         self.remove(RATCHETS, key)?;
+        // The new ratchet would take a frame under the old key for a retry of its first message.
+        self.remove_sent_frames(id, u64::MAX)?;
         self.insert(CHANGED_KEYS, key, &())?;
         // The new device cannot decrypt these, and would wait for them.
         let transitions =

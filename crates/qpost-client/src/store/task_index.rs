@@ -63,7 +63,7 @@ impl Peer {
         Ok(self.state.is_blocked
             || self.state.has_changed_key
             || directory.is_revoked(&self.contact)?
-            || directory.list_namesakes(&self.contact)?.iter().any(|other| other.id > self.contact.id))
+            || directory.find_replacement(&self.contact)?.is_some())
     }
 
     fn is_scheduled(&self, task: Task) -> bool {
