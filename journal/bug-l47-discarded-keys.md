@@ -1,36 +1,45 @@
-# L47: clients kept keys that a restart had discarded
+# L47: clients kept what a restart had discarded
 
-**Found by** a model, on processes. A restart discarded a client's join, and its identifier joined again from a new device. Mail between
-it and a client that had seen the first join was `delivered`, and never read.
+Models found each of these, on processes or in the tests of the previous fix. The common cause: a client only ever added to its directory,
+but a restart can discard joins and revocations, and an old copy of the organizer's directory then assigns the identifiers again.
 
-**Cause.** The download after a restart skipped every admission whose identifier the client knew.
+## The directory
 
-**Fix.** A differing admission replaces the stored one, once t + 1 key holders, or most of 32, have sent it. If a conversation has pinned
-the discarded key, that is a key change: the new device's mail is read, there is a notice, and nothing is sent to it until the user
-approves its key. Only such a confirmed replacement moves a pin. If the directory has another key for any other reason, the contact
-counts as revoked.
+**Fix.** In a restarted network, the directory starts with the ledger's admissions, in its order. A page counts once t + 1 key holders, or
+most of 32, have sent its hash for the current generation. A discarded admission stays until its identifier joins again, or its name does
+under a lower identifier. No request depends on the pinned keys, which would show the servers a client's contacts.
 
-**Tests.** `keys_that_a_restart_has_discarded_are_replaced_in_the_directory`, `replacement_of_a_pinned_key_is_a_key_change` and
-`contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key`.
+| how it showed | what happens now | test |
+|---|---|---|
+| A discarded client joined from a new device, and its mail was `delivered` and never read. | The confirmed key replaces a pinned one of the same name. That is a key change: mail is read, and nothing is sent before an approval. | `replacement_of_a_pinned_key_is_a_key_change` |
+| After the loss of `directory.bin`, that contact stayed revoked, because replacements were detected against the old directory. | Pins are compared with all confirmed admissions. | `pinned_key_is_replaced_although_the_directory_was_lost` |
+| A name that was invited again under a lower identifier resolved to the discarded device. | The discarded admission is dropped, and its conversation counts as replaced. | `discarded_admission_does_not_hide_a_contact_who_is_invited_under_a_lower_identifier` |
+| The next person with a discarded and revoked identifier was shown as revoked. | The revocation ends with the admission, and the ledger's orders are applied again. | `discarded_revocation_does_not_affect_the_next_person_with_its_identifier` |
+| A cell that was polled before its sender's new key was stored was dropped. | It waits for up to 8 rounds, like one of an unknown sender. | `cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key` |
 
-**Cost.** Up to 17 downloads of one page per replacement.
+Any other differing key makes the contact count as revoked (`contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key`,
+`t_servers_cannot_replace_a_pinned_key_in_a_restarted_network`).
 
-**Limit.** A cell that is read before the replacement counts as undecryptable, until its sender resends it.
+**Cost.** A new request, `GetDirectoryDigest`. In a restarted network, each downloaded page takes up to 32 short connections, and each join
+rewrites the directory while that has a discarded admission.
 
-**Regression.** A model that tested the fix let another person join with the discarded identifier, from an organizer's old backup. That
-person's mail had the earlier contact's name, and after an approval it got that contact's messages. A pin now moves only if the names are
-equal (`other_person_with_a_discarded_identifier_gets_neither_its_name_nor_its_mail`).
+## Two people with one identifier
 
-**Open.** A client that has pinned the earlier contact shows it as revoked, and can neither read nor write to the other person, until
-the organizer invites that person under a new identifier. Conversations are stored by identifier, so one cannot hold two people.
-`other_person_with_a_pinned_identifier_is_read` is expected to fail.
+The first fix gave the second person the first one's name and mail
+(`other_person_with_a_discarded_identifier_gets_neither_its_name_nor_its_mail`). After its repair, the second could be neither read nor
+written to, because conversations are stored by identifier.
 
-**Saved mail.** That model also found that a cell which was saved under the old key became `delivered`, and blocked all later mail to the
-new device. Moving a pin now requeues the unresolved mail too (`message_that_is_saved_under_a_replaced_key_is_resent`).
+**Fix.** The second person gets a local identifier that is higher by 2^24, the limit of the client capacity. Keys, tags and fingerprints use
+the ledger's. The first conversation keeps its identifier, so a script or an open page never reaches the second person by it. The stored
+contacts always count as earlier holders of a name, so the first person's next key needs an approval.
 
-**Also open**, with no fix tried:
+**Tests.** `other_person_with_a_pinned_identifier_is_read` and
+`other_person_with_a_pinned_identifier_has_a_conversation_and_the_same_fingerprint`.
 
-- A client that has lost its directory over the restart records no replacement, so the pinned contact stays revoked and unread
-  (`pinned_key_is_replaced_although_the_directory_was_lost`). Confirming only the pinned keys would show the servers its contacts.
-- The ledger lists no revocation of a client whose join was discarded, and contacts keep writing to it
-  (`mail_waits_for_a_contact_whose_join_a_restart_has_discarded`).
+**Cost.** A request that shows contacts reads all stored ones, and each received cell verifies its sender's admission.
+
+## Mail under a replaced key
+
+A cell that was saved under the old key became `delivered`, and blocked all later mail to the new device. Moving a pin now requeues the
+unresolved mail (`message_that_is_saved_under_a_replaced_key_is_resent`). If it was the first message, the new ratchet took it for a retry
+and repeated the old ciphertext. The sent frames are now removed too (`first_message_that_is_saved_under_a_replaced_key_is_encrypted_again`).
