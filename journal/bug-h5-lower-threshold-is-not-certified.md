@@ -37,8 +37,21 @@ key keeps its current one, with which it has not signed the handover. A server t
 `every_consensus_quorum_of_a_shrinking_network_can_certify` now compares weights instead of servers.
 
 **Cost.** For up to 5 commits, a certificate needs one more active signer per four absent ones: 276 instead of 251 with 100 of 500
-absent. Such an element has up to twice the bytes, and the departure of the absent members can cause one more handover. A server
-that gives notice of its departure is still dropped at once, and signs again one handover after its return.
+absent. Such an element has up to twice the bytes, and the departure of the absent members can cause one more handover.
 
-**Still open.** The fault thus remains for such a server, as `members_that_return_after_a_notice_of_departure_sign_in_place_of_others`
-shows. Half a weight would fix it too, but `member_that_announces_its_departure_stops_being_a_signer` requires that it has none.
+## A signer was dropped after a graceful stop
+
+**Found by.** A model that read the fix above. Two of 10 servers returned after their notices of departure as three others failed.
+Rounds committed, but no epoch was certified, so all submissions were refused.
+
+**Cause.** A notice took a member out of the signer set at once, although consensus counts it for up to 5 commits.
+
+**Fix.** Such a member is absent like any other, and has half a weight.
+
+**Tests.** `members_that_return_after_a_notice_of_departure_sign_in_place_of_others` failed before.
+`member_that_announces_its_departure_stops_being_a_signer` required the drop itself, as a means against retired servers that raise the
+quorum. `retired_members_raise_no_quorum_and_stop_being_signers_when_they_leave_the_membership` replaces it: 9 of the 13 remaining members
+certify, as before, and the set loses the retired ones with the membership. `every_consensus_quorum_of_a_shrinking_network_can_certify` now
+fails the heaviest members instead of the first.
+
+**Cost.** That of absent members above, for up to 4 commits.

@@ -161,9 +161,9 @@ impl LedgerState {
         self.chain.pending.is_none() && self.chain.certified.as_ref().is_none_or(is_old)
     }
 
-    /// Returns the members that have missed the latest commit without a notice of departure. Consensus counts them.
+    /// Returns the members that have missed the latest commit or given notice of their departure. Consensus counts them.
     fn get_absent_members(&self) -> ServerSet {
-        let absent = self.members.iter().filter(|(_, member)| !member.is_active() && member.departure_round.is_none());
+        let absent = self.members.iter().filter(|(_, member)| !member.is_active());
         absent.filter(|_| self.is_activated()).map(|(&id, _)| id).collect()
     }
 

@@ -54,6 +54,14 @@ impl LedgerState {
         set.keys.iter().filter(|key| keys.contains(key)).count() >= set.get_quorum()
     }
 
+    /// Returns `servers` in descending order of their weights in the current set.
+    fn sort_by_weight(&self, servers: &ServerSet) -> Vec<ServerId> {
+        let (signers, keys) = (BTreeMap::from_iter(self.chain.iter_signers()), &self.chain.get_signers().keys);
+        let mut servers = Vec::from_iter(servers.iter());
+        servers.sort_by_key(|id| std::cmp::Reverse(keys.iter().filter(|key| signers.get(id) == Some(key)).count()));
+        servers
+    }
+
     fn try_certify(&mut self, signer_count: usize) -> Result<(), InvalidBlock> {
         self.try_transaction(Transaction::CertifyStatement(Box::new(self.sign_pending_statement(signer_count))))
     }
@@ -203,9 +211,7 @@ fn every_consensus_quorum_of_a_shrinking_network_can_certify() {
             state.run_rounds(5, &create_set(0..member_count));
             state.hand_over_chain();
             let failed_count = usize::from(member_count - 1) / 3;
-            let signers = state.chain.signer_ids.intersection(&state.get_member_set());
-            // The first members have never been absent, so they have the greatest weight.
-            let survivors = signers.iter().skip(failed_count).collect();
+            let survivors = state.sort_by_weight(&state.get_member_set()).into_iter().skip(failed_count).collect();
             assert!(state.has_signer_quorum(&survivors), "{member_count} of {server_count}");
         }
     }
@@ -222,8 +228,9 @@ fn member_that_misses_a_few_commits_stays_a_signer() {
     assert_eq!(state.chain.signer_ids, create_set(0..15), "briefly absent members are no signers");
 }
 
+/// A set of only the 13 remaining members has a quorum of 9.
 #[test]
-fn member_that_announces_its_departure_stops_being_a_signer() {
+fn retired_members_raise_no_quorum_and_stop_being_signers_when_they_leave_the_membership() {
     let mut state = create_certified_state(15);
     state.hand_over_chain();
     for server in create_set(13..15).iter() {
@@ -234,6 +241,10 @@ fn member_that_announces_its_departure_stops_being_a_signer() {
     while state.chain.pending.is_some() {
         state.try_certify(13).unwrap();
     }
+    let lightest = state.sort_by_weight(&create_set(0..13)).into_iter().skip(4).collect();
+    assert!(state.has_signer_quorum(&lightest), "retired servers raise the quorum of the others");
+    state.run_rounds(2, &create_set(0..13));
+    state.hand_over_chain();
     assert_eq!(state.chain.signer_ids, create_set(0..13), "retired servers are still signers");
 }
 
@@ -278,7 +289,6 @@ fn earlier_notice_of_departure_does_not_drop_an_absent_signer() {
 
 /// Servers 8 and 9 return as servers 0 to 2 fail, which leaves a quorum for consensus and for rounds.
 #[test]
-#[should_panic(expected = "a consensus quorum cannot certify")]
 fn members_that_return_after_a_notice_of_departure_sign_in_place_of_others() {
     let mut state = create_certified_state(10);
     state.hand_over_chain();
