@@ -1,6 +1,8 @@
 //! The lanes of a round's sharings. They suit four fifths of the members, so the loss of a fifth changes no layout.
 
-use qpost_protocol::parameters::{MAILBOX_ELEMENTS, get_degree, get_holder_quorum, get_product_quorum};
+use qpost_protocol::parameters::{
+    MAILBOX_ELEMENTS, get_degree, get_holder_quorum, get_mailbox_margin, get_product_quorum,
+};
 
 use crate::balance_lanes;
 use crate::layer::{Request, Shared};
@@ -21,11 +23,6 @@ pub struct Lanes {
 /// Returns the holders of the bodies that may depart before the rows are sent, while a fifth of the members withhold them.
 fn get_body_margin(member_count: usize) -> usize {
     member_count / 50
-}
-
-/// Like [`get_body_margin`] for the mailboxes, which must last until the next commit.
-fn get_mailbox_margin(member_count: usize) -> usize {
-    member_count / 20
 }
 
 /// Returns the servers that must fsync their shares of a round before the ledger commits it.

@@ -273,9 +273,20 @@ pub fn get_holder_quorum(server_count: usize, threshold: usize, lanes: usize) ->
     get_dealer_quorum(threshold, get_degree(threshold, lanes)) + server_count / 5
 }
 
-/// Returns the fewest live servers with which a round starts. Bytes grow with the inverse square of
-/// the lanes, so this also refuses a round that would cost over 16 times a healthy one.
+/// Returns the holders of the mailboxes that may depart before the next commit, while a fifth of the servers withhold them.
+pub fn get_mailbox_margin(server_count: usize) -> usize {
+    server_count / 20
+}
+
+/// Returns the fewest live servers with which a round starts. They can commit it with one lane.
 pub fn get_round_quorum(server_count: usize, threshold: usize) -> usize {
+    let commit_quorum = get_holder_quorum(server_count, threshold, 1) + get_mailbox_margin(server_count);
+    get_computation_quorum(server_count, threshold).max(commit_quorum)
+}
+
+/// Returns the fewest live servers that can compute a round, which was the round quorum of 0.1.0. Bytes grow with the
+/// inverse square of the lanes, so this also refuses a round that would cost over 16 times a healthy one.
+pub fn get_computation_quorum(server_count: usize, threshold: usize) -> usize {
     let min_lanes = 3 * threshold / 16;
     let affordable_count = if min_lanes > 1 { (20 * min_lanes + 30 * threshold).div_ceil(9) } else { 0 };
     let consensus_quorum = 2 * server_count / 3 + 1;

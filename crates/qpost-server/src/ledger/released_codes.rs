@@ -1,6 +1,6 @@
 //! How 0.1.0 selected the lanes of the dropbox code. Only the replay of its blocks uses these rules.
 
-use qpost_protocol::parameters::{get_degree, get_product_quorum, get_round_quorum};
+use qpost_protocol::parameters::{get_computation_quorum, get_degree, get_product_quorum};
 
 use super::reencoding::CodeRules;
 
@@ -11,7 +11,7 @@ pub(super) struct ReleasedCodeRules {
 
 impl ReleasedCodeRules {
     fn get_round_quorum(&self, server_count: usize, lanes: usize) -> usize {
-        get_round_quorum(server_count, self.threshold).max(get_product_quorum(self.threshold, lanes))
+        get_computation_quorum(server_count, self.threshold).max(get_product_quorum(self.threshold, lanes))
     }
 
     fn has_round_margin(&self, server_count: usize, lanes: usize) -> bool {

@@ -12,7 +12,8 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::parameters::{
-    COLUMN_COUNT, Parameters, get_dealer_quorum, get_product_quorum, get_round_quorum, get_threshold,
+    COLUMN_COUNT, Parameters, get_computation_quorum, get_dealer_quorum, get_product_quorum, get_round_quorum,
+    get_threshold,
 };
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
@@ -216,8 +217,8 @@ impl LedgerState {
 
     /// Returns the fewest servers with which a round can commit.
     pub fn get_round_quorum(&self) -> usize {
-        get_round_quorum(self.members.len(), self.threshold)
-            .max(get_product_quorum(self.threshold, self.get_quorum_lanes()))
+        let get_quorum = if self.is_upgraded() { get_round_quorum } else { get_computation_quorum };
+        get_quorum(self.members.len(), self.threshold).max(get_product_quorum(self.threshold, self.get_quorum_lanes()))
     }
 
     /// Returns the dealers that a client's sharing of `epoch` needs under the current threshold.

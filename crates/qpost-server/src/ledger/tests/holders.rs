@@ -205,3 +205,32 @@ fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
         assert_eq!(state.try_join(14), if is_supported { Ok(()) } else { DELAYED }, "lost_count is {lost_count}");
     }
 }
+
+#[test]
+fn every_round_quorum_can_commit() {
+    for (count, mut state) in iter_genesis_states() {
+        state.apply_activation();
+        let member_count = usize::from(count);
+        for threshold in member_count / 5..=member_count / 3 {
+            state.threshold = threshold;
+            let live_count = state.get_round_quorum();
+            for choose_lanes in [Lanes::choose, Lanes::choose_after_failures] {
+                let lanes = choose_lanes(member_count, live_count, threshold);
+                let commit_quorum = qpost_mpc::get_commit_quorum(member_count, threshold, lanes.body, lanes.mailbox);
+                let quorum = commit_quorum.max(lanes.get_product_quorum(threshold));
+                assert!(quorum <= live_count, "{live_count} of {count} with t = {threshold} start but do not commit");
+            }
+        }
+    }
+}
+
+#[test]
+fn order_that_lowers_the_threshold_to_9_ends_the_stall_of_28_of_40_members() {
+    let mut state = create_genesis_state(40);
+    state.threshold = 10;
+    state.run_rounds(1, &create_set(0..40));
+    state.run_probe(0..28);
+    state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(9))))).unwrap();
+    let commit_quorum = qpost_mpc::get_commit_quorum(state.members.len(), state.threshold, 1, 1);
+    assert!(commit_quorum <= 28, "commit_quorum is {commit_quorum}");
+}
