@@ -42,6 +42,8 @@ pub struct Activation {
     pub row_reports: BTreeMap<ServerId, RowReport>,
     /// The members and departed servers that have held all rows at some time.
     pub repaired_servers: ServerSet,
+    /// The retention round in which each server with a `last_contact` left, unless that was before the activation.
+    pub departure_retention_rounds: BTreeMap<ServerId, Round>,
     /// The departed servers of which only the key is kept.
     pub pruned_servers: ServerSet,
     /// The admissions of the departed servers in operators' slots, from which a backup learns its current address.

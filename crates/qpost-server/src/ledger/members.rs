@@ -173,6 +173,9 @@ impl LedgerState {
             if self.is_activated() && self.extension.slot_assignments.contains_key(&id) {
                 self.activation.slot_admissions.insert(id, member.admission.clone());
             }
+            if self.is_activated() {
+                self.activation.departure_retention_rounds.insert(id, self.get_retention_round(self.round));
+            }
             let verifying_key = member.admission.keys.value.verifying_key;
             let last_contact = Some((member.get_endpoint().clone(), self.round));
             self.departed_servers.insert(id, DepartedServer { verifying_key, last_contact });
@@ -215,10 +218,15 @@ impl LedgerState {
             }
         }
         self.remove_members(|_, member| member.missed_commit_count >= DEPARTURE_COMMITS);
-        let first_retained_round = self.round.saturating_sub(self.get_parameters().retention_rounds);
-        for departed in self.departed_servers.values_mut() {
-            departed.last_contact.take_if(|(_, round)| *round < first_retained_round);
+        let first_retained_round =
+            self.get_retention_round(self.round).saturating_sub(self.get_parameters().retention_rounds);
+        let departure_rounds = &mut self.activation.departure_retention_rounds;
+        for (id, departed) in &mut self.departed_servers {
+            departed
+                .last_contact
+                .take_if(|(_, round)| *departure_rounds.get(id).unwrap_or(round) < first_retained_round);
         }
+        departure_rounds.retain(|_, round| *round >= first_retained_round);
     }
 
     /// Forgets the expired grant of each server that left over a retention period ago. It can return until a new grant

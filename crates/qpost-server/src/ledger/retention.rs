@@ -29,7 +29,7 @@ impl LedgerState {
     }
 
     /// Returns the retention round of `round`, if no commit precedes it but those on the ledger.
-    fn get_retention_round(&self, round: Round) -> Round {
+    pub(super) fn get_retention_round(&self, round: Round) -> Round {
         let Some(activation) = self.find_activation() else { return round };
         let max_gap_rounds = (MAX_COMMIT_GAP_MILLIS / self.get_parameters().round_millis).max(MIN_COMMIT_GAP_ROUNDS);
         let last_counted_round = activation.expiry_round.saturating_add(max_gap_rounds);

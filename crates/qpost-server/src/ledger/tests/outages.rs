@@ -88,6 +88,20 @@ fn code_that_fell_under_0_2_0_widens_after_the_activation() {
 }
 
 #[test]
+fn stall_does_not_count_toward_the_time_for_which_members_dial_a_departed_server() {
+    let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 11).unwrap();
+    state.apply_activation();
+    // Each stall counts as 10 of the 30 rounds of retention.
+    state.round += 100;
+    state.run_rounds(5, &create_set(0..10));
+    state.round += 100;
+    state.run_rounds(21, &create_set(0..10));
+    assert_eq!(state.iter_departed_endpoints().count(), 1, "the stall has removed the address");
+    state.run_rounds(1, &create_set(0..10));
+    assert_eq!(state.iter_departed_endpoints().count(), 0);
+}
+
+#[test]
 fn departed_server_is_pruned_after_its_grant_and_a_retention_period_have_ended() {
     let mut state = create_genesis_state(10);
     let mut admission = create_admission(10, "former");
