@@ -92,6 +92,11 @@ impl Peers {
         }
     }
 
+    /// Records that `id` has started, and so abstains until further notice.
+    pub fn record_start(&mut self, id: ServerId) {
+        self.recent_voters.remove(id);
+    }
+
     pub fn get_last_vote(&self, id: ServerId) -> Option<Vote> {
         self.peers.get(&id)?.last_vote
     }

@@ -67,7 +67,7 @@ struct Engine<A> {
     connected: ServerSet,
     peers: Peers,
     gate: Gate,
-    /// `Some` while this server abstains because its disk had no log at the start.
+    /// `Some` while this server abstains because its log may lack votes from before the start.
     lost_log: Option<LostLog>,
     fetcher: Fetcher,
     instance: Instance,
@@ -95,7 +95,7 @@ pub async fn run_engine(
         connected: ServerSet::from_iter([config.own_id]),
         peers: Peers::default(),
         gate: Gate::new(config.own_id, config.timeouts.vote),
-        lost_log: store.recovery.is_missing.then(|| LostLog::new(&config.timeouts)),
+        lost_log: Some(LostLog::new(config.own_id, &config.timeouts, store.recovery.is_missing)),
         fetcher: Fetcher::default(),
         instance: Instance::new(&config, &application)?,
         heartbeat_time: Instant::now() + config.timeouts.heartbeat,
@@ -186,7 +186,8 @@ impl<A: Application> Engine<A> {
         if self.gate.is_caught_up() {
             let pool = &self.instance.pool;
             let has_work = || pool.is_started() || self.application.has_work();
-            self.lost_log.take_if(|lost_log| !lost_log.update_abstention(pool.validators.height, has_work()));
+            self.lost_log
+                .take_if(|lost_log| !lost_log.update_abstention(&pool.validators, &self.connected, has_work()));
         }
         self.advance_height().await?;
         if self.get_height() > initial_height {

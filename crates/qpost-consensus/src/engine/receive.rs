@@ -75,6 +75,8 @@ impl<A: Application> Engine<A> {
         let votes = self.instance.pool.iter_votes_of(from).copied().chain(self.peers.get_last_vote(from));
         let last_vote = votes.max_by_key(Vote::get_sequence_key);
         self.send_message(from, &Message::Report { height: self.get_height(), last_vote });
+        self.lost_log.iter_mut().for_each(|lost_log| lost_log.record_start(from));
+        self.peers.record_start(from);
         // The peer has restarted, which the set of connections does not show if it was quick.
         self.greet_peer(from);
     }

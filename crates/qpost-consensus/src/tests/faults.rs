@@ -175,7 +175,6 @@ fn server_that_loses_its_disk_within_a_stalled_height_votes_only_once() {
 
 /// An old copy has an intact log, so the server cannot tell it from its latest disk.
 #[test]
-#[should_panic(expected = "two proposals at (3, 0)")]
 fn server_on_an_old_copy_of_its_disk_votes_only_once() {
     let mut cluster = Cluster::new(0, 4);
     cluster.decide_blocks(2);
@@ -190,4 +189,22 @@ fn server_on_an_old_copy_of_its_disk_votes_only_once() {
     cluster.interceptor.lock().votes.clear();
     cluster.interceptor.lock().is_dropped = |_, _| false;
     cluster.wait_for_height(3);
+}
+
+/// The stall timeout is 4 s.
+#[test]
+fn restarted_servers_vote_without_a_delay_if_the_quorum_needs_them() {
+    for (restarted_count, crashed_count, interval_millis) in [(10, 0, 0), (10, 0, 1500), (4, 0, 1500), (1, 3, 0)] {
+        let mut cluster = Cluster::new(0, 10);
+        cluster.decide_blocks(2);
+        (10 - crashed_count..10).for_each(|id| cluster.simulation.crash_host(get_host(id)));
+        for id in 0..restarted_count {
+            cluster.simulation.restart_host(get_host(id));
+            cluster.run_for(interval_millis);
+        }
+        cluster.run_for(2000);
+        cluster.update_world(|world| world.target_height = 3);
+        cluster.run_for(2000);
+        assert_eq!(cluster.get_decided_height(), 3, "{restarted_count} restarts, {interval_millis} ms apart");
+    }
 }
