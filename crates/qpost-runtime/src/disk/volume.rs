@@ -1,5 +1,6 @@
 //! Detects a directory whose volume is not mounted. It looks empty, and the next mount would conceal every write to it.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,8 +13,6 @@ const MARKER_NAME: &str = ".mount-point";
 pub(super) type MountPointTest = fn(&Path) -> io::Result<bool>;
 
 pub(super) fn is_mount_point(path: &Path) -> io::Result<bool> {
-    use std::os::unix::fs::MetadataExt;
-
     // A bind mount can have the device of its parent.
     #[cfg(target_os = "linux")]
     {
@@ -40,6 +39,21 @@ fn create_marker(path: &Path) -> io::Result<()> {
     if path.exists() { Ok(()) } else { fs::File::create(path).and_then(|_| sync_parent(path)) }
 }
 
+/// Creates the markers of `path` if it is a mount point. The handle keeps an unmount from redirecting the inner marker to
+/// the empty mount point, which would then pass for a copy of the volume.
+fn mark_volume(path: &Path, is_mount_point: MountPointTest) -> io::Result<()> {
+    use rustix::fs::{Mode, OFlags, openat};
+
+    let directory = fs::File::open(path)?;
+    let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    if is_mount_point(path)? && get_inode(path.metadata()?) == get_inode(directory.metadata()?) {
+        let result = create_marker(&get_record_path(path));
+        openat(&directory, MARKER_NAME, OFlags::CREATE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?;
+        directory.sync_all().and(result)?;
+    }
+    Ok(())
+}
+
 /// Fails if the subdirectory `path` is a dangling link, or was a mount point and has lost its content with its volume.
 pub(super) fn check_volume(path: &Path, is_mount_point: MountPointTest) -> io::Result<()> {
     let (record_path, marker_path) = (get_record_path(path), path.join(MARKER_NAME));
@@ -49,11 +63,13 @@ pub(super) fn check_volume(path: &Path, is_mount_point: MountPointTest) -> io::R
     };
     // A full or read-only disk must stay readable. The next operation tries to update the markers again.
     match is_mounted {
-        Some(true) => _ = create_marker(&record_path).and(create_marker(&marker_path)),
+        Some(true) if record_path.exists() && marker_path.exists() => {}
+        Some(true) => _ = mark_volume(path, is_mount_point),
         None if path.is_symlink() => return Err(create_error(path)),
         _ if !record_path.exists() => {}
-        Some(false) if !marker_path.exists() => return Err(create_error(&record_path)),
-        // The directory was deleted, or has a copy of the volume's content.
+        // An automounter also removes the mount point.
+        _ if !marker_path.exists() => return Err(create_error(&record_path)),
+        // The directory has a copy of the volume's content.
         _ => {
             _ = fs::remove_file(record_path)
                 .and_then(|()| sync_parent(path))
@@ -132,11 +148,35 @@ mod tests {
     }
 
     #[test]
+    fn volume_whose_mount_point_is_removed_at_the_unmount_is_not_abandoned() {
+        let (parent, disk) = create_volume("root/volume");
+        let [path, device] = ["root/volume", "device"].map(|name| parent.path().join(name));
+        fs::rename(&path, &device).unwrap();
+        assert_unavailable(&disk);
+        fs::rename(&device, &path).unwrap();
+        assert_eq!(disk.read_file("volume/file").unwrap().unwrap(), b"rows");
+    }
+
+    #[test]
+    fn unmount_directly_after_the_test_leaves_no_marker_in_the_mount_point() {
+        let (parent, disk) = create_volume("root/volume");
+        let unmount_after_test = |path: &Path| {
+            let (is_mounted, device) = (path.join(MOUNTED_NAME).exists(), get_parent(get_parent(path)).join("device"));
+            if is_mounted {
+                fs::rename(path, device).and_then(|()| fs::create_dir(path))?;
+            }
+            Ok(is_mounted)
+        };
+        _ = check_volume(&parent.path().join("root/volume"), unmount_after_test);
+        assert_unavailable(&disk);
+    }
+
+    #[test]
     fn volume_can_be_replaced_copied_or_abandoned() {
         let remedies: [fn(&Path) -> io::Result<()>; 4] = [
             |path| fs::remove_file(path.join(MARKER_NAME)),
             |path| fs::remove_file(path.join(MOUNTED_NAME)),
-            |path| fs::remove_dir_all(path),
+            |path| fs::remove_dir_all(path).and(fs::remove_file(get_record_path(path))),
             |path| fs::remove_dir_all(path).and(fs::create_dir(path)).and(fs::remove_file(get_record_path(path))),
         ];
         for apply_remedy in remedies {
