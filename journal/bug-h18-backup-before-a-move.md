@@ -11,7 +11,12 @@ too. The server stores the current admission and starts again with its address. 
 the later address does not reach may be a leftover copy, so it stops and names that address.
 
 A model that tested the first version started a leftover copy whose earlier address was unreachable. It took that as proof of being
-at the later one, and ran as a twin. Members now dial the later address, and the server adopts it only if they reach it. At a new port, where it does not serve yet, any connection counts, unless a server with its keys answers at that address.
+at the later one, and ran as a twin. Members now dial the later address, and the server adopts it only if they reach it.
+
+The second version counted any connection to a new port, unless a server with its keys answered at that address. A model suspected, and a simulation
+confirmed, that a leftover copy then adopts the address while the moved server is down. The server now completes the handshake at the new port. It
+adopts the address only if most members reach it, and most of those dials arrive at this process
+(`leftover_copy_ignores_foreign_connections_while_the_moved_server_is_down`). The test takes up to 16 s.
 
 **Tests.** `backup_from_before_a_change_of_address_is_admitted` failed before.
 `restored_backup_adopts_the_later_address_as_a_member_and_after_its_departure`,

@@ -1,32 +1,40 @@
 //! How a server whose `identity.key` precedes a change of its address gets the current one.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 
+use qpost_net::Mesh;
+use qpost_protocol::codec::decode;
 use qpost_protocol::delegation::ServerCredential;
+use qpost_protocol::wire::Hello;
 use tokio::time::sleep;
 
 use super::presence::INTRODUCTION_TIMEOUT;
-use super::reachability::{JOIN_ANSWER_COUNT, test_credential_reachability};
+use super::reachability::test_credential_reachability;
 use super::{Membership, list_peers, sample_endpoints};
 use crate::ServerError;
 use crate::identity::{Identity, parse_port};
 use crate::ledger::LedgerState;
 
-/// Accepts and closes connections at `port`, if this host can listen there, and sets `has_connection` at the first.
-async fn watch_port(membership: &Membership, port: u16, has_connection: &AtomicBool) -> Infallible {
+/// Listens at `port` with this server's keys, if this host can, and records the introductions that arrive there.
+async fn receive_introductions(membership: &Membership, port: u16) -> Infallible {
+    let Membership { context, presence, .. } = membership;
     for host in ["[::]", "0.0.0.0"] {
-        if let Ok(mut listener) = membership.context.environment.sockets.listen(&format!("{host}:{port}")).await {
-            while listener.accept_stream().await.is_ok() {
-                has_connection.store(true, Ordering::Relaxed);
+        let (credentials, address) = (context.identity.get_credentials(), format!("{host}:{port}"));
+        let (handler, traffic) = (Arc::new(|_, _, _| {}), context.traffic.clone());
+        let started = Mesh::start(&context.environment, credentials, context.id, &address, handler, traffic).await;
+        let Ok((_mesh, mut connections)) = started else { continue };
+        while let Some(connection) = connections.recv().await {
+            if let Ok(Hello::Introduction(member)) = decode(&connection.hello) {
+                presence.record_introduction(context.identity.network, connection.remote_key, &member);
             }
         }
     }
     std::future::pending().await
 }
 
-/// Asks members of `state` to dial the address of `credential`. Returns whether that reaches this process, or a new
-/// port of its host, or `None` if no member answers.
+/// Asks members of `state` to dial the address of `credential`. Returns whether most of those dials reach this process, or
+/// `None` if no member answers.
 async fn test_own_address(
     membership: &Membership,
     state: &LedgerState,
@@ -39,25 +47,20 @@ async fn test_own_address(
     // The introductions of a test of the earlier address must not count.
     sleep(INTRODUCTION_TIMEOUT).await;
     while presence.take_introduction().is_some() {}
-    let wait_for_introduction = async {
-        while presence.take_introduction().is_none() {
-            presence.wait_for_introduction().await;
-        }
-    };
+    let peers = sample_endpoints(context, state.members.values().map(|member| member.get_endpoint()));
     let request_dials = async {
-        let peers = sample_endpoints(context, state.members.values().map(|member| member.get_endpoint()));
-        let answer = test_credential_reachability(context, &credential, peers, JOIN_ANSWER_COUNT).await.is_reachable();
+        let answers = test_credential_reachability(context, &credential, peers.clone(), peers.len()).await;
         sleep(INTRODUCTION_TIMEOUT).await;
-        answer
+        answers
     };
-    let has_connection = AtomicBool::new(false);
-    Ok(tokio::select! {
+    let answers = tokio::select! {
         biased;
-        never = watch_port(membership, port, &has_connection), if is_port_new => match never {},
-        () = wait_for_introduction => Some(true),
-        // Anybody can cause a connection, so it counts only if no server with these keys answers at that address.
-        answer = request_dials => answer.map(|is_reachable| !is_reachable && has_connection.load(Ordering::Relaxed)),
-    })
+        never = receive_introductions(membership, port), if is_port_new => match never {},
+        answers = request_dials => answers,
+    };
+    // A member with an old state dials the earlier address, so single introductions prove nothing.
+    let dial_count = std::iter::from_fn(|| presence.take_introduction()).filter(|peer| peers.contains(peer)).count();
+    Ok(answers.is_reachable().map(|is_reachable| is_reachable && 2 * dial_count > answers.success_count))
 }
 
 /// If `state` has a later address of this server, stores it and fails with [`ServerError::AddressChanged`].

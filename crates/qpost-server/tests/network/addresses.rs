@@ -49,6 +49,11 @@ fn restored_backup_adopts_the_later_address_as_a_member_and_after_its_departure(
 
 /// Moves a server to another host, and starts its backup on the first one, where it listens on `port`.
 fn assert_leftover_copy_stops(port: u16) {
+    assert_leftover_copy_stops_after("server11:7400", port, |_, _| {});
+}
+
+/// The same for a move to `address`. `prepare_start` gets the index of the moved server.
+fn assert_leftover_copy_stops_after(address: &str, port: u16, prepare_start: fn(&mut Cluster, usize)) {
     let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
     let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
     let slot = grant.select_slot(None).unwrap();
@@ -56,7 +61,7 @@ fn assert_leftover_copy_stops(port: u16) {
     cluster.wait_until_serving(SERVER, 5);
     let disk = cluster.simulation.get_disk(cluster.servers[SERVER].host);
     let backup = disk.read_file(IDENTITY_FILE).unwrap().unwrap();
-    let moved = change_address(&cluster, &slot, "server11:7400");
+    let moved = change_address(&cluster, &slot, address);
     cluster.crash_servers(SERVER..SERVER + 1);
     let delegation = disk.read_file("delegation.bin").unwrap().unwrap();
     let other = cluster.add_slot_server(&slot);
@@ -67,11 +72,12 @@ fn assert_leftover_copy_stops(port: u16) {
     cluster.restart_server(other);
     cluster.wait_until_serving(other, 5);
     cluster.run_rounds(2);
+    prepare_start(&mut cluster, other);
     disk.replace_file(IDENTITY_FILE, &backup).unwrap();
     cluster.servers[SERVER].log.lock().listen_address = Some(format!("0.0.0.0:{port}"));
     cluster.wipe_server(SERVER);
     let error = cluster.simulation.run_for(3 * ROUND).unwrap_err().to_string();
-    assert!(error.contains("this server has moved to server11:7400"), "{error}");
+    assert!(error.contains(&format!("this server has moved to {address}")), "{error}");
     assert_eq!(disk.read_file(IDENTITY_FILE).unwrap(), Some(backup));
 }
 
@@ -83,4 +89,18 @@ fn backup_on_the_earlier_host_stops_and_names_the_later_address() {
 #[test]
 fn unreachable_leftover_copy_stops_and_keeps_its_identity() {
     assert_leftover_copy_stops(7401);
+}
+
+#[test]
+fn leftover_copy_ignores_foreign_connections_while_the_moved_server_is_down() {
+    assert_leftover_copy_stops_after("server11:7500", 7400, |cluster, moved| {
+        cluster.crash_servers(moved..moved + 1);
+        cluster.simulation.start_program(cluster.organizer_host, |environment| async move {
+            for _ in 0..100 {
+                _ = environment.sockets.connect("server10:7500").await;
+                tokio::time::sleep(ROUND / 20).await;
+            }
+            std::io::Result::Ok(())
+        });
+    });
 }
