@@ -3,6 +3,7 @@
 use qpost_net::Credentials;
 use qpost_protocol::admission::{Endpoint, Genesis, MAX_NAME_BYTES, ServerAdmission};
 use qpost_protocol::chain::Checkpoint;
+use qpost_protocol::codec::{DecodeError, decode_record};
 use qpost_protocol::delegation::{Delegation, ServerCredential, SlotInvitation};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Signed};
 use qpost_runtime::Environment;
@@ -11,10 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::ServerError;
 use crate::storage::{read_record, write_record};
 
-/// The file with the assignment of an operator's slot. It is needed only until the ledger has recorded it.
+/// The file with the assignment of an operator's slot. An [`IDENTITY_FILE`] of 0.2.0 lacks it.
 const DELEGATION_FILE: &str = "delegation.bin";
 const DELEGATION_VERSION: u8 = 1;
 const IDENTITY_VERSION: u8 = 2;
+/// The version in which the delegation follows the identity. A restart can discard the ledger's record of it.
+const DELEGATED_IDENTITY_VERSION: u8 = 3;
 const GENESIS_VERSION: u8 = 2;
 /// The file with the server's long-term keys and admission.
 pub const IDENTITY_FILE: &str = "identity.key";
@@ -31,7 +34,7 @@ pub struct Identity {
     /// A chain element through which the chain of signer sets must pass.
     pub checkpoint: Option<Checkpoint>,
     pub bootstrap: Vec<Endpoint>,
-    /// The content of [`DELEGATION_FILE`].
+    /// The assignment of an operator's slot to `admission`.
     #[serde(skip)]
     pub delegation: Option<Delegation>,
 }
@@ -39,23 +42,31 @@ pub struct Identity {
 impl Identity {
     pub fn read_identity(environment: &Environment) -> Result<Self, ServerError> {
         let disk = &*environment.disk;
-        let identity: Self = read_record(disk, IDENTITY_FILE, IDENTITY_VERSION)?.ok_or(ServerError::NotInitialized)?;
+        let record = disk.read_file(IDENTITY_FILE)?.ok_or(ServerError::NotInitialized)?;
+        let (identity, own_delegation): (Self, Option<Delegation>) = match decode_record(IDENTITY_VERSION, &record) {
+            Err(DecodeError::UnsupportedVersion { found: DELEGATED_IDENTITY_VERSION, .. }) => {
+                decode_record(DELEGATED_IDENTITY_VERSION, &record)
+            }
+            result => result.map(|identity| (identity, None)),
+        }
+        .map_err(|cause| ServerError::UnreadableFile { name: IDENTITY_FILE.to_owned(), cause })?;
         let delegation: Option<Delegation> =
             read_record(disk, DELEGATION_FILE, DELEGATION_VERSION).unwrap_or_else(|error| {
-                tracing::warn!(%error, "continuing without {DELEGATION_FILE}, which only a new or moved server needs");
+                tracing::warn!(%error, "continuing without {DELEGATION_FILE}");
                 None
             });
         // An interrupted change of the address leaves the delegation of an admission that was never stored.
-        let delegation = delegation.filter(|delegation| delegation.is_authentic(identity.network, &identity.admission));
+        let delegation = (own_delegation.into_iter().chain(delegation))
+            .filter(|delegation| delegation.is_authentic(identity.network, &identity.admission))
+            .max_by_key(|delegation| delegation.assignment.value.unix_millis);
         Ok(Self { delegation, ..identity })
     }
 
     pub fn write_identity(&self, environment: &Environment, slot: Option<&SlotInvitation>) -> Result<(), ServerError> {
-        if let Some(slot) = slot {
-            let delegation = slot.assign_slot(&self.admission, environment.clock.get_unix_millis());
-            write_record(&*environment.disk, DELEGATION_FILE, DELEGATION_VERSION, &delegation)?;
-        }
-        write_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION, self)
+        let Some(slot) = slot else { return write_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION, self) };
+        let delegation = slot.assign_slot(&self.admission, environment.clock.get_unix_millis());
+        write_record(&*environment.disk, DELEGATION_FILE, DELEGATION_VERSION, &delegation)?;
+        write_record(&*environment.disk, IDENTITY_FILE, DELEGATED_IDENTITY_VERSION, &(self, Some(delegation)))
     }
 
     pub fn build_credential(&self) -> Box<ServerCredential> {
