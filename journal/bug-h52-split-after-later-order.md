@@ -1,16 +1,19 @@
-# H52: a later parameter order keeps a split from ending (open)
+# H52: a later parameter order kept a split from ending
 
 **Found by** a model, on real processes. A majority kept running beside a restarted network, and applied a parameter order that was signed after
 the restart order. Both parts kept committing after they met.
 
-**Cause.** A server refuses a state whose parameters have a lower serial than its own.
+**Cause.** A server refused a state whose parameters had a lower serial than its own, or a lower threshold under such parameters.
 
-**Why that rule stays.** To the majority, the restarted network is indistinguishable from one that former members have started with an
-[unused restart order](bug-s11-unused-restart-order.md). Following it would lower t against the organizer's latest signature. Passing the later
-order to the restarted part does not help in general: with too few members for its threshold, that part refuses it.
+**Fix.** Neither rule applies to a certified state of a later generation. They protected nothing there: whoever has a quorum of a
+root's keys can certify any state, including one with the latest parameters. So they stopped only honest restarts. An
+[unused order](bug-s11-unused-restart-order.md) now expires instead.
 
-**Remedy.** Once the restarted part has a further order with `--min-threshold`, the majority joins it. The majority must be stopped or cut off during
-the submission, because `submit` follows whichever part answers first.
+The ledger keeps its latest parameter order, and a server that has joined a restart proposes it again until the ledger has it or a later one.
+Clients keep their bound, so those of the majority wait until the threshold has risen again.
 
-**Tests.** `further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order`, and the expected failure
-`majority_with_a_later_parameter_order_joins_the_restarted_network`.
+**Tests.** `majority_with_a_later_parameter_order_joins_the_restarted_network` was an expected failure.
+`further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order` has its first form again, in which no server is stopped. Also
+`majority_that_joins_a_restarted_network_repeats_its_later_parameter_order`.
+
+**Cost.** One order in the state. A server repeats it only until its process ends, so it is lost if all of the majority stop before that.

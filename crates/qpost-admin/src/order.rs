@@ -100,7 +100,16 @@ pub async fn submit_order(environment: &Environment, file: &OrderFile) -> Result
         failures.extend(submit_batch(environment, &credentials, (&servers, threshold), orders).await);
     }
     let Some(failure) = failures.first() else { return Ok(()) };
+    let unix_millis = environment.clock.get_unix_millis();
+    let is_expired = |order: &Order| {
+        order
+            .get_restart()
+            .is_some_and(|restart| order.is_expired_restart(restart.parameters.value.get_round_at(unix_millis)))
+    };
     Err(AdminError::Unavailable(match file.orders.len() {
+        1 if is_expired(&file.orders[0].value) => {
+            format!("{failure}; its survey is over a week old: repeat the restart")
+        }
         1 => failure.clone(),
         count => format!("{failure}; {} of the {count} revocations are in effect", count - failures.len()),
     }))

@@ -15,7 +15,9 @@ use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, decode_record, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
-use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{
+    MIN_SERVERS, derive_order_capacity_limit, get_dealer_quorum, get_round_quorum, get_threshold,
+};
 use qpost_protocol::restart::{Holdings, LedgerSummary, MAX_VOIDED_RANGES, ServerReport, SurveyPermit};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Response};
 use qpost_protocol::{ServerId, ServerSet};
@@ -71,6 +73,8 @@ pub struct Survey {
     pub returning_servers: Vec<ServerAdmission>,
     /// The orders of `revoke-online` on the surveying machine, oldest first. The ledger may have lost them.
     pub online_orders: Vec<Signed<Order>>,
+    /// The time of the survey by the online machine's clock.
+    pub unix_millis: u64,
 }
 
 impl Token for Survey {
@@ -196,7 +200,8 @@ pub async fn survey_network(environment: &Environment, request: &SurveyRequest) 
             }
         }
     }
-    Ok(Survey { network: request.network, holdings, ledger, returning_servers, online_orders })
+    let unix_millis = environment.clock.get_unix_millis();
+    Ok(Survey { network: request.network, holdings, ledger, returning_servers, online_orders, unix_millis })
 }
 
 fn has_consensus_quorum(member_count: usize, ledger: &LedgerSummary) -> bool {
@@ -332,7 +337,11 @@ impl Survey {
         }
         let min_threshold = get_threshold(survivor_count);
         // The ledger lowers k as far as the survivors need.
-        let is_feasible = |&threshold: &usize| get_round_quorum(survivor_count, threshold) <= survivor_count;
+        let old_values @ (_, capacity) = (ledger.threshold.max(min_threshold), ledger.parameters.value.client_capacity);
+        let is_feasible = |&threshold: &usize| {
+            get_round_quorum(survivor_count, threshold) <= survivor_count
+                && capacity <= derive_order_capacity_limit(survivor_count, old_values, threshold)
+        };
         let max_threshold = (min_threshold..survivor_count).take_while(is_feasible).last().unwrap_or(min_threshold);
         let threshold = options.min_threshold.unwrap_or(ledger.threshold).max(min_threshold);
         if threshold > max_threshold {
@@ -419,6 +428,7 @@ mod tests {
             network,
             returning_servers: Vec::new(),
             online_orders: Vec::new(),
+            unix_millis: 0,
             ledger,
             holdings: (0..answer_count).map(create_holdings).collect(),
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tinyvec::ArrayVec;
 
 use crate::admission::{Endpoint, Order, ServerAdmission};
-use crate::chain::SignerSet;
+use crate::chain::{RootExpiry, SignerSet};
 use crate::keys::{Signable, Signed, VerifyingKey};
 use crate::parameters::Parameters;
 use crate::{Digest, Round, ServerId, ServerSet};
@@ -107,7 +107,8 @@ pub struct Restart {
     pub base: Option<StateId>,
     /// The members that stay. The others may join again.
     pub survivors: ServerSet,
-    /// The root of the chain's next generation.
+    /// The root of the chain's next generation. With a [`RestartExtension::root_expiry`], the signature is a copy of that
+    /// one's, since a signature of the set alone would never expire.
     pub signers: Box<Signed<SignerSet>>,
     /// The survivors whose keys `signers` lists.
     pub signer_ids: ServerSet,
@@ -130,6 +131,8 @@ pub struct RestartExtension {
     pub voided_rows: Vec<Range<u64>>,
     /// Lets those join again whom a discarded block has admitted, although their invitations have expired since.
     pub invitation_extension: Option<InvitationExtension>,
+    /// The signature of [`Restart::signers`], and the last round in which the order may be applied.
+    pub root_expiry: Option<Signed<RootExpiry>>,
 }
 
 /// A range of expiries, as Unix times in milliseconds, and the numbers of assigned server and client identifiers. Each
@@ -141,7 +144,7 @@ pub type InvitationExtension = (Range<u64>, u32, u32);
 pub struct RestartRecord {
     /// The generation of the chain that the restart began, or 0 for rows that an order of 0.2.0 voided.
     pub generation: u64,
-    /// The restart discarded the rows before this one. It is 0 if the restart discarded none.
+    /// The restart discarded the rows before this one. It is 0 only if the restart is known to have discarded none.
     pub first_kept_row: u64,
     /// The start of the rows that became zeros.
     pub first_voided_row: u64,
@@ -169,29 +172,60 @@ impl Order {
             _ => None,
         }
     }
+
+    /// Returns whether the order is a restart that may not be applied in `round`, because verifiers could refuse its root.
+    pub fn is_expired_restart(&self, round: Round) -> bool {
+        let Self::ExtendedRestart(_, extension) = self else { return false };
+        extension.root_expiry.as_ref().is_some_and(|expiry| expiry.value.round < round)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::chain::{ChainElement, ChainPosition, ChainVerifier, EpochCertificate, EpochStatement};
+    use crate::chain::{ChainElement, ChainError, ChainPosition, ChainVerifier, EpochCertificate, EpochStatement};
     use crate::keys::{Secret, SigningKey};
+
+    /// Follows a root with the height and the round of `expiry`, and its certificate for `height` and `round`.
+    fn follow_root(
+        verifier: &ChainVerifier,
+        position: ChainPosition,
+        (height, round): (u64, Round),
+        expiry: (u64, Round),
+    ) -> Result<ChainVerifier, ChainError> {
+        let [organizer, server] = [1, 2].map(|byte| SigningKey::from_seed(&Secret::from_bytes([byte; 32])));
+        let network = organizer.get_verifying_key();
+        let signers = SignerSet { position, threshold: 0, keys: vec![server.get_verifying_key()] };
+        let statement =
+            EpochStatement { height, round, epoch_digest: [0; 32], state_digest: [0; 32], successor_digest: None };
+        let signatures = vec![Some(server.sign_bytes(&signers.compute_message(network, &statement)))];
+        let expiry = RootExpiry { signers_digest: signers.compute_digest(), height: expiry.0, round: expiry.1 };
+        let root = ChainElement::ExpiringRoot(signers, organizer.sign_value(network, expiry));
+        verifier.follow_elements(network, &[root], Some(&EpochCertificate { statement, signatures }))
+    }
+
+    fn create_verifier(height: u64, round: Round) -> ChainVerifier {
+        follow_root(&ChainVerifier::default(), ChainPosition::default(), (height, round), (0, 0)).unwrap()
+    }
+
+    #[test]
+    fn verifier_refuses_a_restart_order_that_the_network_has_outlived() {
+        let (verifier, position) = (create_verifier(1_000_000, 500_000), ChainPosition::from_restart_stage(10));
+        // The holders of the order's keys choose the round of their statement.
+        for round in [500_001, 5] {
+            let follow_restart = |expiry| follow_root(&verifier, position, (1 << 32, round), expiry);
+            assert!(follow_restart((999_999, 499_999)).is_err(), "the verifier follows an unused restart order");
+            for expiry in [(0, 500_000), (1_000_000, 0)] {
+                assert_eq!(follow_restart(expiry).unwrap().get_next_position().generation, 11);
+            }
+        }
+    }
 
     #[test]
     #[should_panic(expected = "follows an unused restart order")]
-    fn verifier_refuses_a_restart_order_that_the_network_has_outlived() {
-        let [organizer, server] = [1, 2].map(|byte| SigningKey::from_seed(&Secret::from_bytes([byte; 32])));
-        let network = organizer.get_verifying_key();
-        let follow_root = |verifier: ChainVerifier, position, height, round| {
-            let signers = SignerSet { position, threshold: 0, keys: vec![server.get_verifying_key()] };
-            let statement =
-                EpochStatement { height, round, epoch_digest: [0; 32], state_digest: [0; 32], successor_digest: None };
-            let signatures = vec![Some(server.sign_bytes(&signers.compute_message(network, &statement)))];
-            let root = ChainElement::Root(organizer.sign_value(network, signers));
-            verifier.follow_elements(network, &[root], Some(&EpochCertificate { statement, signatures }))
-        };
-        let verifier = follow_root(ChainVerifier::default(), ChainPosition::default(), 1_000_000, 500_000).unwrap();
-        let result = follow_root(verifier, ChainPosition::from_restart_stage(10), 1 << 32, 500_001);
+    fn verifier_that_was_offline_refuses_an_unused_restart_order() {
+        let (verifier, position) = (create_verifier(20, 10), ChainPosition::from_restart_stage(10));
+        let result = follow_root(&verifier, position, (1 << 32, 500_001), (10_100, 10_090));
         assert!(result.is_err(), "the verifier follows an unused restart order");
     }
 }

@@ -23,7 +23,7 @@ use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use qpost_protocol::parameters::{
-    MIN_SERVERS, Parameters, derive_capacity_limit, get_max_client_capacity, get_round_quorum, get_threshold,
+    MIN_SERVERS, Parameters, derive_order_capacity_limit, get_max_client_capacity, get_round_quorum, get_threshold,
 };
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
@@ -279,6 +279,12 @@ impl Organizer {
         let confirmed = self.read_confirmed_parameters()?;
         // The ledger's threshold is at most this, unless an unconfirmed order has raised it.
         let max_threshold = confirmed.min_threshold.max(get_threshold(self.registry.servers.len()));
+        let (member_count, confirmed_threshold) = self.read_confirmed_size()?;
+        let derive_limits = |min_threshold: usize| {
+            let (threshold, old_values) =
+                (confirmed_threshold.max(min_threshold), (confirmed_threshold, confirmed.client_capacity));
+            (threshold, derive_order_capacity_limit(member_count, old_values, threshold.min(member_count)))
+        };
         if changes.min_threshold.is_none() && parameters.threshold_serial > confirmed.serial {
             if self.registry.lowered_threshold.is_some() || parameters.min_threshold < max_threshold {
                 return Err(AdminError::InvalidInput(format!(
@@ -289,8 +295,10 @@ impl Organizer {
             }
             // The ledger refuses such a rise. `threshold_serial` stays, since clients that have missed a fall need it.
             let server_count = self.registry.list_endpoints().len();
-            let is_feasible =
-                |threshold: usize| get_round_quorum(server_count, threshold.min(server_count)) <= server_count;
+            let is_feasible = |threshold: usize| {
+                get_round_quorum(server_count, threshold.min(server_count)) <= server_count
+                    && confirmed.client_capacity <= derive_limits(threshold).1
+            };
             if !is_feasible(parameters.min_threshold) {
                 parameters.min_threshold = max_threshold;
             }
@@ -301,12 +309,7 @@ impl Organizer {
             }
         }
         // The ledger refuses a higher capacity, so an earlier order for one must not reach this order.
-        let (member_count, threshold) = self.read_confirmed_size()?;
-        let derive_limits = |parameters: &Parameters| {
-            let threshold = threshold.max(parameters.min_threshold);
-            (threshold, derive_capacity_limit(member_count, threshold.min(member_count)).max(confirmed.client_capacity))
-        };
-        let (_, max_capacity) = derive_limits(&parameters);
+        let (_, max_capacity) = derive_limits(parameters.min_threshold);
         if parameters.client_capacity > max_capacity {
             parameters.client_capacity = self.registry.clients.len().min(max_capacity);
         }
@@ -320,7 +323,7 @@ impl Organizer {
             }
             let invited_count = registry.servers.iter().filter(|server| !server.is_revoked()).count();
             changes.apply_changes(&mut parameters, registry.list_endpoints().len(), invited_count)?;
-            let (threshold, max_capacity) = derive_limits(&parameters);
+            let (threshold, max_capacity) = derive_limits(parameters.min_threshold);
             if parameters.client_capacity > max_capacity {
                 return Err(AdminError::InvalidInput(format!(
                     "client_capacity must be at most {max_capacity} for {member_count} members with privacy threshold \

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qpost_protocol::admission::{Endpoint, Order};
+use qpost_protocol::chain::{RootExpiry, SignerSet};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::Signed;
-use qpost_protocol::parameters::{Parameters, get_max_client_capacity};
+use qpost_protocol::parameters::{Parameters, derive_capacity_limit};
 use qpost_protocol::restart::{LedgerSummary, Restart, RestartExtension, SurveyPermit};
 use qpost_protocol::{ServerId, ServerSet};
 
@@ -19,6 +20,11 @@ use crate::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest};
 const PERMIT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The time after a restart's signature in which those who joined in a discarded block can join again.
 const REJOIN_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+/// The time after its survey in which a restart order can be submitted, and in which a part of the network that has kept
+/// running still joins the restarted one.
+const RESTART_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A bound on the mean number of blocks per round that lost servers may have decided after the surveyed state.
+const MAX_BLOCKS_PER_ROUND: u64 = 4;
 
 impl Organizer {
     /// Signs the permit to survey the servers for one week.
@@ -102,7 +108,7 @@ impl Organizer {
                     registry.extended_expiry_unix_millis.max(extended_expiry_unix_millis);
                 parameters.retention_rounds = parameters.retention_rounds.max(signed.retention_rounds);
                 parameters.storage_budget_bytes = parameters.storage_budget_bytes.max(signed.storage_budget_bytes);
-                if signed.client_capacity <= get_max_client_capacity(survivors.len()) {
+                if signed.client_capacity <= derive_capacity_limit(survivors.len(), threshold) {
                     parameters.client_capacity = parameters.client_capacity.max(signed.client_capacity);
                 }
             }
@@ -113,6 +119,21 @@ impl Organizer {
             registry.parameters = Some(Parameters { serial, min_threshold: threshold, threshold_serial, ..signed });
             Ok(parameters)
         })
+    }
+
+    /// Authorizes `signers` until [`RESTART_LIFETIME`] after `survey`. The offline machine's clock has no influence.
+    fn sign_root_expiry(&self, survey: &Survey, signers: &SignerSet) -> Signed<RootExpiry> {
+        let parameters = &survey.ledger.parameters.value;
+        let survey_round = parameters.get_round_at(survey.unix_millis).max(survey.ledger.round);
+        let lifetime_rounds = (RESTART_LIFETIME.as_millis() as u64).div_ceil(parameters.round_millis.max(1));
+        let unknown_block_count = (survey_round - survey.ledger.round).saturating_mul(MAX_BLOCKS_PER_ROUND);
+        let expiry = RootExpiry {
+            signers_digest: signers.compute_digest(),
+            round: survey_round.saturating_add(lifetime_rounds),
+            // A running network decides at least one block per round.
+            height: survey.ledger.id.height.saturating_add(unknown_block_count).saturating_add(lifetime_rounds),
+        };
+        self.signing_key.sign_value(self.get_network(), expiry)
     }
 
     /// Signs the restart of the network among the servers that answered `survey`.
@@ -148,12 +169,13 @@ impl Organizer {
         let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
         let extended_expiry = self.compute_expiry(REJOIN_LIFETIME);
         let parameters = self.assign_restart_parameters(&survey.ledger, &plan, may_lower_threshold, extended_expiry)?;
+        let root_expiry = self.sign_root_expiry(survey, &signers);
         let restart = Restart {
             parameters: self.signing_key.sign_value(network, parameters),
             stage: survey.ledger.stage,
             base: (!plan.has_consensus_quorum).then_some(survey.ledger.id),
             survivors: plan.survivors.clone(),
-            signers: Box::new(self.signing_key.sign_value(network, signers)),
+            signers: Box::new(Signed { value: signers, signature: root_expiry.signature }),
             signer_ids,
             is_sealed_round_voided: plan.is_sealed_round_voided,
             are_mailboxes_reset: plan.are_mailboxes_reset,
@@ -170,6 +192,7 @@ impl Organizer {
             revocations: online_orders.into_iter().chain(revocations).filter(|_| !plan.has_consensus_quorum).collect(),
             returning_servers: returning.clone().cloned().collect(),
             voided_rows: plan.voided_rows.clone(),
+            root_expiry: Some(root_expiry),
             invitation_extension: (!plan.has_consensus_quorum).then(|| {
                 let start_unix_millis = survey.ledger.parameters.value.get_round_time(survey.ledger.round, 0.0);
                 let [server_count, client_count] =

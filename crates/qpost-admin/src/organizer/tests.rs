@@ -381,3 +381,14 @@ fn capacity_is_bounded_by_the_threshold_of_its_own_order() {
     let changes = ParameterChanges { min_threshold: Some(3), client_capacity: Some(10_000), ..Default::default() };
     assert_error(organizer.set_parameters(&changes), "at most 9362");
 }
+
+#[test]
+fn threshold_that_the_capacity_forbids_is_not_signed_and_reaches_no_later_order() {
+    let mut organizer = Organizer::create(&create_memory_environment()).unwrap();
+    let admissions = admit_servers(&mut organizer, "a a b b c c d d e e f f g g");
+    organizer.found_network(admissions, &FoundingOptions { client_capacity: 10_000, ..OPTIONS }).unwrap();
+    assert_error(sign_threshold(&mut organizer, Some(3)), "at most 9362");
+    let parameters = organizer.registry.parameters.as_mut().unwrap();
+    (parameters.serial, parameters.threshold_serial, parameters.min_threshold) = (1, 1, 3);
+    assert_eq!(sign_threshold(&mut organizer, None).unwrap().0, 2);
+}

@@ -120,27 +120,64 @@ pub struct EpochCertificate {
     pub signatures: Vec<Option<Signature>>,
 }
 
+/// The organizer's authorization of the signer set of a restart.
+///
+/// The holders of the set's keys can backdate its statements. So the expiry applies to the chain that the restart would
+/// replace: whoever has followed that beyond both `round` and `height` knows that the network has outlived the order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootExpiry {
+    /// The hash of the signer set.
+    pub signers_digest: Digest,
+    /// The set may supersede every statement up to this round.
+    pub round: Round,
+    /// It may also supersede every statement up to this height. Servers that return later thus have time to learn of it.
+    pub height: u64,
+}
+
+impl Signable for RootExpiry {
+    const DOMAIN: &'static str = "root expiry";
+}
+
 /// A signer set, and the signatures that authorize it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChainElement {
-    /// The first set of a generation, signed by the organizer.
+    /// The first set of the genesis, or of a restart that 0.1.0 or 0.2.0 has signed.
     Root(Signed<SignerSet>),
     /// A later set, and the previous set's certificate that names it.
     Handover(SignerSet, EpochCertificate),
+    /// The first set of a restart.
+    ExpiringRoot(SignerSet, Signed<RootExpiry>),
 }
 
 impl ChainElement {
     /// Returns the set that the element authorizes.
     pub fn get_signers(&self) -> &SignerSet {
         match self {
-            Self::Root(Signed { value: signers, .. }) | Self::Handover(signers, _) => signers,
+            Self::Root(Signed { value: signers, .. }) | Self::Handover(signers, _) | Self::ExpiringRoot(signers, _) => {
+                signers
+            }
+        }
+    }
+
+    /// Returns whether the element starts a generation.
+    pub fn is_root(&self) -> bool {
+        self.get_statement().is_none()
+    }
+
+    /// Fails if the element is a root that may not supersede a statement of `known_round` and `known_height`.
+    pub fn check_expiry(&self, known_round: Round, known_height: u64) -> Result<(), ChainError> {
+        match self {
+            Self::ExpiringRoot(_, expiry) if expiry.value.round < known_round && expiry.value.height < known_height => {
+                Err(ChainError::ExpiredRoot { expiry_round: expiry.value.round, known_round })
+            }
+            _ => Ok(()),
         }
     }
 
     /// Returns the statement of a handover.
     pub fn get_statement(&self) -> Option<&EpochStatement> {
         match self {
-            Self::Root(_) => None,
+            Self::Root(_) | Self::ExpiringRoot(..) => None,
             Self::Handover(_, certificate) => Some(&certificate.statement),
         }
     }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ChainElement, ChainPosition, Checkpoint, EpochCertificate, EpochProof, EpochStatement, SignerSet};
+use crate::Round;
 use crate::epoch::{Epoch, ThresholdBound};
 use crate::keys::{NetworkId, VerifyingKey};
 use crate::parameters::get_threshold;
@@ -24,6 +25,14 @@ pub enum ChainError {
     /// The elements before a chain element or certificate are absent.
     #[error("element {} of generation {} is missing", .0.index, .0.generation)]
     MissingElement(ChainPosition),
+    /// The network has continued beyond the expiry of a restart order.
+    #[error("the restart order expired in round {expiry_round}, but the network has continued to round {known_round}")]
+    ExpiredRoot {
+        /// The last round of a statement that the order may supersede.
+        expiry_round: Round,
+        /// The round of the verifier's latest statement.
+        known_round: Round,
+    },
     /// A chain element contradicts the checkpoint.
     #[error("the chain differs from the checkpoint of the invitation")]
     CheckpointMismatch,
@@ -101,6 +110,11 @@ impl ChainVerifier {
             (ChainElement::Root(root), _) => {
                 root.is_signed_by(network, &network).then_some(()).ok_or(ChainError::InvalidSignature)
             }
+            (ChainElement::ExpiringRoot(signers, expiry), _) => {
+                let is_signed =
+                    expiry.value.signers_digest == signers.compute_digest() && expiry.is_signed_by(network, &network);
+                is_signed.then_some(()).ok_or(ChainError::InvalidSignature)
+            }
             (ChainElement::Handover(..), None) if checkpoint.is_some() => Ok(()),
             (ChainElement::Handover(signers, certificate), Some((previous, _)))
                 if position == self.get_next_position() =>
@@ -128,6 +142,7 @@ impl ChainVerifier {
         for element in elements {
             if Some(element.get_signers().position) > next.get_head().map(|head| head.position) {
                 next.verify_element(network, element)?;
+                self.statement.map_or(Ok(()), |known| element.check_expiry(known.round, known.height))?;
                 next.adopt_element(element);
             }
         }

@@ -28,6 +28,9 @@ const MAX_RESTART_UPLOADS: usize = 8;
 
 /// Passes `order` to the ledger: as a transaction, or directly if it is a restart without a vote.
 async fn offer_order(inbound: &Inbound, view: &LedgerView, order: &Signed<Order>) -> Result<(), Refusal> {
+    if order.value.is_expired_restart(inbound.context.get_round()) {
+        return Err(Refusal::Rejected);
+    }
     if let Some(base) = order.value.get_restart().and_then(|restart| restart.base) {
         // A server that is behind first fetches the missing blocks from its peers.
         if view.state.height >= base.height {

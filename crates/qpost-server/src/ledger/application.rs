@@ -40,6 +40,7 @@ pub struct LedgerApplication {
 
 impl LedgerApplication {
     pub fn new(clock: Clock, chain_store: Arc<ChainStore>, view: LedgerView) -> Self {
+        chain_store.record_state(&view.state);
         Self {
             clock,
             chain_store,
@@ -89,6 +90,7 @@ impl LedgerApplication {
 
     fn publish_view(&mut self, view: LedgerView) {
         self.last_evaluation = None;
+        self.chain_store.record_state(&view.state);
         self.proposals.lock().remove_obsolete(&view.state);
         self.view.send_replace(Arc::new(view));
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use qpost_protocol::Round;
 use qpost_protocol::chain::{
     ChainElement, ChainError, ChainPosition, ChainVerifier, Checkpoint, EpochCertificate, EpochProof, EpochStatement,
 };
@@ -43,14 +44,12 @@ impl Index {
 
     /// Returns whether `element` follows the last element, or is the root of a later generation.
     fn is_next_element(&self, element: &ChainElement) -> bool {
-        match element {
-            ChainElement::Root(root) => root.value.position >= self.get_next_position(),
-            ChainElement::Handover(signers, _) => signers.position == self.get_next_position(),
-        }
+        let (position, next_position) = (element.get_signers().position, self.get_next_position());
+        position == next_position || (element.is_root() && position > next_position)
     }
 
     fn push_element(&mut self, element: &ChainElement) {
-        if matches!(element, ChainElement::Root(_)) {
+        if element.is_root() {
             self.checkpoints.clear();
         }
         self.checkpoints.push(element.compute_checkpoint());
@@ -67,6 +66,8 @@ pub struct ChainStore {
     index: Mutex<Index>,
     /// Whether a snapshot or the ledger has named a chain element whose predecessors are not stored.
     is_download_needed: AtomicBool,
+    /// The generation, the round and the height of the ledger's state. The stored elements can be much older, or absent.
+    ledger_position: Mutex<(u64, Round, u64)>,
 }
 
 impl ChainStore {
@@ -83,7 +84,20 @@ impl ChainStore {
                 Err(error) => return Err(error),
             }
         }
-        Ok(Self { disk, network, checkpoint, index: Mutex::new(index), is_download_needed: false.into() })
+        let (is_download_needed, ledger_position) = Default::default();
+        Ok(Self { disk, network, checkpoint, index: Mutex::new(index), is_download_needed, ledger_position })
+    }
+
+    /// Makes the store refuse each new root that `state` has outlived, as that state's clients do.
+    pub fn record_state(&self, state: &LedgerState) {
+        *self.ledger_position.lock() = (state.chain.get_position().generation, state.round, state.height);
+    }
+
+    /// Fails if one of `elements` is an expired root that would replace the ledger's generation.
+    pub(super) fn check_expiries(&self, elements: &[ChainElement]) -> Result<(), ChainError> {
+        let (generation, round, height) = *self.ledger_position.lock();
+        let mut new_elements = elements.iter().filter(|element| element.get_signers().position.generation > generation);
+        new_elements.try_for_each(|element| element.check_expiry(round, height))
     }
 
     pub fn get_network(&self) -> NetworkId {
@@ -111,7 +125,7 @@ impl ChainStore {
     }
 
     fn append_element(&self, index: &mut Index, element: &ChainElement) -> Result<(), ServerError> {
-        if matches!(element, ChainElement::Root(_)) {
+        if element.is_root() {
             self.remove_elements(index)?;
         }
         write_record(
@@ -137,6 +151,9 @@ impl ChainStore {
     /// Verifies a downloaded page, and stores its new elements. The inner error is the sender's fault.
     pub fn import_page(&self, proof: &EpochProof) -> Result<Result<(), ChainError>, ServerError> {
         let mut index = self.index.lock();
+        if let Err(error) = self.check_expiries(&proof.elements) {
+            return Ok(Err(error));
+        }
         let verifier = match index.verifier.follow_elements(self.network, &proof.elements, proof.certificate.as_ref()) {
             Ok(verifier) => verifier,
             // Only the checkpoint confirms the elements before it, so the stored ones may be the wrong ones.

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use qpost_dropbox::Encoding;
 use qpost_protocol::admission::{Order, ServerAdmission};
-use qpost_protocol::chain::ChainPosition;
-use qpost_protocol::restart::{LedgerSummary, MAX_RESTART_RECORDS, Restart, RestartLog, RestartRecord, StateId};
+use qpost_protocol::chain::{ChainElement, ChainPosition};
+use qpost_protocol::restart::{
+    LedgerSummary, MAX_RESTART_RECORDS, Restart, RestartExtension, RestartLog, RestartRecord, StateId,
+};
 use qpost_protocol::wire::Refusal;
 
 use super::block::Transaction;
@@ -67,7 +69,25 @@ impl LedgerState {
             row_count: rows.end,
             ..RestartRecord::default()
         });
-        self.select_restart_records(unrecorded.chain(records.iter().copied()).collect()).into_iter().collect()
+        let all_records = unrecorded.chain(self.activation.released_restart).chain(records.iter().copied());
+        self.select_restart_records(all_records.collect()).into_iter().collect()
+    }
+
+    /// Activates a state whose latest restart under the rules of an earlier release began `generation`, which is 0 if there
+    /// was none. Nothing shows what that restart has discarded, so its record states a loss, and senders resend.
+    pub(super) fn activate_after_restart(&mut self, generation: u64) {
+        let has_released_restart = generation > 0 && !self.is_activated();
+        self.apply_activation();
+        if has_released_restart {
+            self.activation.is_epoch_number_stale = true;
+            self.activation.released_restart = Some(RestartRecord {
+                generation,
+                first_kept_row: self.rows.start.max(1),
+                first_voided_row: self.rows.end,
+                end_voided_row: self.rows.end,
+                row_count: self.rows.end,
+            });
+        }
     }
 
     /// Returns the latest [`MAX_RESTART_RECORDS`] of `records`, with preference for those that void a retained row.
@@ -152,15 +172,27 @@ impl LedgerState {
 
     /// Applies an allowed restart order.
     pub(super) fn apply_restart_order(&mut self, order: &Order) {
-        let Order::ExtendedRestart(restart, extension) = order else {
-            return order.get_restart().into_iter().for_each(|restart| self.apply_restart(restart));
-        };
+        match order {
+            Order::ExtendedRestart(restart, extension) => self.apply_extended_restart(restart, extension),
+            Order::Restart(restart) if self.is_activated() => {
+                self.apply_extended_restart(restart, &RestartExtension::default())
+            }
+            Order::Restart(restart) => self.apply_restart(restart),
+            _ => {}
+        }
+    }
+
+    fn apply_extended_restart(&mut self, restart: &Restart, extension: &RestartExtension) {
+        let old_generation = self.chain.get_position().generation;
         let (has_discarded_rows, old_voided_rows) =
             (restart.first_row > self.rows.start, self.extension.voided_rows.clone());
         self.readmit_servers(&extension.returning_servers);
         self.extension.voided_rows.extend_from_slice(&extension.voided_rows);
         self.apply_restart(restart);
-        self.apply_activation();
+        if let Some(expiry) = &extension.root_expiry {
+            self.chain.element = Arc::new(ChainElement::ExpiringRoot(restart.signers.value.clone(), expiry.clone()));
+        }
+        self.activate_after_restart(old_generation);
         self.activation.is_epoch_number_stale = true;
         let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
         self.activation.invitation_extensions.retain(|(expiries, ..)| expiries.end >= unix_millis);

@@ -7,7 +7,7 @@ use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAM
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::parameters::{
-    MAX_CLIENT_CAPACITY, Parameters, derive_capacity_limit, get_product_quorum, get_round_quorum, get_threshold,
+    MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_product_quorum, get_round_quorum, get_threshold,
 };
 use qpost_protocol::restart::{InvitationExtension, Restart};
 use qpost_protocol::wire::Refusal;
@@ -240,6 +240,7 @@ impl LedgerState {
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
             Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
             Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
+            Order::ExtendedRestart(..) if order.is_expired_restart(round) => false,
             Order::ExtendedRestart(..) => self.is_activated() && self.is_restart_order_allowed(order, None),
             Order::RevokeOnlineKeysBefore(_) | Order::RegisterOnlineKey(..) | Order::RevokeInvitation(_) => {
                 self.is_activated()
@@ -259,7 +260,8 @@ impl LedgerState {
         let member_count = self.members.len();
         require_condition(self.are_parameters_allowed(new, member_count, self.get_quorum_lanes()), Refusal::Rejected)?;
         let threshold = self.get_next_threshold(new, member_count);
-        let max_capacity = derive_capacity_limit(member_count, threshold).max(self.get_parameters().client_capacity);
+        let old_values = (self.threshold, self.get_parameters().client_capacity);
+        let max_capacity = derive_order_capacity_limit(member_count, old_values, threshold);
         require_condition(!self.is_activated() || new.client_capacity <= max_capacity, Refusal::CapacityTooLarge)?;
         require_condition(self.is_threshold_supported(threshold), Refusal::ThresholdDelayed)
     }
@@ -310,7 +312,7 @@ impl LedgerState {
     pub(super) fn apply_transaction(&mut self, transaction: &Transaction) {
         match transaction {
             Transaction::Upgrade => self.apply_upgrade(),
-            Transaction::Activate => self.apply_activation(),
+            Transaction::Activate => self.activate_after_restart(self.chain.get_position().generation),
             Transaction::JoinServer(server, announcement) => {
                 self.add_member(server);
                 self.record_announcement(&announcement.value);
@@ -360,6 +362,7 @@ impl LedgerState {
                 _ = Arc::make_mut(&mut self.extension.revoked_targets).online_keys.insert(*key)
             }
             Order::SetParameters(parameters) => {
+                self.activation.parameter_order = self.is_activated().then(|| Arc::new(order.clone()));
                 self.remove_unresponsive_members(&parameters.value);
                 (self.threshold, self.parameters) =
                     (self.derive_order_threshold(&parameters.value), parameters.clone());

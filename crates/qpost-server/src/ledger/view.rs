@@ -109,6 +109,7 @@ impl LedgerView {
             Some(known_view) if known_view.state.height >= initial_state.height => known_view.clone(),
             _ => {
                 history.verify_base(chain_store)?;
+                chain_store.check_expiries(std::slice::from_ref(&initial_state.chain.element))?;
                 if known_view.is_some_and(|known_view| known_view.supersedes(&initial_state, &history.proof)) {
                     return Err(SnapshotError::Outdated);
                 }
@@ -116,15 +117,28 @@ impl LedgerView {
             }
         };
         let view = view.replay_blocks(&history.blocks, DecidedBlock::verify_and_apply_to)?;
+        // The organizer's restart may have lowered the threshold before its later order to the other part of a split network.
+        let is_bound_void = known_view.is_some_and(|known_view| {
+            known_view.is_restarted_by(&view.state) && view.state.get_parameters().serial < bound.serial
+        });
+        let bound = if is_bound_void { ThresholdBound::default() } else { bound };
         bound.verify_epoch(chain_store.get_network(), &view.state.epoch)?;
         Ok(view)
+    }
+
+    /// Returns whether `state` belongs to a restart that this view lacks.
+    fn is_restarted_by(&self, state: &LedgerState) -> bool {
+        state.chain.get_position().generation > self.state.chain.get_position().generation
     }
 
     /// Returns whether installing `state`, which has a greater height, would undo a part of this view.
     fn supersedes(&self, state: &LedgerState, proof: &BaseProof) -> bool {
         // Anyone who has seen an unused restart order can build its snapshot, which would undo later rounds.
-        (matches!(proof, BaseProof::Restart(_)) && state.stage <= self.state.stage)
+        let is_certified = !matches!(proof, BaseProof::Restart(_));
+        // A quorum of a restart's signers could certify any parameters, so refusing older ones would stop only honest ones.
+        let is_running_restart = is_certified && self.is_restarted_by(state);
+        (!is_certified && state.stage <= self.state.stage)
             || state.chain.get_position() < self.state.chain.get_position()
-            || state.get_parameters().serial < self.state.get_parameters().serial
+            || (!is_running_restart && state.get_parameters().serial < self.state.get_parameters().serial)
     }
 }

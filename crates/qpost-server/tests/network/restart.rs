@@ -11,6 +11,7 @@ use qpost_admin::{
 use qpost_client::Protected;
 use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
 use qpost_protocol::admission::{Endpoint, Order};
+use qpost_protocol::chain::RootExpiry;
 use qpost_protocol::codec::{decode, decode_record, encode};
 use qpost_protocol::keys::{ExchangeSecret, Secret, SigningKey};
 use qpost_protocol::{ClientId, ServerId};
@@ -571,6 +572,74 @@ fn client_finds_the_network_although_no_known_address_has_a_server() {
     assert!(delivered.iter().any(|id| id.client == ClientId(2)), "the client is stranded");
 }
 
+fn read_organizer_key(cluster: &Cluster) -> SigningKey {
+    let record = cluster.simulation.get_disk(cluster.organizer_host).read_file("organizer.key").unwrap().unwrap();
+    let Protected::Plain(seed) = decode_record(record[0], &record).unwrap() else { panic!("expected a plain key") };
+    SigningKey::from_seed(&decode(&seed).unwrap())
+}
+
+/// Restarts the network with the order that 0.2.0 would sign.
+fn submit_released_restart(cluster: &mut Cluster) {
+    let ((mut file, _), key) = (sign_restart(cluster, Some(1)).unwrap(), read_organizer_key(cluster));
+    let mut restart = file.orders[0].value.get_restart().unwrap().clone();
+    *restart.signers = key.sign_value(file.network, restart.signers.value);
+    file.orders = vec![key.sign_value(file.network, Order::Restart(restart))];
+    cluster.submit_order(file).unwrap();
+}
+
+#[test]
+fn sender_resends_the_mail_that_a_released_restart_order_discarded() {
+    let mut cluster = start_network_with_former_members(28);
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(4);
+    assert_eq!(cluster.clients[0].1.lock().delivered_count, 1);
+    cluster.crash_servers(5..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    submit_released_restart(&mut cluster);
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
+}
+
+#[test]
+fn slot_server_with_only_its_identity_joins_again_after_a_restart_has_discarded_its_assignment() {
+    let mut cluster = start_network_with_former_members(29);
+    let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let server = cluster.add_slot_server(&grant.select_slot(None).unwrap());
+    cluster.wait_until_serving(server, 10);
+    cluster.crash_servers(5..17);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.wait_until_serving(0, 5);
+    cluster.wipe_server(server);
+    cluster.wait_until_serving(server, 10);
+}
+
+#[test]
+fn restart_keeps_the_capacity_within_the_limit_of_its_threshold() {
+    let changes = ParameterChanges { min_threshold: Some(2), ..Default::default() };
+    let mut cluster = Cluster::start_network(30, 19, changes);
+    let changes = ParameterChanges { client_capacity: Some(20_000), ..Default::default() };
+    cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.crash_servers(0..7);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let mut survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    // 12 servers carry 43,690 mailboxes with threshold 2, and 10,922 with threshold 3.
+    for (threshold, expected) in [(3, 2), (2, 20_000)] {
+        let options = RestartOptions { min_threshold: Some(threshold), ..Default::default() };
+        let (file, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+        assert_eq!(file.orders[0].value.get_restart().unwrap().parameters.value.client_capacity, expected);
+    }
+    (survey.ledger.threshold, survey.ledger.parameters.value.client_capacity) = (2, 20_000);
+    let options = RestartOptions { min_threshold: Some(3), ..Default::default() };
+    let error = survey.plan_restart(&Default::default(), &options).unwrap_err().to_string();
+    assert!(error.contains("pass --min-threshold with 2 to 2"), "{error}");
+}
+
 #[test]
 fn returning_servers_replace_the_rows_that_a_released_restart_order_discarded() {
     let mut cluster = start_network_with_former_members(7);
@@ -578,12 +647,7 @@ fn returning_servers_replace_the_rows_that_a_released_restart_order_discarded() 
     cluster.crash_servers(5..16);
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    let (mut file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    let record = cluster.simulation.get_disk(cluster.organizer_host).read_file("organizer.key").unwrap().unwrap();
-    let Protected::Plain(seed) = decode_record(record[0], &record).unwrap() else { panic!("expected a plain key") };
-    let restart = Order::Restart(file.orders[0].value.get_restart().unwrap().clone());
-    file.orders = vec![SigningKey::from_seed(&decode(&seed).unwrap()).sign_value(file.network, restart)];
-    cluster.submit_order(file).unwrap();
+    submit_released_restart(&mut cluster);
     (0..3).for_each(|client| cluster.start_client(client));
     cluster.run_rounds(8);
     cluster.restart_server(5);
@@ -677,6 +741,79 @@ fn submit_to_majority_after_restart(seed: u64, sign_order: fn(&mut Organizer) ->
     cluster
 }
 
+/// Restarts servers 0 to 4, which reach no other one, with an order that expires in 3 rounds. It may also supersede
+/// `block_count` blocks after the latest of the majority.
+fn restart_minority_with_expiry(seed: u64, block_count: u64) -> Cluster {
+    let mut cluster = start_network_with_former_members(seed);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    let clients = Vec::from_iter(cluster.clients.iter().map(|&(host, _)| host));
+    cluster
+        .simulation
+        .partition_hosts(&[&hosts[..5], &[cluster.organizer_host]].concat(), &[&hosts[5..], &clients].concat());
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let ((mut file, _), key) = (sign_restart(&mut cluster, Some(1)).unwrap(), read_organizer_key(&cluster));
+    let Order::ExtendedRestart(restart, mut extension) = file.orders.remove(0).value else {
+        panic!("expected a restart")
+    };
+    let round = restart.parameters.value.get_round_at(cluster.simulation.get_unix_millis());
+    let (expiry, height) = (extension.root_expiry.take().unwrap().value, cluster.get_status(15).ledger_height);
+    let week_rounds = 7 * 24 * 3600 / ROUND.as_secs();
+    assert!(expiry.round.abs_diff(round + week_rounds) <= 3 && expiry.height >= height + week_rounds, "{expiry:?}");
+    assert!(!restart.signers.is_signed_by(file.network, &file.network), "the order has a root that never expires");
+    let expiry = RootExpiry { round: round + 3, height: height + block_count, ..expiry };
+    extension.root_expiry = Some(key.sign_value(file.network, expiry));
+    file.orders.push(key.sign_value(file.network, Order::ExtendedRestart(restart, extension)));
+    cluster.submit_order(file).unwrap();
+    cluster
+}
+
+#[test]
+fn network_that_has_outlived_a_restart_order_follows_only_a_new_one() {
+    let mut cluster = restart_minority_with_expiry(32, 0);
+    cluster.run_rounds(15);
+    cluster.simulation.heal_partitions();
+    cluster.run_rounds(10);
+    assert!((5..16).all(|server| !has_joined_restart(&cluster, server)), "a server follows the expired order");
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(10);
+
+    let (order, _) = sign_restart(&mut cluster, None).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.wait_for_status(15, 40, |status| status.ledger_height >= 1 << 32 && status.member_count == 16);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
+}
+
+#[test]
+fn majority_that_returns_after_the_expiry_of_a_restart_order_joins_the_restarted_network() {
+    let mut cluster = restart_minority_with_expiry(33, 1000);
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.wait_until_serving(15, 10);
+    cluster.run_rounds(8);
+    cluster.simulation.heal_partitions();
+    cluster.wait_for_status(15, 40, |status| status.ledger_height >= 1 << 32 && status.member_count == 16);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
+}
+
+#[test]
+fn expired_restart_order_is_refused() {
+    let mut cluster = Cluster::start_network(34, 10, ParameterChanges::default());
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    let (mut file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    let (key, mut order) = (read_organizer_key(&cluster), file.orders.remove(0).value);
+    let Order::ExtendedRestart(_, extension) = &mut order else { panic!("expected a restart") };
+    let expiry = RootExpiry { round: 1, ..extension.root_expiry.take().unwrap().value };
+    extension.root_expiry = Some(key.sign_value(file.network, expiry));
+    file.orders.push(key.sign_value(file.network, order));
+    let error = cluster.submit_order(file).unwrap_err().to_string();
+    assert!(error.contains("over a week old") && !has_joined_restart(&cluster, 9), "{error}");
+}
+
 fn has_joined_restart(cluster: &Cluster, server: usize) -> bool {
     cluster.get_status(server).ledger_height >= 1 << 32
 }
@@ -697,7 +834,6 @@ fn sign_epoch_change(organizer: &mut Organizer) -> OrderFile {
 }
 
 #[test]
-#[should_panic(expected = "the network stays split")]
 fn majority_with_a_later_parameter_order_joins_the_restarted_network() {
     let mut cluster = submit_to_majority_after_restart(24, sign_epoch_change);
     cluster.run_rounds(20);
@@ -705,14 +841,27 @@ fn majority_with_a_later_parameter_order_joins_the_restarted_network() {
 }
 
 #[test]
+fn majority_that_joins_a_restarted_network_repeats_its_later_parameter_order() {
+    let mut cluster = submit_to_majority_after_restart(31, |organizer| {
+        let changes = ParameterChanges { min_threshold: Some(3), retention_rounds: Some(777), ..Default::default() };
+        organizer.set_parameters(&changes).unwrap()
+    });
+    cluster.wait_for_status(0, 40, |status| status.member_count == 16);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
+    let members = crate::organizer::query_members(&mut cluster);
+    cluster.network.organizer.import_membership(members).unwrap();
+    let epoch = cluster.network.organizer.get_registry().membership.get_epoch().unwrap();
+    assert_eq!((epoch.parameters.value.retention_rounds, epoch.threshold), (777, 3));
+    assert!(has_joined_restart(&cluster, 15));
+}
+
+#[test]
 fn further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order() {
     let mut cluster = submit_to_majority_after_restart(24, sign_epoch_change);
     let changes = ParameterChanges { min_threshold: Some(1), ..Default::default() };
     let order = cluster.network.organizer.set_parameters(&changes).unwrap();
-    // Otherwise the part that answers first gets the order.
-    cluster.crash_servers(5..16);
     cluster.submit_order(order).unwrap();
-    (5..16).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(20);
     assert!(has_joined_restart(&cluster, 15), "the network stays split");
 }

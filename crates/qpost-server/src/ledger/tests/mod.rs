@@ -7,6 +7,7 @@ mod epochs;
 mod fuzz_targets;
 mod grants;
 mod holders;
+mod orders;
 mod outages;
 mod properties;
 mod reencoding;

@@ -25,6 +25,8 @@ pub struct RollbackState {
     row_checkpoints: VecDeque<(Round, u64)>,
     client_revocations: Arc<Vec<Signed<Order>>>,
     repeatable_orders: Arc<Vec<Signed<Order>>>,
+    /// The order for parameters with the highest serial. It can be later than the restart that has discarded it.
+    parameter_order: Option<Arc<Signed<Order>>>,
     /// The orders of earlier generations that the ledger may lack, by [`get_order_rank`].
     pending_orders: [Vec<Transaction>; 3],
 }
@@ -52,6 +54,7 @@ impl RollbackState {
             }
         }
         (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
+        self.repeat_parameter_order(publisher, state);
         for orders in &mut self.pending_orders {
             // The removal of a server may have to wait for a commit, or for further members.
             orders.retain(|order| {
@@ -65,6 +68,17 @@ impl RollbackState {
             }
         }
         Ok(())
+    }
+
+    /// Proposes the latest order for parameters until `state` has them, or later ones. Its threshold may need more members.
+    fn repeat_parameter_order(&mut self, publisher: &Publisher, state: &LedgerState) {
+        let is_later = |order: &Arc<Signed<Order>>| matches!(&order.value, Order::SetParameters(new) if new.value.serial > state.get_parameters().serial);
+        match self.parameter_order.as_ref().filter(|&order| is_later(order)) {
+            Some(order) => {
+                _ = publisher.context.propose_transaction(&Transaction::ApplyOrder(Box::new((**order).clone())))
+            }
+            None => self.parameter_order.clone_from(&state.activation.parameter_order),
+        }
     }
 }
 

@@ -1,0 +1,40 @@
+//! The organizer's orders for parameters and restarts.
+
+use qpost_protocol::wire::Refusal;
+
+use super::*;
+
+#[test]
+fn order_does_not_raise_the_threshold_beyond_the_limit_of_the_capacity() {
+    // 14 members carry 65,536 mailboxes with threshold 2, and 9,362 with threshold 3.
+    for (client_capacity, expected) in [(9362, Ok(())), (9363, Err(Refusal::CapacityTooLarge.into()))] {
+        let mut state = create_state_with_parameters(14, Parameters { client_capacity, ..create_parameters(14) });
+        let order = create_order(Order::SetParameters(state.sign_next_parameters(Some(3))));
+        assert_eq!(state.try_transaction(order), expected);
+    }
+    // A capacity that already exceeds the limit blocks no other change.
+    let parameters = Parameters { client_capacity: 50_000, min_threshold: 3, ..create_parameters(14) };
+    let mut state = create_state_with_parameters(14, parameters);
+    state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(None)))).unwrap();
+}
+
+#[test]
+fn clients_are_told_of_a_restart_before_the_activation() {
+    let mut released = create_released_state(10);
+    released.apply_upgrade();
+    let list_losses = |state: &LedgerState| {
+        Vec::from_iter(state.build_restart_log().iter().map(|record| (record.generation, record.first_kept_row > 0)))
+    };
+    let mut state = released.clone();
+    state.try_transaction(Transaction::Activate).unwrap();
+    assert_eq!(list_losses(&state), []);
+
+    let restarted = released.force_restart(&released.create_restart(create_set(2..10), 1)).unwrap();
+    let mut state = restarted.clone();
+    state.try_transaction(Transaction::Activate).unwrap();
+    assert_eq!(list_losses(&state), [(1, true)]);
+    assert!(state.activation.restarts.is_empty(), "servers would remove the rows after the activation");
+
+    let order = Order::ExtendedRestart(restarted.create_restart(create_set(4..10), 1), Box::default());
+    assert_eq!(list_losses(&restarted.force_restart_order(&order).unwrap()), [(1, true), (2, false)]);
+}
