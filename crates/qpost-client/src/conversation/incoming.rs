@@ -30,6 +30,7 @@ pub struct Arrival {
 #[derive(Clone, Copy)]
 pub struct Watermark {
     pub round: Round,
+    /// The retention period, with the outages during which the oldest retained row has not aged.
     pub retention_rounds: u64,
     /// The lowest dropbox row in which a cell for this client is still to be polled.
     pub lowest_pending_row: Option<u64>,
@@ -41,6 +42,8 @@ pub struct Watermark {
 pub enum Step {
     /// Append the message to the inbox, and `receipt` to the history.
     Read { header: MessageHeader, receipt: Receipt, missing_count: u64 },
+    /// Nothing. The message is overdue, and its successors no longer wait for it.
+    Keep,
     /// Delete the fragments, because the rest of the message will not arrive.
     Discard(MessageHeader),
     /// Delete the fragments, because the sender has cancelled the message, and append the receipt to the history.
@@ -98,11 +101,17 @@ pub struct Incoming {
     /// The messages that were missing before a tombstone. The next message reports them.
     #[serde(deserialize_with = "deserialize_appended_field")]
     unreported_missing_count: u64,
+    /// The incomplete messages for which no successor waits any more. Their fragments are kept for a second timeout, because
+    /// the sender can submit the last one at the end of the first, and a saved cell can wait for a retention period.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    overdue: BTreeMap<MessageId, BufferedMessage>,
 }
 
-/// Returns 0 at the end of a record of release 0.1.0 or 0.2.0, which lacks the fields that were appended later.
-pub fn deserialize_appended_field<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(deserializer).unwrap_or(0))
+/// Returns the default at the end of a record of release 0.1.0 or 0.2.0, which lacks the fields that were appended later.
+pub fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Incoming {
@@ -119,6 +128,11 @@ impl Incoming {
     /// Returns whether a message waits for a fragment or a predecessor.
     pub fn is_blocked(&self) -> bool {
         !self.buffered.is_empty()
+    }
+
+    /// Returns whether [`Self::take_step`] can have a step without a further payload.
+    pub fn has_timeouts(&self) -> bool {
+        self.is_blocked() || !self.overdue.is_empty()
     }
 
     /// Returns the round from which the receipts may take a cell of their own.
@@ -164,8 +178,12 @@ impl Incoming {
         if self.buffered.len() >= MAX_BUFFERED_MESSAGES && !is_awaited && !self.buffered.contains_key(&key) {
             return false;
         }
-        let new_message =
+        let mut new_message =
             BufferedMessage { header: *header, fragment_mask: 0, submission_round, last_arrival_round: arrival.round };
+        if let Some(overdue) = self.overdue.remove(&header.id) {
+            let header = MessageHeader { sequence: key.0, ..overdue.header };
+            new_message = BufferedMessage { header, last_arrival_round: arrival.round, ..overdue };
+        }
         let message = self.buffered.entry(key).or_insert(new_message);
         if header.fragment_count == FLOOR_UPDATE_FRAGMENT_COUNT {
             message.fragment_mask |= ABANDONED_BIT;
@@ -199,6 +217,12 @@ impl Incoming {
         watermark: Watermark,
         find_in_history: impl Fn(MessageId) -> Result<Option<Receipt>, E>,
     ) -> Result<Option<Step>, E> {
+        if watermark.lowest_pending_row.is_none()
+            && let Some((_, message)) =
+                self.overdue.extract_if(.., |_, message| message.has_timed_out(watermark)).next()
+        {
+            return Ok(Some(Step::Discard(message.header)));
+        }
         // Several messages are readable only if a restore has forked the chain. The older branch goes first.
         let mut readable = Vec::new();
         for &BufferedMessage { header, submission_round, .. } in
@@ -214,7 +238,7 @@ impl Incoming {
         let (header, first_sequence) = match readable.into_iter().min_by_key(|&(round, ..)| round) {
             Some((_, header, first_sequence)) => (header, Some(first_sequence)),
             None if let Some(header) = self.find_message_after_gap(watermark) => (header, None),
-            // An overdue fragment can still be committed, so only a timeout discards the others.
+            // An overdue fragment can still be committed, so only a timeout stops the wait for it.
             None => match self.buffered.values().next().filter(|first| first.has_timed_out(watermark)) {
                 None => return Ok(None),
                 Some(first) if first.is_complete() => (first.header, None),
@@ -226,9 +250,15 @@ impl Incoming {
                     };
                     (successor.header, None)
                 }
-                Some(&BufferedMessage { header, .. }) => {
+                Some(first) => {
+                    let (header, message) =
+                        (first.header, BufferedMessage { last_arrival_round: watermark.round, ..first.clone() });
                     self.buffered.remove(&(header.sequence, header.id));
-                    return Ok(Some(Step::Discard(header)));
+                    if self.overdue.len() >= MAX_BUFFERED_MESSAGES {
+                        return Ok(Some(Step::Discard(header)));
+                    }
+                    self.overdue.insert(header.id, message);
+                    return Ok(Some(Step::Keep));
                 }
             },
         };

@@ -315,7 +315,6 @@ fn kept_fragments_do_not_hold_a_successor_beyond_its_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "the saved message is lost")]
 fn fragments_outlast_an_outage_while_the_other_cells_are_only_saved() {
     let (mut sender, mut recipient, text) = (Party::default(), Party::default(), "x".repeat(CELL_TEXT_BYTES + 1));
     recipient.receive_payload(&sender.send_message(&text, 1), 2, None);
@@ -323,4 +322,14 @@ fn fragments_outlast_an_outage_while_the_other_cells_are_only_saved() {
     recipient.read_messages(3 * RETENTION_ROUNDS, None);
     recipient.receive_payload(&last_payload, 3 * RETENTION_ROUNDS + 2, None);
     assert!(recipient.inbox == [(text, 0)], "the saved message is lost");
+}
+
+#[test]
+fn fragments_of_an_abandoned_message_are_discarded_at_the_second_timeout() {
+    let (mut sender, mut recipient) = (Party::default(), Party::default());
+    recipient.receive_payload(&sender.send_message(&"x".repeat(CELL_TEXT_BYTES + 1), 1), 2, None);
+    for (round, has_timeouts) in [(1019, true), (2035, true), (2036, false)] {
+        recipient.read_messages(round, None);
+        assert_eq!(recipient.conversation.incoming.has_timeouts(), has_timeouts, "round is {round}");
+    }
 }

@@ -166,6 +166,11 @@ impl Backlog {
         self.gaps.iter().filter(has_expired_row).filter(|gap| gap.is_expiry_reported())
     }
 
+    /// Returns the oldest row within retention.
+    pub fn get_first_row(&self) -> u64 {
+        self.extent.first_row
+    }
+
     pub fn is_pending(&self, position: Position) -> bool {
         self.cells.contains_key(&position)
     }

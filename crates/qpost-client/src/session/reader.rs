@@ -190,6 +190,8 @@ impl Reader {
         }
         if let Some(reading) = &reading {
             self.backlog.search_reset_row(id.client, reading, view.get_parameters().founding_column_count);
+            let retention_rounds = view.get_parameters().retention_rounds;
+            records.record_row_count(id.round, self.backlog.get_first_row(), reading.rows.end, retention_rounds)?;
         }
         let is_changed = self.backlog.apply_reading(id.client, reading);
         // A reset, an overflow or a search can name voided rows at any later time.

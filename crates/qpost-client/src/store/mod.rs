@@ -17,6 +17,7 @@ mod ratchets;
 mod receiving;
 mod request_file;
 mod reserve;
+mod row_ages;
 mod sending;
 mod task_index;
 #[cfg(test)]

@@ -52,7 +52,7 @@ impl Transaction<'_> {
         let lowest_pending_row = backlog.find_lowest_pending_row().into_iter().chain(deferred_row).min();
         Ok(Watermark {
             round,
-            retention_rounds,
+            retention_rounds: self.compute_timeout_rounds(round, retention_rounds)?,
             lowest_pending_row,
             lowest_scheduled_row: backlog.find_lowest_scheduled_row(),
         })
@@ -112,6 +112,7 @@ impl Transaction<'_> {
     fn apply_step(&mut self, sender: &Contact, is_sender_revoked: bool, step: Step) -> Result<()> {
         let (header, receipt, missing_count) = match step {
             Step::Read { header, receipt, missing_count } => (header, receipt, missing_count),
+            Step::Keep => return Ok(()),
             Step::Discard(header) => return self.take_text(sender.id, header).map(drop),
             Step::Cancel(receipt) => {
                 for index in 0..count_fragments(MAX_TEXT_BYTES) as u64 {

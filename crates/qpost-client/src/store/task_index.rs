@@ -78,7 +78,7 @@ impl Peer {
         let tasks = [
             (Task::SendFragment, outgoing.find_queued_message()),
             (Task::CheckRetention, outgoing.find_oldest_round()),
-            (Task::CheckGaps, incoming.is_blocked().then_some(0)),
+            (Task::CheckGaps, incoming.has_timeouts().then_some(0)),
             (Task::ResolveErasures, (outgoing.count_unresolved_erasures() > 0).then_some(0)),
         ];
         tasks

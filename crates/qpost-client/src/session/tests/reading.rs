@@ -142,3 +142,28 @@ fn entry_committee_that_claims_that_all_rows_have_expired_hides_no_mail() {
     network.run_rounds(4.0);
     assert_eq!((network.list_texts(1), network.get_status(1).expired_cell_count), (vec!["text".to_owned()], 0));
 }
+
+#[test]
+fn successor_waits_through_an_outage_of_several_retention_periods() {
+    let mut network = Network::with_parameters(2, Parameters { retention_rounds: 8, ..create_parameters() });
+    network.add_faults(&[(0, Fault::LoseSubmissions)]);
+    network.queue_message(0, 1, "first");
+    network.run_rounds(1.0);
+    // The sender submits the successor before it learns of the loss.
+    network.simulation.crash_host(network.server_host);
+    network.run_rounds(0.3);
+    network.simulation.restart_host(network.server_host);
+    network.queue_message(0, 1, "second");
+    network.run_rounds(0.7);
+    network.simulation.crash_host(network.clients[0].host);
+    network.run_rounds(6.0);
+    assert_eq!((network.servers.lock().list_cell_rounds(0, 1), network.list_texts(1).len()), (vec![1], 0));
+    assert_eq!(network.get_status(1).pending_poll_count, 0);
+    network.simulation.crash_host(network.server_host);
+    network.run_rounds(50.0);
+    network.simulation.restart_host(network.server_host);
+    network.run_rounds(4.0);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(10.0);
+    assert_eq!(network.list_texts(1), ["first", "second"]);
+}
