@@ -1,8 +1,15 @@
-# W24: a message to a blocked or revoked contact is never marked as unconfirmed
+# W24: a message to a blocked or revoked contact was never marked as unconfirmed
 
-**Found by** a model that read the fix of L14. **It is open, and no fix was built.**
+**Found by** a model that read the fix of L14.
 
-Timeouts skip such contacts, because a resend would show a delivered message as not sent. The mark comes from the same timeouts, so the
-message stays plainly `delivered` after it may have expired. After an unblocking it is marked and resent.
+**How it showed.** The message stayed plainly `delivered` after it may have expired, and `send --wait read` never returned.
 
-`receipt_of_a_blocked_recipient_becomes_overdue` is expected to fail.
+**Cause.** Timeouts skipped such contacts, because a resend would show a delivered message as not sent. The mark came from the same timeouts.
+
+**Fix.** A timeout of such a contact sets the mark, and queues nothing. A contact with a held message is not in the index of timeouts, so
+the scan that runs 16 times per retention period marks the messages whose timeouts end before the next scan.
+
+**Tests.** `receipt_of_a_blocked_recipient_becomes_overdue`, which was expected to fail, and
+`receipt_of_a_revoked_recipient_becomes_overdue_although_a_later_message_is_held`.
+
+**Cost.** Behind a held message, the mark can come a sixteenth of a retention period early.

@@ -88,7 +88,8 @@ pub struct Delivery {
     /// Whether the message is not sent, because its recipient is revoked, replaced or blocked.
     pub is_held: bool,
     /// Whether the message has been sent three times without an answer. It is still resent, at doubling intervals, and at
-    /// once if the recipient answers without confirming it.
+    /// once if the recipient answers without confirming it. It also holds if the receipt is overdue, and the message cannot be
+    /// resent because its recipient is revoked, replaced or blocked.
     pub is_unconfirmed: bool,
     /// Whether the message has had no receipt for up to a retention period since its first delivery. It may have been read,
     /// or have expired unread.

@@ -116,6 +116,11 @@ impl Message {
         self.get_stage().and(self.iter_rounds().min())
     }
 
+    fn has_timed_out(&self, round: Round, timeouts: ResendTimeouts) -> bool {
+        let timeout_rounds = timeouts.get_timeout_rounds(self.retention_resend_count);
+        self.find_retention_start().is_some_and(|start| start.saturating_add(timeout_rounds) <= round)
+    }
+
     fn create_transition(&self, state: MessageState) -> Transition {
         Transition { outbox_id: self.outbox_id, state, rounds: self.iter_rounds().collect() }
     }
@@ -408,8 +413,7 @@ impl Outgoing {
     pub fn apply_retention(&mut self, round: Round, timeouts: ResendTimeouts) -> Vec<Transition> {
         let mut transitions = Vec::new();
         for message in self.messages.values_mut() {
-            let timeout_rounds = timeouts.get_timeout_rounds(message.retention_resend_count);
-            if message.find_retention_start().is_none_or(|start| start.saturating_add(timeout_rounds) > round) {
+            if !message.has_timed_out(round, timeouts) {
                 continue;
             }
             let was_suspended = message.is_suspended();
@@ -419,6 +423,12 @@ impl Outgoing {
             }
         }
         transitions
+    }
+
+    /// Returns the outbox identifiers of the messages whose timeout has ended in `round`.
+    pub fn list_overdue_messages(&self, round: Round, timeouts: ResendTimeouts) -> Vec<u64> {
+        let messages = self.messages.values().filter(|message| message.has_timed_out(round, timeouts));
+        messages.map(|message| message.outbox_id).collect()
     }
 
     /// Resets the timeouts of every message, and queues those that are backing off, because the peer has answered.

@@ -67,7 +67,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             part_count,
             saved_part_count: progress.map_or(part_count, |progress| progress.saved_count),
             is_held: *is_held && progress.is_some_and(|progress| progress.is_queued),
-            is_unconfirmed: progress.is_some_and(|progress| progress.is_suspended),
+            is_unconfirmed: progress
+                .is_some_and(|progress| progress.is_suspended || (*is_held && resends.has_timed_out)),
             is_receipt_overdue: progress.is_some_and(|progress| progress.is_suspended || resends.has_timed_out),
             resend_count: resends.resend_count,
         })

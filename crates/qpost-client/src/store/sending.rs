@@ -1,5 +1,7 @@
 //! The outbox: queueing, the choice of each round's payload, and the states of messages.
 
+use std::collections::BTreeSet;
+
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,7 @@ use crate::error::{ClientError, Result};
 use crate::identity::Identity;
 use crate::{Event, MessageState, OutboxRecord};
 
-/// By outbox identifier, for each message that was queued again after it had been saved.
+/// By outbox identifier, for each message that was queued again or has timed out after it had been saved.
 pub(super) const REQUEUED_MESSAGES: Table<ResendRecord> = Table::new(75);
 /// The round of the latest scan for messages that are backing off. [`Task::CheckRetention`] omits them, because their
 /// peers would be due in every round.
@@ -217,12 +219,26 @@ impl Transaction<'_> {
     }
 
     /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`. Those of a held
-    /// peer keep their state, because it may have them, and they would be shown as not sent.
+    /// peer are only marked as overdue, because it may have them, and they would be shown as not sent.
     pub fn apply_timeouts(&mut self, context: &Context, round: Round, retention_rounds: u64) -> Result<()> {
         self.complete_saved_index()?;
         self.apply_pending_resends(context)?;
-        let ids = self.take_timeout_peers(round, retention_rounds)?;
-        let ids = self.remove_held_peers(context, ids)?;
+        let due_ids = self.take_timeout_peers(round, retention_rounds)?;
+        let ids = self.remove_held_peers(context, due_ids.clone())?;
+        let mut held_peers = Vec::from_iter(due_ids.into_iter().filter(|id| !ids.contains(id)).map(|id| (id, round)));
+        if self.get_single(BACKOFF_SCAN_ROUND)? == round {
+            // A peer with a queued fragment is never due, so each scan covers the timeouts that end before the next.
+            let queued_ids = self.list_due_peers(Task::SendFragment, u64::MAX)?;
+            let other_ids = BTreeSet::from_iter(self.remove_held_peers(context, queued_ids.clone())?);
+            let last_round = round.saturating_add((retention_rounds / BACKOFF_SCANS_PER_RETENTION).saturating_sub(1));
+            held_peers.extend(queued_ids.into_iter().filter(|id| !other_ids.contains(id)).map(|id| (id, last_round)));
+        }
+        for (id, round) in held_peers {
+            let timeouts = ResendTimeouts::derive_for_peer(&context.identity.seed, id, retention_rounds);
+            self.mark_overdue_messages(
+                self.get_peer(id)?.conversation.outgoing.list_overdue_messages(round, timeouts),
+            )?;
+        }
         self.apply_peer_timeouts(&context.identity, ids, round, retention_rounds)
     }
 
@@ -261,12 +277,20 @@ impl Transaction<'_> {
             let transitions =
                 self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.apply_retention(round, timeouts)))?;
             let transitions = transitions.unwrap_or_default();
-            for Transition { outbox_id, .. } in &transitions {
-                if self.get(OUTBOX, (*outbox_id, 0, 0))?.is_some_and(|record| record.state == MessageState::Delivered) {
-                    self.update_resend_record(*outbox_id, |record| record.has_timed_out = true)?;
-                }
-            }
+            self.mark_overdue_messages(transitions.iter().map(|transition| transition.outbox_id))?;
             self.apply_transitions(identity.get_id(), transitions)?;
+        }
+        Ok(())
+    }
+
+    /// Records that the timeouts of `outbox_ids` have ended, for those that are delivered.
+    fn mark_overdue_messages(&mut self, outbox_ids: impl IntoIterator<Item = u64>) -> Result<()> {
+        for id in outbox_ids {
+            if self.get(OUTBOX, (id, 0, 0))?.is_some_and(|record| record.state == MessageState::Delivered)
+                && !self.get(REQUEUED_MESSAGES, (id, 0, 0))?.is_some_and(|record| record.has_timed_out)
+            {
+                self.update_resend_record(id, |record| record.has_timed_out = true)?;
+            }
         }
         Ok(())
     }

@@ -142,11 +142,45 @@ fn resend_of_one_suspended_message_does_not_hide_the_successor_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "the message is not marked")]
 fn receipt_of_a_blocked_recipient_becomes_overdue() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);
     run_call(alice.client.set_blocked(bob.contact.id, true));
     run_timeouts(&alice, 1..2 * RETENTION_ROUNDS);
     assert!(run_call(alice.client.get_outbox_message(0)).delivery.is_receipt_overdue, "the message is not marked");
+}
+
+#[test]
+fn receipt_of_a_revoked_recipient_becomes_overdue_although_a_later_message_is_held() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "delivered", 0);
+    alice.queue_message(&bob, "held");
+    let revoked = [bob.contact.id].into_iter().collect();
+    crate::directory::Directory::replace(&alice.client.context.environment, &[], revoked).unwrap();
+    let list_marks = || [0, 1].map(|id| run_call(alice.client.get_outbox_message(id)).delivery.is_receipt_overdue);
+    assert!(run_timeouts(&alice, 1..RETENTION_ROUNDS).is_empty() && list_marks() == [false, false]);
+    assert!(run_timeouts(&alice, RETENTION_ROUNDS..RETENTION_ROUNDS + 1).is_empty() && list_marks() == [true, false]);
+    assert_eq!(alice.list_states(), [MessageState::Delivered, MessageState::Queued]);
+    assert!(run_call(alice.client.get_outbox_message(0)).delivery.is_unconfirmed);
+}
+
+/// One row is published per round, except during an outage in rounds 500 to 1,499. Retention is 160 rounds.
+#[test]
+fn timeouts_of_a_recipient_are_extended_until_the_rows_from_before_an_outage_expire() {
+    let bob = Party::create(1);
+    for round in (1..2000u64).step_by(5) {
+        let row_count = round.min(500) + round.saturating_sub(1500);
+        let timeout_rounds = bob.update(|records| {
+            records.record_row_count(round, row_count.saturating_sub(160), row_count, 160)?;
+            records.compute_timeout_rounds(round, 160)
+        });
+        // The expected value is the age of the oldest retained row, less at most one interval of checkpoints.
+        let expected_rounds = match round {
+            ..500 | 1671.. => 160..=160,
+            500..1500 => round - 350..=round - 340,
+            1500..1650 => 1150..=1160,
+            1650..1671 => 160..=1160,
+        };
+        assert!(expected_rounds.contains(&timeout_rounds), "timeout_rounds is {timeout_rounds} in round {round}");
+    }
 }

@@ -66,7 +66,8 @@ pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
     Some(match message.state {
         _ if is_held => "HELD, because the recipient is revoked or blocked; `qpost cancel` removes it".to_owned(),
         _ if is_receipt_overdue => {
-            "unconfirmed: it may have expired unread; the client resends it until it is confirmed".to_owned()
+            "unconfirmed: it may have expired unread; the client resends it unless the recipient is revoked or blocked"
+                .to_owned()
         }
         MessageState::Expired => "the recipient never confirmed it; send it again if it still matters".to_owned(),
         state if state.is_unsent() && part_count > 1 => format!("{saved_part_count} of {part_count} parts saved"),

@@ -128,7 +128,7 @@ fn describe_pending(
         | (AwaitedState::Saved | AwaitedState::Delivered, MessageState::Delivered)
         | (AwaitedState::Saved, MessageState::Saved) => Ok(None),
         (_, MessageState::Expired) => bail!("message {id} has expired{details}"),
-        _ if message.delivery.is_unconfirmed => bail!("message {id} has no receipt after three sends{details}"),
+        _ if message.delivery.is_unconfirmed => bail!("message {id} has no receipt{details}"),
         _ if message.delivery.is_held => bail!("message {id} is not sent{details}"),
         (_, MessageState::Delivered) if !client.get_contact(message.to_id)?.has_answered => {
             Ok(Some(format!("message {id} is delivered, and gets a receipt once its recipient accepts you or replies")))
