@@ -46,8 +46,9 @@ pub enum Step {
     Keep,
     /// Delete the fragments, because the rest of the message will not arrive.
     Discard(MessageHeader),
-    /// Delete the fragments, because the sender has cancelled the message, and append the receipt to the history.
-    Cancel(Receipt),
+    /// Delete the fragments, because the sender has cancelled the message, and append `receipt` to the history.
+    /// `submission_round` is that of the tombstone.
+    Cancel { receipt: Receipt, submission_round: Round },
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -55,7 +56,7 @@ struct BufferedMessage {
     header: MessageHeader,
     /// Bit i is set once fragment i is stored.
     fragment_mask: u32,
-    /// The submission round of the first fragment that arrived.
+    /// The submission round of the first fragment that arrived, or of the tombstone.
     submission_round: Round,
     last_arrival_round: Round,
 }
@@ -194,10 +195,14 @@ impl Incoming {
             (message.header, message.submission_round) = (*header, submission_round);
         }
         if header.fragment_count == TOMBSTONE_FRAGMENT_COUNT {
-            if !message.is_complete() {
-                (message.header, message.fragment_mask) = (*header, 0);
+            if !message.is_complete() && submission_round >= message.submission_round {
+                (message.header, message.fragment_mask, message.submission_round) = (*header, 0, submission_round);
             }
             return false;
+        }
+        // Only a sender that is restored from before the cancellation submits the text after its tombstone.
+        if message.header.fragment_count == TOMBSTONE_FRAGMENT_COUNT && submission_round > message.submission_round {
+            (message.header, message.submission_round) = (*header, submission_round);
         }
         if (MessageHeader { previous_id: header.previous_id, ..message.header }) != *header {
             return false;
@@ -293,7 +298,7 @@ impl Incoming {
     }
 
     fn read_message(&mut self, header: MessageHeader, first_sequence: u64, missing_count: u64, round: Round) -> Step {
-        self.buffered.remove(&(header.sequence, header.id));
+        let message = self.buffered.remove(&(header.sequence, header.id));
         // The number falls after a restore of the sender, but not for a late message.
         let min_sequence = if header.id < self.highest_id { self.next_sequence } else { 0 };
         self.next_sequence = header.sequence.saturating_add(1).max(min_sequence);
@@ -303,7 +308,7 @@ impl Incoming {
         self.schedule_receipts(round);
         self.unreported_missing_count = self.unreported_missing_count.saturating_add(missing_count);
         if header.fragment_count == TOMBSTONE_FRAGMENT_COUNT {
-            return Step::Cancel(receipt);
+            return Step::Cancel { receipt, submission_round: message.map_or(0, |message| message.submission_round) };
         }
         Step::Read { header, receipt, missing_count: std::mem::take(&mut self.unreported_missing_count) }
     }

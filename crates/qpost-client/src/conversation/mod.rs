@@ -73,6 +73,13 @@ pub struct Fragment {
     pub bytes: Vec<u8>,
 }
 
+impl Fragment {
+    /// Returns whether it is neither a tombstone nor a floor update.
+    pub fn has_text(&self) -> bool {
+        !matches!(self.header.fragment_count, TOMBSTONE_FRAGMENT_COUNT | FLOOR_UPDATE_FRAGMENT_COUNT)
+    }
+}
+
 /// States that message `id` and its predecessors from `first_sequence` on are in the inbox.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {

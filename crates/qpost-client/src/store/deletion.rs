@@ -10,7 +10,7 @@ use super::ratchets::RATCHET_SNAPSHOTS;
 use super::sending::REQUEUED_MESSAGES;
 use super::timeline::{MessageReference, TimelineEntry};
 use super::{DRAFTS, FRAGMENTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
-use crate::conversation::{MessageId, Payload};
+use crate::conversation::{MessageId, Outgoing, Payload};
 use crate::error::{ClientError, Result};
 use crate::{MessageState, OutboxRecord};
 
@@ -50,6 +50,17 @@ impl Transaction<'_> {
     /// Returns whether an unsent message may have been submitted before. The original of a restored client may have sent it.
     fn may_have_left(&self, record: &OutboxRecord) -> Result<bool> {
         Ok(record.state == MessageState::Resending || record.id < self.get_single(RESTORED_OUTBOX_END)?)
+    }
+
+    /// Returns whether `outgoing` has a message of the restored backup that was never saved. The original may have cancelled it.
+    pub(super) fn has_unsaved_restored_message(&self, outgoing: &Outgoing) -> Result<bool> {
+        let end_id = self.get_single(RESTORED_OUTBOX_END)?;
+        for (id, _) in outgoing.iter_progress().take_while(|&(id, _)| id < end_id) {
+            if self.get_outbox_record(id)?.state.is_unsent() && self.get(REQUEUED_MESSAGES, (id, 0, 0))?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Erases message `id` unless it is saved. Returns whether each of its fragments may have been submitted.

@@ -11,12 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, Transaction};
+use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, Table, Transaction};
 use crate::conversation::{Arrival, MessageHeader, Payload, Step, Watermark, count_fragments};
 use crate::directory::Contact;
 use crate::error::Result;
 use crate::polling::Backlog;
 use crate::{Event, InboxMessage};
+
+/// By peer and message identifier, for each tombstone in [`HISTORY`]: its submission round.
+const TOMBSTONE_ROUNDS: Table<Round> = Table::new(101);
 
 /// A cell whose claimed sender is not in the directory yet.
 #[derive(Serialize, Deserialize)]
@@ -79,8 +82,22 @@ impl Transaction<'_> {
         arrival: Arrival,
     ) -> Result<()> {
         let sender_key = u64::from(sender.id.0);
+        // A sender that is restored from before a cancellation submits the text after its tombstone, and expects it to be read.
+        for fragment in payload.fragments.iter().filter(|fragment| fragment.has_text()) {
+            let key = (sender_key, fragment.header.id, 0);
+            if self.get(TOMBSTONE_ROUNDS, key)?.is_some_and(|round| round < payload.round) {
+                self.remove(TOMBSTONE_ROUNDS, key)?;
+                self.remove(HISTORY, key)?;
+            }
+        }
         self.update_peer(sender.id, |records, Peer { conversation, state, .. }| {
-            let transitions = conversation.outgoing.apply_receipts(payload.receipts.into_iter().flatten());
+            // A receipt can be for the tombstone of a restored message. The recipient answers that message with another.
+            let receipts = if records.has_unsaved_restored_message(&conversation.outgoing)? {
+                [None; 2]
+            } else {
+                payload.receipts
+            };
+            let transitions = conversation.outgoing.apply_receipts(receipts.into_iter().flatten());
             records.apply_transitions(own_id, transitions)?;
             if is_answer {
                 state.has_answered = true;
@@ -114,7 +131,8 @@ impl Transaction<'_> {
             Step::Read { header, receipt, missing_count } => (header, receipt, missing_count),
             Step::Keep => return Ok(()),
             Step::Discard(header) => return self.take_text(sender.id, header).map(drop),
-            Step::Cancel(receipt) => {
+            Step::Cancel { receipt, submission_round } => {
+                self.insert(TOMBSTONE_ROUNDS, (sender.id.0.into(), receipt.id, 0), &submission_round)?;
                 for index in 0..count_fragments(MAX_TEXT_BYTES) as u64 {
                     self.remove(FRAGMENTS, (sender.id.0.into(), receipt.id, index))?;
                 }

@@ -527,3 +527,42 @@ fn trial_run_of_a_backup_leaves_the_sessions_of_the_original_usable() {
     bob.receive_cell(&alice, &alice.send_message(&bob, "report", 30), None);
     assert_eq!(bob.list_texts(), ["report"]);
 }
+
+#[test]
+fn restored_message_is_shown_before_it_is_confirmed_although_the_original_has_cancelled_it() {
+    for has_earlier_receipt in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        let report = "x".repeat(6000);
+        [&report, "later"].iter().for_each(|text| alice.queue_message(&bob, text));
+        let backup = run_call(alice.client.create_backup());
+        exchange_cells(&alice, &bob, 1..2);
+        run_call(alice.client.cancel_message(0));
+        bob.receive_cell(&alice, &alice.submit_cell(2, CellResult::Delivered).unwrap(), None);
+        let alice = restore_from_backup(&backup, 7);
+        if has_earlier_receipt {
+            alice.receive_cell(
+                &bob,
+                &(3..20).find_map(|round| bob.submit_cell(round, CellResult::Delivered)).unwrap(),
+                None,
+            );
+        }
+        exchange_cells(&alice, &bob, 20..80);
+        assert!(bob.list_texts() == ["later", &report], "has_earlier_receipt is {has_earlier_receipt}");
+        assert!(alice.is_everything_read());
+    }
+}
+
+#[test]
+fn restored_message_replaces_its_tombstone_that_waits_for_a_predecessor() {
+    let (alice, bob) = create_answered_pair();
+    let (_, late_frame) = alice.send_message(&bob, "first", 1);
+    alice.queue_message(&bob, "second");
+    let backup = run_call(alice.client.create_backup());
+    alice.submit_cell(2, CellResult::Failed);
+    run_call(alice.client.cancel_message(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "third", 3), None);
+    let alice = restore_from_backup(&backup, 7);
+    bob.receive_cell(&alice, &alice.submit_cell(4, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &(5, late_frame), None);
+    assert_eq!(bob.list_texts(), ["first", "second", "third"]);
+}

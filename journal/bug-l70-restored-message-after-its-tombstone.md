@@ -1,0 +1,18 @@
+# L70: a restored message was confirmed, but never shown
+
+**Found by** a model that tested the fixes after 0.2.0, on processes. Release 0.2.0 showed the message.
+
+**How it showed.** A backup had a queued message. The original cancelled it after its first part, and wrote another. The restored client sent
+all of it, and showed it as `read`. The recipient showed neither it nor a gap.
+
+**Cause.** The recipient had read the message's tombstone, and confirmed the text as a repeat.
+
+**Fix.** A sender submits no text after its tombstone unless it has been restored. The recipient therefore stores the tombstone's round, and
+reads a text of a later round. An earlier receipt, which covers the tombstone, would still have confirmed the text before it was sent. A
+restored client therefore ignores a contact's receipts until the backup's unsent messages to it are saved.
+
+**Tests.** `restored_message_is_shown_before_it_is_confirmed_although_the_original_has_cancelled_it` and
+`restored_message_replaces_its_tombstone_that_waits_for_a_predecessor`.
+
+**Cost.** A restored client sends the backup's unsent messages even if a receipt for them is waiting. The recipient stores one more record
+per tombstone. A plain copy of the directory cannot be detected, so it can still take such an earlier receipt for its own.
