@@ -12,13 +12,20 @@
 
 **Test.** `block_covers_an_earlier_key_whose_mail_arrives_later`.
 
-## W36: a follower misses a message from just before a block (open)
+## W36: a follower missed a message from just before a block
 
-A script that polls `inbox?start_index` only after a block passes the index of a message that arrived before it. Unblocking gives new
-indices only to the messages that arrived during the block. The message is in the conversation and in a full listing.
+**How it showed.** A script that polled `inbox?start_index` only after a block passed the index of a message that had arrived before it.
 
-The client does not know the positions of its followers. New indices for all messages would repeat them to every follower that had
-them, and listing the message during the block would not hide it. Recording the highest index that was listed before the block would
-be exact for one follower, and has not been built.
+**Cause.** Unblocking gave new indices only to the messages that arrived during the block.
 
-**Test.** `follower_that_first_polls_during_a_block_gets_the_earlier_message` is expected to fail.
+**Fix.** A listing records the first hidden message that it passes, and unblocking renumbers from there. A listing from index 0 counts only
+for messages that were never listed, because each `qpost inbox` would otherwise repeat a contact's history to every follower.
+
+**Tests.** `follower_that_first_polls_during_a_block_gets_the_earlier_message`, which was expected to fail, and
+`unblocking_repeats_a_listed_message_only_if_a_follower_has_passed_it`.
+
+**Cost.** A listing of new messages writes one record. It succeeds without that on a full disk, and a follower can then still miss one.
+
+No rule is exact for two followers. If one had the message before the block and the other did not, both send the same `start_index` after
+the next message, and get the same answer. The client repeats the message in that case, unless the second follower started from index 0
+during the block.

@@ -89,7 +89,18 @@ impl Client {
 
     /// Returns the messages of the inbox from `start_index` on, in reading order, except those of blocked contacts.
     pub async fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        self.context.run_blocking(move |context| context.store.read(|records| records.list_inbox(start_index))).await
+        let list_inbox = move |context: &Context| {
+            let (messages, needs_record) = context.store.read(|records| {
+                let messages = records.list_inbox(start_index)?;
+                records.is_listing_recorded(start_index, &messages).map(|is_recorded| (messages, !is_recorded))
+            })?;
+            if !needs_record {
+                return Ok(messages);
+            }
+            // Reading must also work on a full or read-only disk.
+            Ok(context.store.update(|records| records.record_inbox_listing(start_index)).unwrap_or(messages))
+        };
+        self.context.run_blocking(list_inbox).await
     }
 
     /// Returns the messages of the outbox, in send order.

@@ -12,8 +12,8 @@ use crate::error::{ClientError, Result};
 
 /// By peer. Each has a record in [`PEERS`], which pins the approved key.
 const APPROVALS: Table<KeyApproval> = Table::new(63);
-/// By blocked peer: the inbox index of the first message that arrived during the block.
-const FIRST_HIDDEN_INDICES: Table<u64> = Table::new(24);
+/// By blocked peer: the inbox index of the first message that arrived during the block, or that a follower has passed.
+pub(super) const FIRST_HIDDEN_INDICES: Table<u64> = Table::new(24);
 /// By peer whose pinned key has been replaced, until the next approval.
 const CHANGED_KEYS: Table<()> = Table::new(91);
 

@@ -1,6 +1,6 @@
 //! The inbox: fragments, their assembly in send order, and the receipts that arrive with them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Elements;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
@@ -9,9 +9,12 @@ use qpost_protocol::{ClientId, Round};
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
+use super::approvals::FIRST_HIDDEN_INDICES;
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, Table, Transaction};
+use super::{
+    ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, SINGLE_KEY, Table, Transaction,
+};
 use crate::conversation::{Arrival, MessageHeader, Payload, Step, Watermark, count_fragments};
 use crate::directory::Contact;
 use crate::error::Result;
@@ -20,6 +23,8 @@ use crate::{Event, InboxMessage};
 
 /// By peer and message identifier, for each tombstone in [`HISTORY`]: its submission round.
 const TOMBSTONE_ROUNDS: Table<Round> = Table::new(101);
+/// The inbox index after the highest that has been listed. The messages of release 0.2.0 count as listed.
+const LISTED_END_INDEX: Table<u64> = Table::new(102);
 
 /// A cell whose claimed sender is not in the directory yet.
 #[derive(Serialize, Deserialize)]
@@ -46,9 +51,55 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         messages.retain(|message| !blocked_ids.contains(&message.from_id));
         Ok(messages)
     }
+
+    /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for `messages`, the list from `start_index`.
+    pub fn is_listing_recorded(&self, start_index: u64, messages: &[InboxMessage]) -> Result<bool> {
+        Ok(get_end_index(messages) <= self.get_listed_end_index()?
+            && self.find_passed_indices(start_index, messages)?.is_empty())
+    }
+
+    fn get_listed_end_index(&self) -> Result<u64> {
+        Ok(self.get(LISTED_END_INDEX, SINGLE_KEY)?.unwrap_or(u64::MAX))
+    }
+
+    /// Returns by peer the first index that `messages` omits, unless [`FIRST_HIDDEN_INDICES`] covers it. A listing from
+    /// index 0 need not be a follower's, so it counts only for the messages that were never listed.
+    fn find_passed_indices(&self, start_index: u64, messages: &[InboxMessage]) -> Result<BTreeMap<ClientId, u64>> {
+        let mut next_index = if start_index == 0 { self.get_listed_end_index()? } else { start_index };
+        let mut indices = BTreeMap::new();
+        for &InboxMessage { index: listed_index, .. } in messages {
+            if next_index < listed_index {
+                for InboxMessage { from_id, index, .. } in
+                    self.list_erasable(INBOX, (next_index, 0, 0)..=(listed_index - 1, 0, 0))?
+                {
+                    if self.get(FIRST_HIDDEN_INDICES, (from_id.0.into(), 0, 0))?.is_none_or(|first| index < first) {
+                        indices.entry(from_id).or_insert(index);
+                    }
+                }
+            }
+            next_index = next_index.max(listed_index + 1);
+        }
+        Ok(indices)
+    }
+}
+
+fn get_end_index(messages: &[InboxMessage]) -> u64 {
+    messages.last().map_or(0, |message| message.index + 1)
 }
 
 impl Transaction<'_> {
+    /// Like [`Self::list_inbox`], but records which hidden messages an unblocking must list again.
+    pub fn record_inbox_listing(&mut self, start_index: u64) -> Result<Vec<InboxMessage>> {
+        let messages = self.list_inbox(start_index)?;
+        for (peer, index) in self.find_passed_indices(start_index, &messages)? {
+            self.insert(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0), &index)?;
+        }
+        if get_end_index(&messages) > self.get_listed_end_index()? {
+            self.insert(LISTED_END_INDEX, SINGLE_KEY, &get_end_index(&messages))?;
+        }
+        Ok(messages)
+    }
+
     /// Returns the watermark of the cells that are pending in `backlog`, and of the deferred ones.
     pub fn compute_watermark(&self, backlog: &Backlog, round: Round, retention_rounds: u64) -> Result<Watermark> {
         let deferred_row = self.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.pop().map(|cell| cell.position.row);
@@ -145,6 +196,9 @@ impl Transaction<'_> {
             counters.next_inbox_index += 1;
             counters.next_inbox_index - 1
         })?;
+        if self.get(LISTED_END_INDEX, SINGLE_KEY)?.is_none() {
+            self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?;
+        }
         self.append_to_timeline(sender, MessageReference::Inbox(index))?;
         let (from, from_id, sent_unix_millis) = (sender.name.clone(), sender.id, header.sent_unix_millis);
         let message = InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };

@@ -170,7 +170,6 @@ fn delivered_message_to_a_revoked_peer_stays_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "the follower has missed a message")]
 fn follower_that_first_polls_during_a_block_gets_the_earlier_message() {
     let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
     let (mut next_index, mut texts) = (0, Vec::new());
@@ -187,4 +186,20 @@ fn follower_that_first_polls_during_a_block_gets_the_earlier_message() {
     alice.update(|records| records.set_blocked(&bob.contact, false));
     poll_inbox();
     assert_eq!(texts, ["shown", "hidden"], "the follower has missed a message");
+}
+
+#[test]
+fn unblocking_repeats_a_listed_message_only_if_a_follower_has_passed_it() {
+    for (start_index, expected_texts) in [(0, &[][..]), (1, &["hidden"]), (2, &[])] {
+        let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+        for (round, sender, text) in [(1, &bob, "first"), (2, &bob, "hidden"), (3, &carol, "shown")] {
+            alice.receive_cell(sender, &sender.send_message(&alice, text, round), None);
+        }
+        assert_eq!(run_call(alice.client.list_inbox(0)).len(), 3);
+        alice.update(|records| records.set_blocked(&bob.contact, true));
+        assert_eq!(run_call(alice.client.list_inbox(start_index)).len(), 1);
+        alice.update(|records| records.set_blocked(&bob.contact, false));
+        let texts = Vec::from_iter(run_call(alice.client.list_inbox(3)).into_iter().map(|message| message.text));
+        assert_eq!(texts, expected_texts, "start_index is {start_index}");
+    }
 }
