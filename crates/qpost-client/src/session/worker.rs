@@ -100,6 +100,8 @@ struct Submissions {
     wire: WireState,
     /// The round of the mail between its `TakeCell` and its `FinishCell`. No confirmation counts for it yet.
     taken_round: Option<Round>,
+    /// Whether the latest submission of this session was saved, real or dummy.
+    was_saved: Option<bool>,
 }
 
 pub struct Worker {
@@ -149,6 +151,7 @@ impl Worker {
             }
             Job::RecordSaved { id } => self.record_result(records, id, CellResult::Saved)?,
             Job::RecordAcknowledgements { view, id, is_saved, status } => {
+                self.get_mailbox(id).was_saved = Some(is_saved);
                 if !is_saved {
                     self.resolve_submission(records, id, CellResult::Failed)?;
                 }
@@ -202,7 +205,7 @@ impl Worker {
                 let rounds = Vec::from_iter(
                     wire.unresolved.iter().filter_map(|(&round, payload)| payload.as_ref().and(Some(round))),
                 );
-                worker.mailboxes.insert(client, Submissions { wire, taken_round: None });
+                worker.mailboxes.insert(client, Submissions { wire, ..Submissions::default() });
                 for round in rounds {
                     worker.record_result(records, SubmissionId { round, client }, CellResult::Closed)?;
                     worker.closed_rounds.insert(round);
@@ -273,7 +276,10 @@ impl Worker {
         let is_directory_complete = min_directory_counts.is_some_and(|(length, revoked_count)| {
             directory.get_length() >= length && directory.get_revoked().len() >= revoked_count
         });
-        let may_send_mail = is_directory_complete && !self.closed_rounds.contains(&round);
+        // A mailbox that is refused could otherwise take the same failed cell in every round, before the others.
+        let is_bypassed = self.get_mailbox(id).was_saved == Some(false)
+            && self.mailboxes.values().any(|mailbox| mailbox.was_saved == Some(true));
+        let may_send_mail = is_directory_complete && !is_bypassed && !self.closed_rounds.contains(&round);
         let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, slot_owner)? } else { None };
         let unresolved = &mut self.get_mailbox(id).wire.unresolved;
         let Some((recipient, frame, submitted_payload)) = mail else {
@@ -304,7 +310,7 @@ impl Worker {
     /// discarded.
     fn fail_unresolved_submissions(&mut self, records: &mut Transaction) -> Result<()> {
         let mut ids = Vec::new();
-        for (&client, Submissions { wire, taken_round }) in &self.mailboxes {
+        for (&client, Submissions { wire, taken_round, .. }) in &self.mailboxes {
             let rounds = wire.unresolved.keys().copied().filter(|&round| *taken_round != Some(round));
             ids.extend(rounds.map(|round| SubmissionId { round, client }));
         }
