@@ -118,6 +118,11 @@ impl Backlog {
         self.snapshots.entry(mailbox).or_default();
     }
 
+    /// Returns whether a known mailbox has had no reply.
+    pub fn has_unread_mailbox(&self) -> bool {
+        self.snapshots.values().any(|snapshot| snapshot.rows.end == 0)
+    }
+
     /// Undoes [`Self::add_mailbox`] unless `mailbox` has had a reply, because the ledger has not admitted it.
     pub fn remove_unread_mailbox(&mut self, mailbox: ClientId) {
         self.snapshots.retain(|&id, snapshot| id != mailbox || snapshot.rows.end > 0);

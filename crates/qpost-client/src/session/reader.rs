@@ -122,13 +122,15 @@ impl Reader {
     /// Stops waiting for the mailboxes that the complete directory lacks. Nobody can address them.
     fn remove_refused_mailboxes(&mut self, context: &Context) -> Result<()> {
         let mailboxes = Vec::from_iter(context.identity.iter_admissions().skip(1).map(|admission| admission.get_id()));
-        if mailboxes.is_empty() || self.status.is_none() {
+        if mailboxes.is_empty() || self.status.is_none() || !self.backlog.has_unread_mailbox() {
             return Ok(());
         }
         let directory = context.open_directory()?;
         if directory.get_length() >= self.get_directory_length() {
-            let admitted_ids = directory.list_ids();
-            let refused_ids = mailboxes.into_iter().filter(|&id| !admitted_ids.contains(id));
+            // The directory can have the identifier of a refused mailbox for another client.
+            let admissions = directory.list_extra_mailboxes(self.secret.get_id())?;
+            let refused_ids =
+                mailboxes.into_iter().filter(|&id| admissions.iter().all(|admission| admission.get_id() != id));
             refused_ids.for_each(|id| self.backlog.remove_unread_mailbox(id));
         }
         Ok(())

@@ -66,8 +66,12 @@ fn a_mailbox_is_no_contact_and_another_invitation_cannot_add_one() {
 
 #[test]
 fn refused_mailbox_does_not_delay_the_message_after_a_lost_one() {
-    let mut network = Network::new(1);
+    let network = Network::new(1);
     network.servers.lock().refused.insert(ClientId(4));
+    assert_successor_of_lost_message_is_read(network);
+}
+
+fn assert_successor_of_lost_message_is_read(mut network: Network) {
     network.start_client(create_editor);
     network.run_rounds(3.0);
     network.add_faults(&[(3, Fault::LoseSubmissions)]);
@@ -78,4 +82,30 @@ fn refused_mailbox_does_not_delay_the_message_after_a_lost_one() {
     network.run_rounds(8.0);
     let inbox = network.call_client(1, async |client| client.list_inbox(0).await).unwrap();
     assert_eq!(Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))), [("next", 1)]);
+}
+
+#[test]
+fn mailbox_whose_submissions_are_refused_does_not_block_the_outbox() {
+    for client in [2, 3, 4].map(ClientId) {
+        let mut network = Network::new(1);
+        network.servers.lock().expects_repeats = true;
+        let submissions = (0..20).map(|round| qpost_protocol::SubmissionId { round, client });
+        network.servers.lock().outcomes.extend(submissions.map(|id| (id, Outcome::Lost)));
+        network.start_client(create_editor);
+        network.run_rounds(3.0);
+        let texts = Vec::from_iter((0..6).map(|index| format!("{index:CELL_TEXT_BYTES$}")));
+        texts.iter().for_each(|text| network.queue_message(1, 0, text));
+        network.run_rounds(12.0);
+        assert_eq!(network.count_events(1, |event| matches!(event, Event::Resend { .. })), 0, "{client:?} is refused");
+        assert!(network.list_texts(0) == texts, "{client:?} is refused");
+    }
+}
+
+#[test]
+fn mailbox_whose_identifier_belongs_to_another_client_delays_no_message_after_a_lost_one() {
+    let network = Network::new(1);
+    let other_environment = Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
+    network.servers.lock().directory.push(create_client(&other_environment, 4));
+    network.servers.lock().refused.insert(ClientId(4));
+    assert_successor_of_lost_message_is_read(network);
 }
