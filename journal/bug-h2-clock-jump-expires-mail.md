@@ -23,6 +23,4 @@ whose window had those rows then failed, also for new mail. They now use the led
 (`new_mail_is_read_after_all_disks_were_full_for_longer_than_retention`). Its first limit of 10 rounds would have left them nothing to
 delete. An outage that ends with the upgrade still counted in full (`outage_that_ends_with_the_activation_expires_no_row`).
 
-**Still open.** After the correction, rounds wait for the recorded time. A restart order does not help, since it keeps the ledger's
-round. Using a round twice is unsafe, because submissions, polls and clients' keys are identified by it. Moving the start of round 0
-would work, but every server and client treats it as a constant, and that was not built.
+After the correction, [a restart](bug-h2-ledger-ahead.md) ends the wait for the recorded time.

@@ -39,12 +39,6 @@ slow counts as down after a stall, until the next block.
 A model suspected it from the code. Above 16 ranges, `poll-endorsement` merged the oldest two, although the present could lie between them. It
 now merges the two with the smallest gap (`many_ranges_of_future_rounds_block_no_present_round`).
 
-## Still open
+## Further parts
 
-If over two thirds of the clocks are ahead at once, the ledger records that time, and rounds wait for it:
-`rounds_resume_after_all_clocks_were_ahead` is expected to fail. Servers cannot tell that from an outage of the same length, after
-which they must resume and expire rows. Recovery afterwards is possible, but was not tried: either the ledger's round may fall,
-which epochs, statements and retention assume it never does, or an order moves the start of round 0.
-
-A model that tested the fix found that clients follow 6 of 10 wrong clocks. They use no round twice, so they later skip those rounds.
-No fix was tried, and `online_client_skips_no_round_after_most_clocks_are_corrected` is expected to fail.
+Over two thirds of the clocks can put [the ledger ahead](bug-h2-ledger-ahead.md), and clients [followed fewer](bug-h2-client-follows-wrong-clocks.md).

@@ -32,6 +32,8 @@ pub const COMMITTEE_SIZE: usize = 15;
 pub const MAX_PENDING_SUBMISSIONS: usize = 3;
 /// The commits that may pass over a submission before its sender resends. It stays pending.
 pub const RESEND_COMMITS: usize = 10;
+/// A ledger that is more rounds ahead of a correct clock has recorded the time of wrong ones.
+pub const MAX_LEDGER_LEAD_ROUNDS: Round = 4;
 
 const DEFAULT_EPOCH_ROUNDS: u64 = 60;
 const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -44,7 +46,7 @@ const MIN_DEFAULT_STORAGE_BUDGET_BYTES: u64 = 3 << 30;
 pub struct Parameters {
     /// Increases with each change by the organizer.
     pub serial: u32,
-    /// The Unix time at which round 0 starts.
+    /// The Unix time at which round 0 starts. It can only fall, so no round is repeated.
     pub start_unix_millis: u64,
     /// The length of a round.
     pub round_millis: u64,
@@ -128,6 +130,17 @@ impl Parameters {
     pub fn get_round_time(&self, round: Round, fraction: f64) -> u64 {
         let offset = (self.round_millis as f64 * fraction) as u64;
         self.start_unix_millis.saturating_add(round.saturating_mul(self.round_millis)).saturating_add(offset)
+    }
+
+    /// Returns the start of round 0 with which the rounds continue at `unix_millis` after `ledger_round`. It is earlier
+    /// than the present one if that round is over [`MAX_LEDGER_LEAD_ROUNDS`] ahead.
+    pub fn derive_start_time(&self, ledger_round: Round, unix_millis: u64) -> u64 {
+        let lead_rounds = ledger_round.saturating_sub(self.get_round_at(unix_millis));
+        if lead_rounds <= MAX_LEDGER_LEAD_ROUNDS || unix_millis < self.start_unix_millis {
+            return self.start_unix_millis;
+        }
+        // Clients and attempts may have used the two rounds after the ledger's.
+        self.start_unix_millis.saturating_sub(lead_rounds.saturating_add(3).saturating_mul(self.round_millis))
     }
 
     /// Returns the layout of a cell.

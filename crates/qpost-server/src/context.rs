@@ -36,7 +36,7 @@ pub struct Context {
     pub id: ServerId,
     pub identity: Identity,
     pub environment: Environment,
-    /// The parameters at start-up. Use it only for those that never change.
+    /// The parameters at start-up. Use it only for those that never change while the tasks run.
     pub parameters: Parameters,
     pub timeouts: Timeouts,
     /// The rate at which this server writes to the others.
@@ -71,11 +71,14 @@ impl Context {
     }
 
     /// Fails once the clock has been set back by more than a round. Any task may then hold a future round or wait for it,
-    /// so all of them must restart.
+    /// so all of them must restart. The same holds once an order has moved the start of round 0.
     pub async fn watch_clock(&self) -> Result<Infallible, ServerError> {
         loop {
             if let round_count @ 2.. = self.highest_round.load(Ordering::Relaxed).saturating_sub(self.get_round()) {
                 return Err(ServerError::ClockSetBack(round_count));
+            }
+            if self.get_view().state.get_parameters().start_unix_millis != self.parameters.start_unix_millis {
+                return Err(ServerError::StartTimeChanged);
             }
             tokio::time::sleep(self.parameters.get_round_duration() / 4).await;
         }

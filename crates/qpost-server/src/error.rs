@@ -63,6 +63,9 @@ pub enum ServerError {
     /// The wall clock was set back, so the running tasks hold rounds that have not begun. The server restarts them.
     #[error("the clock was set back by {0} rounds")]
     ClockSetBack(u64),
+    /// An order has moved the start of round 0, from which the running tasks derive all times. The server restarts them.
+    #[error("an order of the organizer has changed start_unix_millis")]
+    StartTimeChanged,
     /// The database of saved submissions failed.
     #[error("the submission database failed: {0}")]
     Database(#[from] redb::Error),

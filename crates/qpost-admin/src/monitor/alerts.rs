@@ -1,7 +1,7 @@
 //! The conditions that need the organizer's attention.
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
-use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
+use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, MIN_SERVERS, get_threshold};
 use serde::Serialize;
 
 use super::health::{NetworkHealth, NetworkTotals, RoundOutcome};
@@ -68,8 +68,13 @@ fn count_idle_rounds(health: &NetworkHealth, totals: &NetworkTotals) -> u64 {
     health.round.saturating_sub(totals.last_committed_round.unwrap_or(0))
 }
 
+/// Returns the rounds by which the latest commit is ahead of the servers' clocks, if only wrong clocks explain them.
+fn find_ledger_lead(health: &NetworkHealth, totals: &NetworkTotals) -> Option<u64> {
+    totals.last_committed_round?.checked_sub(health.round).filter(|&round_count| round_count > MAX_LEDGER_LEAD_ROUNDS)
+}
+
 pub(super) fn is_stalled(health: &NetworkHealth, totals: &NetworkTotals) -> bool {
-    count_idle_rounds(health, totals) > STALLED_ROUNDS
+    count_idle_rounds(health, totals) > STALLED_ROUNDS || find_ledger_lead(health, totals).is_some()
 }
 
 /// Returns the condition that keeps clients from sending or reading although rounds commit, and the action against it.
@@ -131,7 +136,12 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     let recent_rounds = &health.rounds[health.rounds.len().saturating_sub(ABORT_WINDOW_ROUNDS)..];
     let abort_count = recent_rounds.iter().filter(|round| round.outcome == RoundOutcome::Aborted).count();
     let action = "ask a few volunteers for the output of `qpost server status`";
-    if is_stalled(health, totals) {
+    if let Some(round_count) = find_ledger_lead(health, totals) {
+        let condition = format!("the ledger is {round_count} rounds ahead of the servers' clocks, so rounds wait");
+        let action =
+            "have the volunteers enable NTP; if their clocks are correct, wait, or see `qpost network restart`";
+        alerts.push((Severity::Critical, condition, action));
+    } else if is_stalled(health, totals) {
         alerts.push((Severity::Critical, format!("no round has committed for {idle_rounds} rounds"), action));
     } else if let Some((condition, action)) = find_client_outage(totals) {
         alerts.push((Severity::Critical, condition, action));

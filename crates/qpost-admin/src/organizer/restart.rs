@@ -94,7 +94,7 @@ impl Organizer {
     /// lost block may have applied that order, so the values on which stored mail and invited clients rely are kept.
     fn assign_restart_parameters(
         &mut self,
-        ledger: &LedgerSummary,
+        Survey { ledger, unix_millis, .. }: &Survey,
         &RestartPlan { threshold, has_consensus_quorum, ref survivors, .. }: &RestartPlan,
         may_lower_threshold: bool,
         extended_expiry_unix_millis: u64,
@@ -112,6 +112,12 @@ impl Organizer {
                     parameters.client_capacity = parameters.client_capacity.max(signed.client_capacity);
                 }
             }
+            // Clients may have used the rounds of an earlier order that has moved the start.
+            parameters.start_unix_millis = [&signed, &ledger.parameters.value]
+                .into_iter()
+                .fold(parameters.start_unix_millis, |start, other| start.min(other.start_unix_millis));
+            parameters.start_unix_millis = parameters.derive_start_time(ledger.round, *unix_millis);
+            let signed = Parameters { start_unix_millis: parameters.start_unix_millis, ..signed };
             let serial = signed.serial.max(ledger.parameters.value.serial).saturating_add(1);
             let threshold_serial = if may_lower_threshold { serial } else { parameters.threshold_serial };
             parameters = Parameters { serial, min_threshold: threshold, threshold_serial, ..parameters };
@@ -122,8 +128,7 @@ impl Organizer {
     }
 
     /// Authorizes `signers` until [`RESTART_LIFETIME`] after `survey`. The offline machine's clock has no influence.
-    fn sign_root_expiry(&self, survey: &Survey, signers: &SignerSet) -> Signed<RootExpiry> {
-        let parameters = &survey.ledger.parameters.value;
+    fn sign_root_expiry(&self, survey: &Survey, parameters: &Parameters, signers: &SignerSet) -> Signed<RootExpiry> {
         let survey_round = parameters.get_round_at(survey.unix_millis).max(survey.ledger.round);
         let lifetime_rounds = (RESTART_LIFETIME.as_millis() as u64).div_ceil(parameters.round_millis.max(1));
         let unknown_block_count = (survey_round - survey.ledger.round).saturating_mul(MAX_BLOCKS_PER_ROUND);
@@ -168,8 +173,8 @@ impl Organizer {
         let (signers, signer_ids) = survey.build_signers(&plan)?;
         let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
         let extended_expiry = self.compute_expiry(REJOIN_LIFETIME);
-        let parameters = self.assign_restart_parameters(&survey.ledger, &plan, may_lower_threshold, extended_expiry)?;
-        let root_expiry = self.sign_root_expiry(survey, &signers);
+        let parameters = self.assign_restart_parameters(survey, &plan, may_lower_threshold, extended_expiry)?;
+        let root_expiry = self.sign_root_expiry(survey, &parameters, &signers);
         let restart = Restart {
             parameters: self.signing_key.sign_value(network, parameters),
             stage: survey.ledger.stage,
@@ -194,7 +199,7 @@ impl Organizer {
             voided_rows: plan.voided_rows.clone(),
             root_expiry: Some(root_expiry),
             invitation_extension: (!plan.has_consensus_quorum).then(|| {
-                let start_unix_millis = survey.ledger.parameters.value.get_round_time(survey.ledger.round, 0.0);
+                let start_unix_millis = restart.parameters.value.get_round_time(survey.ledger.round, 0.0);
                 let [server_count, client_count] =
                     [&self.registry.servers, &self.registry.clients].map(|invitees| invitees.len() as u32);
                 (start_unix_millis..extended_expiry, server_count, client_count)

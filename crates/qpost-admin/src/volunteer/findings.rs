@@ -1,6 +1,7 @@
 //! What a server's operator should fix, derived from the server's status.
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
+use qpost_protocol::parameters::MAX_LEDGER_LEAD_ROUNDS;
 use qpost_protocol::wire::Refusal;
 use qpost_server::{ContactSummary, PROBE_BYTES, Pipeline, REACHABILITY_ACTION, ServerStatus};
 use serde::Serialize;
@@ -76,6 +77,7 @@ fn list_contact_findings(contacts: &ContactSummary, round_millis: u64) -> Vec<Fi
 fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
     let ServerStatus { connected_count, member_count, quorum, .. } = *status;
     let idle_rounds = status.round.saturating_sub(status.last_committed_round.unwrap_or(0));
+    let lead_rounds = status.last_committed_round.unwrap_or(0).saturating_sub(status.round);
     let reason = status.waiting_reason.as_ref().map_or(String::new(), |reason| format!(": {}", reason.escape_debug()));
     let is_isolated = !status.is_member || connected_count < quorum;
     Some(if let Some(cause) = reason.strip_suffix(REACHABILITY_ACTION).filter(|_| is_isolated) {
@@ -93,6 +95,9 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
         )
     } else if !status.is_caught_up {
         create_problem("the server is catching up with the ledger", "wait")
+    } else if lead_rounds > MAX_LEDGER_LEAD_ROUNDS {
+        let condition = format!("the ledger is {lead_rounds} rounds ahead of this machine's clock");
+        create_problem(condition, "check the clock; if it is correct, send this output to the organizer")
     } else if idle_rounds > STALE_ROUNDS {
         let condition = format!("no round has committed for {idle_rounds} rounds{reason}");
         create_problem(condition, "keep the server running, and send this output to the organizer")
@@ -231,6 +236,7 @@ mod tests {
         assert_change(|status| status.is_caught_up = false, true, "catching up");
         assert_change(|status| status.is_member = false, true, "not in the membership");
         assert_change(|status| status.last_committed_round = Some(2), true, "for 8 rounds");
+        assert_change(|status| status.last_committed_round = Some(15), true, "the ledger is 5 rounds ahead");
         assert_change(
             |status| (status.is_member, status.waiting_reason) = (false, Some(Refusal::OperatorLimit.to_string())),
             true,

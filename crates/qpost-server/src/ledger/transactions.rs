@@ -282,6 +282,7 @@ impl LedgerState {
     /// Returns whether the `new` parameters may replace the current ones in a network of `member_count` members.
     pub(super) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize, code_lanes: usize) -> bool {
         let old = self.get_parameters();
+        let earlier_start = new.start_unix_millis.min(old.start_unix_millis);
         let expected = Parameters {
             serial: new.serial,
             min_threshold: new.min_threshold,
@@ -290,6 +291,7 @@ impl LedgerState {
             retention_rounds: new.retention_rounds,
             storage_budget_bytes: new.storage_budget_bytes,
             client_capacity: new.client_capacity,
+            start_unix_millis: if self.is_activated() { earlier_start } else { old.start_unix_millis },
             ..old.clone()
         };
         let threshold = self.get_next_threshold(new, member_count);

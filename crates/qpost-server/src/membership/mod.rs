@@ -75,7 +75,7 @@ fn sample_connected_peers(membership: &Membership) -> Vec<Endpoint> {
 /// by their old membership, so more than t peers suffice only while the ledger advances.
 fn is_connected_to_network(membership: &Membership, state: &LedgerState) -> bool {
     let connected_count = membership.context.mesh.get_connected().len();
-    let is_ledger_stalled = membership.context.get_round().saturating_sub(state.round) > MAX_STALLED_ROUNDS;
+    let is_ledger_stalled = membership.context.get_round().abs_diff(state.round) > MAX_STALLED_ROUNDS;
     connected_count > if is_ledger_stalled { 2 * state.members.len() / 3 } else { state.threshold }
 }
 

@@ -62,9 +62,9 @@ pub(super) async fn start_tasks(
             process.run_in_standby(None, download).await?
         }
     };
-    let parameters = base_view.state.get_parameters().clone();
     let mut application = LedgerApplication::new(environment.clock.clone(), chain_store.clone(), base_view);
     let consensus_store = application.restore_state(&environment).await?;
+    let parameters = application.watch_view().borrow().state.get_parameters().clone();
     let (consensus, consensus_inbox) = qpost_consensus::create_channel();
     let (repair_handle, repair_inbox) = create_repair_channel();
     let round_duration = parameters.get_round_duration();

@@ -1,11 +1,14 @@
 //! A server's wrong clock has no effect once it is corrected.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use qpost_admin::ParameterChanges;
+use qpost_admin::monitor::Monitor;
 use qpost_protocol::{ClientId, SubmissionId};
 
 use crate::cluster::{Cluster, ROUND};
+use crate::restart::sign_restart;
 
 /// Less than the lifetime of a certificate, so that the server keeps entering attempts.
 const SHORT_STEP_MILLIS: i64 = 50 * ROUND.as_millis() as i64;
@@ -94,6 +97,48 @@ fn rounds_resume_after_all_clocks_were_ahead() {
     let commit_count = cluster.servers[0].log.lock().commits.len();
     cluster.run_rounds(10);
     assert!(cluster.servers[0].log.lock().commits.len() > commit_count, "no commit after the correction");
+}
+
+fn query_verdict(cluster: &mut Cluster) -> &'static str {
+    let credential = cluster.network.organizer.authorize_monitor(Duration::MAX);
+    let run_monitor = |environment| async move { Monitor::open(environment, credential, None)?.query_health().await };
+    cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_monitor).unwrap().unwrap().describe_verdict()
+}
+
+/// Client 1 has delivered mail from before the step, and client 0 has mail from the stall.
+#[test]
+fn restart_resumes_rounds_after_all_clocks_were_a_year_ahead() {
+    const YEAR_MILLIS: i64 = 365 * 24 * 3600 * 1000;
+    for (is_client_ahead, crashed_count) in [(false, 0), (true, 0), (false, 4)] {
+        let mut cluster = Cluster::start_network(7, 10, ParameterChanges::default());
+        cluster.stop_client(1);
+        cluster.send_text(0, 1);
+        cluster.run_rounds(4);
+        let client_step_millis = YEAR_MILLIS * i64::from(is_client_ahead);
+        cluster.simulation.step_clock(cluster.clients[0].0, client_step_millis);
+        run_with_wrong_clocks(&mut cluster, 0..10, YEAR_MILLIS, 6);
+        cluster.simulation.step_clock(cluster.clients[0].0, -client_step_millis);
+        cluster.send_text(0, 1);
+        cluster.run_rounds(3);
+        let verdict = query_verdict(&mut cluster);
+
+        cluster.crash_servers(0..crashed_count);
+        let (order, _) = sign_restart(&mut cluster, (crashed_count > 0).then_some(1)).unwrap();
+        cluster.submit_order(order).unwrap();
+        cluster.start_client(1);
+        cluster.assert_all_read(12);
+        assert_eq!(verdict, "The network is not delivering mail.");
+
+        // Servers that have missed the order follow it, and later orders keep its start.
+        (0..crashed_count).chain([9]).for_each(|server| cluster.restart_server(server));
+        cluster.wait_until_serving(0, 10);
+        let changes = ParameterChanges { epoch_rounds: Some(30), ..Default::default() };
+        let order = cluster.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(2), ..changes });
+        cluster.run_rounds(6);
+        cluster.submit_order(order.unwrap()).unwrap();
+        assert_new_text_is_read(&mut cluster);
+        assert!(query_verdict(&mut cluster).starts_with("The network is delivering mail"));
+    }
 }
 
 /// The client uses no round twice, so it must not follow the wrong clocks.

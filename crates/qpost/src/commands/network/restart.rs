@@ -123,6 +123,10 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     }
     for restart in file.orders.iter().filter_map(|order| order.value.get_restart()) {
         lines.push(format!("Parameters: {}", describe_parameters(&restart.parameters.value)));
+        let (old, new) = (&ledger.parameters.value, &restart.parameters.value);
+        if let round_count @ 1.. = old.start_unix_millis.saturating_sub(new.start_unix_millis) / old.round_millis {
+            lines.push(format!("Round numbers: advanced by {round_count}, because the servers' clocks were ahead"));
+        }
         if let Some(signed) =
             organizer.get_registry().parameters.as_ref().filter(|&signed| *signed != restart.parameters.value)
         {

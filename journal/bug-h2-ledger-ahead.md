@@ -1,0 +1,24 @@
+# H2: nothing ended the wait after most clocks were ahead
+
+**Found by.** A model that fixed [the other parts](bug-h2-corrected-clocks.md). It is reproduced in the simulation.
+
+**How it showed.** With over two thirds of the clocks a year ahead, the ledger recorded that time. After the correction, rounds waited
+for a year, and a restart order changed nothing. The monitor said "delivering mail".
+
+**Cause.** Submissions, polls and keys are identified by their round, so the ledger's round never falls. The start of round 0 was a
+constant. The status took a commit in the future for a recent one.
+
+**Fix.** An order may move the start of round 0 back. `restart sign` does so if the ledger is over 4 rounds ahead of the surveying machine,
+by that lead and 3 rounds. To everyone else it looks like an outage that has ended. Servers restart their tasks, and clients already take
+the start from each epoch. The monitor and `server status` name the lead.
+
+**Test.** `restart_resumes_rounds_after_all_clocks_were_a_year_ahead`, with and without a vote, and with a client whose clock was ahead too.
+
+**Cost.** A surveying machine with a slow clock advances the round numbers needlessly, which takes up to 6 hours off each row's retention.
+So does a parameter order after an unused restart order. The start cannot precede 1970. After a move, a former server can present the
+earlier parameters with an old statement, so that a client which looks for a changed address accepts its key. The client still verifies the epoch.
+
+**Still open.** The network does not resume without the organizer (`rounds_resume_after_all_clocks_were_ahead`). Servers cannot tell clocks
+that are ahead from an outage, so the ledger must record the time. It would have to move the start by itself afterwards, which was not built.
+Clients would then take the time base of a statement's expiry from the servers instead of the organizer, and whoever can set most clocks back
+could use up the range that the restart needs.
