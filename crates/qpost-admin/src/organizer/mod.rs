@@ -128,11 +128,10 @@ impl Organizer {
         lifetime: Duration,
     ) -> Result<Vec<Invitation<ServerId>>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
-        let (names, first_index) = (self.registry.resolve_operators(operators)?, self.registry.servers.len());
-        let mut servers = names.into_iter().map(|name| Invitee::new(name, expiry));
-        self.update_registry(|registry| servers.try_for_each(|server| registry.add_servers(server, 1)))?;
-        let ids = Vec::from_iter((first_index..self.registry.servers.len()).filter_map(ServerId::from_index));
-        Ok(self.sign_invitations(&ids, &self.registry.servers))
+        let servers = self.registry.resolve_operators(operators)?.into_iter().map(|name| Invitee::new(name, expiry));
+        let ids: Vec<_> =
+            self.update_registry(|registry| servers.map(|server| registry.add_servers(server, 1)).collect())?;
+        Ok(self.sign_invitations(&ids.concat(), &self.registry.servers))
     }
 
     /// Invites one client for each element of `names` to a founded network.

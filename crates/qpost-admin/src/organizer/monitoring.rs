@@ -66,6 +66,7 @@ impl Organizer {
                 let server = registry.get_server_mut(holder.id)?;
                 (server.endpoint, server.is_absent) = (Some(holder.endpoint), false);
             }
+            registry.admitted_servers = file.admissions.servers.iter().map(|server| server.grant.value.id).collect();
             registry.member_count = file.admissions.servers.iter().filter(|server| server.is_member).count();
             for member in file.admissions.servers.iter().filter(|server| server.is_member) {
                 registry.get_server_mut(member.grant.value.id)?.is_absent = false;

@@ -5,11 +5,12 @@ use std::num::NonZeroU8;
 use std::ops::Range;
 
 use qpost_protocol::admission::{Endpoint, Order};
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::parameters::{Parameters, get_threshold};
 use qpost_protocol::revocation::Target;
-use qpost_protocol::{ClientId, ServerId};
+use qpost_protocol::{ClientId, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::name::{NameIndex, compute_name_key, normalize_name};
@@ -94,6 +95,8 @@ pub struct Registry {
     pub survivor_endpoints: Vec<Endpoint>,
     /// The number of members in the latest imported file, or 0. Its epoch may still have key holders that have left.
     pub member_count: usize,
+    /// The members and former members whose grants the ledger had in the latest imported file.
+    pub admitted_servers: ServerSet,
 }
 
 impl Registry {
@@ -194,16 +197,39 @@ impl Registry {
         operators.into_iter().map(resolve_name).collect::<Result<_, _>>().map_err(AdminError::InvalidInput)
     }
 
+    /// Returns the identifier with the oldest invitation that the ledger accepts for a new one: the invitation had expired
+    /// by the latest imported epoch, and the ledger had no grant of it. A revocation and a slot keep their identifiers.
+    fn find_reusable_server(&self) -> Option<ServerId> {
+        let epoch_time = |epoch: &Epoch| epoch.parameters.value.get_round_time(epoch.first_round, 0.0);
+        let unix_millis = self.membership.get_epoch().map_or(self.parameters.as_ref()?.start_unix_millis, epoch_time);
+        let is_reusable = |&(id, server): &(ServerId, &Invitee)| {
+            server.is_active()
+                && !(server.is_slot || server.is_present() || self.admitted_servers.contains(id))
+                && server.expiry_unix_millis.max(self.extended_expiry_unix_millis) <= unix_millis
+        };
+        let servers = iter_with_ids(&self.servers).filter(is_reusable);
+        servers.min_by_key(|(_, server)| server.expiry_unix_millis).map(|(id, _)| id)
+    }
+
+    /// Stores `server` under an unused identifier, or else under a reusable one.
+    fn assign_server_id(&mut self, server: Invitee) -> Result<ServerId, AdminError> {
+        let id = ServerId::from_index(self.servers.len()).or_else(|| self.find_reusable_server()).ok_or_else(|| {
+            AdminError::InvalidState(
+                "all 65,536 server ids are used; `qpost network import-members` frees those that have expired".into(),
+            )
+        })?;
+        self.servers.resize(self.servers.len().max(id.to_index() + 1), Invitee::default());
+        self.servers[id.to_index()] = server;
+        Ok(id)
+    }
+
     /// Adds `count` copies of `server`. Before founding the total is unknown, so founding checks the operator limit.
-    pub(super) fn add_servers(&mut self, server: Invitee, count: usize) -> Result<(), AdminError> {
-        if ServerId::from_index((self.servers.len() + count).saturating_sub(1)).is_none() {
-            return Err(AdminError::InvalidState("all 65,536 server ids are used".into()));
-        }
-        self.servers.extend(std::iter::repeat_n(server.clone(), count));
+    pub(super) fn add_servers(&mut self, server: Invitee, count: usize) -> Result<Vec<ServerId>, AdminError> {
+        let ids = (0..count).map(|_| self.assign_server_id(server.clone())).collect::<Result<_, _>>()?;
         if self.parameters.is_some() && count > 0 {
             check_operator_limit(&self.compute_operator_keys(), &compute_name_key(&server.name), &server.name)?;
         }
-        Ok(())
+        Ok(ids)
     }
 
     /// Adds pairs of a name and a mailbox count, and returns the first identifier of each.

@@ -335,11 +335,28 @@ fn capacity_is_bounded_by_the_servers_and_by_every_signed_order() {
 }
 
 #[test]
-#[should_panic(expected = "no expired server id is reused")]
 fn expired_server_ids_are_reused() {
     let mut organizer = create_founded_organizer();
     organizer.registry.servers.resize(1 << 16, Invitee::new("former operator".into(), 0));
     assert!(organizer.invite_servers(&split_names("f"), LIFETIME).is_ok(), "no expired server id is reused");
+}
+
+#[test]
+fn server_id_that_the_ledger_may_still_know_is_not_reused() {
+    let mut organizer = create_founded_organizer();
+    let expired = Invitee::new("former operator".into(), 0);
+    organizer.registry.servers.iter_mut().for_each(|founder| founder.expiry_unix_millis = 0);
+    organizer.registry.servers.extend([
+        Invitee { is_slot: true, ..expired.clone() },
+        Invitee { expiry_unix_millis: 1, ..expired.clone() },
+        Invitee::default(),
+        expired.clone(),
+        expired.clone(),
+    ]);
+    organizer.registry.admitted_servers.insert(ServerId(13));
+    organizer.registry.servers.resize(1 << 16, Invitee { revocation: Revocation::Signed, ..expired });
+    assert_eq!(organizer.invite_servers(&split_names("f"), LIFETIME).unwrap()[0].grant.value.id, ServerId(14));
+    assert_error(organizer.invite_servers(&split_names("g"), LIFETIME), "all 65,536 server ids are used");
 }
 
 #[test]
