@@ -99,7 +99,7 @@ pub fn erase_obsolete_keys(environment: &Environment, state: &LedgerState) -> Re
     let position = state.chain.get_position();
     let next_generation = ChainPosition { generation: position.generation.saturating_add(1), index: 0 };
     let [current_name, next_generation_name, restart_name] =
-        [position, next_generation, ChainPosition::from_restart_stage(state.stage)]
+        [position, next_generation, ChainPosition::from_restart_stage(state.get_first_restart_stage())]
             .map(|position| get_position_name(KEY_DIRECTORY, position));
     for name in environment.disk.list_files(KEY_DIRECTORY)? {
         if name < current_name || (next_generation_name <= name && name < restart_name) {

@@ -74,6 +74,8 @@ pub struct Activation {
     /// The extensions of the invitations that discarded blocks may have admitted, oldest first: the expiries that are
     /// extended to the end of the range, and the exclusive bounds of the server and the client identifiers.
     pub invitation_extensions: Vec<(std::ops::Range<u64>, u32, u32)>,
+    /// The stage from which every commit was made while clients could not send, or not read.
+    pub outage_stage: Option<u64>,
     /// Whether the current epoch precedes the latest restart.
     pub is_epoch_number_stale: bool,
     /// The online keys that were issued before this time are revoked.

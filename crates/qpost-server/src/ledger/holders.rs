@@ -74,9 +74,13 @@ impl LedgerState {
     pub(super) fn has_row_holders(&self, threshold: usize) -> bool {
         let code = Code::from_lanes(self.codes.polled_lanes);
         let reply_quorum = code.get_reply_quorum(threshold, code.get_fetch_lanes());
-        let is_complete = |&id: &ServerId| self.find_complete_lanes(id) == Some(code.get_lanes());
-        let holder_count = self.get_present_members().iter().filter(is_complete).count();
-        self.get_settled_rows().is_empty() || holder_count >= reply_quorum.max(code.get_lanes() + 2 * threshold)
+        self.has_complete_members(reply_quorum.max(code.get_lanes() + 2 * threshold))
+    }
+
+    /// Returns whether `min_count` present members hold all settled rows.
+    pub(super) fn has_complete_members(&self, min_count: usize) -> bool {
+        let is_complete = |&id: &ServerId| self.find_complete_lanes(id) == Some(self.codes.polled_lanes);
+        self.get_settled_rows().is_empty() || self.get_present_members().iter().filter(is_complete).count() >= min_count
     }
 
     /// Returns by how many the holders of the latest commit's mailboxes and bodies in `servers` exceed their dealer

@@ -109,8 +109,8 @@ impl LedgerState {
     /// round could commit with any code.
     pub(super) fn is_restart_allowed(&self, restart: &Restart) -> bool {
         let survivor_count = self.get_member_set().intersection(&restart.survivors).len();
-        restart.stage == self.stage
-            && restart.signers.value.position == ChainPosition::from_restart_stage(self.stage)
+        self.is_restart_current(restart)
+            && restart.signers.value.position == ChainPosition::from_restart_stage(restart.stage)
             && restart.signers.value.keys.len() == restart.signer_ids.len()
             && restart.first_row <= self.rows.end
             && self.are_parameters_allowed(&restart.parameters.value, survivor_count, 1)
@@ -134,6 +134,7 @@ impl LedgerState {
         self.rows.start = self.rows.start.max(restart.first_row);
         self.chain = ChainState::from_root(&restart.signers, restart.signer_ids.clone(), self.round);
         self.adapt_codes();
+        self.activation.outage_stage = None;
         self.stage += 1;
     }
 

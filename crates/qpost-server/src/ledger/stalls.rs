@@ -3,8 +3,10 @@
 //! A block starts a *probe*, and each member answers it with a [`RowReport`](super::RowReport).
 
 use qpost_protocol::parameters::{Parameters, get_round_quorum};
+use qpost_protocol::restart::Restart;
 use qpost_protocol::{Round, ServerId, ServerSet};
 
+use super::epochs::EPOCH_OVERLAP_ROUNDS;
 use super::state::LedgerState;
 
 /// The rounds after the latest committed one at which the first probe starts.
@@ -17,6 +19,31 @@ const PROBE_INTERVAL_ROUNDS: Round = 20;
 impl LedgerState {
     pub(super) fn is_stalled(&self, round: Round) -> bool {
         self.is_activated() && round.saturating_sub(self.get_committed_round()) >= STALL_ROUNDS
+    }
+
+    /// Records at a commit whether the signers fail to certify a statement, or too few members hold all rows for a repair.
+    /// Rounds continue in both cases, but only a restart may end them.
+    pub(super) fn record_client_outage(&mut self) {
+        let pending_round = self.chain.pending.as_ref().map(|pending| pending.statement.round);
+        let is_outage = pending_round.is_some_and(|round| self.round.saturating_sub(round) > EPOCH_OVERLAP_ROUNDS)
+            || !self.has_complete_members(self.codes.polled_lanes + self.threshold);
+        self.activation.outage_stage = is_outage.then(|| self.get_first_restart_stage());
+    }
+
+    /// Returns the earliest stage whose survey a restart may be based on.
+    pub fn get_first_restart_stage(&self) -> u64 {
+        self.activation.outage_stage.unwrap_or(self.stage)
+    }
+
+    /// Returns whether the network has not recovered since the survey of `restart`. Commits during an outage replace the
+    /// surveyed shares, so after them it may discard none, and its survivors must hold the new ones.
+    pub(super) fn is_restart_current(&self, restart: &Restart) -> bool {
+        let survivors = self.get_member_set().intersection(&restart.survivors);
+        let threshold = self.get_next_threshold(&restart.parameters.value, survivors.len());
+        restart.stage == self.stage
+            || ((self.get_first_restart_stage()..self.stage).contains(&restart.stage)
+                && !(restart.is_sealed_round_voided || restart.are_mailboxes_reset)
+                && self.count_spare_commit_holders(&survivors, threshold).is_some())
     }
 
     /// Returns whether a block of `round` starts a probe. None is repeated while a statement awaits its certificate,

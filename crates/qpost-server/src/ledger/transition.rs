@@ -144,6 +144,7 @@ impl LedgerState {
         if self.is_activated() {
             self.activation.committed_revoked_count = self.client_revocations.len() as u32;
             self.activation.probe_rounds = [None; 2];
+            self.record_client_outage();
             self.prune_departed_servers();
         }
         self.advance_reencoding();

@@ -24,6 +24,7 @@ mod malformed;
 mod membership;
 mod migration;
 mod organizer;
+mod outages;
 mod publication;
 mod replies;
 mod resize;
