@@ -25,5 +25,6 @@ pub use config::{Config, Timeouts};
 pub use engine::run_engine;
 pub use error::Error;
 pub use fetcher::DownloadPacer;
+pub use peers::MAX_HEIGHT_LEAD;
 pub use store::{Store, restore_application};
 pub use wal::{WAL_LENGTH_NAME, initialize_log};

@@ -10,6 +10,9 @@ use crate::MAX_BLOCK_BYTES;
 use crate::validators::ValidatorSet;
 use crate::wire::{Message, Proposal, Vote};
 
+/// A height that is this far ahead follows a snapshot that skips heights, which its server may still abandon.
+pub const MAX_HEIGHT_LEAD: u64 = 1 << 31;
+
 /// The votes for future heights that are kept per peer: its latest.
 const MAX_FUTURE_VOTES: usize = 4;
 
@@ -79,6 +82,10 @@ impl Peers {
     /// Records a vote of `id`, and keeps it if it is for a future height.
     pub fn record_vote(&mut self, id: ServerId, vote: Vote) {
         self.record_activity(id, vote.height);
+        // Its report would make the peer abstain at every lower height.
+        if vote.height.saturating_sub(self.own_height) >= MAX_HEIGHT_LEAD {
+            return;
+        }
         if vote.height >= self.own_height {
             self.recent_voters.insert(id);
         }

@@ -46,6 +46,8 @@ impl SignaturePool {
     pub(super) fn build_certificate(&self, state: &LedgerState) -> Option<EpochCertificate> {
         let (chain, mut entries) = (&state.chain, self.entries.lock());
         entries.retain(|id, _| state.members.contains_key(id) || chain.signer_ids.contains(*id));
+        // A signature for a failed restart would block all later ones of its server.
+        entries.retain(|_, entry| entry.height.saturating_sub(state.height) < qpost_consensus::MAX_HEIGHT_LEAD);
         let (statement, quorum) = (chain.pending.as_ref()?.statement, chain.get_signers().get_quorum());
         let is_candidate = |entry: &Entry| entry.height == statement.height && entry.is_valid != Some(false);
         if chain.get_max_weight() * entries.values().filter(|entry| is_candidate(entry)).count() < quorum {

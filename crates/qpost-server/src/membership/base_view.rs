@@ -22,7 +22,7 @@ use crate::ledger::{ChainStore, LedgerState, LedgerView, SnapshotError};
 use crate::storage::quarantine_file;
 
 /// The snapshot on which a server that is not a founder builds its copy of the ledger.
-const BASE_SNAPSHOT_FILE: &str = "base-snapshot.bin";
+pub(super) const BASE_SNAPSHOT_FILE: &str = "base-snapshot.bin";
 /// The delays between passes over the bootstrap servers, which double.
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
 

@@ -3,6 +3,7 @@
 mod address;
 mod base_view;
 mod epoch_keys;
+mod failed_restart;
 mod join;
 mod leave;
 mod link_keys;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::address::adopt_moved_address;
 pub use self::base_view::{check_first_start, download_base_view, read_base_view};
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
+pub use self::failed_restart::replace_ledger;
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use self::leave::announce_departure;
 pub use self::leave::leave_network;

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::Membership;
+use super::failed_restart::{CERTIFICATE_TIMEOUT_ROUNDS, check_failed_restart};
 use super::join::{BootstrapPeer, JoinError};
 use crate::ServerError;
 use crate::context::Context;
@@ -124,19 +125,25 @@ async fn adopt_later_generation(membership: &Membership, endpoint: &Endpoint) ->
 }
 
 /// Only members send introductions. One from outside the membership can thus come from a part of the network that the
-/// organizer restarted while this part was cut off and kept running.
-async fn follow_restarts(membership: &Membership) -> Infallible {
-    let context = &membership.context;
+/// organizer restarted while this part was cut off and kept running, or from one that has resumed without this part's restart.
+async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerError> {
+    let (context, mut uncertified_round_count) = (&membership.context, 0u32);
     loop {
         sleep(context.parameters.get_round_duration()).await;
         let (view, introducers) =
             (context.get_view(), std::mem::take(&mut *membership.presence.recent_introducers.lock()));
+        uncertified_round_count =
+            if view.state.chain.certified.is_none() { uncertified_round_count.saturating_add(1) } else { 0 };
         let outsiders = introducers.into_iter().filter(|(id, _)| !view.state.members.contains_key(id));
         if let Some((_, endpoint)) =
             outsiders.min_by_key(|(id, _)| hash_value("introducer", &(context.get_round(), context.id, id)))
-            && let Err(error) = adopt_later_generation(membership, &endpoint).await
         {
-            tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");
+            if let Err(error) = adopt_later_generation(membership, &endpoint).await {
+                tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");
+            }
+            if uncertified_round_count > CERTIFICATE_TIMEOUT_ROUNDS {
+                check_failed_restart(membership, &endpoint).await?;
+            }
         }
     }
 }
@@ -146,7 +153,7 @@ pub async fn run_introductions(membership: &Membership) -> Result<Infallible, Se
     tokio::select! {
         biased;
         result = send_introductions(membership) => result,
-        never = follow_restarts(membership) => Ok(never),
+        result = follow_restarts(membership) => result,
     }
 }
 

@@ -200,7 +200,10 @@ impl Process {
                 Ok(instance) => (wait_for_failure(tasks).await, Some(instance)),
                 Err(error) => (error, None),
             };
-            if let ServerError::ClockSetBack(_) | ServerError::StartTimeChanged | ServerError::AddressChanged(_) = error
+            if let ServerError::ClockSetBack(_)
+            | ServerError::StartTimeChanged
+            | ServerError::RestartFailed
+            | ServerError::AddressChanged(_) = error
             {
                 tracing::warn!(%error, "restarting the server's tasks");
                 backoff = RestartBackoff::new();

@@ -21,7 +21,7 @@ use crate::epochs::{Chain, run_certification, run_signer};
 use crate::inbound::{Inbound, serve_connections};
 use crate::ledger::{ChainStore, Ledger, LedgerApplication};
 use crate::membership::{
-    EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions,
+    EpochKeys, Membership, download_base_view, read_base_view, replace_ledger, run_chain_downloads, run_introductions,
     run_link_key_derivation, run_membership,
 };
 use crate::migration::complete_upgrade;
@@ -53,6 +53,7 @@ pub(super) async fn start_tasks(
     let (identity, bootstrap, mesh) = (process.identity.clone(), process.bootstrap.clone(), process.mesh.clone());
     let (id, traffic, inbound_queue) =
         (identity.admission.get_id(), process.traffic.clone(), process.inbound_queue.clone());
+    replace_ledger(&environment, &identity)?;
     let chain_store = Arc::new(ChainStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
     let base_view = match read_base_view(&environment, &identity)? {
         Some(view) => view,

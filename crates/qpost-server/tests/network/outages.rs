@@ -1,9 +1,10 @@
 //! Restarts whose orders meet a network that commits rounds.
 
 use qpost_admin::ParameterChanges;
+use qpost_admin::restart::{RestartOptions, survey_network};
 use qpost_runtime::Disk;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ROUND};
 use crate::restart::sign_restart;
 
 /// Returns a network in which 2 of 10 servers have the rows, and a repair needs 3.
@@ -66,4 +67,39 @@ fn restart_is_refused_and_its_keys_are_erased_once_the_rows_have_returned() {
     cluster.run_rounds(10);
     assert_eq!((cluster.get_status(9).missing_row_count, count_restart_keys(&cluster)), (0, 0));
     cluster.submit_order(order).unwrap_err();
+}
+
+/// Servers 7 to 9 apply an order that also voids the row of an unread text. The other survivors miss it.
+#[test]
+fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
+    let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(6);
+    cluster.stop_client(0);
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let mut survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    survey.holdings.values_mut().for_each(|holdings| holdings.missing_rows.insert(0, 1..7));
+    let options = RestartOptions { min_threshold: Some(1), ..Default::default() };
+    let (order, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    cluster.crash_servers(4..7);
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(2);
+
+    cluster.crash_servers(7..10);
+    (0..7).for_each(|server| cluster.restart_server(server));
+    cluster.wait_until_serving(0, 6);
+    (7..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(20);
+    for status in (7..10).map(|server| cluster.get_status(server)) {
+        let result = (status.member_count, status.threshold, status.missing_row_count);
+        assert_eq!(result, (10, 2, 0), "server {} has not returned", status.id);
+    }
+    // The quorums now need the rows of the three.
+    cluster.crash_servers(0..3);
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
 }

@@ -104,7 +104,12 @@ async fn remove_discarded_rows(publisher: &Publisher, state: &LedgerState) -> Re
         let new_records = records.iter().filter(|record| Some(record.generation) > known_generation);
         let Some(first_row) = new_records.map(|record| record.row_count).min() else { return Ok(()) };
         dropbox.remove_rows_from(first_row)?;
-        write_record(&*disk, GENERATION_FILE, GENERATION_VERSION, &latest.generation)
+        write_generation(&*disk, latest.generation)
     };
     environment.run_blocking(remove_rows).await
+}
+
+/// Records that the dropbox has no row that a restart up to `generation` has discarded. Blocks.
+pub fn write_generation(disk: &dyn qpost_runtime::Disk, generation: u64) -> Result<(), ServerError> {
+    write_record(disk, GENERATION_FILE, GENERATION_VERSION, &generation)
 }

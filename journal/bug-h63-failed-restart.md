@@ -1,0 +1,21 @@
+# H63: servers that had applied a failed restart never returned
+
+**Found by.** A model that tested the programs as separate processes.
+
+**How it showed.** Three of 6 survivors applied a restart order and were paused. The other 7 servers returned, and resumed without it. The three
+then stayed outside the network, while their status told the operators to keep them running.
+
+**Cause.** The state of a restart has a greater height and generation than the earlier chain, and no server went back to a lower one.
+
+**Fix.** A server whose restart has had no certificate for 3 rounds asks the servers that introduce themselves for their state. It
+takes one that continues the replaced chain beyond the order's stage, with a current certificate and a commit in the last 4 rounds. It records that
+state in one file, stops its tasks, and replaces its ledger and chain. It also removes the rows that the order had overwritten with zeros. This
+frees a server that an unused order has stranded as well.
+
+The first version also required that the server lacks a quorum of peers, and failed its test: the survivors that had missed the order stayed connected.
+In the second, those survivors reported the server's votes at the restart's height, so it abstained for good. They now keep no such vote or signature.
+
+**Test.** `servers_of_a_restart_without_a_quorum_return_to_the_resumed_network` failed before.
+
+**Cost.** Such a server repairs all rows from the first voided one. While it waits for a certificate, it may download a chain and a snapshot per round.
+If the restart is certified after all, it follows that with the rest of the resumed network.
