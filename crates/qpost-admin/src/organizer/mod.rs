@@ -31,7 +31,7 @@ use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 pub use self::operators::OperatorGrant;
-pub use self::registry::{Invitee, Registry, Revocation};
+pub use self::registry::{Invitee, Registry, Revocation, SheetKind};
 pub use self::revocations::RevocationTargets;
 pub use self::roster::RosterImport;
 pub(crate) use self::settings::derive_parameters;
@@ -52,6 +52,8 @@ pub struct Organizer {
     seed: Secret,
     signing_key: SigningKey,
     registry: Registry,
+    /// Those of [`Registry::unwritten_names`] whose tokens this instance has returned.
+    returned_names: BTreeSet<(SheetKind, String)>,
 }
 
 impl Organizer {
@@ -88,7 +90,13 @@ impl Organizer {
 
     fn from_seed(environment: &Environment, seed: Secret) -> Result<Self, AdminError> {
         let registry = storage::read_registry(environment)?;
-        Ok(Self { environment: environment.clone(), signing_key: SigningKey::from_seed(&seed), seed, registry })
+        Ok(Self {
+            environment: environment.clone(),
+            signing_key: SigningKey::from_seed(&seed),
+            seed,
+            registry,
+            returned_names: BTreeSet::new(),
+        })
     }
 
     /// Sets, replaces or removes the passphrase of the key, and overwrites a copy that lacks the new one.

@@ -29,6 +29,15 @@ pub enum Revocation {
     Confirmed,
 }
 
+/// What the rows of a sheet name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SheetKind {
+    /// Clients.
+    Clients,
+    /// Operators.
+    Operators,
+}
+
 /// An invited server or client.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitee {
@@ -97,6 +106,8 @@ pub struct Registry {
     pub member_count: usize,
     /// The members and former members whose grants the ledger had in the latest imported file.
     pub admitted_servers: ServerSet,
+    /// The name keys whose tokens an import has signed, but may not have written. The next import repeats those.
+    pub unwritten_names: BTreeSet<(SheetKind, String)>,
 }
 
 impl Registry {

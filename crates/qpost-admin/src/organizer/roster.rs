@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 use std::time::Duration;
 
+use qpost_protocol::ClientId;
+
 use super::name::{NameIndex, compute_name_key, normalize_name};
+use super::registry::iter_with_ids;
 use super::sheet::{Row, Sheet};
-use super::{Invitee, Organizer};
+use super::{Invitee, Organizer, SheetKind};
 use crate::error::AdminError;
 use crate::token::encode_token;
 
@@ -90,6 +93,39 @@ impl<'a> ActiveInvitees<'a> {
 }
 
 impl Organizer {
+    /// Returns whether an import of an earlier process has recorded `name`, and may have ended before it wrote the token.
+    fn is_token_unwritten(&self, kind: SheetKind, name: &str) -> bool {
+        let key = (kind, compute_name_key(name));
+        self.registry.unwritten_names.contains(&key) && !self.returned_names.contains(&key)
+    }
+
+    /// Runs `sign_tokens`, whose update of the registry also records `names` as unwritten.
+    fn sign_unwritten_tokens<'a, T>(
+        &mut self,
+        kind: SheetKind,
+        names: impl Iterator<Item = &'a String>,
+        sign_tokens: impl FnOnce(&mut Self) -> Result<T, AdminError>,
+    ) -> Result<T, AdminError> {
+        let (keys, old_keys) =
+            (Vec::from_iter(names.map(|name| (kind, compute_name_key(name)))), self.registry.unwritten_names.clone());
+        self.registry.unwritten_names.extend(keys.iter().cloned());
+        let tokens = sign_tokens(self).inspect_err(|_| self.registry.unwritten_names = old_keys)?;
+        self.returned_names.extend(keys);
+        Ok(tokens)
+    }
+
+    /// Records that the output of each import of this instance is written, so that the next import skips its names.
+    pub fn confirm_output(&mut self) -> Result<(), AdminError> {
+        let names = std::mem::take(&mut self.returned_names);
+        if names.is_empty() {
+            return Ok(());
+        }
+        self.update_registry(|registry| {
+            registry.unwritten_names.retain(|name| !names.contains(name));
+            Ok(())
+        })
+    }
+
     /// Invites each client in `sheet` whose name was never invited, or none if a row is invalid.
     pub fn import_clients(&mut self, sheet: &Sheet, lifetime: Duration) -> Result<RosterImport, AdminError> {
         let (rows, known) =
@@ -103,15 +139,29 @@ impl Organizer {
             let cause = || format!("mailboxes must be a whole number from 1 to {}, but is {cell:?}", u8::MAX);
             count.map(|count| ((name, count), row)).ok_or_else(|| sheet.create_error(row, cause()))
         };
-        let new_rows = rows.into_iter().filter(|(name, _)| known.find_invitees(name).is_none());
-        let (clients, rows): (Vec<_>, Vec<_>) = new_rows.map(parse_row).collect::<Result<_, _>>()?;
+        let (new_rows, mut repeated_rows): (Vec<_>, Vec<_>) =
+            rows.into_iter().partition(|(name, _)| known.find_invitees(name).is_none());
+        let is_unused = |mailboxes: &[&Invitee]| mailboxes.first().is_some_and(|mailbox| !mailbox.has_joined);
+        repeated_rows.retain(|(name, _)| {
+            self.is_token_unwritten(SheetKind::Clients, name) && known.find_invitees(name).is_some_and(is_unused)
+        });
+        let (clients, mut rows): (Vec<_>, Vec<_>) = new_rows.into_iter().map(parse_row).collect::<Result<_, _>>()?;
         self.registry.get_parameters()?;
-        let invitations = self.issue_client_invitations(&clients, lifetime)?;
+        let active_clients = iter_with_ids(&self.registry.clients).filter(|(_, client)| client.is_active());
+        let mut first_ids = BTreeMap::<_, ClientId>::new();
+        active_clients.for_each(|(id, client)| _ = first_ids.entry(compute_name_key(&client.name)).or_insert(id));
+        let repeated_ids = Vec::from_iter(repeated_rows.iter().map(|(name, _)| first_ids[&compute_name_key(name)]));
+        let names = clients.iter().map(|(name, _)| name).chain(repeated_rows.iter().map(|(name, _)| name));
+        let mut invitations = self.sign_unwritten_tokens(SheetKind::Clients, names, |organizer| {
+            organizer.issue_client_invitations(&clients, lifetime)
+        })?;
+        invitations.extend(self.sign_client_invitations(&repeated_ids));
+        rows.extend(repeated_rows.iter().map(|&(_, row)| row));
         let output = sheet.format_rows("invitation", rows.into_iter().zip(invitations.iter().map(encode_token)));
         Ok(RosterImport {
             output,
-            new_count: clients.len(),
-            known_count: sheet.rows.len() - clients.len(),
+            new_count: invitations.len(),
+            known_count: sheet.rows.len() - invitations.len(),
             revoked_names,
         })
     }
@@ -131,14 +181,18 @@ impl Organizer {
                 )
             })?;
             let needs_slots = |servers: &[&Invitee]| {
-                !servers.is_empty() && servers.iter().filter(|server| server.is_slot).count() < slot_count.into()
+                let known_count = servers.iter().filter(|server| server.is_slot).count();
+                let is_unwritten = self.is_token_unwritten(SheetKind::Operators, &name);
+                !servers.is_empty() && known_count < usize::from(slot_count) + usize::from(is_unwritten)
             };
             if known.find_invitees(&name).is_none_or(needs_slots) {
                 operators.push((name, slot_count));
                 new_rows.push(row);
             }
         }
-        let grants = self.invite_operators(&operators)?;
+        let names = operators.iter().map(|(name, _)| name);
+        let grants = self
+            .sign_unwritten_tokens(SheetKind::Operators, names, |organizer| organizer.invite_operators(&operators))?;
         let output = sheet.format_rows("grant", new_rows.into_iter().zip(grants.iter().map(encode_token)));
         Ok(RosterImport {
             output,

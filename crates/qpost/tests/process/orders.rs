@@ -87,3 +87,20 @@ fn import_whose_output_is_cut_keeps_the_invitations_that_may_have_left() {
     assert!(!child.wait().unwrap().success());
     run_qpost(root, "network revoke --dir organizer --client Ana");
 }
+
+#[test]
+fn import_that_is_killed_before_its_output_is_complete_is_repeated() {
+    let directory = found_network();
+    let root = directory.path();
+    let clients = write_sheet(root, &format!("name,servers,notes\nAna,1,\nBen,1,{}\n", "x".repeat(2 << 20)));
+    let operators = "network invite-operators --dir organizer --csv sheet.csv --column name";
+    for (command, prefix) in [(clients, "qpost-client-invitation:"), (operators, "qpost-operator-grant:")] {
+        // The output blocks on the full pipe, after the directory has recorded the names.
+        let mut child = create_command(root, command).stdout(Stdio::piped()).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0; 1]).unwrap();
+        child.kill().and_then(|()| child.wait()).unwrap();
+        for expected_count in [2, 0] {
+            assert_eq!(run_qpost(root, command).matches(prefix).count(), expected_count, "{command}");
+        }
+    }
+}

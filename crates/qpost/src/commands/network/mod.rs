@@ -200,7 +200,7 @@ fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<
             match stdout.and_then(|mut stdout| Ok((stdout.write(text.as_bytes())?, stdout))) {
                 Ok((byte_count, mut stdout)) => {
                     stdout.write_all(&text.as_bytes()[byte_count..]).context(
-                        "the output is incomplete, but all of its tokens are recorded; `qpost network reissue` replaces an invitation",
+                        "the output is incomplete, but all of its tokens are recorded; repeat an import, or replace an invitation with `qpost network reissue`",
                     )?;
                     Ok(())
                 }
@@ -217,6 +217,9 @@ fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<
             organizer.restore_registry(old_registry).context(context)?;
         }
         return Err(error);
+    }
+    if let Err(error) = organizer.confirm_output() {
+        print_remark(format!("warning: the next import will repeat these tokens ({error})"));
     }
     print_remark(remark);
     Ok(())
