@@ -67,8 +67,10 @@ impl Monitor {
     pub async fn query_health(&mut self) -> Result<NetworkHealth, AdminError> {
         // A round that is overdue only after the reports were made must not count as aborted.
         let unix_millis = self.environment.clock.get_unix_millis();
-        let query = run_health_query(&self.environment, &mut self.credential).await?;
-        update_admissions(&self.environment, &self.credential, &query, &mut self.admissions).await;
+        let mut query = run_health_query(&self.environment, &mut self.credential).await?;
+        if update_admissions(&self.environment, &self.credential, &query, &mut self.admissions).await {
+            query::query_moved_servers(&self.environment, &self.credential, &self.admissions, &mut query).await;
+        }
         let expiry_unix_millis = self.credential.permit.value.expiry_unix_millis;
         let mut health =
             NetworkHealth::from_query(&query, &self.admissions, &mut self.history, unix_millis, expiry_unix_millis);

@@ -11,7 +11,7 @@ use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::ExchangeKey;
-use qpost_protocol::query::{HealthReport, MonitorAnswer, Query};
+use qpost_protocol::query::{AdmissionList, HealthReport, MonitorAnswer, Query};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal};
 use qpost_runtime::Environment;
 
@@ -74,6 +74,15 @@ async fn query_server(
     (Answer::Failure(cause), None)
 }
 
+fn build_monitor_query(credential: &MonitorCredential) -> Query {
+    Query::Monitor {
+        permit: credential.permit.clone(),
+        registration: credential.registration.clone(),
+        next_position: credential.membership.get_verifier().get_next_position(),
+        known_height: credential.membership.get_height(),
+    }
+}
+
 fn list_member_endpoints(credential: &MonitorCredential) -> Vec<Endpoint> {
     let holders = credential.membership.get_epoch().into_iter().flat_map(|epoch| &epoch.holders);
     holders.map(|holder| holder.endpoint.clone()).collect()
@@ -114,12 +123,7 @@ impl Answers {
                     continue;
                 }
                 self.0.insert(key.clone(), None);
-                let query = Query::Monitor {
-                    permit: credential.permit.clone(),
-                    registration: credential.registration.clone(),
-                    next_position: credential.membership.get_verifier().get_next_position(),
-                    known_height: credential.membership.get_height(),
-                };
+                let query = build_monitor_query(credential);
                 queries.push(
                     async move { (query_server(environment, credentials, &endpoint, query).await, endpoint, key) },
                 );
@@ -172,6 +176,32 @@ impl Answers {
             ),
             None => "the token lists no server: sign it again after founding the network".to_owned(),
         }
+    }
+}
+
+/// Replaces the failure of each key holder that has moved since its epoch began by the answer at its new address.
+pub(super) async fn query_moved_servers(
+    environment: &Environment,
+    credential: &MonitorCredential,
+    admissions: &AdmissionList,
+    query: &mut HealthQuery,
+) {
+    let credentials = &Credentials { network: credential.network, secret: credential.secret.clone() };
+    let members = admissions.servers.iter().filter(|server| server.is_member);
+    let mut queries = FuturesUnordered::new();
+    for (id, endpoint) in members.filter_map(|server| Some((server.grant.value.id, server.endpoint.as_ref()?))) {
+        if let Some(index) = query.epoch.find_holder_index(id)
+            && query.epoch.holders[index].endpoint != *endpoint
+            && matches!(query.answers[index], Answer::Failure(_))
+        {
+            let request = build_monitor_query(credential);
+            queries.push(
+                async move { (index, endpoint, query_server(environment, credentials, endpoint, request).await) },
+            );
+        }
+    }
+    while let Some((index, endpoint, (answer, _))) = queries.next().await {
+        (query.epoch.holders[index].endpoint, query.answers[index]) = (endpoint.clone(), answer);
     }
 }
 
