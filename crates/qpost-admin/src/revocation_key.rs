@@ -31,6 +31,7 @@ pub struct RevocationKey {
 
 impl RevocationKey {
     /// Asks the servers which clients have `names`, registers the key with the ledger, and signs their revocation.
+    /// If a name has only revoked clients, it submits the orders itself, and fails.
     /// It logs the orders on the environment's disk, where the survey for a restart finds them.
     pub async fn revoke_clients(
         &mut self,
@@ -39,6 +40,7 @@ impl RevocationKey {
     ) -> Result<OrderFile, AdminError> {
         let admissions = query_admissions(environment, &mut self.credential).await?;
         let (network, key, mut orders) = (self.credential.network, SigningKey::from_seed(&self.seed), Vec::new());
+        let mut revoked_names = Vec::new();
         for name in names {
             let (name_key, earlier_count) = (compute_name_key(name), orders.len());
             for grant in admissions.clients.iter().filter(|grant| compute_name_key(&grant.value.name) == name_key) {
@@ -48,6 +50,9 @@ impl RevocationKey {
             if orders.len() == earlier_count {
                 let admitted_names = admissions.clients.iter().map(|grant| grant.value.name.as_str());
                 return Err(AdminError::InvalidInput(describe_unknown_name(name, admitted_names.collect())));
+            }
+            if orders[earlier_count..].iter().all(|order| admissions.revoked.contains_target(&order.value)) {
+                revoked_names.push(name);
             }
         }
         let logged_orders = Vec::from_iter(self.registration.iter().chain(&orders));
@@ -65,7 +70,17 @@ impl RevocationKey {
             )
             .await?;
         }
-        Ok(OrderFile { network, orders, confirmers })
+        let file = OrderFile { network, orders, confirmers };
+        if revoked_names.is_empty() {
+            return Ok(file);
+        }
+        // The name may have been invited again, and that device may be the one that was seized.
+        submit_order(environment, &file).await?;
+        let others = if revoked_names.len() < names.len() { "; the other names are now revoked" } else { "" };
+        Err(AdminError::InvalidInput(format!(
+            "every joined client named {revoked_names:?} was already revoked, and a later invitation of such a name stays \
+             valid until `qpost network revoke`{others}"
+        )))
     }
 }
 
