@@ -71,6 +71,13 @@ impl Organizer {
             for member in file.admissions.servers.iter().filter(|server| server.is_member) {
                 registry.get_server_mut(member.grant.value.id)?.is_absent = false;
             }
+            // A former member may have a later state than every survivor, so the survey needs its current endpoint.
+            for admitted in file.admissions.servers.iter().filter(|server| server.endpoint.is_some()) {
+                let server = registry.get_server_mut(admitted.grant.value.id)?;
+                if server.is_absent {
+                    server.endpoint.clone_from(&admitted.endpoint);
+                }
+            }
             Ok(void_names)
         })
     }
@@ -119,7 +126,18 @@ fn import_admissions(
         void_names.extend(import_grant(&mut registry.servers, network, grant)?);
         let Grant { id, ref name, invitation_key, expiry_unix_millis } = grant.value;
         let operator_key = SigningKey::from_seed(&derive_operator_seed(seed, name, expiry_unix_millis));
-        registry.get_server_mut(id)?.is_slot = operator_key.get_verifying_key() == invitation_key;
+        let server = registry.get_server_mut(id)?;
+        server.is_slot = operator_key.get_verifying_key() == invitation_key;
+        if server.is_slot {
+            // A restored directory may have granted the slot again, with a key that the ledger now refuses for it.
+            let old_expiry = std::mem::replace(&mut server.expiry_unix_millis, expiry_unix_millis);
+            let is_revoked = admissions.revoked.servers.contains(&(&grant.value).into());
+            let unused_slots =
+                registry.servers.iter_mut().filter(|other| other.is_slot && !other.has_joined && !is_revoked);
+            for other in unused_slots.filter(|other| (&other.name, other.expiry_unix_millis) == (name, old_expiry)) {
+                other.expiry_unix_millis = expiry_unix_millis;
+            }
+        }
     }
     for grant in &admissions.clients {
         void_names.extend(import_grant(&mut registry.clients, network, grant)?);
