@@ -10,10 +10,10 @@ root's keys can certify any state, including one with the latest parameters. So 
 [unused order](bug-s11-unused-restart-order.md) now expires instead.
 
 The ledger keeps its latest parameter order, and a server that has joined a restart proposes it again until the ledger has it or a later one.
-Clients keep their bound, so those of the majority wait until the threshold has risen again.
+Clients keep both rules, so those of the majority wait for that.
 
 **Tests.** `majority_with_a_later_parameter_order_joins_the_restarted_network` was an expected failure.
 `further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order` has its first form again, in which no server is stopped. Also
 `majority_that_joins_a_restarted_network_repeats_its_later_parameter_order`.
 
-**Cost.** One order in the state. A server repeats it only until its process ends, so it is lost if all of the majority stop before that.
+**Cost.** One order in the state, and in `parameter-order.bin`.

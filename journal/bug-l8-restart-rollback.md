@@ -22,8 +22,13 @@ that log, and `sign` verifies it, prints it, and puts it before the revocations 
 tests are `restart_keeps_an_online_revocation_that_only_lost_servers_recorded` and `restart_keeps_an_online_revocation_whose_key_was_revoked_since`.
 The log names the revoked clients, like the members file on the same machine.
 
-If the log is lost too, neither a server nor the organizer has a record, so no order can include it. Clients that had learned of the revocation
-keep it, but have no signed order to submit. `restart_keeps_an_online_revocation_whose_servers_and_log_are_lost` is expected to fail.
+If the log is lost too, only clients have seen the order. Each now stores the online keys' orders that it downloads, and submits them to up to 6
+servers after a restart without a vote (`restart_keeps_an_online_revocation_whose_servers_and_log_are_lost`, an expected failure before). That
+costs about 1.5 KB per order, once per start of a client in a restarted network, until the key's permit expires. The revoked device can send until
+the first such client is back. The ledger still refuses the order of a key that has expired or been revoked since, or whose registration it needs and has lost.
+
+If no client has a copy either, every remaining party has the state that it would have without the revocation, so no rule can restore it.
+`restart_keeps_an_online_revocation_of_which_no_copy_remains` is expected to fail. `sign` asks the organizer to repeat such revocations.
 
 **Unproven reports.** A model that read the survey found that it accepted the state of a majority of the answers without a proof. If only one
 known server answered, that could invent members, and get their keys signed as the new root. The majority must now also exceed t

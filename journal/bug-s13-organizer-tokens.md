@@ -6,7 +6,8 @@
 
 **Fix for invitations.** `reissue` records the earlier key, and every later revocation order has a `RevokeInvitation` for it until it expires.
 `revoke` needs no target for that. Whoever has already joined stays admitted. An order is unavoidable, because the servers see nothing of an
-offline `reissue`, so the test now submits one.
+offline `reissue`: the servers' state and the joining client's messages are the same with and without it, and in the second case the client must be
+admitted. The first test, `reissue_voids_the_earlier_invitation`, submits no order, and is kept as an expected failure.
 
 **Fix for credentials.** Each credential has a signed time of issue, which its queries carry. `revoke --online-keys` ends those before its own
 time, and those of earlier releases, which have none. A list of keys was rejected, because an old copy of the directory would miss some.

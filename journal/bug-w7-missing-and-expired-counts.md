@@ -21,5 +21,7 @@ The client knows the number of cells in the searched rows, but not how many lie 
 the power sums do not decode, so only the rest of the search shows it. The status counted one cell meanwhile. It now states a range,
 such as "1 to 600 cells expired unread" (`possibly_expired_cell_count`).
 
-`cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire` demanded the exact number, and is replaced by
-`cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_expire`, which checks both bounds before, during and after.
+`cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_expire` checks both bounds before, during and after.
+
+`cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire` demands the exact number at once, and is expected to fail.
+The client has only the mailbox's power sums, and its decoder locates no more cells than there are sums. That is no proof of impossibility. The servers would need a secret count per mailbox and commit, which was not built.

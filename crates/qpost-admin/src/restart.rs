@@ -164,7 +164,7 @@ async fn find_latest_summary(
     })
 }
 
-/// Asks the confirmed servers for their state, and then all other members of the latest state.
+/// Asks the confirmed servers for their state, and then all other members and former members of the latest state.
 pub async fn survey_network(environment: &Environment, request: &SurveyRequest) -> Result<Survey, AdminError> {
     let (mut reports, mut asked, mut endpoints) = (BTreeMap::new(), BTreeSet::new(), request.bootstrap.clone());
     let get_key = |endpoint: &Endpoint| (endpoint.address.clone(), endpoint.transport_key);
@@ -173,7 +173,7 @@ pub async fn survey_network(environment: &Environment, request: &SurveyRequest) 
         asked.extend(endpoints.iter().map(get_key));
         reports.extend(request_reports(environment, request, endpoints).await);
         let ledger = find_latest_summary(environment, request, &reports, known_summary).await?;
-        let members = ledger.members.iter().map(|(_, endpoint)| endpoint);
+        let members = ledger.members.iter().map(|(_, endpoint)| endpoint).chain(&ledger.former_members);
         endpoints = members.filter(|endpoint| !asked.contains(&get_key(endpoint))).cloned().collect();
         if endpoints.is_empty() {
             break ledger;
@@ -406,6 +406,7 @@ mod tests {
             code_lanes: 72,
             reencoding_lanes: Vec::new(),
             members: (0..500).map(|id| (ServerId(id), endpoint.clone())).collect(),
+            former_members: Vec::new(),
             rows: 10..90,
             latest_row_count: 0,
             sealed_degree: Some(174),

@@ -13,10 +13,15 @@ use crate::{Digest, Round, ServerId, ServerSet};
 
 /// The most ranges of missing rows in a [`ServerReport`].
 pub const MAX_REPORTED_RANGES: usize = 1024;
+/// The most endpoints in [`LedgerSummary::former_members`].
+pub const MAX_FORMER_MEMBERS: usize = 1024;
 /// The most ranges in [`RestartExtension::voided_rows`].
 pub const MAX_VOIDED_RANGES: usize = 3;
 /// The most records in a [`RestartLog`].
 pub const MAX_RESTART_RECORDS: usize = 16;
+/// A restart without a vote continues at the next multiple of this height. Its state thus supersedes
+/// every block that the earlier membership may have decided, and no height gets two sets of votes.
+pub const RESTART_HEIGHT_STRIDE: u64 = 1 << 32;
 
 /// The organizer's permission to ask servers for their [`ServerReport`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +64,8 @@ pub struct LedgerSummary {
     pub reencoding_lanes: Vec<usize>,
     /// The membership.
     pub members: Vec<(ServerId, Endpoint)>,
+    /// The latest [`MAX_FORMER_MEMBERS`] that have left and may return.
+    pub former_members: Vec<Endpoint>,
     /// The dropbox rows within retention.
     pub rows: Range<u64>,
     /// The rows of the latest commit, which its holders can send again while they have their shares.

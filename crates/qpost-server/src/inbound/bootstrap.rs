@@ -22,7 +22,7 @@ async fn handle_request(
     request: Request,
 ) -> Result<Response, Refusal> {
     let view = inbound.context.get_view();
-    if view.state.chain.certified.is_none() {
+    if view.state.chain.certified.is_none() && !view.is_uncertified_restart() {
         return Err(Refusal::Unavailable);
     }
     // A server that has not caught up serves its state too: the initiator may be needed for the quorum

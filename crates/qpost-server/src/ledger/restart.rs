@@ -6,7 +6,8 @@ use qpost_dropbox::Encoding;
 use qpost_protocol::admission::{Order, ServerAdmission};
 use qpost_protocol::chain::{ChainElement, ChainPosition};
 use qpost_protocol::restart::{
-    LedgerSummary, MAX_RESTART_RECORDS, Restart, RestartExtension, RestartLog, RestartRecord, StateId,
+    LedgerSummary, MAX_FORMER_MEMBERS, MAX_RESTART_RECORDS, RESTART_HEIGHT_STRIDE, Restart, RestartExtension,
+    RestartLog, RestartRecord, StateId,
 };
 use qpost_protocol::wire::Refusal;
 
@@ -15,10 +16,6 @@ use super::chain::ChainState;
 use super::members::Member;
 use super::state::LedgerState;
 use super::transactions::require_condition;
-
-/// A restart without a vote continues at the next multiple of this height. Its state thus supersedes
-/// every block that the earlier membership may have decided, and no height gets two sets of votes.
-const RESTART_HEIGHT_STRIDE: u64 = 1 << 32;
 
 impl LedgerState {
     pub fn compute_id(&self) -> StateId {
@@ -33,7 +30,15 @@ impl LedgerState {
     pub fn build_summary(&self) -> LedgerSummary {
         let released_lanes = self.extension.released_codes.iter().map(|code| code.lanes);
         let body_layout = self.find_committed_bodies().map(|(_, layout)| layout);
+        let mut contacts =
+            Vec::from_iter(self.departed_servers.values().filter_map(|server| server.last_contact.as_ref()));
+        contacts.sort_by_key(|&&(_, round)| std::cmp::Reverse(round));
         LedgerSummary {
+            former_members: contacts
+                .into_iter()
+                .take(MAX_FORMER_MEMBERS)
+                .map(|(endpoint, _)| endpoint.clone())
+                .collect(),
             id: self.compute_id(),
             stage: self.stage,
             round: self.round,

@@ -72,12 +72,17 @@ impl LedgerView {
     pub fn is_restart_outlived_by(&self, state: &LedgerState, unix_millis: u64) -> bool {
         let (base, generation) = (&self.history.base.chain, state.chain.get_position().generation);
         let round = state.get_parameters().get_round_at(unix_millis);
-        matches!(self.history.proof, BaseProof::Restart(_))
+        self.is_uncertified_restart()
             && (base.certified.is_none() || base.get_position().generation <= generation)
             && generation < self.state.chain.get_position().generation
             && state.stage > self.history.base.stage
             && state.has_current_certificate(round)
             && !state.is_stalled(round)
+    }
+
+    /// Returns whether the snapshot of this view follows from a restart order, and not yet from a certificate.
+    pub fn is_uncertified_restart(&self) -> bool {
+        matches!(self.history.proof, BaseProof::Restart(_))
     }
 
     pub fn encode_snapshot(&self) -> Vec<u8> {

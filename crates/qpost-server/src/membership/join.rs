@@ -177,16 +177,21 @@ impl BootstrapPeer {
         downloads: &Downloads,
     ) -> Result<LedgerView, JoinError> {
         let _download = downloads.start_download().await;
-        self.fetch_elements(environment, chain_store).await?;
+        match self.fetch_elements(environment, chain_store).await {
+            // A restarted network without a certificate has no elements to send.
+            Err(JoinError::Refused(Refusal::Unavailable)) if known_view.is_some() => {}
+            result => result?,
+        }
         let next_position = chain_store.get_next_position();
         let snapshot = self.download_snapshot().await?;
         let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound).and_then(|view| {
+            // If too few survivors remain for a certificate, the next restart needs the former members in their state.
+            let is_new_restart =
+                view.is_uncertified_restart() && known_view.is_some_and(|known| known.state.height < view.state.height);
             match view.state.chain.certified {
-                None => Err(SnapshotError::Unproven),
-                Some(_) if view.state.chain.get_position().get_successor() < next_position => {
-                    Err(SnapshotError::Outdated)
-                }
-                Some(_) => Ok(view),
+                None if !is_new_restart => Err(SnapshotError::Unproven),
+                _ if view.state.chain.get_position().get_successor() < next_position => Err(SnapshotError::Outdated),
+                _ => Ok(view),
             }
         });
         Ok(view?)

@@ -84,3 +84,21 @@ fn copies_that_reach_disjoint_servers_show_only_their_own_deliveries() {
     cluster.start_client(3);
     cluster.assert_all_read(12);
 }
+
+#[test]
+#[should_panic(expected = "the cancelled message arrives")]
+fn message_that_is_cancelled_before_its_acknowledgements_does_not_arrive() {
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+    cluster.send_text(0, 1);
+    let logs = Vec::from_iter(cluster.servers.iter().map(|server| server.log.clone()));
+    logs.iter().for_each(|log| log.lock().submitters = Default::default());
+    cluster
+        .simulation
+        .run_until(2 * ROUND, || logs.iter().any(|log| log.lock().submitters.contains(ClientId(0))))
+        .unwrap();
+    let cancel_message = |_| async move { client.cancel_message(0).await.map(drop) };
+    cluster.simulation.run_task(host, ROUND, cancel_message).unwrap().unwrap();
+    cluster.run_rounds(6);
+    assert!(cluster.clients[1].1.lock().read_texts.is_empty(), "the cancelled message arrives");
+}

@@ -417,6 +417,17 @@ fn remove_revocation_log(cluster: &mut Cluster) {
     disk.list_files("online-revocations/").unwrap().iter().for_each(|name| disk.remove_file(name).unwrap());
 }
 
+fn remove_client_copies(cluster: &mut Cluster) {
+    for &(host, _) in &cluster.clients {
+        cluster.simulation.get_disk(host).remove_file("online-revocations.bin").unwrap();
+    }
+}
+
+fn remove_all_copies(cluster: &mut Cluster) {
+    remove_revocation_log(cluster);
+    remove_client_copies(cluster);
+}
+
 /// Returns a network whose restart has discarded the block in which an online key revoked client 2.
 fn discard_online_revocation(prepare_restart: fn(&mut Cluster)) -> Cluster {
     let mut cluster = start_network_with_former_members(15);
@@ -443,7 +454,6 @@ fn restart_keeps_an_online_revocation_whose_key_was_revoked_since() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked client submits")]
 fn restart_keeps_an_online_revocation_whose_servers_and_log_are_lost() {
     let delivered = discard_online_revocation(remove_revocation_log).servers[0].log.lock().delivered.clone();
     let (_, latest_clients) = delivered.iter_rounds().next_back().unwrap();
@@ -451,8 +461,15 @@ fn restart_keeps_an_online_revocation_whose_servers_and_log_are_lost() {
 }
 
 #[test]
+#[should_panic(expected = "the revoked client submits")]
+fn restart_keeps_an_online_revocation_of_which_no_copy_remains() {
+    let delivered = discard_online_revocation(remove_all_copies).servers[0].log.lock().delivered.clone();
+    assert!(!delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)), "the revoked client submits");
+}
+
+#[test]
 fn restart_keeps_an_online_revocation_that_only_lost_servers_recorded() {
-    let delivered = discard_online_revocation(|_| {}).servers[0].log.lock().delivered.clone();
+    let delivered = discard_online_revocation(remove_client_copies).servers[0].log.lock().delivered.clone();
     let (_, latest_clients) = delivered.iter_rounds().next_back().unwrap();
     assert!(!latest_clients.contains(ClientId(2)), "the revoked client submits");
 }
@@ -472,7 +489,7 @@ fn restart_without_a_quorum_never_shortens_the_retention() {
 
 #[test]
 fn client_that_knows_a_discarded_revocation_learns_of_the_next_one() {
-    let mut cluster = discard_online_revocation(remove_revocation_log);
+    let mut cluster = discard_online_revocation(remove_all_copies);
     let order = cluster.network.organizer.revoke_client(ClientId(1)).unwrap();
     cluster.submit_order(order).unwrap();
     cluster.run_rounds(6);
@@ -535,6 +552,22 @@ fn next_revocation_order_voids_an_invitation_that_reissue_has_replaced() {
     cluster.run_rounds(4);
     let delivered = cluster.servers[0].log.lock().delivered.clone();
     assert!(delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)));
+}
+
+/// `reissue` runs offline, so no server can learn of it.
+#[test]
+#[should_panic(expected = "the replaced invitation admits a client")]
+fn reissue_voids_the_earlier_invitation() {
+    let mut cluster =
+        Cluster::start_network(17, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
+    let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
+    cluster.network.organizer.reissue_client(ClientId(2), 2000 * ROUND).unwrap();
+    let host = cluster.simulation.add_host("client2");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(5);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(delivered.iter().all(|id| id.client != ClientId(2)), "the replaced invitation admits a client");
 }
 
 #[test]
@@ -846,6 +879,15 @@ fn majority_that_joins_a_restarted_network_repeats_its_later_parameter_order() {
         let changes = ParameterChanges { min_threshold: Some(3), retention_rounds: Some(777), ..Default::default() };
         organizer.set_parameters(&changes).unwrap()
     });
+    // Each server of the majority crashes as soon as it has the restarted state.
+    let mut remaining = Vec::from_iter(5..16);
+    while !remaining.is_empty() {
+        let logs = Vec::from_iter(remaining.iter().map(|&server| cluster.servers[server].log.clone()));
+        let is_joined = |status: &ServerStatus| status.ledger_height >= 1 << 32;
+        let find_joined = || logs.iter().position(|log| log.lock().status.as_ref().is_some_and(is_joined));
+        cluster.simulation.run_until(40 * ROUND, || find_joined().is_some()).unwrap();
+        cluster.restart_server(remaining.remove(find_joined().unwrap()));
+    }
     cluster.wait_for_status(0, 40, |status| status.member_count == 16);
     cluster.send_text(0, 1);
     cluster.assert_all_read(20);
@@ -915,4 +957,93 @@ fn restart_without_a_certificate_is_repeated_with_at_most_t_unconfirmed_survivor
     cluster.submit_order(order).unwrap();
     cluster.send_text(0, 1);
     cluster.assert_all_read(30);
+}
+
+#[test]
+fn online_revocation_of_a_name_whose_only_client_is_revoked_fails() {
+    let mut cluster = Cluster::start_network(35, 10, ParameterChanges::default());
+    let key = cluster.network.organizer.authorize_revoker(5, 1000 * ROUND).unwrap();
+    revoke_online(&mut cluster, key.clone(), "client1").unwrap();
+    let error = revoke_online(&mut cluster, key.clone(), "client1").expect_err("the command reports a revocation");
+    assert!(error.to_string().contains("already revoked"), "{error}");
+
+    let (mut key, names) = (key, ["client1".into(), "client0".into()]);
+    let sign_order = move |environment| async move { key.revoke_clients(&environment, &names).await };
+    let error = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, sign_order).unwrap().unwrap_err();
+    assert!(error.to_string().contains("the other names are now revoked"), "{error}");
+    assert_eq!(crate::organizer::query_members(&mut cluster).admissions.revoked.clients.len(), 2);
+}
+
+#[test]
+fn survey_asks_former_members_that_the_organizer_has_never_confirmed() {
+    let mut cluster = start_network_with_former_members(36);
+    let mut registry = cluster.network.organizer.get_registry().clone();
+    registry.servers[..5].iter_mut().for_each(|server| server.endpoint = None);
+    cluster.network.organizer.restore_registry(registry).unwrap();
+    let members = crate::organizer::query_members(&mut cluster);
+    cluster.crash_servers(7..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(10);
+    assert_eq!(sign_restart(&mut cluster, Some(1)).unwrap().1.survivors.len(), 7);
+
+    let mut registry = cluster.network.organizer.get_registry().clone();
+    registry.survivor_endpoints.clear();
+    cluster.network.organizer.restore_registry(registry).unwrap();
+    cluster.network.organizer.import_membership(members).unwrap();
+    assert_eq!(cluster.network.organizer.request_survey().unwrap().bootstrap.len(), 16);
+}
+
+#[test]
+fn former_members_take_part_in_the_restart_of_a_restart_without_a_certificate() {
+    let mut cluster = Cluster::start_network(37, 10, ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(3);
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.crash_servers(4..6);
+    cluster.submit_order(order).unwrap();
+    (0..4).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(10);
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
+    assert_eq!(plan.survivors.len(), 8);
+    cluster.submit_order(order).unwrap();
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
+}
+
+#[test]
+fn monitor_asks_a_moved_server_at_its_new_address() {
+    let mut cluster = Cluster::start_network(38, 14, ParameterChanges { epoch_rounds: Some(20), ..Default::default() });
+    let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let slot = grant.select_slot(None).unwrap();
+    let server = cluster.add_slot_server(&slot);
+    cluster.run_rounds(6);
+    let environment = cluster.simulation.get_environment(cluster.servers[server].host);
+    qpost_server::change_address(&environment, &slot, "server14:7500").unwrap();
+    let epoch = cluster.get_status(0).epoch;
+    cluster.restart_server(server);
+    cluster.wait_until_serving(server, 5);
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    let health = query_health(&mut cluster, credential, None).unwrap();
+    assert_eq!((cluster.get_status(0).epoch, health.report_count), (epoch, 15));
+    assert_eq!(health.servers[server].address, "server14:7500");
+}
+
+#[test]
+fn import_adopts_the_key_with_which_a_slot_has_joined() {
+    let mut cluster = Cluster::start_network(39, 10, ParameterChanges::default());
+    let (operators, old_registry) = ([("college".into(), 2)], cluster.network.organizer.get_registry().clone());
+    let grant = cluster.network.organizer.invite_operators(&operators).unwrap().remove(0);
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    let slot = grant.select_slot(Some(ServerId(10))).unwrap();
+    let server = cluster.add_slot_server(&slot);
+    cluster.wait_until_serving(server, 5);
+    cluster.network.organizer.invite_operators(&operators).unwrap();
+    let members = crate::organizer::query_members(&mut cluster);
+    cluster.network.organizer.import_membership(members).unwrap();
+    let repeated = cluster.network.organizer.invite_operators(&operators).unwrap().remove(0);
+    assert_eq!(repeated.list_server_ids(), grant.list_server_ids());
+    assert_eq!(repeated.select_slot(Some(ServerId(10))).unwrap().invitation.grant, slot.invitation.grant);
 }

@@ -192,6 +192,16 @@ fn reset_within_a_converted_row_is_searched_up_to_its_last_cell() {
 }
 
 #[test]
+#[should_panic(expected = "the count omits the unsearched cells")]
+fn cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire() {
+    let elements = Vec::from_iter((0..600).map(|index| Position::from_linear_index(index).to_element()));
+    let mut backlog = Backlog::default();
+    backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&elements), rows: 0..100 }));
+    backlog.record_extent(Extent { first_row: 50, row_count: 100, retention_rounds: 10 });
+    assert_eq!(backlog.count_expired_cells(), 600, "the count omits the unsearched cells");
+}
+
+#[test]
 fn cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_expire() {
     let elements = Vec::from_iter((0..600).map(|index| Position::from_linear_index(index).to_element()));
     let mut backlog = Backlog::default();

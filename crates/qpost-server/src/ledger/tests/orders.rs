@@ -38,3 +38,14 @@ fn clients_are_told_of_a_restart_before_the_activation() {
     let order = Order::ExtendedRestart(restarted.create_restart(create_set(4..10), 1), Box::default());
     assert_eq!(list_losses(&restarted.force_restart_order(&order).unwrap()), [(1, true), (2, false)]);
 }
+
+/// Without any of 3t + 1 members no round can commit, and only the organizer lowers t.
+#[test]
+#[should_panic(expected = "the revocation is refused")]
+fn revocation_of_one_of_the_fewest_members_for_a_round_takes_effect() {
+    let mut state = create_genesis_state(10);
+    state.run_rounds(5, &create_set(0..7));
+    assert_eq!((state.members.len(), state.threshold), (7, 2));
+    let result = state.try_transaction(create_order(Order::RevokeServer(ServerId(0))));
+    assert!(result.is_ok(), "the revocation is refused: {result:?}");
+}

@@ -16,6 +16,9 @@ use crate::storage::{read_record, write_record};
 /// Holds the generation of the latest restart whose discarded rows this server has removed.
 const GENERATION_FILE: &str = "dropbox-generation.bin";
 const GENERATION_VERSION: u8 = 1;
+/// Holds the order for parameters with the highest serial. It can be later than a restart that discards it.
+const PARAMETER_ORDER_FILE: &str = "parameter-order.bin";
+const PARAMETER_ORDER_VERSION: u8 = 1;
 
 /// The part of the previous state that a restart may discard.
 #[derive(Default)]
@@ -25,8 +28,8 @@ pub struct RollbackState {
     row_checkpoints: VecDeque<(Round, u64)>,
     client_revocations: Arc<Vec<Signed<Order>>>,
     repeatable_orders: Arc<Vec<Signed<Order>>>,
-    /// The order for parameters with the highest serial. It can be later than the restart that has discarded it.
-    parameter_order: Option<Arc<Signed<Order>>>,
+    /// The content of [`PARAMETER_ORDER_FILE`], once that has been read.
+    parameter_order: Option<Option<Arc<Signed<Order>>>>,
     /// The orders of earlier generations that the ledger may lack, by [`get_order_rank`].
     pending_orders: [Vec<Transaction>; 3],
 }
@@ -54,7 +57,7 @@ impl RollbackState {
             }
         }
         (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
-        self.repeat_parameter_order(publisher, state);
+        self.repeat_parameter_order(publisher, state).await?;
         for orders in &mut self.pending_orders {
             // The removal of a server may have to wait for a commit, or for further members.
             orders.retain(|order| {
@@ -71,14 +74,29 @@ impl RollbackState {
     }
 
     /// Proposes the latest order for parameters until `state` has them, or later ones. Its threshold may need more members.
-    fn repeat_parameter_order(&mut self, publisher: &Publisher, state: &LedgerState) {
-        let is_later = |order: &Arc<Signed<Order>>| matches!(&order.value, Order::SetParameters(new) if new.value.serial > state.get_parameters().serial);
-        match self.parameter_order.as_ref().filter(|&order| is_later(order)) {
-            Some(order) => {
-                _ = publisher.context.propose_transaction(&Transaction::ApplyOrder(Box::new((**order).clone())))
-            }
-            None => self.parameter_order.clone_from(&state.activation.parameter_order),
+    async fn repeat_parameter_order(&mut self, publisher: &Publisher, state: &LedgerState) -> Result<(), ServerError> {
+        let (environment, disk) = (&publisher.context.environment, publisher.context.environment.disk.clone());
+        if self.parameter_order.is_none() {
+            let disk = disk.clone();
+            let read_order = move || match read_record(&*disk, PARAMETER_ORDER_FILE, PARAMETER_ORDER_VERSION) {
+                Err(ServerError::UnreadableFile { .. }) => Ok(None),
+                result => result,
+            };
+            self.parameter_order = Some(environment.run_blocking(read_order).await?);
         }
+        let stored = self.parameter_order.get_or_insert_default();
+        if let Some(order) = stored
+            && matches!(&order.value, Order::SetParameters(new) if new.value.serial > state.get_parameters().serial)
+        {
+            _ = publisher.context.propose_transaction(&Transaction::ApplyOrder(Box::new((**order).clone())));
+        } else if let Some(order) = state.activation.parameter_order.clone().filter(|new| stored.as_ref() != Some(new))
+        {
+            *stored = Some(order.clone());
+            environment
+                .run_blocking(move || write_record(&*disk, PARAMETER_ORDER_FILE, PARAMETER_ORDER_VERSION, &order))
+                .await?;
+        }
+        Ok(())
     }
 }
 
