@@ -10,6 +10,7 @@ mod connection;
 mod content;
 mod gateway;
 mod health;
+mod online_orders;
 mod prepared_rounds;
 mod query;
 mod reader;
@@ -299,6 +300,7 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
             _ = futures::future::join_all(sessions.iter().map(run_mailbox)) => Ok(()),
             result = sync::run_sync(&sessions[0], view_sender, status_receiver.clone()) => result,
             result = sync::run_download_writer(&sessions[0], status_receiver) => result,
+            never = online_orders::run_order_repetition(&sessions[0], view_receiver.clone()) => match never {},
         }
     };
     let worker_task = async {

@@ -15,6 +15,7 @@ use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Request, Response};
 use qpost_protocol::{ClientId, ClientSet};
 
 use super::Session;
+use super::online_orders::store_online_orders;
 use super::query::ServerQuery;
 use super::view::View;
 use crate::client::Context;
@@ -116,8 +117,8 @@ pub async fn download_revocations(
             answer_count += 1;
             let admitted = admitted.clone();
             let verify_page =
-                move |context: &Context| list_revoked_clients(context.identity.network, &admitted, &orders);
-            let clients = session.context.run_blocking(verify_page).await;
+                move |context: &Context| (list_revoked_clients(context.identity.network, &admitted, &orders), orders);
+            let (clients, orders) = session.context.run_blocking(verify_page).await;
             page.ids = page.ids.union(&clients.by_organizer);
             for id in clients.by_online_keys.iter() {
                 let sender_count = sender_counts.entry(id).or_default();
@@ -127,6 +128,7 @@ pub async fn download_revocations(
                 }
             }
             revoked.ids = revoked.ids.union(&page.ids);
+            store_online_orders(session, orders, &page.ids).await;
             if !revoked.is_restarted {
                 continue;
             }
