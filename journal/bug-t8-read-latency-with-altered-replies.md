@@ -9,7 +9,17 @@ limits, and the checker finds no broken promise in any of the 208, including its
 gateway in round 3 is Byzantine, and alters that cell. The client must not repeat the half, since that would reveal a real poll, so it reads
 the second cell in round 8. Without faults, the same cells take 4 rounds. No fix has slowed reading: other random draws avoided this gateway.
 
-**Test.** `messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies` is expected to fail.
+**Test.** `messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies` is expected to fail. The original scenario fails under about
+4% of the random draws, so this test has 240 messages, and gateways that alter every cell.
+
+## A second gateway for every fetch failed
+
+A model built it, and the original scenario passed. But it doubles the replies, and four existing tests failed. On declared uplinks of 1 Mbit/s, one
+network committed nothing in 20 rounds, and another read nothing in 60. A network with little spare time no longer recovered from a late
+commit in time. It also gives no bound, since both gateways can be Byzantine.
+
+A client could instead detect an alteration without regard to content, if key holders authenticated a checksum of the padded reply. That was not
+built. It would save one of the two rounds, and a gateway can still withhold a reply.
 
 ## The flat limit was also wrong without faults
 

@@ -187,11 +187,17 @@ fn list_step_scenarios(server_count: usize, byzantine_count: usize, mode: Corrup
     steps.map(|step| Scenario::new(server_count, byzantine_count, &[step], mode)).collect()
 }
 
-/// Asserts that every promise holds, and that every message is read within 5 rounds. If a network without faults would need
-/// longer for its columns, it must be read as early as there.
+/// Asserts that every promise holds, and that every message is read in time.
 fn assert_delivery(scenario: &Scenario) -> Outcome {
     let outcome = scenario.simulate();
     assert!(outcome.verdict.violations.is_empty(), "{scenario:?}: {:#?}", outcome.verdict.violations);
+    assert_read_deadlines(scenario, &outcome);
+    outcome
+}
+
+/// Asserts that every message is read within 5 rounds. If a network without faults would need longer for its columns, it
+/// must be read as early as there.
+fn assert_read_deadlines(scenario: &Scenario, outcome: &Outcome) {
     for entry in &outcome.history.entries {
         let &Entry::Queued { round, from, to, sha256: ref expected_hash, .. } = entry else { continue };
         let earliest_round = find_earliest_read_round(&outcome.trace, (round, from, to));
@@ -203,7 +209,6 @@ fn assert_delivery(scenario: &Scenario) -> Outcome {
             "{scenario:?}: {entry:?} is read too late: read_round is {read_round:?}, expected at most {deadline}"
         );
     }
-    outcome
 }
 
 /// Asserts that no message is read wrongly, although some may never be read.
@@ -373,11 +378,13 @@ fn submissions_that_reach_too_few_servers_do_not_stop_the_round() {
     assert!(outcome.verdict.messages_read > 0 && outcome.participant_count == 10);
 }
 
-/// The scenario at which `corrupting_any_step_keeps_the_promises` fails.
+/// With so many messages, some poll has a Byzantine gateway twice in a row under any random draws.
 #[test]
 #[should_panic(expected = "is read too late")]
 fn messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies() {
-    assert_delivery(&Scenario::new(20, 2, &["poll reply"], CorruptionMode::LastElement));
+    let scenario = Scenario::new(10, 2, &["poll reply"], CorruptionMode::AfterHeader);
+    let scenario = Scenario { client_count: 24, round_count: 10, ..scenario };
+    assert_read_deadlines(&scenario, &scenario.simulate());
 }
 
 /// A bound that is too late would weaken `assert_delivery`.
