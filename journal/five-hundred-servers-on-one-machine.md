@@ -13,3 +13,12 @@ No such run with 20% down has passed the checker yet.
   reading a backlog, and one was still being sent. No message was read twice or out of order.
 
 Memory and tmpfs together took about 80 GB. The next attempt needs an otherwise idle machine for about an hour.
+
+## The slow round after the return
+
+The shared processors explain it. The servers together used about 1,100 processor seconds in the round before their return, and 2,000 in the round after it: 5.5 s
+for each returning server, and 3.7 s for each other. No poll attempt aborted. The replies arrived 0.7 rounds late, after the clients had chosen their next
+fetch, so those repeated a half.
+
+In a simulation of 60 servers with processors and links of their own, 12 returned after 8 rounds. The next commit took 3.2 s instead of 2.7 s, and the
+polls of every round were answered. Their crash had cost more, with a commit of 4.0 s.
