@@ -85,8 +85,28 @@ A model that tested the fix on processes found two faults:
   dealings. Both timeouts now rise by the transfer time beyond one round. Raising only that of the announcements did not help.
 
 **Cost.** A Byzantine leader can hold a shuffle for longer by its transfer time, or three times that on such links. A slow uplink that is not
-declared still gets the timeouts of 20 Mbit/s. Polls get no more time, so links that cannot carry one round's replies read nothing:
-`delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round` is expected to fail.
+declared gets longer timeouts only once it counts as [overloaded](bug-h15-overloaded-servers.md).
+
+## Links that cannot carry one round's replies
+
+**It is open.** `delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round` is expected to fail. With 10 servers and 12
+clients, a server sends about 1.5 MB per round of 10 s. The test's links carry 125 KB. Since the fixes for overload, 800 kbit/s
+suffice to read delivered mail and to commit now and then, which they did not before. At 500 kbit/s, 4 of 60 rounds had a reply.
+
+A model built a further step, which failed. After each round without replies, gateways halved the share of the fetches that they forwarded,
+down to 1 in 16, and shuffles paused for 12 rounds. Pulls were off throughout.
+
+| kbit/s | 100 | 200 | 300 | 500 |
+|---|---|---|---|---|
+| Fetches answered in 40 rounds | 0 | 9 | 33 | Over 100 |
+| The message was read | No | No | No | After 12 rounds |
+
+At 100 kbit/s, the shares of a single reply fill their gateway's link for a round, and the clients' submissions for most of another. Clients
+would have to send less often, which the promise of uniform traffic forbids, or wait longer for replies. The step was not kept: an outage
+also has rounds without replies, and would throttle reading afterwards.
+
+Two suspected regressions with rounds of 2 s did not reproduce in the simulation. With declared links of 5 Mbit/s, 24 of 60 rounds committed and all mail was
+read. With 12 Mbit/s, three seeds kept every promise.
 
 ## A backoff that never met the backlog's window
 

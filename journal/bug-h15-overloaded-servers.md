@@ -28,8 +28,38 @@ less bandwidth instead, the commit times of single rounds varied by more than th
 
 **Cost.** During a pause, a lost packet waits for TCP, and a broken path gets its detour only after half the idle timeout.
 
-## Still open
+## Further reactions that kept the queues full
 
-From 30 ms, the messages of a round no longer fit into it. `polls_are_answered_on_overloaded_servers` is expected to fail. Tripling the timeouts
-of a session during a pause did not help. With no pulls at all and tripled timeouts, 2 of 5 rounds still had no reply at 40 ms. Skipping
-shuffles in favor of polls was not tried.
+From 30 ms, the messages of a round no longer fit into it, and nothing committed or was read. Longer timeouts alone had not helped.
+A model counted each server's frames by topic. A round needs about 320, and these reactions added more than that:
+
+| reaction | frames per round | fix, while pulls are paused |
+|---|---|---|
+| A record that had queued for 1.5 s started a detour, which triples a connection's frames. | 120 to 360 | A detour needs two pulls without progress of the socket. |
+| Only a new record on a detour caused the pull that ends it, and queued copies are never new. | Included above | A repeated record causes a pull at the next check, also without overload. |
+| Consensus timed out, and resent its votes to every peer. | 230 to 270, instead of 54 | Its timeouts are 4 times as long, and resends 16 times. |
+| Rows were requested again while their answers queued. | Not counted | The interval doubles. |
+| Steps timed out, which added reserves, votes and retries. | Not counted | Their timeouts are 4 times as long, and up to 16 after failures. |
+
+After a shuffle of over 2 rounds, the next one also waits if no polls of the last 6 rounds were answered. A first version always
+waited. With declared uplinks of 5 Mbit/s and rounds of 2 s, it raised the slowest delivery from 7 rounds to 10, without any gain.
+
+These are simulations of 10 servers with rounds of 10 s, from a sudden change on. The earlier code ran for 30 or 40 rounds.
+
+| limit of each server | before | rounds of 60 with poll replies | commits |
+|---|---|---|---|
+| 30 ms per message, 2 clients | No reply or commit | 52 | 28 |
+| 40 ms per message, 2 clients | No reply or commit | 48 | 16 |
+| An undeclared 1.2 Mbit/s, 12 clients | Not run | 12 | 9 |
+| An undeclared 0.8 Mbit/s, 12 clients | No reply or commit | 7 | 2 |
+
+**Tests.** `polls_are_answered_on_overloaded_servers` was expected to fail, and passes unchanged.
+`new_mail_is_read_after_a_sudden_overload_of_the_processors` and `new_mail_is_read_on_full_links_whose_rate_is_not_declared` cover delivery.
+
+**Cost.** Under overload, a silent server or a Byzantine leader delays a step 4 to 16 times as long. A leader can hold a shuffle 2 to 8
+times as long. The overload lasts 4 to 64 rounds after its evidence. A broken path gets its detour only after two pulls.
+
+## What remains
+
+Pulls resume after 4, 16 and then every 64 rounds. If the overload has lasted, they cost up to 4 rounds of polls before it is detected again.
+At 60 ms, nothing is read. Polls alone then take most of a round. See also [links that are far too slow](bug-h1-frames-after-a-stall.md#links-that-cannot-carry-one-rounds-replies).

@@ -108,13 +108,20 @@ impl<A: Application> Engine<A> {
     pub(super) fn poll_send_timers(&mut self) {
         let (now, timeouts) = (Instant::now(), self.config.timeouts);
         let is_started = self.instance.pool.is_started() || !self.get_own_votes().is_empty();
-        if self.instance.resend_timer.poll_timer(is_started.then_some(timeouts.propose + timeouts.vote)) {
+        let factor = self.mesh.get_timeout_factor();
+        self.instance.voter.iter_mut().for_each(|voter| voter.timeout_factor = factor);
+        // A resend must also outlast the longer timeouts of several steps, or it would lengthen the queues that delay them.
+        let resend_delay = factor.pow(2) * (timeouts.propose + timeouts.vote);
+        if self.instance.resend_timer.poll_timer(is_started.then_some(resend_delay)) {
+            if factor > 1 {
+                self.instance.resend_timer = create_resend_timer(&timeouts);
+            }
             let peers = self.get_connected_peers();
             peers.iter().for_each(|peer| self.greet_peer(peer));
             self.send_request(&self.instance.pool.validators.ids.clone());
         }
         if self.heartbeat_time <= now {
-            self.heartbeat_time = now + timeouts.heartbeat;
+            self.heartbeat_time = now + factor * timeouts.heartbeat;
             let peers = self.get_connected_peers();
             let targets = peers.iter().sample(&mut self.rng, HEARTBEAT_PEER_COUNT).into_iter().collect();
             self.multicast_message(&targets, &Message::Height(self.get_height()));

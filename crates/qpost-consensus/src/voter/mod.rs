@@ -50,6 +50,8 @@ pub struct Voter {
     /// The start time of each running timeout of the current round.
     timeout_starts: BTreeMap<Step, Instant>,
     block_request_time: Option<Instant>,
+    /// The factor on the timeouts of the steps.
+    pub timeout_factor: u32,
 }
 
 impl Voter {
@@ -64,6 +66,7 @@ impl Voter {
             fed_proposals: BTreeSet::new(),
             timeout_starts: BTreeMap::new(),
             block_request_time: None,
+            timeout_factor: 1,
         }
     }
 
@@ -208,7 +211,7 @@ impl Voter {
                 Step::Propose => timeouts.propose,
                 Step::Prevote | Step::Precommit => timeouts.vote,
             };
-            (step, start + base + base / 4 * round)
+            (step, start + self.timeout_factor * (base + base / 4 * round))
         })
     }
 

@@ -161,7 +161,8 @@ async fn monitor_progress(
         if checks_without_write >= CHECKS_PER_TIMEOUT {
             return NetError::Timeout { operation: "writing to the peer", timeout };
         }
-        if checks_without_read >= CHECKS_BEFORE_PULL || received.1.is_none() || recovery.has_detour() {
+        let has_detour = recovery.has_detour() || recovery.has_redundant_detour();
+        if checks_without_read >= CHECKS_BEFORE_PULL || received.1.is_none() || has_detour {
             shared.pull_records(peer);
         }
         if checks_without_write > 0 {

@@ -41,6 +41,7 @@ const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_DIALS: usize = 64;
 const INBOUND_QUEUE_LENGTH: usize = 256;
+const OVERLOAD_TIMEOUT_FACTOR: u32 = 4;
 
 /// Receives each frame with its sender and topic. It runs on the connection's task and must not block. It may call the
 /// mesh, but a [`Mesh`] that it owns is never dropped.
@@ -313,10 +314,19 @@ impl Mesh {
     /// other peers. Each frame still arrives once and in order. It does nothing while recent pulls show that frames are
     /// late because of queues, and not because of losses.
     pub fn pull_frames(&self, peer: ServerId) {
-        let is_overloaded = self.0.shared.relaying.lock().overload.is_overloaded();
-        if !is_overloaded {
+        if !self.is_overloaded() {
             self.0.shared.pull_records(peer);
         }
+    }
+
+    /// Returns whether recent pulls have shown that the frames of over a third of the peers are late because of queues.
+    pub fn is_overloaded(&self) -> bool {
+        self.0.shared.relaying.lock().overload.is_overloaded()
+    }
+
+    /// Returns the factor on every timeout whose expiry sends further frames. It is 1 unless the mesh is overloaded.
+    pub fn get_timeout_factor(&self) -> u32 {
+        if self.is_overloaded() { OVERLOAD_TIMEOUT_FACTOR } else { 1 }
     }
 
     /// Returns this server and its connected peers.

@@ -184,8 +184,9 @@ impl Shared {
             self.relaying.lock().overload.record_copy(source, is_new, peer_count, idle_timeout);
         }
         let records = {
-            let (recovery, credit_bytes) = (queue.get_recovery()?, &mut self.relaying.lock().resend_credit_bytes);
-            let records = recovery.accept_ciphertext(relay, ciphertext, *credit_bytes);
+            let (recovery, relaying) = (queue.get_recovery()?, &mut *self.relaying.lock());
+            let (credit_bytes, is_overloaded) = (&mut relaying.resend_credit_bytes, relaying.overload.is_overloaded());
+            let records = recovery.accept_ciphertext(relay, ciphertext, *credit_bytes, is_overloaded);
             records.inspect(|records| *credit_bytes -= records.iter().map(|record| record.bytes.len()).sum::<usize>())
         };
         for record in records.map_err(|error| queue.fail_connection(error)).ok()? {

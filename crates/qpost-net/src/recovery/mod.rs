@@ -89,6 +89,11 @@ impl Recovery {
         is_sending_on_detour || self.received.lock().has_detour
     }
 
+    /// Returns whether the peer still uses a detour although the socket is faster. Only a pull tells it so.
+    pub(crate) fn has_redundant_detour(&self) -> bool {
+        self.received.lock().has_redundant_detour
+    }
+
     /// Waits until the records that this end sends take a detour.
     pub(crate) async fn wait_for_detour(&self) {
         let has_started = self.has_started_detour.notified();
@@ -121,6 +126,7 @@ impl Recovery {
         relay: ServerId,
         ciphertext: &Ciphertext,
         max_bytes: usize,
+        is_overloaded: bool,
     ) -> Result<Vec<Ciphertext>, NetError> {
         let Some(plaintext) = decrypt_record(&self.cipher, ciphertext.nonce, &ciphertext.bytes) else {
             return Ok(Vec::new());
@@ -132,7 +138,7 @@ impl Recovery {
         }
         let pull = codec::decode(&plaintext).map_err(PeerFault::MalformedPull)?;
         let mut sent = self.sent.lock();
-        let records = sent.answer_pull(relay, ciphertext.nonce, pull, max_bytes);
+        let records = sent.answer_pull(relay, ciphertext.nonce, pull, max_bytes, is_overloaded);
         if sent.has_detour() {
             self.has_started_detour.notify_waiters();
         }

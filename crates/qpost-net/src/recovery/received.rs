@@ -20,6 +20,8 @@ pub(crate) struct ReceivedRecords {
     reported_socket_count: u64,
     /// Whether a detour has delivered a record since the socket last did.
     pub(super) has_detour: bool,
+    /// Whether a detour has repeated a record since the latest pull.
+    pub(super) has_redundant_detour: bool,
 }
 
 impl ReceivedRecords {
@@ -54,6 +56,7 @@ impl ReceivedRecords {
     pub(super) fn accept_detoured_record(&mut self, index: u64, plaintext: Vec<u8>) -> bool {
         let is_new = index >= self.end_index;
         self.has_detour |= is_new;
+        self.has_redundant_detour |= !is_new;
         self.accept_record(index, plaintext);
         is_new && self.socket_count > self.reported_socket_count
     }
@@ -66,6 +69,7 @@ impl ReceivedRecords {
 
     /// Returns a new pull and its number.
     pub(super) fn create_pull(&mut self) -> (u64, Pull) {
+        self.has_redundant_detour = false;
         (self.pull_count, self.reported_socket_count) = (self.pull_count + 1, self.socket_count);
         (self.pull_count, Pull { received_count: self.get_count(), socket_count: self.socket_count })
     }

@@ -53,6 +53,8 @@ pub(super) struct SentRecords {
     bypass_end: u64,
     /// The nonce of the peer's latest pull, and how often it has been answered.
     answered_pull: (u64, usize),
+    /// The socket's records according to the peer's pulls, and the time of the first pull that reported as many.
+    reported_progress: Option<(u64, Instant)>,
 }
 
 impl SentRecords {
@@ -100,18 +102,24 @@ impl SentRecords {
     }
 
     /// Updates the detour, and returns the late records that `pull` requests, of at most `max_bytes` together.
+    ///
+    /// If the mesh `is_overloaded`, old records are usual, and only pulls without progress show a stall.
     pub(super) fn answer_pull(
         &mut self,
         relay: ServerId,
         nonce: u64,
         pull: Pull,
         mut max_bytes: usize,
+        is_overloaded: bool,
     ) -> Result<Vec<Ciphertext>, NetError> {
         if self.answered_pull >= (nonce, PULL_PATH_COUNT) {
             return Ok(Vec::new());
         }
         let is_first_copy = self.answered_pull.0 < nonce;
         self.answered_pull = (nonce, if is_first_copy { 1 } else { self.answered_pull.1 + 1 });
+        self.reported_progress.take_if(|&mut (socket_count, _)| pull.socket_count > socket_count);
+        let (_, progress_time) = *self.reported_progress.get_or_insert((pull.socket_count, Instant::now()));
+        let is_queued = is_overloaded && progress_time.elapsed() < STALL_AGE;
         self.detour.take_if(|detour| pull.socket_count > detour.socket_count);
         self.detour.iter_mut().for_each(|detour| detour.bypasses_socket = detour.start.elapsed() >= BYPASS_DELAY);
         let Some(offset) = pull.received_count.checked_sub(self.count - self.retained.len() as u64) else {
@@ -123,7 +131,7 @@ impl SentRecords {
         // Later records wait behind the first, whatever their age.
         let is_late = missing.peek().is_some_and(|record| record.time.elapsed() >= MIN_RESEND_AGE);
         // The relay of the first copy is the faster one. It replaces a relay that has delayed or dropped a record.
-        if is_first_copy && (is_late || !self.has_detour()) && self.has_socket_stalled(pull) {
+        if is_first_copy && (is_late || !self.has_detour()) && !is_queued && self.has_socket_stalled(pull) {
             let detour =
                 Detour { relay, socket_count: pull.socket_count, start: Instant::now(), bypasses_socket: false };
             self.detour.get_or_insert(detour).relay = relay;

@@ -124,7 +124,7 @@ impl Attempt<'_> {
 
     /// Sends `report` to each server that becomes the best-ranked one, until one of those has sent a manifest.
     async fn wait_for_manifest(&self, report: &[u8]) -> Result<(ServerId, Bytes), AttemptError> {
-        let (ranking, timeouts) = (self.rank_leaders(), self.context.timeouts);
+        let (ranking, timeouts) = (self.rank_leaders(), self.timeouts);
         let (mut leader, mut reported, mut failed) = (None, ServerSet::default(), ServerSet::default());
         let mut tick_count = 0;
         while failed.len() < MAX_FAILED_LEADERS {
@@ -174,9 +174,9 @@ impl Attempt<'_> {
         };
         self.driver.inbox.wait_for_value(|state| has_own_report(state).then_some(())).await;
         let mut reports = self.collect_reports().await?;
-        let deadline = Instant::now() + self.context.timeouts.pieces;
+        let deadline = Instant::now() + self.timeouts.pieces;
         while !are_sufficient(&reports) && reports.len() < self.get_candidates().len() && Instant::now() < deadline {
-            tokio::time::sleep(self.context.timeouts.tick).await;
+            tokio::time::sleep(self.timeouts.tick).await;
             reports = self.decode_reports();
         }
         let (participants, light_servers) = {
@@ -205,7 +205,7 @@ impl Attempt<'_> {
         let members = self.state.get_member_set();
         let find_reporters = |state: &InboxState| self.find_reporters(state, &members);
         let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
-        timeout(self.context.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
+        timeout(self.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
         // Light servers rarely deal, so their reports are not worth any delay.
         let light_servers = self.driver.history.light_servers.lock().clone();
         self.wait_for_stragglers(&light_servers, find_reporters).await;

@@ -9,6 +9,7 @@ mod history;
 mod inbox;
 mod links;
 mod manifest;
+mod overload;
 mod session;
 mod synchronization;
 mod thread;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_mpc::MpcError;
+use qpost_protocol::schedule::Timeouts;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -69,6 +71,8 @@ pub struct AttemptDriver {
     pub history: Arc<AttemptHistory>,
     /// The attempts that have failed after their manifest since the last one that succeeded.
     failure_count: Mutex<u32>,
+    /// How often failures under overload have doubled the timeouts.
+    doubling_count: Mutex<u32>,
     /// The time before which this server starts no attempt by itself.
     pause_end: Mutex<Option<Instant>>,
 }
@@ -88,6 +92,7 @@ impl AttemptDriver {
             evidence,
             history,
             failure_count: Mutex::default(),
+            doubling_count: Mutex::default(),
             pause_end: Mutex::default(),
         }
     }
@@ -114,6 +119,8 @@ pub struct Attempt<'a> {
     driver: &'a AttemptDriver,
     /// The ledger's state when the attempt started.
     pub state: &'a LedgerState,
+    /// They are longer than those of `context` if the mesh was overloaded when the attempt started.
+    pub timeouts: Timeouts,
     /// The fewest participants.
     quorum: usize,
     /// The report that this server has sent to the leader.
@@ -148,6 +155,7 @@ impl<'a> Attempt<'a> {
             context: &driver.context,
             driver,
             state,
+            timeouts: driver.select_timeouts(),
             quorum,
             own_report: OnceLock::new(),
             transfer_millis: OnceLock::new(),
@@ -158,6 +166,7 @@ impl<'a> Attempt<'a> {
     /// Announces the attempt, and runs `work` once a quorum has entered. It returns early if the other servers move on,
     /// or if the next deadline passes without a quorum.
     pub async fn run_work<T>(&self, work: impl Future<Output = Result<T, AttemptError>>) -> Result<T, AttemptError> {
+        let start = Instant::now();
         let run = async {
             self.synchronize_servers().await?;
             // The leader's count of failures can differ, so any retry may be robust.
@@ -166,7 +175,7 @@ impl<'a> Attempt<'a> {
             tokio::select! {
                 biased;
                 result = work => result,
-                () = self.wait_for_deadline(factor * self.context.timeouts.attempt) => Err(AttemptError::Timeout("the attempt")),
+                () = self.wait_for_deadline(factor * self.timeouts.attempt) => Err(AttemptError::Timeout("the attempt")),
             }
         };
         let result = tokio::select! {
@@ -187,6 +196,9 @@ impl<'a> Attempt<'a> {
             *failure_count = 0;
         } else if self.trace.lock().leader.is_some() {
             *failure_count = failure_count.saturating_add(1);
+        }
+        if self.trace.lock().leader.is_some() {
+            self.driver.adapt_timeouts(start.elapsed(), result.is_err());
         }
         if let Err(AttemptError::Computation(error)) = &result {
             self.driver.history.record_failure(self.context.get_round(), error);

@@ -17,6 +17,8 @@ use super::{Attempt, Manifest};
 /// After a session of this many rounds, its pipeline pauses for half as long. The next one would otherwise fill the links at once, and
 /// delay rows, mailboxes and polls until its end.
 const LONG_SESSION_ROUNDS: u32 = 4;
+/// The same if polls starve under overload, whatever the announced links are.
+const LONG_OVERLOADED_SESSION_ROUNDS: u32 = 2;
 const MIN_PAUSE_ROUNDS: u32 = 4;
 
 /// A session whose evidence and trace are recorded however it ends, also when the attempt is cancelled.
@@ -28,7 +30,7 @@ pub struct AttemptSession<'a> {
 impl Attempt<'_> {
     /// Starts the computation. Only servers with equal manifests can take part in the same one.
     pub fn start_session<Inputs: Serialize>(&self, manifest: &Manifest<Inputs>) -> AttemptSession<'_> {
-        let (state, Timeouts { tick, straggler, overdue, exchange, .. }) = (self.state, self.context.timeouts);
+        let (state, Timeouts { tick, straggler, overdue, exchange, .. }) = (self.state, self.timeouts);
         let links = self.driver.inbox.state.lock().collect_links(&manifest.participants);
         self.context.mesh.set_peer_rates(links.get_rates());
         self.context.progress.lock().light_servers = manifest.light_servers.clone();
@@ -89,7 +91,14 @@ impl Drop for AttemptSession<'_> {
         let round_duration = attempt.context.parameters.get_round_duration();
         // A suspended process has long waits too.
         let duration = attempt.get_transfer_time().min(trace.iter().map(|wait| wait.duration).sum());
-        if duration > LONG_SESSION_ROUNDS * round_duration {
+        let running_duration: Duration =
+            trace.iter().map(|wait| wait.duration.saturating_sub(wait.paused_duration)).sum();
+        let long_duration = [
+            (duration > LONG_SESSION_ROUNDS * round_duration).then_some(duration),
+            (running_duration > LONG_OVERLOADED_SESSION_ROUNDS * round_duration && attempt.driver.is_starving_polls())
+                .then_some(running_duration),
+        ];
+        if let Some(duration) = long_duration.into_iter().flatten().next() {
             *attempt.driver.pause_end.lock() =
                 Some(Instant::now() + (duration / 2).max(MIN_PAUSE_ROUNDS * round_duration));
         }

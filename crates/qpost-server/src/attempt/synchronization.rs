@@ -54,7 +54,7 @@ impl Attempt<'_> {
                 .difference(&find_arrived(state))
         };
         let factor = if self.expects_deviations() { ROBUST_TIMEOUT_FACTOR } else { 1 };
-        let (tick, straggler_timeout) = (self.context.timeouts.tick, factor * self.context.timeouts.straggler);
+        let (tick, straggler_timeout) = (self.timeouts.tick, factor * self.timeouts.straggler);
         let (mut missing, mut idle_tick_count) = (find_missing(&self.driver.inbox.state.lock()), 0);
         for tick_count in 1u32.. {
             _ = timeout(tick, self.wait_for_value(|state| find_missing(state).is_empty().then_some(()))).await;

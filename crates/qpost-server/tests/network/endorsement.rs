@@ -145,6 +145,22 @@ fn polls_are_answered_although_their_leader_withholds_its_endorsement() {
     assert!(rounds.is_empty(), "nobody read in rounds {rounds:?}");
 }
 
+/// A leader ignores three servers, so that exactly a quorum takes part, and withholds its endorsement.
+#[test]
+#[should_panic(expected = "nobody read in rounds")]
+fn polls_are_answered_although_one_leader_admits_only_a_quorum() {
+    let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
+    *cluster.servers[0].interceptor.lock() = Some(Box::new(PollMessageEraser(|_, step| step == "poll_endorsement")));
+    // Server 0 discards these messages on arrival.
+    for server in &cluster.servers[7..] {
+        let eraser = PollMessageEraser(|to, step| to.0 == 0 && matches!(step, "ready" | "manifest"));
+        *server.interceptor.lock() = Some(Box::new(eraser));
+    }
+    cluster.run_rounds(30);
+    let rounds = list_unanswered_rounds(&cluster, 3..30);
+    assert!(rounds.is_empty(), "nobody read in rounds {rounds:?}");
+}
+
 /// A wrong share may be the client's fault, so nobody is accused for it.
 #[test]
 fn server_with_wrong_input_shares_stops_causing_corrections() {
@@ -178,7 +194,6 @@ fn rounds_commit_and_polls_are_answered_while_messages_queue_for_the_processor()
 }
 
 #[test]
-#[should_panic(expected = "polls starve")]
 fn polls_are_answered_on_overloaded_servers() {
     let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
     for (message_millis, first_round) in [11, 12, 13, 14, 20, 30, 40].into_iter().zip((3..).step_by(8)) {

@@ -1,6 +1,9 @@
 //! Rounds resume after a stall, and deliver every submission that was saved during it.
 
+use std::time::Duration;
+
 use qpost_admin::ParameterChanges;
+use qpost_simulation::{HostId, ProcessingTime, Simulation};
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
@@ -85,6 +88,31 @@ fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
 #[test]
 fn servers_that_declare_too_little_exceed_it_and_deliver_sooner() {
     start_slow_network(3, 1_000_000_000).assert_all_read(25);
+}
+
+/// Queues a text after `limit_server` has overloaded every server, and fails unless it is read within `round_count`.
+fn assert_read_under_overload(client_count: usize, round_count: u32, limit_server: impl Fn(&mut Simulation, HostId)) {
+    let options = ClusterOptions { client_count, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(6, 10, ParameterChanges::default(), options);
+    cluster.servers.iter().for_each(|server| limit_server(&mut cluster.simulation, server.host));
+    cluster.run_rounds(5);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(round_count);
+}
+
+/// The messages of a round take each processor about 1.3 rounds.
+#[test]
+fn new_mail_is_read_after_a_sudden_overload_of_the_processors() {
+    let time = ProcessingTime { per_message: Duration::from_millis(40), ..Default::default() };
+    assert_read_under_overload(2, 40, |simulation, host| simulation.set_host_processing_time(host, time));
+}
+
+/// The servers send about 1.5 MB per round, which fills these links, and assume a hundred times their rate.
+#[test]
+fn new_mail_is_read_on_full_links_whose_rate_is_not_declared() {
+    assert_read_under_overload(12, 80, |simulation, host| {
+        simulation.set_host_bandwidth(host, 1_200_000.try_into().ok());
+    });
 }
 
 /// A server's shares of the replies to 12 clients take over two rounds at 100 kbit/s, and clients wait for no later reply.

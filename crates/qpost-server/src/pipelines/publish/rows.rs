@@ -179,7 +179,8 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
     let (context, threshold, store) = (&publisher.context, state.threshold, publisher.dropbox.open_code(code));
     let (first_row, quorum) = (state.rows.end - layout.get_row_count(), get_dealer_quorum(threshold, layout.degree));
     let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), 0);
-    let mut request_time = Instant::now() + context.timeouts.message;
+    let mut request_interval = context.mesh.get_timeout_factor() * context.timeouts.message;
+    let mut request_time = Instant::now() + request_interval;
     let mut traffic_sample = TrafficSample::new(&context.traffic);
     while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
         publisher.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
@@ -201,7 +202,12 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
         } else if timeout_at(request_time, publisher.row_inbox.shares_added.notified()).await.is_err()
             || Instant::now() >= request_time
         {
-            (request_time, required_count) = (Instant::now() + context.timeouts.message, 0);
+            // Under overload, the earlier requests and their answers are still queued.
+            request_interval = match context.mesh.is_overloaded() {
+                true => (2 * request_interval).min(context.timeouts.attempt),
+                false => context.timeouts.message,
+            };
+            (request_time, required_count) = (Instant::now() + request_interval, 0);
             if traffic_sample
                 .has_exceeded_rate(&context.traffic, SATURATED_UTILIZATION * context.link_bytes_per_second as f64)
             {

@@ -41,7 +41,7 @@ async fn announce_result(
     rounds.context.report_phase(attempt.id.round, Phase::Seal);
     rounds.results.save_shares(&action, shares).await?;
     rounds.publisher.wake_row_sender();
-    if timeout(attempt.extend_timeout(rounds.context.timeouts.step), wait_for_rows(&rounds.publisher, attempt.state))
+    if timeout(attempt.extend_timeout(attempt.timeouts.step), wait_for_rows(&rounds.publisher, attempt.state))
         .await
         .is_ok()
     {
@@ -60,7 +60,7 @@ async fn run_until_commit(rounds: &Rounds, attempt: &Attempt<'_>, view: &LedgerV
         };
         announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {
-            sleep(attempt.extend_timeout(rounds.context.timeouts.announcement)).await;
+            sleep(attempt.extend_timeout(attempt.timeouts.announcement)).await;
             // With enough holders only consensus is left, and a new attempt would not help it.
             if rounds.context.ledger.has_ready_action() {
                 std::future::pending::<()>().await;

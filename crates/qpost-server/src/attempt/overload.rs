@@ -1,0 +1,60 @@
+//! The timeouts of attempts while messages queue for the servers' links or processors.
+//!
+//! An expired timeout adds dealers, votes and a retry to the same queues. Longer timeouts let the work finish late instead.
+
+use std::time::Duration;
+
+use qpost_protocol::Round;
+use qpost_protocol::schedule::Timeouts;
+
+use super::AttemptDriver;
+use crate::transport::Topic;
+
+/// How often failures can double the timeouts.
+const MAX_DOUBLING_COUNT: u32 = 2;
+/// Polls starve if the latest answered ones precede the current round by more. A lower value delays commits needlessly.
+const MAX_POLL_LAG_ROUNDS: Round = 6;
+
+impl AttemptDriver {
+    /// Returns the timeouts of an attempt that starts now.
+    pub(super) fn select_timeouts(&self) -> Timeouts {
+        let timeouts = self.context.timeouts;
+        if !self.context.mesh.is_overloaded() {
+            return timeouts;
+        }
+        let factor = self.context.mesh.get_timeout_factor() << *self.doubling_count.lock();
+        Timeouts {
+            straggler: factor * timeouts.straggler,
+            overdue: factor * timeouts.overdue,
+            pieces: factor * timeouts.pieces,
+            step: factor * timeouts.step,
+            leader: factor * timeouts.leader,
+            exchange: factor * timeouts.exchange,
+            announcement: factor * timeouts.announcement,
+            // Clients do not wait for later replies.
+            attempt: if self.topic == Topic::Poll { timeouts.attempt } else { factor / 2 * timeouts.attempt },
+            ..timeouts
+        }
+    }
+
+    /// Adapts the timeouts after an attempt that had a manifest and lasted `duration`.
+    pub(super) fn adapt_timeouts(&self, duration: Duration, has_failed: bool) {
+        let count = &mut *self.doubling_count.lock();
+        if !has_failed && duration < self.context.parameters.get_round_duration() {
+            *count = 0;
+        } else if has_failed && self.is_competing_with_polls() {
+            *count = (*count + 1).min(MAX_DOUBLING_COUNT);
+        }
+    }
+
+    /// Returns whether this pipeline competes with the polls for an overloaded mesh. Unlike them, it can finish later.
+    fn is_competing_with_polls(&self) -> bool {
+        self.topic != Topic::Poll && self.context.mesh.is_overloaded()
+    }
+
+    /// Returns whether this pipeline competes with the polls, and this server has answered none of the latest rounds in time.
+    pub(super) fn is_starving_polls(&self) -> bool {
+        let answered_round = self.history.answered_poll_round.lock().unwrap_or(0);
+        self.is_competing_with_polls() && self.context.get_round().saturating_sub(answered_round) > MAX_POLL_LAG_ROUNDS
+    }
+}
