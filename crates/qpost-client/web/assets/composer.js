@@ -18,14 +18,15 @@ const PART_BYTES = 4096;
 const MAX_TEXT_BYTES = 65536;
 
 const form = getTypedElement("composer", HTMLFormElement);
-const editor = getTypedElement("text", HTMLTextAreaElement);
 const sendButton = getTypedElement("send", HTMLButtonElement);
 
+let editor = getTypedElement("text", HTMLTextAreaElement);
 /** @type {number | undefined} */
 let recipientId;
 let isSending = false;
 /** @type {Promise<unknown>} */
 let pendingSends = Promise.resolve();
+let sendResult = Promise.resolve(true);
 let isRecipientAllowed = true;
 
 const listFurtherRecipients = () => (recipientId === undefined ? [] : getCurrentDraft(recipientId).also_to);
@@ -41,8 +42,21 @@ export async function refreshDraft(id) {
 export function showDraft(id) {
   recipientId = id;
   setText("send-error", "");
+  replaceEditor(getCurrentDraft(id).text);
   setRecipientAllowed(true);
   resizeEditor();
+}
+
+/**
+ * Shows `text` in a new element. The undo history of the old one can hold sent, deleted or another contact's text.
+ * @param {string} text
+ */
+function replaceEditor(text) {
+  const [oldEditor, hasFocus] = [editor, document.activeElement === editor];
+  editor = /** @type {HTMLTextAreaElement} */ (oldEditor.cloneNode());
+  editor.value = text;
+  oldEditor.replaceWith(editor);
+  if (hasFocus) editor.focus({ preventScroll: true });
 }
 
 /** @param {boolean} isAllowed If it is false, nothing is sent, and the editor stays only while it has a text. */
@@ -56,7 +70,7 @@ function updateEditor() {
   const { text, also_to: furtherIds } = getCurrentDraft(recipientId);
   form.hidden = !isRecipientAllowed && !text;
   if (editor.value !== text) {
-    editor.value = text;
+    replaceEditor(text);
     resizeEditor();
   }
   renderFurtherRecipients(furtherIds);
@@ -107,6 +121,9 @@ async function sendDraft() {
 /** Resolves once the page shows the result of every earlier click on Send. */
 export const waitForSends = () => pendingSends;
 
+/** Resolves to false if a send is in progress and fails. The conversation must then stay open, to show the error. */
+export const canLeaveConversation = async () => !isSending || sendResult;
+
 /** @param {() => Promise<void>} onQueued */
 export function listenToComposer(onQueued) {
   listenToDrafts(updateEditor);
@@ -116,18 +133,21 @@ export function listenToComposer(onQueued) {
     changeDraft(recipientId, { also_to: isRecipient ? [...otherIds, id] : otherIds });
     updateEditor();
   });
-  editor.addEventListener("input", () => {
+  form.addEventListener("input", (event) => {
+    if (event.target !== editor) return;
     if (recipientId !== undefined) changeDraft(recipientId, { text: editor.value });
     setText("send-error", "");
     updateEditor();
     resizeEditor();
   });
-  editor.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
+  form.addEventListener("keydown", (event) => {
+    if (event.target === editor && event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
   });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const send = sendDraft().then((isQueued) => (isQueued ? onQueued() : undefined));
+    if (isSending) return;
+    sendResult = sendDraft();
+    const send = sendResult.then((isQueued) => (isQueued ? onQueued() : undefined));
     pendingSends = pendingSends.then(() => send);
   });
 }

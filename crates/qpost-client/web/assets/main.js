@@ -1,7 +1,14 @@
 // The session, the refresh loop and the user's actions.
 
 import * as api from "./api.js";
-import { listenToComposer, refreshDraft, renderEstimate, showDraft, waitForSends } from "./composer.js";
+import {
+  canLeaveConversation,
+  listenToComposer,
+  refreshDraft,
+  renderEstimate,
+  showDraft,
+  waitForSends,
+} from "./composer.js";
 import { compareFingerprints } from "./contact.js";
 import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText, showDialog } from "./dom.js";
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
@@ -65,6 +72,10 @@ function queueAction(action) {
 function reportError(error) {
   if (session.hasToken()) renderFailure(error instanceof Error ? error.message : String(error));
   else if (error instanceof session.ApiError) showSignedOut("This tab's session has ended.");
+  else if (error instanceof session.ProofError)
+    showSignedOut(
+      "This tab's session has ended if you changed the passphrase or restored a backup. Otherwise another program has the client's port.",
+    );
   else
     showSignedOut(
       "The client has stopped. Once it runs again, it sends queued messages, and this page reconnects.",
@@ -202,12 +213,14 @@ async function openThread(id, matchPosition) {
 async function selectThread(id, matchPosition) {
   pendingSelectionCount++;
   getElement("thread").inert = true;
-  await queueAction(() => openThread(id, matchPosition));
+  const canLeave = canLeaveConversation();
+  await queueAction(async () => (await canLeave) && openThread(id, matchPosition));
   getElement("thread").inert = --pendingSelectionCount > 0;
 }
 
 /** @param {api.Contact} contact */
 async function closeThread({ id }) {
+  if (!(await canLeaveConversation())) return;
   await queueAction(() => showThread(undefined));
   focusEntry(id);
 }

@@ -23,6 +23,9 @@ export class ApiError extends Error {
 /** The daemon is not listening, or the tab has no valid token. */
 export class ConnectionError extends Error {}
 
+/** The program on the port lacks the session's key: it is not the daemon, or the daemon's storage key has changed. */
+export class ProofError extends Error {}
+
 /**
  * @param {string} method
  * @param {string} route
@@ -86,7 +89,7 @@ export async function resumeSession() {
   const pad = new Uint8Array(await crypto.subtle.deriveBits(algorithm, secret, 8 * response.ciphertext.length));
   const plaintext = pad.map((byte, index) => byte ^ (response.ciphertext[index] ?? 0));
   if (plaintext.length <= PROOF_BYTES || plaintext.subarray(0, PROOF_BYTES).some((byte) => byte !== 0)) {
-    throw new ConnectionError("another program listens on the client's port");
+    throw new ProofError("the program on the client's port does not know the session's key");
   }
   sessionStorage.setItem(TOKEN_KEY, new TextDecoder().decode(plaintext.subarray(PROOF_BYTES)));
 }

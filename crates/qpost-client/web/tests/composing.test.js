@@ -268,4 +268,49 @@ test("a deletion includes the text whose sending a suspended client has delayed"
   assert.deepEqual(await listRecipients("Regretted"), []);
 });
 
+test("a refusal stays visible although the user has selected another conversation meanwhile", async () => {
+  const page = await openConversation("Ben");
+  await writeDraft(page, "Refused");
+  /** @type {Promise<import("playwright-core").Route>} */
+  const delayedSend = new Promise((resolve) => page.route(/messages$/, resolve));
+  await getButton(page, "Send").click();
+  const route = await delayedSend;
+  await getButton(page, /^Cem/).click();
+  await route.fulfill({ status: 400, json: { error: "the contact is revoked" } });
+  await waitForRefresh(page);
+  assert.equal(await page.locator("#send-error").textContent(), "Not sent: the contact is revoked.");
+  assert.equal(await getEditor(page).inputValue(), "Refused");
+  await selectContact(page, "Cem");
+});
+
+test("undo restores no text of another or a deleted conversation", async () => {
+  const page = await openConversation("Ana");
+  await getEditor(page).pressSequentially("Source");
+  await page.keyboard.press("Control+a");
+  await page.keyboard.press("Backspace");
+  await getButton(page, "Delete conversation").click();
+  await getButton(page, "Delete").click();
+  await page.locator("#no-conversation").waitFor();
+  await selectContact(page, "Cem");
+  await getEditor(page).clear();
+  await getEditor(page).pressSequentially("Hello");
+  const texts = [];
+  for (const key of [...Array(12).fill("Control+z"), ...Array(12).fill("Control+Shift+z")]) {
+    await page.keyboard.press(key);
+    texts.push(await getEditor(page).inputValue());
+  }
+  assert.ok(texts.includes("") && texts.at(-1) === "Hello", `undo and redo gave ${texts}`);
+  assert.ok(!texts.some((text) => text.includes("S")), `undo restored another conversation's text: ${texts}`);
+});
+
+test("a page says that a passphrase change has ended its session", async () => {
+  const page = await openConversation("Ben");
+  await network.runQpost("client passphrase --dir kiona --remove");
+  daemon.kill("SIGKILL");
+  await page.getByText("this page reconnects").waitFor();
+  daemon = network.startProcess("client run --dir kiona");
+  await page.getByText("This tab's session has ended").waitFor();
+  assert.ok(await page.locator("#link-help").isVisible());
+});
+
 test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);
