@@ -31,6 +31,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An empty file that exists from the start of a run with a proxy until the store has that proxy.
 const PENDING_PROXY_FILE: &str = "pending-proxy";
+const TEMPORARY_API_FILE: &str = "api.tmp";
 
 /// The settings of [`run_daemon`].
 #[derive(Default)]
@@ -89,6 +90,7 @@ pub async fn run_daemon(
         if socks5_address.is_some() || removes_proxy {
             client.set_proxy_address(socks5_address.clone()).await?;
         }
+        allocate_api_file(directory)?;
         Ok((store_lock, client))
     };
     let Some((_store_lock, client)) = retry_while_disk_is_full(prepare_client, &mut shutdown).await? else {
@@ -197,6 +199,16 @@ async fn bind_listener(directory: &Path, port: u16) -> io::Result<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await
 }
 
+/// Allocates the block that [`publish_endpoint`] needs, unless the file of a previous run has one. Without an endpoint,
+/// commands can use neither the daemon nor the store that it locks.
+fn allocate_api_file(directory: &Path) -> io::Result<()> {
+    if std::fs::metadata(directory.join(API_FILE)).is_ok_and(|metadata| metadata.len() > 0) {
+        return Ok(());
+    }
+    let path = directory.join(TEMPORARY_API_FILE);
+    open_private_file(&path)?.write_all(b" ").map_err(|error| add_path(error, &path))
+}
+
 /// Writes [`API_FILE`], and returns it locked. The lock ends with the process, so that no
 /// command sends the token or a text to a port that another program has taken since.
 fn publish_endpoint(directory: &Path, endpoint: &ApiEndpoint) -> io::Result<File> {
@@ -210,7 +222,7 @@ fn publish_endpoint(directory: &Path, endpoint: &ApiEndpoint) -> io::Result<File
         file.set_len(content.len() as u64)?;
         file.lock().map(|()| file)
     };
-    let temporary_path = path.with_extension("tmp");
+    let temporary_path = directory.join(TEMPORARY_API_FILE);
     write_and_lock(&temporary_path)
         .and_then(|file| std::fs::rename(&temporary_path, &path).map(|()| file))
         // Overwriting the file of the previous run needs no free space.

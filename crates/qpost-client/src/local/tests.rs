@@ -309,3 +309,21 @@ fn store_is_readable_while_the_daemon_waits_for_space_to_store_its_proxy() {
     runtime.block_on(run_daemon(directory.path(), options, read_inbox)).unwrap();
     assert!(result.unwrap().unwrap().is_empty());
 }
+
+#[test]
+fn store_is_readable_while_a_first_start_waits_for_space_to_publish_its_endpoint() {
+    let directory = create_directory();
+    let client = LocalClient::new(directory.path());
+    client.get_status().unwrap();
+    for name in [API_FILE, "api.tmp"] {
+        std::os::unix::fs::symlink("/dev/full", directory.path().join(name)).unwrap();
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut result = None;
+    let read_inbox = async { result = Some(tokio::task::spawn_blocking(move || client.list_inbox(0)).await.unwrap()) };
+    // With port 0, the daemon would read the endless file for the port of the previous run.
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let options = DaemonOptions { port, ..DaemonOptions::default() };
+    runtime.block_on(run_daemon(directory.path(), options, read_inbox)).unwrap();
+    assert!(result.unwrap().unwrap().is_empty());
+}
