@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 use crate::Passphrase;
 use crate::client::Context;
 use crate::error::{ClientError, Result};
-use crate::identity::{Identity, RESTORE_MARKER_FILE, read_protected_identity, refuse_existing_client};
+use crate::identity::{IDENTITY_FILE, Identity, RESTORE_MARKER_FILE, read_protected_identity, refuse_existing_client};
 use crate::key_ring::KeyRing;
 use crate::passphrase::Protected;
 use crate::public_files::{PUBLIC_FILES, export_public_files};
@@ -45,7 +45,15 @@ pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
     let (key, plaintext) = (derive_backup_key(&context.identity), Zeroizing::new(encode(&content)));
     drop(content);
     let ciphertext = key.encrypt_bytes(&[], &plaintext, &mut environment.entropy.create_rng());
-    Ok(encode_record(BACKUP_VERSION, &Backup { identity: read_protected_identity(environment)?, ciphertext }))
+    let identity = read_protected_identity(environment)?;
+    if !context.identity.is_current_file(&identity) {
+        let message = format!(
+            "{IDENTITY_FILE} was replaced while the client was running, and may lack the backup's key; \
+             run `qpost client passphrase`, and then repeat the backup before you stop the client"
+        );
+        return Err(std::io::Error::other(message).into());
+    }
+    Ok(encode_record(BACKUP_VERSION, &Backup { identity, ciphertext }))
 }
 
 /// Creates a client from the output of [`crate::Client::create_backup`], under the same passphrase and

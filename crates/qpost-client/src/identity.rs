@@ -51,7 +51,7 @@ pub struct Identity {
     /// The further mailboxes. They are encoded after the other fields.
     #[serde(skip)]
     extra_admissions: Vec<ClientAdmission>,
-    /// Identifies the content that this process has read or written.
+    /// Identifies the content that this process has read or written, which has the newest storage key.
     #[serde(skip)]
     file_digest: Mutex<Digest>,
 }
@@ -101,18 +101,28 @@ impl Identity {
 
     /// Fails if another process has rewritten the file, because the store may then be under a key that `self` lacks.
     pub(crate) fn refuse_changed_file(&self, environment: &Environment) -> Result<()> {
-        if read_protected_identity(environment).is_ok_and(|file| compute_file_digest(&file) != *self.file_digest.lock())
-        {
+        if read_protected_identity(environment).is_ok_and(|file| !self.is_current_file(&file)) {
             let message = format!("{IDENTITY_FILE} has changed meanwhile, as by a new passphrase; repeat the command");
             return Err(io::Error::other(message).into());
         }
         Ok(())
     }
 
+    /// Returns whether `file` is known to have the newest storage key.
+    pub(crate) fn is_current_file(&self, file: &Protected) -> bool {
+        compute_file_digest(file) == *self.file_digest.lock()
+    }
+
     /// Adopts the storage keys that another process has added to the file, which `key` decrypts.
     pub(crate) fn load_added_keys(&self, environment: &Environment, key: Option<Secret>) -> Result<()> {
-        let stored = Self::decode_plaintext(&read_protected_identity(environment)?.decrypt_with_key(key)?)?;
+        let file = read_protected_identity(environment)?;
+        let file_digest = compute_file_digest(&file);
+        let stored = Self::decode_plaintext(&file.decrypt_with_key(key)?)?;
         self.storage_key.add_keys(stored.storage_key.list_added_keys());
+        if stored.storage_key.derive_newest_key().expose_bytes() == self.storage_key.derive_newest_key().expose_bytes()
+        {
+            *self.file_digest.lock() = file_digest;
+        }
         Ok(())
     }
 

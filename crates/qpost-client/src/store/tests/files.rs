@@ -153,3 +153,30 @@ fn store_without_its_identity_gets_no_new_one() {
     let result = crate::init_client(environment, &crate::testing::create_invitation(ClientId(1), "other".into()));
     assert!(matches!(result, Err(crate::ClientError::AlreadyInitialized)));
 }
+
+#[test]
+fn backup_is_refused_while_the_identity_file_lacks_the_newest_key() {
+    let (alice, _) = create_conversation();
+    let environment = &alice.client.context.environment;
+    let older_file = alice.disk.read_file(IDENTITY_FILE).unwrap().unwrap();
+    let change_passphrase_in_other_process = || {
+        let identity = Identity::unlock(environment, Passphrase::refuse_request).unwrap();
+        change_passphrase(environment, &identity, None).unwrap();
+        run_call(alice.client.reload_identity(None));
+    };
+    let assert_backup_restores = || {
+        let backup = run_call(alice.client.create_backup());
+        restore_backup(&create_environment(&MemoryDisk::new(), 7), &backup, Passphrase::refuse_request).unwrap();
+    };
+    change_passphrase_in_other_process();
+    assert_backup_restores();
+
+    alice.disk.replace_file(IDENTITY_FILE, &older_file).unwrap();
+    for _ in 0..2 {
+        let error = crate::backup::create_backup(&alice.client.context).err().expect("the backup is not restorable");
+        assert!(error.to_string().contains("qpost client passphrase"), "{error}");
+        run_call(alice.client.reload_identity(None));
+    }
+    change_passphrase_in_other_process();
+    assert_backup_restores();
+}
