@@ -40,9 +40,10 @@ export async function refreshDraft(id) {
 
 /** @param {number} id */
 export function showDraft(id) {
+  const { text } = getCurrentDraft(id);
+  if (id !== recipientId || !text) setText("send-error", "");
   recipientId = id;
-  setText("send-error", "");
-  replaceEditor(getCurrentDraft(id).text);
+  replaceEditor(text);
   setRecipientAllowed(true);
   resizeEditor();
 }

@@ -278,6 +278,7 @@ test("a refusal stays visible although the user has selected another conversatio
   await getButton(page, /^Cem/).click();
   await route.fulfill({ status: 400, json: { error: "the contact is revoked" } });
   await waitForRefresh(page);
+  await selectContact(page, "Ben");
   assert.equal(await page.locator("#send-error").textContent(), "Not sent: the contact is revoked.");
   assert.equal(await getEditor(page).inputValue(), "Refused");
   await selectContact(page, "Cem");
