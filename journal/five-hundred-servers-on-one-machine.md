@@ -12,7 +12,13 @@ No such run with 20% down has passed the checker yet.
 - The run was stopped in round 20 to free the machine, with 2,935 of 3,124 messages read. Of the others, 188 were for 15 recipients that were
   reading a backlog, and one was still being sent. No message was read twice or out of order.
 
-Memory and tmpfs together took about 80 GB. The next attempt needs an otherwise idle machine for about an hour.
+**Attempt at 40582b1.** The same workload with rounds of 80 s, on 23 cores with priority.
+
+- Rounds 0 to 9, of which 8 had 20% down, committed 14 to 20 s after their deadlines. The commit after the return took 58 s.
+- The machine then ran out of memory, and nothing more was committed. The run was stopped in round 16, with 1,541 of 3,124 messages read.
+- It needed over 115 GB: 159 MB for each server that had run throughout, 11 GB for the clients, and 37 GB of tmpfs. Compilers took the rest.
+
+The next attempt needs an otherwise idle machine for about an hour, with swap space or a smaller dropbox.
 
 ## The slow round after the return
 
