@@ -21,11 +21,24 @@ every contact to a session that the original lacks, so it was undone
 (`trial_run_of_a_backup_leaves_the_sessions_of_the_original_usable`). The original would have to detect the copy's earlier
 submissions, and start sessions again.
 
-## A deleted message: open
+## A deleted message
 
-A sender that has deleted a delivered message cannot resend it, so it is lost if a restart discards its row, it expires unread, or a
-restored recipient cannot decrypt it. The sender's next message shows the gap. `deleted_message_is_resent_after_a_restart_discards_its_row` is expected to fail.
+**How it showed.** A sender that had deleted a delivered message could not resend it. It was lost if a restart discarded its row, it expired
+unread, or a restored recipient could not decrypt it. A model showed the last case on processes.
 
-No fix was built. The device may not keep the text, nor a ratchet message of a first chain, which its own keys decrypt. It may not publish
-the same envelope twice. What remains is to seal a spare envelope at the deletion. That sends a text after its user has deleted it, and
-the API promises that it does not.
+**Cause.** The device may not keep the text, nor a ratchet message of a first chain, which its own keys decrypt. It may not publish the same
+envelope twice.
+
+**Fix.** A deletion encrypts each saved message without a receipt from an ephemeral key to the recipient's message key, and keeps that. The
+device cannot decrypt it. It is resent inside ordinary ratchet messages, so the recorded cells keep their forward secrecy, and it follows a
+change of session. Its fragments are those of the text, so they complete a partly fetched message. A full one fits its cell with the ephemeral
+key in place of the receipts. An unsaved message is still never sent after its deletion.
+
+**Tests.** `deleted_message_is_resent_after_a_restart_discards_its_row`, which was expected to fail, and `store::tests::sealed_texts`.
+`refused_mailbox_does_not_delay_the_message_after_a_lost_one` asserted that a deleted, saved message is lost, and now asserts that it
+follows its successor.
+
+**Cost.** Whoever unlocks the sender's device and also has the recipient's key reads such a message until it is erased: at its receipt, after
+three retention periods, or when the contact is blocked or revoked. A silent contact gets two resends after a deletion, where it got none.
+No later message waits for a deleted one, so it can be reported as missing and then shown late. Its resend does not count toward "safe to go
+offline". A sender that is restored from a backup has no such copies.

@@ -165,11 +165,12 @@ impl Client {
     }
 
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
-    /// None of them is sent again, but those that are saved still arrive.
+    /// Those that are saved still arrive: until its receipt, each is kept in a form that only `peer` can decrypt.
     pub async fn delete_conversation(&self, peer: ClientId, end_position: u64) -> Result<u64> {
         let delete_messages = move |context: &Context| {
             Contacts::open(context)?.get_contact(peer)?;
             context.update_with_withdrawal(peer, |records| {
+                records.seal_unconfirmed_messages(&context.identity, peer, end_position)?;
                 let message_count = records.delete_conversation(context.identity.get_id(), peer, end_position)?;
                 records.remove_unused_draft_recipients(peer).map(|()| message_count)
             })

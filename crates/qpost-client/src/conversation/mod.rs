@@ -9,6 +9,7 @@ mod outgoing;
 mod ratchet;
 mod receiving_chain;
 mod resend_timeouts;
+mod sealed_text;
 #[cfg(test)]
 mod tests;
 
@@ -21,11 +22,12 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub use incoming::{Arrival, Incoming, Step, Watermark, deserialize_appended_field};
-pub use outgoing::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Outgoing, Progress, Transition};
+pub use outgoing::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Outgoing, Progress, SealedMessages, Transition};
 #[cfg(test)]
 pub use ratchet::SendOrder;
 pub use ratchet::{Frame, Ratchet, RatchetMessage, SessionId, push_bounded};
 pub use resend_timeouts::ResendTimeouts;
+pub use sealed_text::SealedText;
 
 /// Identifies a message within one direction of a pair. The low half is random. The high half is the Unix time in
 /// seconds, raised where necessary so that identifiers increase along a chain whatever the clock does.
@@ -120,16 +122,18 @@ impl Payload {
     }
 
     pub fn list_fragment_indices(&self) -> Vec<FragmentIndex> {
-        self.fragments.iter().map(|fragment| (fragment.header.sequence, fragment.index)).collect()
+        self.fragments.iter().map(|fragment| (fragment.header.sequence, fragment.get_index())).collect()
     }
 
     fn is_well_formed(&self) -> bool {
-        let byte_count: usize =
-            self.fragments.iter().map(|fragment| fragment.bytes.len() + FRAGMENT_OVERHEAD_BYTES).sum();
-        byte_count <= CELL_CAPACITY_BYTES
-            && self.fragments.iter().all(|Fragment { header, index, bytes }| match header.fragment_count {
-                TOMBSTONE_FRAGMENT_COUNT | FLOOR_UPDATE_FRAGMENT_COUNT => *index == 0 && bytes.is_empty(),
-                count => *index < count && usize::from(count) <= MAX_FRAGMENTS,
+        let byte_count: Option<usize> =
+            self.fragments.iter().map(|fragment| Some(fragment.get_text_length()? + FRAGMENT_OVERHEAD_BYTES)).sum();
+        byte_count.is_some_and(|byte_count| byte_count <= CELL_CAPACITY_BYTES)
+            && self.fragments.iter().all(|fragment| match fragment.header.fragment_count {
+                TOMBSTONE_FRAGMENT_COUNT | FLOOR_UPDATE_FRAGMENT_COUNT => {
+                    fragment.index == 0 && fragment.bytes.is_empty()
+                }
+                count => fragment.get_index() < count && usize::from(count) <= MAX_FRAGMENTS,
             })
     }
 }
@@ -139,6 +143,8 @@ impl Payload {
 pub struct Conversation {
     pub outgoing: Outgoing,
     pub incoming: Incoming,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub sealed: SealedMessages,
 }
 
 impl Conversation {
@@ -154,9 +160,25 @@ impl Conversation {
         Ok(Payload { round, floor: self.outgoing.get_floor(), receipts, fragments })
     }
 
+    /// Like [`Self::take_payload`], for the sealed messages. The receipts stay due if they do not fit.
+    pub fn take_sealed_payload<E>(
+        &mut self,
+        round: Round,
+        read_text: impl Fn(u64) -> Result<Option<SealedText>, E>,
+    ) -> Result<Payload, E> {
+        let fragments = self.sealed.take_fragments(round, read_text)?;
+        let byte_count: usize = fragments.iter().map(|fragment| fragment.bytes.len() + FRAGMENT_OVERHEAD_BYTES).sum();
+        let receipts = match byte_count <= CELL_CAPACITY_BYTES {
+            true => self.incoming.take_receipts(round, fragments.is_empty()),
+            false => [None; 2],
+        };
+        Ok(Payload { round, floor: self.outgoing.get_floor(), receipts, fragments })
+    }
+
     /// Queues every message without a receipt again, and the receipts, because the peer could not decrypt a cell.
     pub fn resend_all(&mut self, round: Round) -> Vec<Transition> {
         self.incoming.repeat_receipts(round);
+        self.sealed.requeue_messages();
         self.outgoing.requeue_messages()
     }
 
@@ -166,6 +188,7 @@ impl Conversation {
         if (fragments.is_empty() || self.incoming.has_receipt()) && result == CellResult::Failed {
             self.incoming.repeat_receipts(round);
         }
+        fragments.iter().for_each(|&fragment| self.sealed.record_result(fragment, round, result));
         fragments.iter().flat_map(|&fragment| self.outgoing.record_result(fragment, round, result)).collect()
     }
 }

@@ -1,5 +1,7 @@
 //! The messages to one peer that have no receipt yet.
 
+mod sealed;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -12,6 +14,7 @@ use super::{
     Receipt, ResendTimeouts, TOMBSTONE_FRAGMENT_COUNT, count_fragments,
 };
 use crate::MessageState;
+pub use sealed::SealedMessages;
 
 /// The resends for lack of a receipt for which a silent recipient waits. Further ones back off exponentially.
 const MAX_RETENTION_RESENDS: u8 = 2;
@@ -386,23 +389,33 @@ impl Outgoing {
     pub fn apply_receipts(&mut self, receipts: impl IntoIterator<Item = Receipt>) -> Vec<Transition> {
         let mut covered = BTreeMap::new();
         for receipt in receipts {
-            let last = self.messages.values().find(|message| message.header.id == receipt.id);
-            let Some(last_sequence) = last.map(|message| message.header.sequence) else { continue };
+            let Some(last_sequence) = self.find_message(receipt.id).map(|message| message.header.sequence) else {
+                continue;
+            };
             covered.extend(
                 self.messages.extract_if(receipt.first_sequence.min(last_sequence)..=last_sequence, |_, _| true),
             );
         }
         let mut transitions =
             Vec::from_iter(covered.values().map(|message| message.create_transition(MessageState::Read)));
-        if let Some((&sequence, successor)) = covered.last_key_value() {
-            let is_skipped = |message: &&mut Message| {
-                message.get_stage() == Some(Stage::Delivered)
-                    && message.iter_rounds().max() <= successor.iter_rounds().max()
-            };
-            let earlier = self.messages.range_mut(..sequence).map(|(_, message)| message);
-            transitions.extend(earlier.filter(is_skipped).map(Message::requeue_all_fragments));
+        if let Some((_, successor)) = covered.last_key_value() {
+            transitions.extend(self.requeue_skipped_messages(successor));
         }
         transitions
+    }
+
+    fn find_message(&self, id: MessageId) -> Option<&Message> {
+        self.messages.values().find(|message| message.header.id == id)
+    }
+
+    /// Queues the delivered predecessors of the confirmed `successor` that were not submitted after it.
+    fn requeue_skipped_messages(&mut self, successor: &Message) -> Vec<Transition> {
+        let is_skipped = |message: &&mut Message| {
+            message.get_stage() == Some(Stage::Delivered)
+                && message.iter_rounds().max() <= successor.iter_rounds().max()
+        };
+        let earlier = self.messages.range_mut(..successor.header.sequence).map(|(_, message)| message);
+        earlier.filter(is_skipped).map(Message::requeue_all_fragments).collect()
     }
 
     /// Resends each completely submitted message whose timeout has ended in `round`.

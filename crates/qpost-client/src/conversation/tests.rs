@@ -114,7 +114,7 @@ proptest! {
                     // Three-byte characters cross the borders of fragments.
                     party.queue_message(&format!("{round}{}", "€".repeat(*length)));
                 }
-                let Conversation { outgoing, incoming } = &party.conversation;
+                let Conversation { outgoing, incoming, .. } = &party.conversation;
                 if outgoing.find_queued_message().is_none() && incoming.get_receipt_due_round().is_none_or(|due| due > round) {
                     continue;
                 }

@@ -139,6 +139,10 @@ impl Transaction<'_> {
         self.add_contact(contact)?;
         self.update_peer(contact.id, |_, peer| {
             function(&mut peer.state);
+            // An unblocking at any later time must not send a deleted text.
+            if peer.state.is_blocked {
+                peer.conversation.sealed = Default::default();
+            }
             Ok(())
         })?;
         Ok(())

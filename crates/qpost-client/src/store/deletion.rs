@@ -103,11 +103,12 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Erases the text key of `peer`, and keeps its remaining messages, fragments and draft under the next.
+    /// Erases the text key of `peer`, and keeps its remaining messages, fragments, sealed texts and draft under the next.
     pub(super) fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
-        let peer_key = u64::from(peer.0);
+        let (peer_key, ephemeral_keys) = (u64::from(peer.0), self.load_ephemeral_keys(peer)?);
         self.remove_sent_frames(peer, u64::MAX)?;
         self.rotate_key(peer, KeyKind::Text)?;
+        self.store_ephemeral_keys(peer, &ephemeral_keys)?;
         for fragment in self.list_erasable(FRAGMENTS, (peer_key, 0, 0)..=(peer_key, u64::MAX, u64::MAX))? {
             self.insert_text(FRAGMENTS, (peer_key, fragment.header.id, fragment.index.into()), peer, &fragment)?;
         }

@@ -9,6 +9,7 @@ use super::deletion::RESTORED_OUTBOX_END;
 use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
 use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, SENT_FRAMES};
+use super::sealed_texts::{EPHEMERAL_KEYS, SEALED_TEXTS};
 use super::timeline::MessageReference;
 use super::{
     COUNTERS, DUE_REQUESTS, INBOX, KEY_SLOTS, LAST_COMMIT_ID, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RECORD_VERSION,
@@ -26,6 +27,8 @@ const OMITTED_TABLES: &[u8] = &[
     SLOT_COUNT.0,
     LAST_COMMIT_ID.0,
     SENT_FRAMES.0,
+    SEALED_TEXTS.0,
+    EPHEMERAL_KEYS.0,
     RATCHET_SNAPSHOTS.0,
 ];
 

@@ -18,6 +18,7 @@ mod receiving;
 mod request_file;
 mod reserve;
 mod row_ages;
+mod sealed_texts;
 mod sending;
 mod task_index;
 #[cfg(test)]

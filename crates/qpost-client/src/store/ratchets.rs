@@ -91,7 +91,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     }
 
     /// Returns a record that the client can do without, or `None` if its key is damaged.
-    fn get_unless_damaged<Value: DeserializeOwned>(
+    pub(super) fn get_unless_damaged<Value: DeserializeOwned>(
         &self,
         table: Table<Erasable<Value>>,
         key: Key,
@@ -255,7 +255,8 @@ impl Transaction<'_> {
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
             match self.decrypt_cell(&mut ratchet, &cell, pair_key)? {
                 Some(plaintext) => {
-                    if let Some((payload, is_answer)) = Payload::decode_plaintext(&plaintext) {
+                    if let Some((mut payload, is_answer)) = Payload::decode_plaintext(&plaintext) {
+                        payload.unseal_fragments(secret, sender);
                         self.record_payload(secret.get_id(), sender, &payload, is_answer, cell.arrival)?;
                     }
                 }

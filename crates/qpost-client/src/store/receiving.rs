@@ -148,7 +148,9 @@ impl Transaction<'_> {
             } else {
                 payload.receipts
             };
-            let transitions = conversation.outgoing.apply_receipts(receipts.into_iter().flatten());
+            let receipts = Vec::from_iter(receipts.into_iter().flatten());
+            conversation.sealed.apply_receipts(&receipts, &conversation.outgoing);
+            let transitions = conversation.outgoing.apply_receipts(receipts);
             records.apply_transitions(own_id, transitions)?;
             if is_answer {
                 state.has_answered = true;

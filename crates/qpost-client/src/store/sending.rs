@@ -13,7 +13,9 @@ use super::{
     SINGLE_KEY, Table, Transaction,
 };
 use crate::client::Context;
-use crate::conversation::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Frame, ResendTimeouts, Transition};
+use crate::conversation::{
+    CellResult, Conversation, ERASED_OUTBOX_ID, FragmentIndex, Frame, ResendTimeouts, Transition,
+};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
@@ -22,7 +24,7 @@ use crate::{Event, MessageState, OutboxRecord};
 
 /// By outbox identifier, for each message that was queued again or has timed out after it had been saved.
 pub(super) const REQUEUED_MESSAGES: Table<ResendRecord> = Table::new(75);
-/// The round of the latest scan for messages that are backing off. [`Task::CheckRetention`] omits them, because their
+/// The round of the latest scan for messages that are backing off or sealed. [`Task::CheckRetention`] omits them, because their
 /// peers would be due in every round.
 const BACKOFF_SCAN_ROUND: Table<Round> = Table::new(76);
 const BACKOFF_SCANS_PER_RETENTION: u64 = 16;
@@ -146,7 +148,12 @@ impl Transaction<'_> {
         let Some(id) = recipient else { return Ok(None) };
         self.update_peer(id, |records, peer| {
             let read_text = |id| records.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id));
-            let payload = peer.conversation.take_payload(round, read_text)?;
+            let payload = match peer.conversation.sealed.is_next(&peer.conversation.outgoing) {
+                true => {
+                    peer.conversation.take_sealed_payload(round, |id| records.find_sealed_text(&peer.contact, id))?
+                }
+                false => peer.conversation.take_payload(round, read_text)?,
+            };
             let submitted_payload =
                 SubmittedPayload { peer: id, fragments: payload.list_fragment_indices(), is_request: false };
             let fragments = [records.list_round_fragments(id, round)?, payload.list_fragment_indices()].concat();
@@ -164,7 +171,8 @@ impl Transaction<'_> {
     /// fragment and the round, so that of the earlier cell would count for the later one.
     fn would_repeat_fragment(&self, peer: &Peer, round: Round) -> Result<bool> {
         let fragments = self.list_round_fragments(peer.contact.id, round)?;
-        Ok(fragments.into_iter().any(|fragment| peer.conversation.outgoing.is_queued(fragment)))
+        let Conversation { outgoing, sealed, .. } = &peer.conversation;
+        Ok(fragments.into_iter().any(|fragment| outgoing.is_queued(fragment) || sealed.is_queued(fragment)))
     }
 
     /// Returns the peer with a queued fragment whose previous cell is the oldest, and moves it behind the others.
@@ -235,9 +243,12 @@ impl Transaction<'_> {
         }
         for (id, round) in held_peers {
             let timeouts = ResendTimeouts::derive_for_peer(&context.identity.seed, id, retention_rounds);
-            self.mark_overdue_messages(
-                self.get_peer(id)?.conversation.outgoing.list_overdue_messages(round, timeouts),
-            )?;
+            let outbox_ids = self.update_peer(id, |_, peer| {
+                // Whoever has a revoked device can decrypt the texts that are sealed for it.
+                peer.conversation.sealed = Default::default();
+                Ok(peer.conversation.outgoing.list_overdue_messages(round, timeouts))
+            })?;
+            self.mark_overdue_messages(outbox_ids.unwrap_or_default())?;
         }
         self.apply_peer_timeouts(&context.identity, ids, round, retention_rounds)
     }
@@ -257,9 +268,8 @@ impl Transaction<'_> {
         if round.abs_diff(self.get_single(BACKOFF_SCAN_ROUND)?) >= retention_rounds / BACKOFF_SCANS_PER_RETENTION {
             self.insert(BACKOFF_SCAN_ROUND, SINGLE_KEY, &round)?;
             for Peer { contact, conversation, .. } in self.list_values(PEERS, ALL_KEYS, usize::MAX)? {
-                ids.extend(
-                    (conversation.outgoing.is_backing_off() && !ids.contains(&contact.id)).then_some(contact.id),
-                );
+                let is_due = conversation.outgoing.is_backing_off() || conversation.sealed.has_messages();
+                ids.extend((is_due && !ids.contains(&contact.id)).then_some(contact.id));
             }
         }
         Ok(ids)
@@ -274,8 +284,10 @@ impl Transaction<'_> {
     ) -> Result<()> {
         for id in ids {
             let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
-            let transitions =
-                self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.apply_retention(round, timeouts)))?;
+            let transitions = self.update_peer(id, |_, peer| {
+                peer.conversation.sealed.apply_retention(round, timeouts);
+                Ok(peer.conversation.outgoing.apply_retention(round, timeouts))
+            })?;
             let transitions = transitions.unwrap_or_default();
             self.mark_overdue_messages(transitions.iter().map(|transition| transition.outbox_id))?;
             self.apply_transitions(identity.get_id(), transitions)?;
@@ -326,7 +338,7 @@ impl Transaction<'_> {
     /// rows of its cells.
     pub fn resend_delivered_messages(&mut self, context: &Context) -> Result<()> {
         for Peer { contact, conversation, .. } in self.list_values(PEERS, ALL_KEYS, usize::MAX)? {
-            if conversation.outgoing.has_messages() {
+            if conversation.outgoing.has_messages() || conversation.sealed.has_messages() {
                 self.insert(PENDING_RESENDS, (contact.id.0.into(), 0, 0), &contact.id)?;
             }
         }
@@ -336,8 +348,10 @@ impl Transaction<'_> {
     fn apply_pending_resends(&mut self, context: &Context) -> Result<()> {
         for id in self.remove_held_peers(context, self.list_values(PENDING_RESENDS, ALL_KEYS, usize::MAX)?)? {
             self.remove(PENDING_RESENDS, (id.0.into(), 0, 0))?;
-            let transitions =
-                self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.requeue_delivered_messages()))?;
+            let transitions = self.update_peer(id, |_, peer| {
+                peer.conversation.sealed.requeue_messages();
+                Ok(peer.conversation.outgoing.requeue_delivered_messages())
+            })?;
             self.apply_transitions(context.identity.get_id(), transitions.unwrap_or_default())?;
         }
         Ok(())

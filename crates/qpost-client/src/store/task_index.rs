@@ -74,9 +74,9 @@ impl Peer {
     }
 
     fn list_task_keys(&self, is_selected: impl Fn(Task) -> bool) -> Vec<Key> {
-        let Conversation { outgoing, incoming } = &self.conversation;
+        let Conversation { outgoing, incoming, sealed } = &self.conversation;
         let tasks = [
-            (Task::SendFragment, outgoing.find_queued_message()),
+            (Task::SendFragment, outgoing.find_queued_message().or(sealed.find_queued_message())),
             (Task::CheckRetention, outgoing.find_oldest_round()),
             (Task::CheckGaps, incoming.has_timeouts().then_some(0)),
             (Task::ResolveErasures, (outgoing.count_unresolved_erasures() > 0).then_some(0)),
@@ -139,6 +139,7 @@ impl Transaction<'_> {
             self.replace_tasks(id, old_keys, peer.list_task_keys(|task| peer.is_scheduled(task)))?;
             self.insert(PEERS, key, &peer)?;
             self.insert(PEER_STATES, key, &peer.state)?;
+            self.erase_sealed_texts(id, &old_conversation.sealed, &peer.conversation.sealed)?;
         }
         if peer.is_accepted() && !was_accepted {
             let mut owners = self.load_slot_owners()?;

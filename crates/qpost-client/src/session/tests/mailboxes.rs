@@ -81,7 +81,10 @@ fn assert_successor_of_lost_message_is_read(mut network: Network) {
     network.queue_message(0, 1, "next");
     network.run_rounds(8.0);
     let inbox = network.call_client(1, async |client| client.list_inbox(0).await).unwrap();
-    assert_eq!(Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))), [("next", 1)]);
+    assert_eq!(
+        Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))),
+        [("next", 1), ("lost", 0)]
+    );
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod outbox;
 mod ratchets;
 mod resends;
 mod scale;
+mod sealed_texts;
 
 use futures::executor::block_on;
 use qpost_protocol::codec::{decode, encode};
@@ -77,7 +78,10 @@ impl Party {
     }
 
     fn delete_conversation(&self, peer: &Party) {
-        self.update(|records| records.delete_conversation(self.contact.id, peer.contact.id, u64::MAX));
+        self.update(|records| {
+            records.seal_unconfirmed_messages(&self.client.context.identity, peer.contact.id, u64::MAX)?;
+            records.delete_conversation(self.contact.id, peer.contact.id, u64::MAX)
+        });
     }
 
     fn list_states(&self) -> Vec<MessageState> {

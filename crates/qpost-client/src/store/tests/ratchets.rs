@@ -354,7 +354,7 @@ fn unreadable_row_does_not_hold_the_cell_after_a_failed_one() {
     assert_eq!(bob.list_texts(), ["first", "second", "first", "second"]);
 }
 
-fn restore_from_backup(backup: &[u8], seed: u64) -> Party {
+pub(super) fn restore_from_backup(backup: &[u8], seed: u64) -> Party {
     let disk = MemoryDisk::new();
     crate::restore_backup(&create_environment(&disk, seed), backup, crate::Passphrase::refuse_request).unwrap();
     Party::open(disk, seed + 1)

@@ -30,10 +30,10 @@ fn gap_that_a_receipt_reveals_is_filled_at_once() {
 }
 
 /// So short that it has no jitter.
-const RETENTION_ROUNDS: u64 = 16;
+pub(super) const RETENTION_ROUNDS: u64 = 16;
 
 /// Runs the timeouts of `sender` in each of `rounds`, and returns the cells that it delivers.
-fn run_timeouts(sender: &Party, rounds: std::ops::Range<Round>) -> Vec<Cell> {
+pub(super) fn run_timeouts(sender: &Party, rounds: std::ops::Range<Round>) -> Vec<Cell> {
     let run_round = |round| {
         sender.update(|records| records.apply_timeouts(&sender.client.context, round, RETENTION_ROUNDS));
         sender.submit_cell(round, CellResult::Delivered)
@@ -94,7 +94,6 @@ fn resend_after_a_restart_follows_the_unblocking_of_its_recipient() {
 }
 
 #[test]
-#[should_panic(expected = "the delivered message is lost")]
 fn deleted_message_is_resent_after_a_restart_discards_its_row() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);

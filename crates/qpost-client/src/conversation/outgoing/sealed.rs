@@ -1,0 +1,109 @@
+//! The saved messages that the user has deleted before their receipt. Each is resent as a [`SealedText`].
+//!
+//! They do not hold the floor, so no later message waits for them.
+
+use qpost_protocol::Round;
+use serde::{Deserialize, Serialize};
+
+use super::{CellResult, FragmentIndex, Message, Outgoing, Stage, get_fragment_range};
+use crate::conversation::sealed_text::EPHEMERAL_KEY_BYTES;
+use crate::conversation::{
+    CELL_CAPACITY_BYTES, FRAGMENT_OVERHEAD_BYTES, Fragment, Receipt, ResendTimeouts, SealedText,
+};
+
+/// Only the `messages` of its [`Outgoing`] are used. They keep their outbox identifiers, which name their texts.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct SealedMessages(Outgoing);
+
+impl SealedMessages {
+    /// Copies message `outbox_id` of `outgoing` if it is saved and not suspended, and returns whether it has.
+    pub fn add_message(&mut self, outgoing: &Outgoing, outbox_id: u64) -> bool {
+        let message = outgoing.messages.values().rfind(|message| message.outbox_id == outbox_id);
+        let message = message.filter(|message| message.get_stage() >= Some(Stage::Saved) && !message.is_suspended());
+        message.map(|message| self.0.messages.insert(message.header.sequence, message.clone())).is_some()
+    }
+
+    pub fn has_messages(&self) -> bool {
+        self.0.has_messages()
+    }
+
+    pub fn iter_outbox_ids(&self) -> impl Iterator<Item = u64> {
+        self.0.messages.values().map(|message| message.outbox_id)
+    }
+
+    fn find_first_queued(&self) -> Option<&Message> {
+        self.0.messages.values().find(|message| message.cells.contains(&None))
+    }
+
+    /// Returns the outbox identifier of the first message that has a queued fragment.
+    pub fn find_queued_message(&self) -> Option<u64> {
+        self.find_first_queued().map(|message| message.outbox_id)
+    }
+
+    /// Returns whether a queued fragment precedes those of `outgoing`.
+    pub fn is_next(&self, outgoing: &Outgoing) -> bool {
+        let end_sequence = outgoing.iter_queued_messages().next().map_or(u64::MAX, |message| message.header.sequence);
+        self.find_first_queued().is_some_and(|message| message.header.sequence < end_sequence)
+    }
+
+    pub fn is_queued(&self, fragment: FragmentIndex) -> bool {
+        self.0.is_queued(fragment)
+    }
+
+    /// Returns as many of the first queued fragments as fit into one cell, and marks them as submitted in `round`.
+    /// Removes each message for whose outbox identifier `read_text` returns `None`.
+    pub fn take_fragments<E>(
+        &mut self,
+        round: Round,
+        read_text: impl Fn(u64) -> Result<Option<SealedText>, E>,
+    ) -> Result<Vec<Fragment>, E> {
+        // A full fragment fits with its key, in place of the receipts.
+        let (mut fragments, mut free_bytes) = (Vec::new(), CELL_CAPACITY_BYTES + EPHEMERAL_KEY_BYTES);
+        while let Some(message) = self.0.messages.values_mut().find(|message| message.cells.contains(&None)) {
+            let Some(text) = read_text(message.outbox_id)? else {
+                let sequence = message.header.sequence;
+                self.0.messages.remove(&sequence);
+                continue;
+            };
+            for (index, cell) in message.cells.iter_mut().enumerate().filter(|(_, cell)| cell.is_none()) {
+                let bytes = &text.ciphertext[get_fragment_range(text.ciphertext.len(), index)];
+                let fragment = text.create_fragment(message.header, index as u8, bytes);
+                let Some(remaining_bytes) = free_bytes.checked_sub(fragment.bytes.len() + FRAGMENT_OVERHEAD_BYTES)
+                else {
+                    return Ok(fragments);
+                };
+                (free_bytes, *cell) = (remaining_bytes, Some((Stage::Submitted, round)));
+                fragments.push(fragment);
+            }
+        }
+        Ok(fragments)
+    }
+
+    pub fn record_result(&mut self, fragment: FragmentIndex, round: Round, result: CellResult) {
+        self.0.record_result(fragment, round, result);
+    }
+
+    pub fn requeue_messages(&mut self) {
+        self.0.requeue_messages();
+    }
+
+    /// Like [`Outgoing::apply_receipts`]. A receipt can also name a message of `outgoing`.
+    pub fn apply_receipts(&mut self, receipts: &[Receipt], outgoing: &Outgoing) {
+        let find_named = |receipt: &Receipt| {
+            let message = outgoing.find_message(receipt.id).or_else(|| self.0.find_message(receipt.id))?;
+            Some((receipt.first_sequence, message.clone()))
+        };
+        let runs = Vec::from_iter(receipts.iter().filter_map(find_named));
+        for (first_sequence, last) in &runs {
+            let last_sequence = last.header.sequence;
+            self.0.messages.extract_if(last_sequence.min(*first_sequence)..=last_sequence, |_, _| true).for_each(drop);
+        }
+        runs.iter().for_each(|(_, last)| drop(self.0.requeue_skipped_messages(last)));
+    }
+
+    /// Like [`Outgoing::apply_retention`], but removes a message instead of suspending it.
+    pub fn apply_retention(&mut self, round: Round, timeouts: ResendTimeouts) {
+        self.0.apply_retention(round, timeouts);
+        self.0.messages.retain(|_, message| !message.is_suspended());
+    }
+}
