@@ -52,11 +52,11 @@ impl Transaction<'_> {
         Ok(record.state == MessageState::Resending || record.id < self.get_single(RESTORED_OUTBOX_END)?)
     }
 
-    /// Returns whether `outgoing` has a message of the restored backup that was never saved. The original may have cancelled it.
-    pub(super) fn has_unsaved_restored_message(&self, outgoing: &Outgoing) -> Result<bool> {
+    /// Returns whether `outgoing` has a message of the restored backup that is not delivered. The original may have cancelled it.
+    pub(super) fn has_undelivered_restored_message(&self, outgoing: &Outgoing) -> Result<bool> {
         let end_id = self.get_single(RESTORED_OUTBOX_END)?;
         for (id, _) in outgoing.iter_progress().take_while(|&(id, _)| id < end_id) {
-            if self.get_outbox_record(id)?.state.is_unsent() && self.get(REQUEUED_MESSAGES, (id, 0, 0))?.is_none() {
+            if self.get_outbox_record(id)?.state != MessageState::Delivered {
                 return Ok(true);
             }
         }

@@ -142,8 +142,9 @@ impl Transaction<'_> {
             }
         }
         self.update_peer(sender.id, |records, Peer { conversation, state, .. }| {
-            // A receipt can be for the tombstone of a restored message. The recipient answers that message with another.
-            let receipts = if records.has_unsaved_restored_message(&conversation.outgoing)? {
+            // A receipt can cover the tombstone of a restored message, or the successor that took its sequence number. The
+            // recipient answers that message with another receipt.
+            let receipts = if records.has_undelivered_restored_message(&conversation.outgoing)? {
                 [None; 2]
             } else {
                 payload.receipts

@@ -146,7 +146,7 @@ fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
 }
 
 /// Returns the cell that `sender` submits in `round`, and a function that records its results.
-fn take_cell(sender: &Party, round: Round) -> (Cell, impl Fn(CellResult)) {
+pub(super) fn take_cell(sender: &Party, round: Round) -> (Cell, impl Fn(CellResult)) {
     let directory = sender.client.context.open_directory().unwrap();
     let (_, frame, payload) =
         sender.update(|records| records.take_frame(&sender.secret, &directory, round, None)).unwrap();

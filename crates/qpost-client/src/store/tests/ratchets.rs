@@ -566,3 +566,21 @@ fn restored_message_replaces_its_tombstone_that_waits_for_a_predecessor() {
     bob.receive_cell(&alice, &(5, late_frame), None);
     assert_eq!(bob.list_texts(), ["first", "second", "third"]);
 }
+
+#[test]
+fn receipt_does_not_confirm_a_restored_message_whose_sequence_number_has_passed_to_its_successor() {
+    let (alice, bob) = create_answered_pair();
+    ["first", "second"].iter().for_each(|text| alice.queue_message(&bob, text));
+    let backup = run_call(alice.client.create_backup());
+    run_call(alice.client.cancel_message(0));
+    bob.receive_cell(&alice, &alice.submit_cell(1, CellResult::Delivered).unwrap(), None);
+    let alice = restore_from_backup(&backup, 7);
+    // A receipt arrives while the restored messages are queued, and another while their cell is saved. That cell is lost.
+    alice.receive_cell(&bob, &bob.send_message(&alice, "reply", 2), None);
+    let (_, record_result) = super::outbox::take_cell(&alice, 3);
+    record_result(CellResult::Saved);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "second reply", 4), None);
+    record_result(CellResult::Failed);
+    exchange_cells(&alice, &bob, 5..60);
+    assert!(bob.list_texts() == ["second", "first"] && alice.is_everything_read());
+}
