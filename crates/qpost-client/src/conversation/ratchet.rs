@@ -90,6 +90,10 @@ pub struct Ratchet {
     prekey: Option<Secret>,
     failed_ids: Vec<SessionId>,
     next_request_round: Round,
+    /// The prekey of the session request that follows a restore. The original has it too, so it can still decrypt if the
+    /// restored client was only a trial.
+    #[serde(deserialize_with = "super::deserialize_appended_field")]
+    restore_prekey: Option<Secret>,
 }
 
 /// Appends `value`, and removes the first element if there are more than `max_length`.
@@ -116,6 +120,20 @@ impl Ratchet {
     pub fn can_skip_keys(&self, key_count: u32) -> bool {
         let skipped_count: usize = self.sessions.iter().map(|(_, session)| session.count_skipped_keys()).sum();
         key_count <= UNANSWERED_SESSION_MESSAGES && skipped_count + key_count as usize <= MAX_SKIPPED_KEYS / 2
+    }
+
+    /// Generates the prekey for a restore, unless there is an unused one or no session.
+    pub fn create_restore_prekey(&mut self, rng: &mut Rng) {
+        if self.has_session() {
+            self.restore_prekey.get_or_insert_with(|| Secret::generate(rng));
+        }
+    }
+
+    /// Returns the ratchet of a client that is restored with this state. It requests a new session, because the peer may have
+    /// advanced beyond this state, and may not be online to resend an undecryptable message.
+    pub fn create_restored_ratchet(&self, rng: &mut Rng) -> Option<Self> {
+        // The peer answers a request once for each identifier that it has not retired.
+        Some(Self { prekey: Some(self.restore_prekey.clone()?), failed_ids: vec![rng.random()], ..Self::default() })
     }
 
     pub fn has_session(&self) -> bool {
@@ -178,6 +196,10 @@ impl Ratchet {
         let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
             Some(output) => {
                 (self.prekey, self.failed_ids, is_newest) = (None, Vec::new(), true);
+                output
+            }
+            None if let Some(output) = self.restore_prekey.as_ref().and_then(respond) => {
+                (self.restore_prekey, is_newest) = (None, true);
                 output
             }
             None => respond(&derive_static_prekey(pair_key))?,
