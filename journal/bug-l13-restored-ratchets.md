@@ -40,9 +40,13 @@ the device has deleted it. A backup grows by up to 16 ratchets per contact.
 ## Open
 
 Once the sender has received a ratchet key that is newer than the recipient's backup, no state of the backup decrypts its cells.
-`message_after_a_further_exchange_is_read_after_both_ends_restore_earlier_backups` is expected to fail. The restored recipient has only
-its backup and the published cells. A fix for any number of exchanges would therefore let every old backup decrypt all later mail of its
-client, which is the end of forward secrecy for anybody who has one. The recipient reports an undecryptable cell.
+`message_after_a_further_exchange_is_read_after_both_ends_restore_earlier_backups` is expected to fail. The recipient reports an undecryptable cell.
+
+No protocol fixes that and keeps what a backup reveals bounded. Take any message that follows the backups by any number of exchanges. When
+its sender encrypts it, no restore has happened, so the cell is the same as in a run without one. If both devices are then lost, all that the
+restored clients ever compute follows from the two backups, the servers' data and new randomness. If they recover the text, so does a thief of
+those backups, by running them against recorded cells. That holds for every later message, so the backups would decrypt all later mail, even
+what both devices have deleted. With a sender that never returns instead of a restored one, the recipient's backup alone would.
 
 A restored recipient also cannot know what it showed after its backup, nor a restored sender what it sent, so repeats and late
 messages remain.

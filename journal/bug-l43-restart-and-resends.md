@@ -10,16 +10,29 @@
 
 **Test.** `resend_after_a_restart_follows_the_unblocking_of_its_recipient`.
 
-## A recipient that was restored earlier: open
+## A recipient that was restored earlier
 
-A model that tested the fixes lost a delivered message whose sender then deleted it. Its recipient had been restored before, but tells
-the sender only once a cell is undecryptable. `restored_recipient_starts_a_session_before_a_cell_is_undecryptable` is expected to fail.
+A model that tested the fixes lost a delivered message whose sender then deleted it. Its recipient had been restored before, but told
+the sender only once a cell was undecryptable. Every contact's first message after a restore thus needed its sender to return.
 
-**Failed attempt.** A restored client started a session with each accepted contact in that contact's next receipt slot. That passed the
-test, but not the case on processes, whose sender writes before the slot. Another model then showed that a trial run of a backup moved
-every contact to a session that the original lacks, so it was undone
-(`trial_run_of_a_backup_leaves_the_sessions_of_the_original_usable`). The original would have to detect the copy's earlier
-submissions, and start sessions again.
+**Failed attempt.** A restored client started a session with each accepted contact in that contact's next receipt slot. Another model then
+showed that a trial run of a backup moved every contact to a session that the original lacks, so it was undone.
+
+**Fix.** The restored client sends a session request instead, whose prekey every ratchet generates in advance. The original has that prekey
+too. A request states no floor and is no answer, which avoids the other two regressions of the first attempt.
+
+**Tests.** `restored_recipient_starts_a_session_before_a_cell_is_undecryptable`, which was expected to fail,
+`trial_run_of_a_backup_leaves_the_sessions_of_the_original_usable`, `original_and_later_restores_decrypt_after_the_trial_run_of_a_stale_backup`
+and `restored_client_requests_no_session_from_a_peer_that_is_unaccepted_blocked_or_without_a_session`.
+
+**Cost.** Each such contact gets one cell after a restore, also one that was blocked after the backup, and resends its unconfirmed messages.
+Whoever has a backup, its passphrase and the recorded cells reads what contacts send between the request and the next exchange. Once the
+original has used the prekey and deleted a message of that conversation, another trial of the same backup makes that contact's next
+message wait for a resend. A backup of release 0.2.0 has no such prekey.
+
+**No fix exists** for a message that is encrypted before its sender has the request, if that sender never returns
+(`message_that_precedes_the_request_of_a_restored_recipient_is_read_without_its_sender`). The [argument](bug-l13-restored-ratchets.md#open)
+is that of two restored ends.
 
 ## A deleted message
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::deletion::RESTORED_OUTBOX_END;
 use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
-use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, SENT_FRAMES};
+use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES};
 use super::sealed_texts::{EPHEMERAL_KEYS, SEALED_TEXTS};
 use super::timeline::MessageReference;
 use super::{
@@ -27,6 +27,7 @@ const OMITTED_TABLES: &[u8] = &[
     SLOT_COUNT.0,
     LAST_COMMIT_ID.0,
     SENT_FRAMES.0,
+    RESTORED_RATCHETS.0,
     SEALED_TEXTS.0,
     EPHEMERAL_KEYS.0,
     RATCHET_SNAPSHOTS.0,

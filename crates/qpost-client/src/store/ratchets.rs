@@ -27,6 +27,9 @@ pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
 pub(super) const RATCHET_SNAPSHOTS: Table<Erasable<Vec<Ratchet>>> = Table::new(71);
 /// By peer, only in a backup: the sessions that a pending session request names.
 pub(super) const FAILED_SESSIONS: Table<(ClientId, Vec<SessionId>)> = Table::new(74);
+/// By peer, under its ratchet key: the ratchet with the session request that follows a restore. Storing another ratchet erases it,
+/// because the first cell in either direction also leads to a new session.
+pub(super) const RESTORED_RATCHETS: Table<Erasable<Ratchet>> = Table::new(105);
 pub(super) const MAX_RATCHET_SNAPSHOTS: usize = 16;
 /// The most rounds between two submissions of one frame. More can be a clock correction, and a frame states its round.
 const MAX_RETRY_INTERVAL_ROUNDS: u64 = 32;
@@ -105,7 +108,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 
 impl Transaction<'_> {
     /// Stores `ratchet`, and erases its previous state.
-    fn store_ratchet(&mut self, peer: ClientId, ratchet: &Ratchet) -> Result<()> {
+    fn store_ratchet(&mut self, peer: ClientId, ratchet: &mut Ratchet) -> Result<()> {
+        ratchet.create_restore_prekey(&mut self.rng);
         self.rotate_key(peer, KeyKind::Ratchet)?;
         self.insert_erasable(RATCHETS, (peer.0.into(), 0, 0), peer, KeyKind::Ratchet, ratchet)
     }
@@ -130,7 +134,7 @@ impl Transaction<'_> {
             None => {
                 ratchet.record_run(self.run_id, round);
                 let message = ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.rng);
-                self.store_ratchet(recipient.id, &ratchet)?;
+                self.store_ratchet(recipient.id, &mut ratchet)?;
                 message
             }
         };
@@ -159,16 +163,32 @@ impl Transaction<'_> {
         self.insert(DUE_REQUESTS, (due_round, peer.0.into(), 0), &(due_round, peer))
     }
 
-    /// Schedules the pending session requests of an imported backup, with new prekeys.
+    /// Schedules the pending session requests of an imported backup, and prepares one for each accepted peer with a session.
     pub(super) fn restore_requests(&mut self) -> Result<()> {
-        for (peer, failed_ids) in self.list_values(FAILED_SESSIONS, ALL_KEYS, usize::MAX)? {
-            let mut ratchet = Ratchet::default();
-            failed_ids.into_iter().for_each(|id| _ = ratchet.record_failure(id, &mut self.rng));
-            self.store_ratchet(peer, &ratchet)?;
-            self.schedule_request(peer, 0)?;
-            self.remove(FAILED_SESSIONS, (peer.0.into(), 0, 0))?;
+        for peer in self.list_known_contacts()? {
+            let (key, is_accepted) = ((peer.0.into(), 0, 0), self.get_peer(peer)?.is_accepted());
+            let snapshot = self.load_snapshots(peer)?.pop().filter(|_| is_accepted);
+            let ratchet = snapshot.and_then(|state| state.create_restored_ratchet(&mut self.rng));
+            if let Some((_, failed_ids)) = self.get(FAILED_SESSIONS, key)? {
+                let mut ratchet = ratchet.unwrap_or_default();
+                failed_ids.into_iter().for_each(|id| _ = ratchet.record_failure(id, &mut self.rng));
+                self.store_ratchet(peer, &mut ratchet)?;
+                self.schedule_request(peer, 0)?;
+                self.remove(FAILED_SESSIONS, key)?;
+            } else if let Some(ratchet) = ratchet {
+                self.insert_erasable(RESTORED_RATCHETS, key, peer, KeyKind::Ratchet, &ratchet)?;
+            }
         }
         Ok(())
+    }
+
+    /// Schedules the prepared session request for `peer`, unless no restore has left one.
+    pub(super) fn schedule_restore_request(&mut self, peer: ClientId) -> Result<()> {
+        let key = (peer.0.into(), 0, 0);
+        let Some(mut ratchet) = self.get_unless_damaged(RESTORED_RATCHETS, key)? else { return Ok(()) };
+        self.remove(RESTORED_RATCHETS, key)?;
+        self.store_ratchet(peer, &mut ratchet)?;
+        self.schedule_request(peer, 0)
     }
 
     fn list_due_requests(&self, round: Round) -> Result<Vec<(Round, ClientId)>> {
@@ -198,7 +218,7 @@ impl Transaction<'_> {
             .try_for_each(|(due_round, _)| self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0)))?;
         let mut ratchet = self.load_ratchet(peer)?;
         let Some(request) = ratchet.take_request(round) else { return Ok(None) };
-        self.store_ratchet(peer, &ratchet)?;
+        self.store_ratchet(peer, &mut ratchet)?;
         Ok(Some(Frame::SessionRequest(request)))
     }
 
@@ -228,7 +248,7 @@ impl Transaction<'_> {
                 if !ratchet.answer_request(&request, &secret.derive_outgoing_key(sender), &mut self.rng) {
                     return Ok(());
                 }
-                self.store_ratchet(sender.id, &ratchet)?;
+                self.store_ratchet(sender.id, &mut ratchet)?;
                 let transitions =
                     self.update_peer(sender.id, |_, peer| Ok(peer.conversation.resend_all(arrival.round)))?;
                 self.apply_transitions(secret.get_id(), transitions.unwrap_or_default())
@@ -266,7 +286,7 @@ impl Transaction<'_> {
                 }
             }
         }
-        pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &ratchet))
+        pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &mut ratchet))
     }
 
     /// Returns the plaintext of `cell`. If `ratchet` lacks its key, requests a new session, and tries the snapshots.

@@ -133,6 +133,9 @@ impl Transaction<'_> {
             && peer.is_accepted()
             && !peer.is_held(directory)?
         {
+            if peer.conversation.outgoing.find_queued_message().is_none() {
+                self.schedule_restore_request(peer.contact.id)?;
+            }
             if let Some(frame) = self.take_request(peer.contact.id, round)? {
                 let submitted = SubmittedPayload { peer: peer.contact.id, fragments: Vec::new(), is_request: true };
                 return Ok(Some((peer.contact, frame, submitted)));

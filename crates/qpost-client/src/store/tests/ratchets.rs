@@ -504,7 +504,6 @@ fn message_that_was_queued_in_a_backup_may_arrive_after_its_cancellation() {
 }
 
 #[test]
-#[should_panic(expected = "the delivered message is lost")]
 fn restored_recipient_starts_a_session_before_a_cell_is_undecryptable() {
     let (alice, bob) = create_answered_pair();
     let backup = run_call(bob.client.create_backup());
@@ -583,4 +582,77 @@ fn receipt_does_not_confirm_a_restored_message_whose_sequence_number_has_passed_
     record_result(CellResult::Failed);
     exchange_cells(&alice, &bob, 5..60);
     assert!(bob.list_texts() == ["second", "first"] && alice.is_everything_read());
+}
+
+/// Returns a pair, and a backup of the second that precedes their latest exchange.
+fn create_pair_with_stale_backup() -> (Party, Party, Vec<u8>) {
+    let (alice, bob) = create_answered_pair();
+    let backup = run_call(bob.client.create_backup());
+    bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "question", 2), None);
+    exchange_cells(&alice, &bob, 3..10);
+    (alice, bob, backup)
+}
+
+#[test]
+fn original_and_later_restores_decrypt_after_the_trial_run_of_a_stale_backup() {
+    let (alice, bob, backup) = create_pair_with_stale_backup();
+    exchange_cells(&alice, &restore_from_backup(&backup, 7), 10..30);
+    let cell = alice.send_message(&bob, "report", 30);
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!(bob.list_texts(), ["greeting", "report"]);
+    assert!(!can_decrypt(&bob, &alice, &cell));
+    exchange_cells(&alice, &bob, 31..50);
+
+    let bob = restore_from_backup(&backup, 9);
+    exchange_cells(&alice, &bob, 50..70);
+    let cell = alice.send_message(&bob, "second report", 70);
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!(bob.list_texts(), ["second report"]);
+    assert!(!can_decrypt(&bob, &alice, &cell));
+}
+
+#[test]
+fn restored_client_requests_no_session_from_a_peer_that_is_unaccepted_blocked_or_without_a_session() {
+    let [alice, bob, carol, dave] = [0, 1, 2, 3].map(Party::create);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "unaccepted", 0), None);
+    alice.send_message(&carol, "blocked", 1);
+    alice.update(|records| records.set_blocked(&carol.contact, true));
+    alice.accept_contact(&dave);
+    let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
+    assert!((2..50).all(|round| alice.submit_cell(round, CellResult::Delivered).is_none()));
+    assert!(run_call(alice.client.list_notices()).iter().all(|card| !card.has_unreadable_mail));
+}
+
+/// The sender writes before it has the session request, and never returns.
+#[test]
+#[should_panic(expected = "the delivered message is lost")]
+fn message_that_precedes_the_request_of_a_restored_recipient_is_read_without_its_sender() {
+    let (alice, bob, backup) = create_pair_with_stale_backup();
+    let cell = alice.send_message(&bob, "report", 10);
+    let bob = restore_from_backup(&backup, 7);
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
+}
+
+/// The original's cell is committed after that of the copy, which has the same message key.
+#[test]
+#[should_panic(expected = "the saved message is lost")]
+fn saved_cell_decrypts_after_a_plain_copy_has_used_its_key_and_the_recipient_has_deleted_the_conversation() {
+    let mut texts = Vec::new();
+    for is_chain_started in [true, false] {
+        let (alice, bob) = create_answered_pair();
+        if is_chain_started {
+            bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
+        }
+        let copy = Party::open(alice.disk.copy_contents(), 7);
+        let (_, late_frame) = alice.send_message(&bob, "first", 2);
+        let cell = copy.send_message(&bob, "second", 3);
+        bob.receive_cell(&alice, &cell, None);
+        bob.delete_conversation(&alice);
+        assert!(!can_decrypt(&bob, &alice, &cell));
+        bob.receive_cell(&alice, &(4, late_frame), None);
+        texts.push(bob.list_texts());
+    }
+    assert_eq!(texts, [["first"]; 2], "the saved message is lost");
 }

@@ -104,7 +104,8 @@ fn sealed_text_does_not_outlast_a_block_a_revocation_or_a_restore() {
             }
             _ => alice = restore_from_backup(&run_call(alice.client.create_backup()), 7),
         }
-        assert!(run_timeouts(&alice, 1..2).is_empty() && count_sealed_texts(&alice) == 0, "event is {event}");
+        run_timeouts(&alice, 1..2);
+        assert_eq!(count_sealed_texts(&alice), 0, "event is {event}");
         run_timeouts(&alice, 2..100).iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
         assert!(bob.list_texts().is_empty(), "event is {event}");
     }
