@@ -16,5 +16,10 @@ that the original cancelled before it left, whose successor took its sequence nu
 `restored_message_replaces_its_tombstone_that_waits_for_a_predecessor`, and for the second case
 `receipt_does_not_confirm_a_restored_message_whose_sequence_number_has_passed_to_its_successor`.
 
-**Cost.** A restored client sends the backup's unsent messages even if a receipt for them is waiting. The recipient stores one more record
-per tombstone. A plain copy of the directory cannot be detected, so it can still take such an earlier receipt for its own.
+Another model showed that the first version missed a message whose first parts were saved in the backup. The tombstone had erased those at
+the recipient. A restore now queues all parts of each unsaved message
+(`partly_saved_message_of_a_backup_is_shown_although_the_original_has_cancelled_it`).
+
+**Cost.** A restored client sends the backup's unsent messages whole, even if a receipt for them is waiting. The recipient stores one more record
+per tombstone. A plain copy of the directory cannot be detected, so it can still take such an earlier receipt for its own, or send only the
+last parts of a cancelled message until its timeout.

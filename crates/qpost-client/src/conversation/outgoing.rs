@@ -176,6 +176,12 @@ impl Outgoing {
         self.messages.values_mut().filter(is_delivered).map(Message::requeue_all_fragments).collect()
     }
 
+    /// Queues all fragments of each message that is not completely saved.
+    pub fn restart_unsaved_messages(&mut self) {
+        let is_unsaved = |message: &&mut Message| !message.is_erased() && message.get_stage() < Some(Stage::Saved);
+        self.messages.values_mut().filter(is_unsaved).for_each(|message| message.cells.fill(None));
+    }
+
     /// Returns whether a message has no receipt.
     pub fn has_messages(&self) -> bool {
         !self.messages.is_empty()

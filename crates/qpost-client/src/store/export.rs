@@ -87,6 +87,13 @@ impl Transaction<'_> {
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
         })?;
         self.restore_requests()?;
+        // If the original has cancelled a message since the backup, its recipient has erased the saved fragments.
+        for peer in self.list_known_contacts()? {
+            self.update_peer(peer, |_, peer| {
+                peer.conversation.outgoing.restart_unsaved_messages();
+                Ok(())
+            })?;
+        }
         self.insert(RESTORED_OUTBOX_END, SINGLE_KEY, &self.get_single(COUNTERS)?.next_outbox_id)?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {

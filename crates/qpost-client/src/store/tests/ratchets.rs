@@ -656,3 +656,18 @@ fn saved_cell_decrypts_after_a_plain_copy_has_used_its_key_and_the_recipient_has
     }
     assert_eq!(texts, [["first"]; 2], "the saved message is lost");
 }
+
+#[test]
+fn partly_saved_message_of_a_backup_is_shown_although_the_original_has_cancelled_it() {
+    let (alice, bob) = create_answered_pair();
+    let report = "x".repeat(6000);
+    [&report, "later"].iter().for_each(|text| alice.queue_message(&bob, text));
+    exchange_cells(&alice, &bob, 1..2);
+    let backup = run_call(alice.client.create_backup());
+    run_call(alice.client.cancel_message(0));
+    exchange_cells(&alice, &bob, 2..20);
+    let alice = restore_from_backup(&backup, 7);
+    alice.queue_message(&bob, "after the restore");
+    exchange_cells(&alice, &bob, 20..80);
+    assert!(bob.list_texts() == ["later", &report, "after the restore"] && alice.is_everything_read());
+}
