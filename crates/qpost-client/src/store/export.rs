@@ -94,6 +94,9 @@ impl Transaction<'_> {
                 Ok(())
             })?;
         }
+        // A follower of the inbox can have any index of the original, or of an earlier restore of this backup.
+        let min_index = self.local_unix_millis;
+        self.update_counters(|counters| counters.next_inbox_index = counters.next_inbox_index.max(min_index))?;
         self.insert(RESTORED_OUTBOX_END, SINGLE_KEY, &self.get_single(COUNTERS)?.next_outbox_id)?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {

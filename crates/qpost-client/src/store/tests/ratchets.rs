@@ -671,3 +671,16 @@ fn partly_saved_message_of_a_backup_is_shown_although_the_original_has_cancelled
     exchange_cells(&alice, &bob, 20..80);
     assert!(bob.list_texts() == ["later", &report, "after the restore"] && alice.is_everything_read());
 }
+
+#[test]
+fn follower_of_the_original_gets_the_first_message_after_a_restore() {
+    let (alice, bob, backup) = create_pair_with_stale_backup();
+    let next_index = run_call(bob.client.list_inbox(0)).last().unwrap().index + 1;
+    let bob = restore_from_backup(&backup, 7);
+    alice.queue_message(&bob, "report");
+    exchange_cells(&alice, &bob, 10..60);
+    assert_eq!(
+        Vec::from_iter(run_call(bob.client.list_inbox(next_index)).into_iter().map(|message| message.text)),
+        ["report"]
+    );
+}
