@@ -474,10 +474,11 @@ impl RoundLoop {
         self.record_lateness(polls.is_none() || mail.is_none());
 
         let withdrawn_peers = cell.list_withdrawn_peers(&self.session.context);
-        let (mail, (response, requests)) = (
-            mail.flatten().filter(|mail| may_send_mail && !withdrawn_peers.contains(&mail.recipient.id)),
-            oneshot::channel(),
-        );
+        // The directory can name a mailbox before the client has the epoch whose capacity admits it.
+        let capacity = self.view.get_parameters().client_capacity;
+        let mail = mail.flatten().filter(|mail| (mail.mailbox.0 as usize) < capacity);
+        let (mail, (response, requests)) =
+            (mail.filter(|mail| may_send_mail && !withdrawn_peers.contains(&mail.recipient.id)), oneshot::channel());
         let has_mail = mail.is_some();
         self.queue_builder_job(BuilderJob::Build {
             plan,
