@@ -112,3 +112,13 @@ fn mailbox_whose_identifier_belongs_to_another_client_delays_no_message_after_a_
     network.servers.lock().refused.insert(ClientId(4));
     assert_successor_of_lost_message_is_read(network);
 }
+
+#[test]
+fn message_to_a_mailbox_beyond_the_capacity_of_the_epoch_waits_without_a_panic() {
+    let mut network = Network::with_parameters(5, Parameters { client_capacity: 4, ..create_parameters() });
+    network.simulation.crash_host(network.clients[4].host);
+    [4, 1].into_iter().for_each(|to| network.queue_message(0, to, "text"));
+    network.run_rounds(6.0);
+    assert_eq!(network.list_states(0), [MessageState::Resending, MessageState::Delivered]);
+    assert_eq!(network.count_events(0, |event| matches!(event, Event::Traffic { cells_sent: 0, .. })), 0);
+}
