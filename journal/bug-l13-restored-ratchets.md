@@ -19,7 +19,13 @@ A cancellation erased the states too, and so lost the message. It now keeps them
 cancelled cell, but its envelope needs the contact's key.
 
 A deletion between the two cells still loses the message. Both cells have the same message key, so no state decrypts one and not the
-other. Only keys that can be punctured at a random value of each cell would, which Olm lacks.
+other. `saved_cell_decrypts_after_a_plain_copy_has_used_its_key_and_the_recipient_has_deleted_the_conversation` is expected to fail.
+
+**Failed attempt.** Each start of a client skipped a random number of 32 to 511 message keys, so that two copies use different ones. The
+test's message arrived if the copies shared a sending chain. It was still lost if each started its own, which is the state after every
+received cell: the recipient's one ratchet key decrypts both chains, so the deletion must erase it. The attempt was not kept, since it also
+fills the recipient's store of skipped keys. Keys that can be punctured at a random value of each cell would fix both cases. Olm has none,
+and replacing it was not tried.
 
 The states have no time limit, because one would hide nothing: they are under the same key as the texts that they decrypt. The
 exception was a resend of a deleted message, which is [L42](bug-l42-snapshot-decrypts-deleted-text.md).

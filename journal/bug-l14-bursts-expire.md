@@ -51,6 +51,27 @@ still need more full sweeps than the 5 of the earlier schedule, so the budget's 
 | Long selectors for every fetch | They take 97% of the budget. |
 | The long profile for all, which alone reaches the fixed rate | It takes 60 times the budget. |
 
+## Other samples
+
+Release 0.2.0 promised an ordinary window of 24 rounds, which leaves 860 rows for the sample. Six samples were built and run in the model of
+`polling::tests`, with 1% of the replies lost. The table has the most expired cells of 3 seeds, and the median rounds of 41.
+
+| rows, strides | ordinary rounds | part of the dropbox spanned | rounds for 100 | of 5,000 | of 10,000 | of 15,000 | of 20,000 |
+|---|---|---|---|---|---|---|---|
+| 860, 1,009, as in 0.2.0 | 24 | 20% | 74 | 560 | 2,752 | 5,836 | 9,527 |
+| 860, 3,001 | 24 | 60% | 66 | 142 | 943 | 2,367 | 4,164 |
+| 860, 4,999 | 24 | 99% | 74 | 133 | 658 | 1,536 | 2,743 |
+| **2,606, 333 to 339** | 20 | 20% | 346 | 0 | 683 | 3,412 | 7,505 |
+| 2,606, 997 to 1,013 | 20 | 61% | 450 | 0 | 0 | 13 | 411 |
+| 2,606, 1,657 to 1,667 | 20 | 100% | 452 | 0 | 0 | 1 | 58 |
+
+Every sample that keeps 24 rounds loses mail from a burst of 5,000, so the shorter window stays. A short window holds 13 passes over each
+row, and 12 ordinary ones leave one.
+
+The last two read 10,000 cells, but none reads the 60,480 of the fixed rate. They were not kept. A server answers only if it holds every row of
+a fetch, so every ordinary fetch of every client would lose the servers that still repair those rows: by calculation 6% or 10% of them instead
+of 2%, beside the 20% that may withhold. That could not be measured with 500 servers.
+
 ## Resends without a limit
 
 The sender stopped after two resends. It now resends until a receipt arrives, at intervals that double from the fourth copy on. The
