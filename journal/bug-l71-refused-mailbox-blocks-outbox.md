@@ -11,7 +11,8 @@ but none of its 8 texts arrived in 40 rounds.
 which one mailbox fails, and changes no traffic.
 
 The reader had a related mistake. It waited for a refused mailbox if the directory had its id for anybody, so a message after a gap stayed
-hidden until its timeout. It now waits only for the client's own mailboxes.
+hidden until its timeout. It now waits only for the client's own mailboxes. Another model showed the same for a mailbox that had had replies before a
+restart discarded it (`mailbox_whose_admission_a_restart_has_discarded_leaves_no_pending_row`).
 
 **Tests.** `mailbox_whose_submissions_are_refused_does_not_block_the_outbox` and
 `mailbox_whose_identifier_belongs_to_another_client_delays_no_message_after_a_lost_one`.

@@ -76,6 +76,13 @@ pub(super) struct Snapshot {
     pub health: MailboxHealth,
 }
 
+impl Snapshot {
+    /// Returns whether the mailbox has had no reply, or none since a rollback.
+    fn is_unread(&self) -> bool {
+        self.rows.end == 0 || self.sums.is_empty()
+    }
+}
+
 impl Default for Snapshot {
     fn default() -> Self {
         Self { sums: vec![Fp::ZERO; MAILBOX_ELEMENTS].into(), rows: 0..0, health: MailboxHealth::Ok }
@@ -118,14 +125,14 @@ impl Backlog {
         self.snapshots.entry(mailbox).or_default();
     }
 
-    /// Returns whether a known mailbox has had no reply.
+    /// Returns whether a known mailbox has had no reply, or none since a rollback.
     pub fn has_unread_mailbox(&self) -> bool {
-        self.snapshots.values().any(|snapshot| snapshot.rows.end == 0)
+        self.snapshots.values().any(Snapshot::is_unread)
     }
 
-    /// Undoes [`Self::add_mailbox`] unless `mailbox` has had a reply, because the ledger has not admitted it.
+    /// Undoes [`Self::add_mailbox`] if `mailbox` is unread, because the ledger has refused or discarded its admission.
     pub fn remove_unread_mailbox(&mut self, mailbox: ClientId) {
-        self.snapshots.retain(|&id, snapshot| id != mailbox || snapshot.rows.end > 0);
+        self.snapshots.retain(|&id, snapshot| id != mailbox || !snapshot.is_unread());
     }
 
     #[cfg(feature = "lab")]

@@ -82,3 +82,18 @@ fn newer_cell_waits_for_deferred_cells() {
     receive_cells(&recipient, &sender, cells, &backlog, 102);
     assert_eq!(recipient.list_texts(), list_expected_texts(100));
 }
+
+#[test]
+fn mailbox_whose_admission_a_restart_has_discarded_leaves_no_pending_row() {
+    let (mut backlog, mailboxes) = (Backlog::default(), [0, 1].map(qpost_protocol::ClientId));
+    let create_reading = |row_count| {
+        let sums = qpost_protocol::mailbox::compute_power_sums(&[]);
+        Some(crate::polling::MailboxReading { sums, rows: 0..row_count })
+    };
+    mailboxes.into_iter().for_each(|mailbox| _ = backlog.apply_reading(mailbox, create_reading(20)));
+    backlog.apply_restart(&qpost_protocol::restart::RestartRecord { row_count: 10, ..Default::default() });
+    backlog.apply_reading(mailboxes[0], create_reading(15));
+    assert!(backlog.find_lowest_pending_row() == Some(10) && backlog.has_unread_mailbox());
+    backlog.remove_unread_mailbox(mailboxes[1]);
+    assert_eq!(backlog.find_lowest_pending_row(), None);
+}
