@@ -24,13 +24,22 @@ which the command sends it the key that the passphrase derives. A change is refu
 unlocked, since it would drop a key. So is an opening of the store: a model that tested the fix found that a command which had
 unlocked the old file reported an intact store as damaged (`identity_that_was_unlocked_before_a_passphrase_change_reports_no_damage`).
 
-**Rejected.** Re-encrypting every page needs a stopped client and space for a second store, and a crash must not split the two.
-
 **Tests.** `identity_from_before_a_passphrase_change_opens_no_later_mail` failed before, and
 `old_identity_opens_no_key_of_a_text_and_the_new_one_opens_all_mail` tests a second process.
 
 **Cost.** A saved copy of `identity.key` no longer opens the store after a change. An open page needs a new link after the daemon's
 next start.
 
-**Limit.** The old file opens the pages that have not been rewritten, which can name contacts. It also has the client's private keys,
-so only a revocation ends its use on the network.
+## An old `identity.key` opened the names of contacts
+
+**Cause.** The pages that no commit had rewritten kept the old key, in the database and in its mirror.
+
+**Fix.** After a change, every such page is encrypted again in place, in batches of 128 between other operations. Each batch is first stored
+in a journal, from which the next opening repairs a torn page. A record marks the end, and an opening without it repeats the work.
+
+**Tests.** `old_identity_opens_no_page_after_a_passphrase_change` found 386 such pages before.
+`pages_that_a_crash_tears_during_their_reencryption_are_repaired`.
+
+**Cost.** A change reads and writes the whole store, and needs 0.5 MB of free space.
+
+**Limit.** The old file has the client's private keys, so only a revocation ends its use on the network.

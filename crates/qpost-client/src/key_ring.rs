@@ -1,7 +1,7 @@
 //! The keys of the store. Each change of the passphrase adds one, which no earlier `identity.key` has.
 //!
-//! Data is written under the newest key, and read under any. A change therefore rewrites no page of the database, and
-//! needs neither free space nor a stopped client.
+//! Data is written under the newest key, and read under any. A change therefore needs no stopped client, and the
+//! pages of the database are encrypted again in batches.
 
 use std::sync::Arc;
 

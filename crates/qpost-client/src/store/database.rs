@@ -19,7 +19,7 @@ pub enum Access {
 
 pub struct DatabaseHandle {
     pub file: Arc<dyn File>,
-    key: KeyRing,
+    pub key: KeyRing,
     entropy: Entropy,
     /// `None` after an error, since `redb` then refuses every operation.
     database: RwLock<Option<(Database, Access)>>,
@@ -52,6 +52,12 @@ impl DatabaseHandle {
             *self.database.write() = None;
         }
         result
+    }
+
+    /// Runs `function` while no operation uses the file.
+    pub fn run_exclusively<T>(&self, function: impl FnOnce() -> T) -> T {
+        let _slot = self.database.write();
+        function()
     }
 
     fn open_database(&self, min_access: Access) -> Result<(Database, Access)> {

@@ -176,6 +176,7 @@ impl Store {
             return Ok(());
         }
         let slots = self.read(|records| records.list_key_generations())?.into_iter().map(|(slot, _)| slot);
-        self.key_file.reencrypt_slots(slots, &mut self.environment.entropy.create_rng())
+        self.key_file.reencrypt_slots(slots, &mut self.environment.entropy.create_rng())?;
+        self.reencrypt_pages()
     }
 }

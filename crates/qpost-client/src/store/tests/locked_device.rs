@@ -101,3 +101,61 @@ fn identity_that_was_unlocked_before_a_passphrase_change_reports_no_damage() {
     let error = Client::open_unlocked(environment, Arc::new(old_identity), Arc::new(())).err().unwrap().to_string();
     assert!(error.ends_with("repeat the command"), "{error}");
 }
+
+/// Returns the pages of the database and of its mirror that `identity` decrypts.
+fn count_readable_pages(disk: &MemoryDisk, identity: &Identity) -> usize {
+    let key = identity.storage_key.derive_keys("pages");
+    let count_in_file = |name: &str| {
+        let content = disk.read_file(name).unwrap().unwrap();
+        let locations = (0..pages::count_pages(&*disk.open_file(name).unwrap()).unwrap()).map(pages::locate_page);
+        locations
+            .filter(|&(offset, length)| pages::is_authentic_page(&key, offset, &content[offset as usize..][..length]))
+            .count()
+    };
+    count_in_file(DATABASE_FILE) + count_in_file(&format!("{DATABASE_FILE}.mirror"))
+}
+
+/// Returns a client with mirrors and 10 long messages, and its identity before a change of the passphrase that it has not loaded.
+fn create_party_with_changed_passphrase() -> (Party, Identity) {
+    let disk = Party::create(0).disk.copy_contents();
+    enable_mirrors(&disk).unwrap();
+    let alice = Party::open(disk, 6);
+    (0..10).for_each(|_| alice.queue_message(&Party::create(1), &"x".repeat(60_000)));
+    let environment = &alice.client.context.environment;
+    let [old_identity, other_process] =
+        [(); 2].map(|()| Identity::unlock(environment, Passphrase::refuse_request).unwrap());
+    change_passphrase(environment, &other_process, None).unwrap();
+    (alice, old_identity)
+}
+
+#[test]
+fn old_identity_opens_no_page_after_a_passphrase_change() {
+    let (alice, old_identity) = create_party_with_changed_passphrase();
+    let stopped_disk = alice.disk.copy_contents();
+    assert!(count_readable_pages(&stopped_disk, &old_identity) > 200);
+    run_call(alice.client.reload_identity(None));
+    for party in [alice, Party::open(stopped_disk, 7)] {
+        assert_eq!(count_readable_pages(&party.disk, &old_identity), 0, "the old identity opens a page");
+        run_call(party.client.create_backup());
+    }
+}
+
+#[test]
+fn pages_that_a_crash_tears_during_their_reencryption_are_repaired() {
+    let (alice, old_identity) = create_party_with_changed_passphrase();
+    let disk = alice.disk.copy_contents();
+    run_call(alice.client.reload_identity(None));
+    let content = alice.disk.read_file(DATABASE_FILE).unwrap().unwrap();
+    let (start, end) = (pages::locate_page(100).0, pages::locate_page(120).0);
+    let locations = (100..120).map(pages::locate_page);
+    let journal =
+        Vec::from_iter(locations.map(|(offset, length)| (offset, content[offset as usize..][..length].to_vec())));
+    disk.replace_file("messages.redb.journal", &encode_record(1, &journal)).unwrap();
+    for name in [DATABASE_FILE, &format!("{DATABASE_FILE}.mirror")] {
+        disk.open_file(name).unwrap().write_at(start, &vec![7; (end - start) as usize]).unwrap();
+    }
+    let alice = Party::open(disk, 7);
+    run_call(alice.client.create_backup());
+    assert_eq!((alice.list_states().len(), count_readable_pages(&alice.disk, &old_identity)), (10, 0));
+    assert!(alice.disk.list_files("messages.redb.journal").unwrap().is_empty());
+}
