@@ -67,7 +67,9 @@ pub fn attach_database_mirror(
         [None, Some(_)] if (1..count_pages(&*file.primary)?).any(has_equal_copies) => {}
         [None, _] => return Ok(file.primary),
         // The mirror may be the only intact copy.
-        [Some(_), Some(_)] if file.verify_primary_database(environment).is_err() => return Ok(file.primary),
+        [Some(_), Some(_)] if file.verify_primary_database(environment).is_err() => {
+            return Ok(Arc::new(DamagedFile(file.primary)));
+        }
         [Some(_), _] => {
             if let Err(error) = file.rebuild_database_mirror() {
                 tracing::warn!("the store has no mirror until the next start: {error}");
@@ -196,5 +198,41 @@ impl File for MirroredFile {
 
     fn try_lock(&self) -> io::Result<()> {
         self.primary.try_lock()
+    }
+}
+
+/// A damaged database that its mirror does not match. It refuses writes, which the mirror would lack when the user copies
+/// that over it.
+struct DamagedFile(Arc<dyn File>);
+
+fn refuse_write() -> io::Result<()> {
+    Err(io::Error::other(format!(
+        "the file is damaged, and is only read until you stop the client and copy {DATABASE_MIRROR_FILE} over it"
+    )))
+}
+
+impl File for DamagedFile {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, output)
+    }
+
+    fn write_at(&self, _offset: u64, _data: &[u8]) -> io::Result<()> {
+        refuse_write()
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    fn set_length(&self, _length: u64) -> io::Result<()> {
+        refuse_write()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        refuse_write()
+    }
+
+    fn try_lock(&self) -> io::Result<()> {
+        self.0.try_lock()
     }
 }

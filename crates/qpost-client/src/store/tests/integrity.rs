@@ -396,3 +396,27 @@ fn first_opening_on_a_full_disk_leaves_no_incomplete_key_mirror() {
         assert!(mirror.is_none() || mirror == keys, "the mirror is incomplete, free_bytes is {free_bytes}");
     }
 }
+
+#[test]
+fn remedy_for_damage_undoes_no_commit_although_the_mirror_was_detached() {
+    let (alice, mirror_name) = (create_mirrored_party(), format!("{DATABASE_FILE}.mirror"));
+    (0..8).for_each(|_| alice.queue_message(&Party::create(1), &"x".repeat(3000)));
+    let old_mirror = alice.disk.read_file(&mirror_name).unwrap().unwrap();
+    // A power loss during this commit leaves it only in the primary.
+    alice.queue_message(&Party::create(1), "unconfirmed");
+    // The opening of a closed store, like that of a large one, does not read every page.
+    let closed_disk = alice.disk.clone();
+    drop(alice);
+    for offset in (4096..old_mirror.len() as u64).step_by(4136) {
+        let disk = closed_disk.copy_contents();
+        disk.replace_file(&mirror_name, &old_mirror).unwrap();
+        disk.open_file(DATABASE_FILE).unwrap().write_at(offset, b"damage").unwrap();
+        let store_setting =
+            |client: Client| client.context.store.update(|records| records.insert(ROUND_MILLIS, SINGLE_KEY, &7));
+        let is_confirmed = open_client(&disk).and_then(store_setting).is_ok();
+        disk.replace_file(DATABASE_FILE, &disk.read_file(&mirror_name).unwrap().unwrap()).unwrap();
+        let stored =
+            open_client(&disk).unwrap().context.store.read(|records| records.get_single(ROUND_MILLIS)).unwrap();
+        assert!(!is_confirmed || stored == 7, "the remedy has undone a commit, offset is {offset}");
+    }
+}
