@@ -28,6 +28,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::FusedFuture;
@@ -35,10 +36,11 @@ use parking_lot::Mutex;
 use qpost_net::{Connection, Credentials, NetError, Traffic};
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
-use qpost_protocol::codec::encode;
+use qpost_protocol::codec::{DecodeError, encode};
 use qpost_protocol::wire::Hello;
 use qpost_runtime::{Clock, Environment, Rng, Socks5Sockets};
 use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
 
 pub use builder::Builder;
 pub use request_state::RequestState;
@@ -54,6 +56,8 @@ use worker::Job;
 const MAX_QUEUED_REPLIES: usize = 64;
 /// The rounds without an error of the store after which its problem ends. A waiting cell is polled in every second round.
 const RECOVERY_ROUNDS: usize = 3;
+/// The delay before the tasks start again after a failed read of a public file that was not discarded.
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What has a problem. The status shows the first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -217,7 +221,17 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
     loop {
         let result = run_tasks(context, &mut shutdown).await;
         let is_repairable = matches!(result, Err(ClientError::Damaged { name, .. }) if is_public_file(name));
-        if !is_repairable || shutdown.is_terminated() || !context.run_blocking(discard_damaged_files).await? {
+        // A read can fail only for a time, and so can the removal of its file.
+        let is_read_error = matches!(result, Err(ClientError::Damaged { cause: DecodeError::BadSector, .. }));
+        let mut is_retried = is_repairable && !shutdown.is_terminated();
+        if is_retried {
+            match context.run_blocking(discard_damaged_files).await {
+                Ok(true) => {}
+                _ if is_read_error => is_retried = timeout(READ_RETRY_DELAY, &mut shutdown).await.is_err(),
+                is_discarded => is_retried = is_discarded?,
+            }
+        }
+        if !is_retried {
             // The next session downloads what this one could not store.
             let _ = context.run_blocking(|context| context.download_disk.flush_files()).await;
             return result;
