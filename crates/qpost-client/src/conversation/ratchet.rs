@@ -194,6 +194,12 @@ impl Ratchet {
             return Some(plaintext);
         }
         let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
+            // A later message may have failed, so the request stays. The next prekey does not reveal the used one.
+            Some(output) if !is_newest => {
+                (self.prekey, is_newest) =
+                    (self.prekey.take().map(|used| used.derive_secret("next prekey", &())), true);
+                output
+            }
             Some(output) => {
                 (self.prekey, self.failed_ids, is_newest) = (None, Vec::new(), true);
                 output
@@ -260,5 +266,35 @@ impl Ratchet {
 
     fn find_sending_session(&mut self) -> Option<&mut (SessionId, OlmSession)> {
         self.sessions.iter_mut().rfind(|(id, _)| !self.retired_ids.contains(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// A plain copy has the prekey of a request that its original has since seen answered.
+    #[test]
+    fn request_stays_pending_if_an_old_answer_follows_a_newer_failure() {
+        let (pair_key, mut rng) = (Secret::from_bytes([1; 32]), Rng::seed_from_u64(1));
+        let (mut sender, mut original) = (Ratchet::default(), Ratchet::default());
+        original.record_failure(sender.encrypt_payload(Payload::default(), &pair_key, &mut rng).session_id, &mut rng);
+        assert!(sender.answer_request(&original.take_request(0).unwrap(), &pair_key, &mut rng));
+        let mut copy = original.clone();
+        let answer = sender.encrypt_payload(Payload::default(), &pair_key, &mut rng);
+        original.decrypt_message(&answer, &pair_key).unwrap();
+        assert!(!original.has_request());
+        sender.decrypt_message(&original.encrypt_payload(Payload::default(), &pair_key, &mut rng), &pair_key).unwrap();
+
+        let newer = sender.encrypt_payload(Payload::default(), &pair_key, &mut rng);
+        assert!(copy.decrypt_message(&newer, &pair_key).is_none());
+        copy.record_failure(newer.session_id, &mut rng);
+        copy.decrypt_message(&answer, &pair_key).unwrap();
+        let request = copy.take_request(1).expect("the request for the newer message was cleared");
+        assert!(sender.answer_request(&request, &pair_key, &mut rng));
+        copy.decrypt_message(&sender.encrypt_payload(Payload::default(), &pair_key, &mut rng), &pair_key).unwrap();
+        assert!(!copy.has_request());
     }
 }
