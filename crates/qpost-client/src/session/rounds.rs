@@ -670,7 +670,11 @@ impl RoundLoop {
     /// Reports the traffic of the rounds before `current_round`.
     fn report_traffic(&mut self, current_round: Round) {
         let totals = self.session.traffic.get_totals();
-        for round in (self.meter.round..current_round).take(MAX_TRAFFIC_REPORTS) {
+        // The clock may have stepped back since the requests of the meter's round.
+        let has_requests = self.meter.cells_sent + self.meter.polls_sent > 0;
+        let end_round =
+            if has_requests && self.meter.round > current_round + 1 { self.meter.round + 1 } else { current_round };
+        for round in (self.meter.round..end_round).take(MAX_TRAFFIC_REPORTS) {
             let TrafficMeter { start_totals, cells_sent, polls_sent, .. } = self.meter;
             let bytes_sent = totals.bytes_sent - start_totals.bytes_sent;
             let bytes_received = totals.bytes_received - start_totals.bytes_received;

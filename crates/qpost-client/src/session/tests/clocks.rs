@@ -37,3 +37,13 @@ fn running_client_resumes_although_its_stale_offset_precedes_the_first_round() {
     network.run_rounds(8.0);
     assert_eq!(network.list_texts(1), ["text"]);
 }
+
+#[test]
+fn traffic_of_a_round_is_reported_although_the_clock_then_steps_back() {
+    let mut network = Network::new(1);
+    network.run_rounds(4.85);
+    assert!(network.servers.lock().outcomes.keys().any(|id| id.round == 4));
+    network.simulation.step_clock(network.clients[0].host, -2 * 86_400_000);
+    network.run_rounds(3.0);
+    assert_eq!(network.count_events(0, |event| matches!(event, Event::Traffic { round: 4, cells_sent: 1, .. })), 1);
+}
