@@ -24,8 +24,8 @@ use crate::client::Context;
 /// below 4e-5.
 pub const SAMPLE_SIZE: usize = 32;
 /// The age in rounds of the latest check at which a sample is asked, and that at which mail is held.
-pub const RENEWED_CHECK_ROUNDS: u64 = 4;
-pub const MAX_CHECK_ROUNDS: u64 = 6;
+pub const RENEWED_CHECK_ROUNDS: u64 = 2;
+pub const MAX_CHECK_ROUNDS: u64 = 3;
 
 /// Returns whether the latest check is at most `max_rounds` old by the device's clock, which no committee sets.
 pub fn has_recent_check(session: &Session, view: &View, max_rounds: u64) -> bool {
