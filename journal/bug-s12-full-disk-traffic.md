@@ -34,5 +34,14 @@ request, and a round is skipped if it has failed by then. An earlier reservation
 sharing for a round, as a restored one can. The servers [reduce those to one](../docs/protocol/copies.md), and the confirmation
 names the cell.
 
-**Limit.** Servers can see that older state after such a crash. A directory can still outgrow the reserve if the organizer raises the
-capacity while the disk is full.
+## Open
+
+Each test is expected to fail.
+
+- Servers can see that older state after such a crash (`traffic_after_a_crash_is_independent_of_a_delayed_write`). A request that uses a
+  download either waits for its write or does not. Waiting was the first design, and showed every delay without any crash. Otherwise, a crash
+  before the end of the write loses the download, and the client must repeat it. Only a client that stores no download avoids both, and
+  it would download the whole directory at each start, and forget the chain that protects it from old signers.
+- A directory outgrows the reserve if the organizer raises the capacity while the disk is full
+  (`traffic_on_a_full_disk_is_unchanged_after_a_rise_of_the_client_capacity`). Nothing can be stored on a full disk beyond the reserve, so
+  that would have to cover the highest possible capacity. A fixed reserve of 4 MiB has already failed on small volumes, as described above.

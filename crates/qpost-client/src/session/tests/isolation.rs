@@ -274,3 +274,50 @@ fn traffic_is_independent_of_any_delay_of_the_files_that_shape_requests() {
         assert_same_frames(&stalled, &idle, slow_name);
     }
 }
+
+/// No request waits for the disk, so a crash can lose a download whose write mail has delayed.
+#[test]
+#[should_panic(expected = "a delayed write changes the traffic after a crash")]
+fn traffic_after_a_crash_is_independent_of_a_delayed_write() {
+    let [idle, delayed] = [0.0, 1000.0].map(|delay_rounds| {
+        let (mut network, delay) = create_network_with_slow_file("epoch.bin");
+        *delay.lock() = create_parameters().get_round_duration().mul_f64(delay_rounds);
+        network.start_epoch();
+        network.run_rounds(2.0);
+        network.add_client();
+        network.run_rounds(3.0);
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(3.0);
+        list_frames(&network)
+    });
+    assert_same_frames(&delayed, &idle, "a delayed write changes the traffic after a crash");
+}
+
+/// The reserve is for the client capacity at the time at which the disk became full.
+#[test]
+#[should_panic(expected = "a rise of the capacity shows the full disk")]
+fn traffic_on_a_full_disk_is_unchanged_after_a_rise_of_the_client_capacity() {
+    let offline_clients = crate::testing::create_clients(1500).1.split_off(10);
+    let [idle, full] = [false, true].map(|is_full| {
+        let mut network = create_network().0;
+        let disk = network.simulation.get_disk(network.clients[1].host);
+        crate::store::enable_reserve(&disk).unwrap();
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(2.0);
+        disk.set_capacity(is_full.then(|| disk.get_used_bytes()));
+        {
+            let servers = &mut *network.servers.lock();
+            let parameters = servers.get_parameters();
+            let parameters = Parameters { serial: parameters.serial + 1, client_capacity: 1500, ..parameters };
+            servers.epochs.push(create_epoch(1, parameters));
+            servers.directory.extend_from_slice(&offline_clients);
+            servers.page_length = 500;
+        }
+        network.run_rounds(4.0);
+        assert_eq!(network.get_status(1).directory_length, 1492);
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(3.0);
+        list_frames(&network)
+    });
+    assert_same_frames(&full, &idle, "a rise of the capacity shows the full disk");
+}
