@@ -15,6 +15,7 @@ under a lower identifier. No request depends on the pinned keys, which would sho
 | After the loss of `directory.bin`, that contact stayed revoked, because replacements were detected against the old directory. | Pins are compared with all confirmed admissions. | `pinned_key_is_replaced_although_the_directory_was_lost` |
 | A name that was invited again under a lower identifier resolved to the discarded device. | The discarded admission is dropped, and its conversation counts as replaced. | `discarded_admission_does_not_hide_a_contact_who_is_invited_under_a_lower_identifier` |
 | The next person with a discarded and revoked identifier was shown as revoked. | The revocation ends with the admission, and the ledger's orders are applied again. | `discarded_revocation_does_not_affect_the_next_person_with_its_identifier` |
+| So was a new invitation of the same name and identifier. | The same. The earlier invitation stays revoked. | `discarded_revocation_ends_only_with_a_new_invitation_of_its_name` |
 | A cell that was polled before its sender's new key was stored was dropped. | It waits for up to 8 rounds, like one of an unknown sender. | `cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key` |
 
 Any other differing key makes the contact count as revoked (`contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key`,

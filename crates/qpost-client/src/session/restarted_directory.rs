@@ -93,9 +93,9 @@ impl Entries {
 
     /// Stores the confirmed `page` after the earlier ones, in place of any discarded admissions with its identifiers or names.
     fn store_page(mut self, context: &Context, page: Vec<ClientAdmission>) -> Result<Self> {
-        let names = BTreeMap::from_iter(page.iter().map(|new| (new.get_id(), &new.grant.value.name)));
+        let grants = BTreeMap::from_iter(page.iter().map(|new| (new.get_id(), &new.grant.value)));
         // An order revokes an identifier only together with a name, so the orders are applied again.
-        if names.keys().any(|&id| self.revoked.contains(id)) {
+        if grants.keys().any(|&id| self.revoked.contains(id)) {
             self.progress.order_count = 0;
         }
         let unconfirmed = self.admissions.split_off(self.progress.confirmed_count);
@@ -109,8 +109,9 @@ impl Entries {
         for old in &unconfirmed {
             let (id, grant) = (old.get_id(), &old.grant.value);
             let is_superseded = |new: &&Grant<_>| new.id < id;
-            match names.get(&id) {
-                Some(&name) if *name == grant.name => {}
+            match grants.get(&id) {
+                // Only a new invitation ends a revocation that the restart has discarded.
+                Some(new) if (&new.name, new.invitation_key) == (&grant.name, grant.invitation_key) => {}
                 None if !new_grants.get(&compute_name_key(&grant.name)).is_some_and(is_superseded) => {
                     self.admissions.push(old.clone())
                 }

@@ -1,6 +1,7 @@
 //! Restarts of the network that lose rows.
 
 use qpost_field::Fp;
+use qpost_protocol::admission::Grant;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
@@ -10,6 +11,7 @@ use qpost_runtime::Disk;
 use super::mailboxes::create_editor;
 use super::*;
 use crate::MailboxHealth;
+use crate::testing::{get_network, get_organizer_key};
 
 /// Delivers a message that its online recipient cannot poll, lets `lose_rows` lose the rows from 4 on, and checks that
 /// the message is resent once and read.
@@ -264,6 +266,28 @@ fn discarded_revocation_does_not_affect_the_next_person_with_its_identifier() {
     network.call_client(0, async |client| client.queue_message("other", "text").await).unwrap();
     network.run_rounds(6.0);
     assert_eq!(network.list_texts(2), ["text"]);
+}
+
+#[test]
+fn discarded_revocation_ends_only_with_a_new_invitation_of_its_name() {
+    for is_invitation_new in [false, true] {
+        let mut network = Network::new(2);
+        network.servers.lock().revoked.insert(ClientId(1));
+        network.run_rounds(3.0);
+        network.servers.lock().revoked = Default::default();
+        let mut admission = network.servers.lock().directory[1].clone();
+        discard_join(&mut network);
+        if is_invitation_new {
+            let key = get_organizer_key();
+            let grant = Grant { invitation_key: key.get_verifying_key(), ..admission.grant.value };
+            (admission.grant, admission.keys) =
+                (key.sign_value(get_network(), grant), key.sign_value(get_network(), admission.keys.value));
+        }
+        network.servers.lock().directory.push(admission);
+        network.run_rounds(3.0);
+        let card = network.call_client(0, async |client| client.get_contact(ClientId(1)).await).unwrap();
+        assert_eq!(card.is_revoked, !is_invitation_new);
+    }
 }
 
 #[test]
