@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use qpost_client::ClientError;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 
@@ -13,7 +13,7 @@ const MAX_INPUT_BYTES: usize = 2 * MAX_TEXT_BYTES + 2;
 pub fn read_text(input: impl Read) -> Result<String> {
     let mut bytes = Vec::new();
     input.take(MAX_INPUT_BYTES as u64 + 1).read_to_end(&mut bytes).context("cannot read standard input")?;
-    match &bytes[..] {
+    let text = match &bytes[..] {
         _ if bytes.len() > MAX_INPUT_BYTES => Err(ClientError::TextTooLong.into()),
         [0xff, 0xfe, units @ ..] => decode_utf16(units, u16::from_le_bytes),
         [0xfe, 0xff, units @ ..] => decode_utf16(units, u16::from_be_bytes),
@@ -24,7 +24,13 @@ pub fn read_text(input: impl Read) -> Result<String> {
             })?;
             Ok(text.strip_prefix('\u{feff}').unwrap_or(text).to_owned())
         }
-    }
+    }?;
+    ensure!(
+        !text.contains('\0'),
+        "standard input has a NUL character, so it is binary, UTF-32, or UTF-16 without a byte order mark; convert it to \
+         UTF-8, for example with iconv"
+    );
+    Ok(text)
 }
 
 fn decode_utf16(bytes: &[u8], decode_unit: fn([u8; 2]) -> u16) -> Result<String> {
@@ -46,6 +52,13 @@ mod tests {
             for bytes in [text.as_bytes(), marked.as_bytes(), &utf16[0], &utf16[1]] {
                 assert_eq!(read_text(bytes).unwrap(), text);
             }
+        }
+    }
+
+    #[test]
+    fn utf32_and_utf16_without_a_byte_order_mark_are_refused() {
+        for bytes in [&b"h\0i\0"[..], b"\0h\0i", b"\xff\xfe\0\0h\0\0\0", b"h\0\0\0"] {
+            assert!(read_text(bytes).unwrap_err().to_string().contains("NUL character"), "bytes is {bytes:?}");
         }
     }
 

@@ -18,6 +18,7 @@ use crate::arguments::parse_seconds;
 use crate::commands::passphrase::open_client;
 use crate::output::{print_json, print_line, print_remark};
 
+const KEY_CHANGE_WARNING: &str = " (KEY CHANGED: compare fingerprints with `qpost contacts`)";
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The arguments of `qpost inbox`.
@@ -139,7 +140,7 @@ fn write_message(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> 
     }
     let warning = match (message.is_sender_revoked, entry.is_sender_key_changed) {
         (true, _) => " (revoked)",
-        (false, true) => " (KEY CHANGED: compare fingerprints with `qpost contacts`)",
+        (false, true) => KEY_CHANGE_WARNING,
         (false, false) if !entry.is_sender_accepted => " (not accepted)",
         (false, false) => "",
     };
@@ -167,11 +168,10 @@ pub fn run_search(args: SearchArgs) -> Result<()> {
     let mut results = client.search_messages(&args.words.join(" "), usize::MAX)?;
     results.reverse();
     let peer_ids = Vec::from_iter(BTreeSet::from_iter(results.iter().map(|result| result.peer_id)));
-    let revoked_ids =
-        BTreeSet::from_iter(client.list_contacts(&peer_ids)?.iter().filter(|card| card.is_revoked).map(|card| card.id));
+    let cards = BTreeMap::from_iter(client.list_contacts(&peer_ids)?.into_iter().map(|card| (card.id, card)));
     for result in &mut results {
         if let Direction::Incoming { is_sender_revoked, .. } = &mut result.message.direction {
-            *is_sender_revoked |= revoked_ids.contains(&result.peer_id);
+            *is_sender_revoked |= cards.get(&result.peer_id).is_some_and(|card| card.is_revoked);
         }
     }
     if args.json {
@@ -181,17 +181,26 @@ pub fn run_search(args: SearchArgs) -> Result<()> {
         return print_line("No message has these words.");
     }
     let mut output = io::BufWriter::new(io::stdout().lock());
-    for SearchResult { name, message, .. } in results {
-        let (heading, unix_millis) = match message.direction {
-            Direction::Incoming { sent_unix_millis, is_sender_revoked: true, .. } => {
-                (format!("From {name} (revoked)"), sent_unix_millis)
-            }
-            Direction::Incoming { sent_unix_millis, .. } => (format!("From {name}"), sent_unix_millis),
-            Direction::Outgoing { .. } => (format!("To {name}"), message.unix_millis),
-        };
-        write_text(&mut output, &escape_line(&heading), unix_millis, &message.text)?;
+    for result in results {
+        let is_key_changed = cards.get(&result.peer_id).is_some_and(|card| card.trust == Trust::Changed);
+        write_search_result(&mut output, result, is_key_changed)?;
     }
     Ok(output.flush()?)
+}
+
+fn write_search_result(output: &mut impl Write, result: SearchResult, is_key_changed: bool) -> io::Result<()> {
+    let SearchResult { name, message, .. } = result;
+    let (heading, unix_millis) = match message.direction {
+        Direction::Incoming { sent_unix_millis, is_sender_revoked: true, .. } => {
+            (format!("From {name} (revoked)"), sent_unix_millis)
+        }
+        Direction::Incoming { sent_unix_millis, .. } if is_key_changed => {
+            (format!("From {name}{KEY_CHANGE_WARNING}"), sent_unix_millis)
+        }
+        Direction::Incoming { sent_unix_millis, .. } => (format!("From {name}"), sent_unix_millis),
+        Direction::Outgoing { .. } => (format!("To {name}"), message.unix_millis),
+    };
+    write_text(output, &escape_line(&heading), unix_millis, &message.text)
 }
 
 #[cfg(test)]
@@ -199,6 +208,20 @@ mod tests {
     use qpost_protocol::ClientId;
 
     use super::*;
+
+    #[test]
+    fn search_result_warns_of_a_changed_key() {
+        for is_key_changed in [false, true] {
+            let direction =
+                Direction::Incoming { index: 0, missing_count: 0, is_sender_revoked: false, sent_unix_millis: 0 };
+            let message =
+                qpost_client::ConversationMessage { position: 0, unix_millis: 0, text: "text".to_owned(), direction };
+            let (result, mut output) =
+                (SearchResult { peer_id: ClientId(1), name: "ben".to_owned(), message }, Vec::new());
+            write_search_result(&mut output, result, is_key_changed).unwrap();
+            assert_eq!(String::from_utf8(output).unwrap().starts_with("From ben (KEY CHANGED"), is_key_changed);
+        }
+    }
 
     #[test]
     fn message_text_is_inert() {
