@@ -228,8 +228,17 @@ pub async fn serve_client(
             .then_some(())
             .ok_or(InboundError::OverQuota)
     };
-    use_quota(Resource::ClientConnection(admission.get_id()), MAX_CONNECTIONS)?;
-    let displacement = open_connections.register_connection(admission.get_id());
+    let client = admission.get_id();
+    let has_other_keys = || {
+        let state = &inbound.context.get_view().state;
+        state.directory.find_client(client).is_some_and(|known| known.keys.value != admission.keys.value)
+    };
+    let is_refused = has_other_keys();
+    use_quota(
+        if is_refused { Resource::RefusedConnection(client) } else { Resource::ClientConnection(client) },
+        MAX_CONNECTIONS,
+    )?;
+    let displacement = open_connections.register_connection(client, is_refused);
     let (mut sender, mut receiver) = connection.split();
     let (responses, mut queued_responses) = mpsc::channel(RESPONSE_QUEUE_LENGTH);
     let (expected_share, expected_shares) = watch::channel(None);
@@ -238,7 +247,10 @@ pub async fn serve_client(
             let request = receive_request(inbound, &mut receiver).await?;
             #[cfg(feature = "lab")]
             inbound.context.observer.observe_request(admission.get_id(), &request);
-            use_quota(Resource::ClientRequest(admission.get_id()), MAX_REQUESTS)?;
+            use_quota(
+                if has_other_keys() { Resource::RefusedRequest(client) } else { Resource::ClientRequest(client) },
+                MAX_REQUESTS,
+            )?;
             if let Some(response) =
                 handle_request(inbound, quotas, &admission, request, &responses, &expected_share).await
             {

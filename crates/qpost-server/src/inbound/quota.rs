@@ -9,6 +9,9 @@ use crate::transport::RoundQuota;
 pub enum Resource {
     ClientConnection(ClientId),
     ClientRequest(ClientId),
+    /// The connections and the requests of other keys than the admitted ones, which a used invitation can sign.
+    RefusedConnection(ClientId),
+    RefusedRequest(ClientId),
     Epoch(ClientId),
     /// Counted in admissions.
     Directory(ClientId),
