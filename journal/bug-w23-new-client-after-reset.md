@@ -1,10 +1,17 @@
-# W23: a new client searches the rows before a reset of the mailboxes
+# W23: a new client searched the rows before a reset of the mailboxes
 
-**Found by** a model that read the code, and confirmed by another in the model of the schedule. **It is open, and no fix was built.**
+**Found by** a model that read the code, and confirmed by another in the model of the schedule.
 
-A client that joins after a reset cannot tell itself from one that joined before it and never got a reply. It therefore searches all
-earlier rows. In a full dropbox that lasts until they expire, and its status says `overflow` meanwhile. It reads new mail as usual, but a
-message behind a gap waits for its timeout.
+**How it showed.** A client that joined after a reset showed `overflow` until it had searched all earlier rows, or they had expired. A message
+behind a gap waited for its timeout meanwhile.
 
-A fix needs the row count at the client's admission, authenticated by the mailbox reply.
-`client_that_joins_after_a_reset_of_the_mailboxes_ends_its_search_within_a_day` is expected to fail.
+**Cause.** The client could not tell itself from one that had joined before the reset, and never got a reply.
+
+**Fix.** The ledger records the length of the directory at a reset. The authenticated mailbox reply tells a later client that its mailbox
+holds all of its cells. A client that was invited before an earlier restart without a vote still searches: that restart may have discarded
+its first join, and its contacts may have written to it since.
+
+**Test.** `client_that_joins_after_a_reset_of_the_mailboxes_searches_no_earlier_row`, with real servers, allows no round of `overflow`. It
+replaces a test in the model of the schedule, which has no admissions.
+
+**Cost.** One bit per mailbox reply. The resets that releases up to 0.2.0 have made have no record, and are still searched.

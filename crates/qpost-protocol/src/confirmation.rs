@@ -36,8 +36,9 @@ pub enum Outcome {
 /// The outcomes of one client's submissions. All rounds are relative to that of a commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Confirmation {
-    /// The latest rounds, in which a submission that is not listed is pending.
-    pending_round_count: u32,
+    /// The latest rounds, in which a submission that is not listed is pending, times 2. The lowest bit is
+    /// [`Self::is_admitted_after_reset`].
+    pending_rounds_and_flag: u32,
     /// The runs of consecutive committed rounds, newest first. Each is `gap * MAX_RUN_LENGTH + length - 1`, where `gap`
     /// counts the rounds between it and the next newer run, or up to the commit.
     runs: ArrayVec<[u32; CONFIRMED_SUBMISSION_COUNT]>,
@@ -50,13 +51,23 @@ impl Confirmation {
     /// and hold at most [`CONFIRMED_SUBMISSION_COUNT`] rounds. Any other submission before `first_pending_round` is lost.
     pub fn new(commit_round: Round, first_pending_round: Round, committed_rounds: &[Range<Round>]) -> Self {
         let mut end_round = commit_round.saturating_add(1);
-        let pending_round_count = end_round.saturating_sub(first_pending_round).try_into().unwrap_or(u32::MAX);
+        let pending_round_count = end_round.saturating_sub(first_pending_round).min((u32::MAX / 2).into()) as u32;
         let encode_run = |run: &Range<Round>| {
             let gap = std::mem::replace(&mut end_round, run.start).checked_sub(run.end)?;
             u32::try_from(gap.checked_mul(MAX_RUN_LENGTH)? + (run.end - run.start - 1)).ok()
         };
         let runs = committed_rounds.iter().rev().map_while(encode_run).collect();
-        Self { pending_round_count, runs, cell_ids: ArrayVec::new() }
+        Self { pending_rounds_and_flag: 2 * pending_round_count, runs, cell_ids: ArrayVec::new() }
+    }
+
+    /// Sets [`Self::is_admitted_after_reset`].
+    pub fn with_admission_after_reset(self, is_admitted_after_reset: bool) -> Self {
+        Self { pending_rounds_and_flag: self.pending_rounds_and_flag & !1 | u32::from(is_admitted_after_reset), ..self }
+    }
+
+    /// Returns whether the client had no cells before the latest reset of the mailboxes, so that its mailbox holds all of them.
+    pub fn is_admitted_after_reset(&self) -> bool {
+        self.pending_rounds_and_flag & 1 == 1
     }
 
     /// Adds the result of `get_cell_id` for each committed round, if this is the confirmation at the commit of
@@ -87,7 +98,7 @@ impl Confirmation {
         let Some(age) = commit_round.checked_sub(round) else { return Outcome::Pending };
         match self.iter_committed_rounds(commit_round).position(|committed_round| committed_round == round) {
             Some(index) if cell_id.is_none_or(|id| self.cell_ids.get(index) == Some(&id)) => Outcome::Delivered,
-            None if age < self.pending_round_count.into() => Outcome::Pending,
+            None if age < (self.pending_rounds_and_flag / 2).into() => Outcome::Pending,
             _ => Outcome::Lost,
         }
     }

@@ -168,7 +168,8 @@ impl Worker {
             Job::RecordConflict(id) => self.resolve_submission(records, id, CellResult::Failed)?,
             Job::RecordStatus(status) => self.reader.record_status(status),
             Job::OpenMailbox { fetch, format, sums } => {
-                let reading = sums.map(|sums| MailboxReading { sums, rows: format.first_row..format.version });
+                let first_row = if format.confirmation.is_admitted_after_reset() { 0 } else { format.first_row };
+                let reading = sums.map(|sums| MailboxReading { sums, rows: first_row..format.version });
                 let is_authentic = reading.is_some();
                 let restarts = if is_authentic { &format.restarts[..] } else { &[] };
                 let has_lost_rows = self.reader.open_mailbox(context, records, &fetch, reading, restarts)?;

@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_field::Fp;
+use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation};
-use qpost_protocol::{ClientId, Round, SubmissionId, SubmissionSet};
+use qpost_protocol::restart::Restart;
+use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
@@ -61,6 +63,48 @@ impl LedgerState {
     }
 }
 
+/// Which clients can have had cells before the latest reset of the mailboxes.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct MailboxReset {
+    /// The generation of the latest restart that `discarded_id_end` reflects.
+    generation: u64,
+    /// The exclusive bound of the identifiers whose joins a restart may have discarded. Contacts still write to those.
+    discarded_id_end: u32,
+    /// The row count at the reset.
+    row: u64,
+    /// The length of the directory at the reset.
+    directory_length: usize,
+    /// `discarded_id_end` before the restart of the reset.
+    first_new_id: u32,
+}
+
+impl LedgerState {
+    /// Records `restart` before it is applied. Its discarded blocks may have admitted the identifiers below `client_count`.
+    pub(super) fn record_mailbox_reset(&mut self, restart: &Restart, client_count: u32) {
+        let mut reset = self.activation.mailbox_reset;
+        if reset.generation != self.chain.get_position().generation {
+            reset.discarded_id_end = u32::MAX;
+        }
+        if restart.are_mailboxes_reset {
+            (reset.row, reset.first_new_id) = (self.rows.end, reset.discarded_id_end);
+            reset.directory_length = self.directory.get_admissions().len();
+        }
+        reset.generation = restart.signers.value.position.generation;
+        reset.discarded_id_end = reset.discarded_id_end.max(client_count);
+        if self.is_activated() {
+            self.activation.mailbox_reset = reset;
+        }
+    }
+
+    /// Returns the lowest identifier that can be new since the latest reset, and the clients that were admitted before it.
+    fn find_clients_before_reset(&self) -> Option<(u32, ClientSet)> {
+        let reset =
+            Some(self.activation.mailbox_reset).filter(|reset| reset.row == self.mailbox_first_row && reset.row > 0)?;
+        let admissions = self.directory.get_admissions().iter().take(reset.directory_length);
+        Some((reset.first_new_id, admissions.map(ClientAdmission::get_id).collect()))
+    }
+}
+
 /// The rounds and the cell identifiers of one client.
 type CellIds = Box<[(Round, Fp)]>;
 
@@ -72,6 +116,7 @@ pub struct Confirmations {
     cell_ids: Arc<BTreeMap<ClientId, CellIds>>,
     /// Those from `first_pending_round` on.
     rejected: SubmissionSet,
+    clients_before_reset: Option<(u32, ClientSet)>,
 }
 
 impl Confirmations {
@@ -80,7 +125,8 @@ impl Confirmations {
         rejected.retain_rounds(|round| round >= first_pending_round);
         let committed_rounds = state.extension.committed_rounds.clone();
         let cell_ids = state.activation.cell_ids.clone();
-        Self { commit_round: state.get_committed_round(), first_pending_round, committed_rounds, cell_ids, rejected }
+        let (commit_round, clients_before_reset) = (state.get_committed_round(), state.find_clients_before_reset());
+        Self { commit_round, first_pending_round, committed_rounds, cell_ids, rejected, clients_before_reset }
     }
 
     /// A rejected submission of `client` makes it resend its earlier pending ones too.
@@ -91,6 +137,10 @@ impl Confirmations {
         let cell_ids = self.cell_ids.get(&client).map_or(&[][..], |cell_ids| cell_ids);
         // A commit of an earlier release has no identifiers.
         let get_cell_id = |round| cell_ids.iter().find(|entry| entry.0 == round).map_or(Fp::ZERO, |entry| entry.1);
-        Confirmation::new(self.commit_round, first_pending_round, runs).with_cell_ids(self.commit_round, get_cell_id)
+        let is_new = (self.clients_before_reset.as_ref())
+            .is_some_and(|(first_new_id, old_clients)| client.0 >= *first_new_id && !old_clients.contains(client));
+        Confirmation::new(self.commit_round, first_pending_round, runs)
+            .with_admission_after_reset(is_new)
+            .with_cell_ids(self.commit_round, get_cell_id)
     }
 }
