@@ -76,6 +76,8 @@ pub struct Activation {
     pub invitation_extensions: Vec<(std::ops::Range<u64>, u32, u32)>,
     /// The stage from which every commit was made while clients could not send, or not read.
     pub outage_stage: Option<u64>,
+    /// Which clients joined after the latest reset of the mailboxes.
+    pub mailbox_reset: super::confirmations::MailboxReset,
     /// Whether the current epoch precedes the latest restart.
     pub is_epoch_number_stale: bool,
     /// The online keys that were issued before this time are revoked.
