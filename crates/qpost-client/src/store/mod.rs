@@ -15,6 +15,7 @@ mod outbox;
 mod pages;
 mod ratchets;
 mod receiving;
+mod reencryption;
 mod request_file;
 mod reserve;
 mod row_ages;
@@ -257,6 +258,8 @@ impl Store {
         let file = environment.disk.open_file(DATABASE_FILE)?;
         file.try_lock()?;
         let file = mirror::attach_database_mirror(environment, file, page_key.clone())?;
+        // This fails on a read-only disk, where reading must work.
+        let _ = reencryption::replay_journal(&*environment.disk, &*file, &page_key);
         let database = DatabaseHandle::open(file, page_key, environment.entropy.clone())?;
         let slot_key = key.derive_keys("key file");
         let key_file = mirror::attach_key_mirror(&*environment.disk, key_file, slot_key.clone())?;
