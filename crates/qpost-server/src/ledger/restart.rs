@@ -194,6 +194,7 @@ impl LedgerState {
             (restart.first_row > self.rows.start, self.extension.voided_rows.clone());
         self.readmit_servers(&extension.returning_servers);
         self.extension.voided_rows.extend_from_slice(&extension.voided_rows);
+        self.record_mailbox_reset(restart, extension.invitation_extension.as_ref().map_or(0, |extension| extension.2));
         self.apply_restart(restart);
         if let Some(expiry) = &extension.root_expiry {
             self.chain.element = Arc::new(ChainElement::ExpiringRoot(restart.signers.value.clone(), expiry.clone()));
