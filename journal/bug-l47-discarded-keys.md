@@ -39,6 +39,10 @@ contacts always count as earlier holders of a name, so the first person's next k
 
 **Cost.** A request that shows contacts reads all stored ones, and each received cell verifies its sender's admission.
 
+**Regression.** A model that tested the fix passed a revoked contact's identifier to another person's further mailbox, and the contact's held
+mail left. The comparison of keys had skipped further mailboxes, and now includes them
+(`contact_stays_revoked_after_its_identifier_has_passed_to_a_further_mailbox`).
+
 ## Mail under a replaced key
 
 A cell that was saved under the old key became `delivered`, and blocked all later mail to the new device. Moving a pin now requeues the

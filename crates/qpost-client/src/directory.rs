@@ -212,9 +212,14 @@ impl Directory {
 
     /// Returns whether `contact` is revoked, or its identifier has joined with another key after a restart discarded it.
     pub fn is_revoked(&self, contact: &Contact) -> Result<bool> {
-        let has_other_key = |admission: &ClientAdmission| admission.keys.value.message_key != contact.message_key;
         let id = get_ledger_id(contact.id);
-        Ok(self.index.revoked.contains(id) || !self.list_contacts(|entry| entry.id == id, has_other_key)?.is_empty())
+        let entry = self.index.entries.iter().find(|entry| entry.id == id);
+        // The identifier can also have passed to a further mailbox, which is no contact.
+        let has_other_key = |admission: ClientAdmission| {
+            admission.keys.value.message_key != contact.message_key && admission.is_authentic(self.network)
+        };
+        Ok(self.index.revoked.contains(id)
+            || entry.map(|entry| self.read_admission(entry)).transpose()?.is_some_and(has_other_key))
     }
 
     /// Returns every admission, unverified.

@@ -291,6 +291,25 @@ fn discarded_revocation_ends_only_with_a_new_invitation_of_its_name() {
 }
 
 #[test]
+fn contact_stays_revoked_after_its_identifier_has_passed_to_a_further_mailbox() {
+    let mut network = Network::new(3);
+    network.accept_contact(0, 2);
+    network.queue_message(0, 2, "held");
+    network.servers.lock().revoked.insert(ClientId(2));
+    network.simulation.crash_host(network.clients[2].host);
+    network.run_rounds(3.0);
+    network.simulation.crash_host(network.clients[0].host);
+    network.servers.lock().revoked = Default::default();
+    discard_join(&mut network);
+    network.start_client(create_editor);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(8.0);
+    assert_eq!(network.get_status(0).directory_length, 5);
+    assert!(network.servers.lock().list_cell_rounds(0, 2).is_empty(), "mail left for the revoked device");
+    assert!(network.call_client(0, Client::list_notices).unwrap()[0].is_revoked);
+}
+
+#[test]
 fn cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key() {
     let mut network = Network::new(2);
     network.accept_contact(0, 1);
