@@ -14,6 +14,7 @@ frees a server that an unused order has stranded as well.
 
 The first version also required that the server lacks a quorum of peers, and failed its test: the survivors that had missed the order stayed connected.
 In the second, those survivors reported the server's votes at the restart's height, so it abstained for good. They now keep no such vote or signature.
+On processes, a server that left the restart later still reported one, so such a vote now forbids only the heights of that restart.
 
 **Test.** `servers_of_a_restart_without_a_quorum_return_to_the_resumed_network` failed before.
 

@@ -92,7 +92,10 @@ fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
     cluster.crash_servers(7..10);
     (0..7).for_each(|server| cluster.restart_server(server));
     cluster.wait_until_serving(0, 6);
-    (7..10).for_each(|server| cluster.restart_server(server));
+    // Server 9 leaves the restart last, and so reports the others' votes in it.
+    (7..9).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(2);
+    cluster.restart_server(9);
     cluster.run_rounds(20);
     for status in (7..10).map(|server| cluster.get_status(server)) {
         let result = (status.member_count, status.threshold, status.missing_row_count);
