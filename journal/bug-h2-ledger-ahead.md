@@ -14,6 +14,10 @@ the start from each epoch. The monitor and `server status` name the lead.
 
 **Test.** `restart_resumes_rounds_after_all_clocks_were_a_year_ahead`, with and without a vote, and with a client whose clock was ahead too.
 
+**Regressions.** A model that tested the fix found two. A ledger of 0.2.0 refused the moved start in the restart that would activate it
+(`restart_that_activates_a_ledger_moves_its_start_back_but_not_forward`). An old copy of the organizer's directory with a higher serial never
+imported it (`old_copy_of_the_directory_with_a_higher_serial_imports_the_moved_start`).
+
 **Cost.** A surveying machine with a slow clock advances the round numbers needlessly, which takes up to 6 hours off each row's retention.
 So does a parameter order after an unused restart order. The start cannot precede 1970. After a move, a former server can present the
 earlier parameters with an old statement, so that a client which looks for a changed address accepts its key. The client still verifies the epoch.

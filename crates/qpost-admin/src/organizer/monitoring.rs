@@ -55,6 +55,10 @@ impl Organizer {
                 AdminError::InvalidInput("the members file is older than one that was imported before".into())
             })?;
             let void_names = import_admissions(registry, network, &seed, &file.admissions)?;
+            // The ledger refuses every order with a later start than its own.
+            if let Some(signed) = &mut registry.parameters {
+                signed.start_unix_millis = signed.start_unix_millis.min(epoch.parameters.value.start_unix_millis);
+            }
             if epoch.parameters.value.serial >= registry.get_parameters()?.serial {
                 registry.parameters = Some(epoch.parameters.value);
             }

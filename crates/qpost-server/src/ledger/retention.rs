@@ -5,6 +5,7 @@
 
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
+use qpost_protocol::parameters::Parameters;
 
 use super::state::LedgerState;
 
@@ -93,6 +94,15 @@ impl LedgerState {
     pub fn estimate_required_budget_percent(&self) -> u64 {
         let percent = 100 * self.get_parameters().get_min_retention_rounds() / self.estimate_budget_rounds().max(1);
         if self.is_storage_full() { 100 } else { percent.min(99) }
+    }
+
+    /// Keeps the rows that have left retention from returning to it under the `new` parameters. Servers with full disks
+    /// delete them without a commit.
+    pub(super) fn record_expired_rows(&mut self, new: &Parameters) {
+        if self.is_activated() && new.retention_rounds > self.get_parameters().retention_rounds {
+            let expiry = (self.get_retention_round(self.round), self.find_first_pollable_row(self.round));
+            self.extension.budget_expiries.push_back(expiry);
+        }
     }
 
     pub(super) fn expire_rows(&mut self) {

@@ -282,7 +282,6 @@ impl LedgerState {
     /// Returns whether the `new` parameters may replace the current ones in a network of `member_count` members.
     pub(super) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize, code_lanes: usize) -> bool {
         let old = self.get_parameters();
-        let earlier_start = new.start_unix_millis.min(old.start_unix_millis);
         let expected = Parameters {
             serial: new.serial,
             min_threshold: new.min_threshold,
@@ -291,7 +290,7 @@ impl LedgerState {
             retention_rounds: new.retention_rounds,
             storage_budget_bytes: new.storage_budget_bytes,
             client_capacity: new.client_capacity,
-            start_unix_millis: if self.is_activated() { earlier_start } else { old.start_unix_millis },
+            start_unix_millis: new.start_unix_millis.min(old.start_unix_millis),
             ..old.clone()
         };
         let threshold = self.get_next_threshold(new, member_count);
@@ -306,6 +305,7 @@ impl LedgerState {
     }
 
     pub(super) fn apply_parameters(&mut self, parameters: &Signed<Parameters>) {
+        self.record_expired_rows(&parameters.value);
         self.threshold = self.get_next_threshold(&parameters.value, self.members.len());
         self.parameters = parameters.clone();
     }
@@ -365,6 +365,7 @@ impl LedgerState {
             }
             Order::SetParameters(parameters) => {
                 self.activation.parameter_order = self.is_activated().then(|| Arc::new(order.clone()));
+                self.record_expired_rows(&parameters.value);
                 self.remove_unresponsive_members(&parameters.value);
                 (self.threshold, self.parameters) =
                     (self.derive_order_threshold(&parameters.value), parameters.clone());

@@ -141,6 +141,31 @@ fn restart_resumes_rounds_after_all_clocks_were_a_year_ahead() {
     }
 }
 
+#[test]
+fn old_copy_of_the_directory_with_a_higher_serial_imports_the_moved_start() {
+    let mut cluster = Cluster::start_network(8, 10, ParameterChanges::default());
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    run_with_wrong_clocks(&mut cluster, 0..10, LONG_STEP_MILLIS, 4);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, None).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    let changes = ParameterChanges { epoch_rounds: Some(30), ..Default::default() };
+    (0..2).for_each(|_| _ = cluster.network.organizer.set_parameters(&changes).unwrap());
+    let (directory, credential) =
+        (tempfile::tempdir().unwrap(), cluster.network.organizer.authorize_monitor(Duration::MAX));
+    let path = directory.path().join("members.txt");
+    let members_path = Some(path.clone());
+    let run_monitor =
+        |environment| async move { Monitor::open(environment, credential, members_path)?.query_health().await };
+    cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_monitor).unwrap().unwrap();
+    cluster.network.organizer.import_membership(qpost_admin::load_token(path.to_str().unwrap()).unwrap()).unwrap();
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).expect("the order has the earlier start_unix_millis");
+}
+
 /// The client uses no round twice, so it must not follow the wrong clocks.
 #[test]
 fn online_client_skips_no_round_after_most_clocks_are_corrected() {

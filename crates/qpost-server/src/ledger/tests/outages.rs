@@ -202,3 +202,15 @@ fn shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth() {
         "a narrow fetch corrects {corrected_count} wrong shares of {member_count}"
     );
 }
+
+#[test]
+fn restart_that_activates_a_ledger_moves_its_start_back_but_not_forward() {
+    let parameters = Parameters { start_unix_millis: 5000, ..create_parameters(10) };
+    let state = LedgerState::from_genesis(get_network(), &create_genesis(10, parameters));
+    for (start_unix_millis, is_allowed) in [(1000, true), (6000, false)] {
+        let mut restart = state.create_restart(create_set(0..6), 1);
+        restart.parameters = sign_value(ORGANIZER, Parameters { start_unix_millis, ..restart.parameters.value });
+        let result = state.force_restart_order(&Order::ExtendedRestart(restart, Box::default()));
+        assert_eq!(result.is_ok(), is_allowed, "start_unix_millis is {start_unix_millis}");
+    }
+}

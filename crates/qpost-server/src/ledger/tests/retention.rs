@@ -74,3 +74,23 @@ fn outage_that_ends_with_the_activation_expires_no_row() {
     state.run_rounds(10, &create_set(0..10));
     assert_eq!(state.find_first_pollable_row(state.round), 0);
 }
+
+/// Servers with full disks have deleted those rows, and no commit has recorded their expiry.
+#[test]
+fn longer_retention_revives_no_row_that_expired_during_a_stall() {
+    for is_restart in [false, true] {
+        let mut state = create_genesis_state(10);
+        state.run_rounds(40, &create_set(0..10));
+        state.round += 30;
+        let first_row = state.find_first_pollable_row(state.round);
+        let mut restart = state.create_restart(create_set(0..10), 2);
+        restart.parameters = sign_value(ORGANIZER, Parameters { retention_rounds: 1000, ..restart.parameters.value });
+        match is_restart {
+            true => state = state.force_restart(&restart).unwrap(),
+            false => state.try_transaction(create_order(Order::SetParameters(restart.parameters))).unwrap(),
+        }
+        assert_eq!((first_row, state.find_first_pollable_row(state.round)), (19, 19), "the order has revived rows");
+        state.run_rounds(100, &create_set(0..10));
+        assert_eq!(state.rows.start, first_row);
+    }
+}
