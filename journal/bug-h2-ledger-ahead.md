@@ -18,6 +18,10 @@ the start from each epoch. The monitor and `server status` name the lead.
 (`restart_that_activates_a_ledger_moves_its_start_back_but_not_forward`). An old copy of the organizer's directory with a higher serial never
 imported it (`old_copy_of_the_directory_with_a_higher_serial_imports_the_moved_start`).
 
+It also found a gap. If the clocks were ahead during a stall, only an epoch recorded that time. Empty rounds then committed, all submissions were
+refused, the status was healthy, and each commit voided the restart order. The epoch's first round now counts for the status, and as an
+[outage](bug-h62-restart-while-rounds-commit.md) (`delayed_restart_resumes_mail_after_all_clocks_were_ahead_in_a_stall`).
+
 **Cost.** A surveying machine with a slow clock advances the round numbers needlessly, which takes up to 6 hours off each row's retention.
 So does a parameter order after an unused restart order. The start cannot precede 1970. After a move, a former server can present the
 earlier parameters with an old statement, so that a client which looks for a changed address accepts its key. The client still verifies the epoch.

@@ -68,9 +68,10 @@ fn count_idle_rounds(health: &NetworkHealth, totals: &NetworkTotals) -> u64 {
     health.round.saturating_sub(totals.last_committed_round.unwrap_or(0))
 }
 
-/// Returns the rounds by which the latest commit is ahead of the servers' clocks, if only wrong clocks explain them.
+/// Returns the rounds by which the latest commit or epoch is ahead of the servers' clocks, if only wrong clocks explain them.
 fn find_ledger_lead(health: &NetworkHealth, totals: &NetworkTotals) -> Option<u64> {
-    totals.last_committed_round?.checked_sub(health.round).filter(|&round_count| round_count > MAX_LEDGER_LEAD_ROUNDS)
+    let ledger_round = totals.last_committed_round.unwrap_or(0).max(health.epoch_first_round);
+    ledger_round.checked_sub(health.round).filter(|&round_count| round_count > MAX_LEDGER_LEAD_ROUNDS)
 }
 
 pub(super) fn is_stalled(health: &NetworkHealth, totals: &NetworkTotals) -> bool {
@@ -137,7 +138,7 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     let abort_count = recent_rounds.iter().filter(|round| round.outcome == RoundOutcome::Aborted).count();
     let action = "ask a few volunteers for the output of `qpost server status`";
     if let Some(round_count) = find_ledger_lead(health, totals) {
-        let condition = format!("the ledger is {round_count} rounds ahead of the servers' clocks, so rounds wait");
+        let condition = format!("the ledger is {round_count} rounds ahead of the servers' clocks, so mail waits");
         let action =
             "have the volunteers enable NTP; if their clocks are correct, wait, or see `qpost network restart`";
         alerts.push((Severity::Critical, condition, action));

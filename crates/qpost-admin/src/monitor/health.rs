@@ -89,6 +89,9 @@ pub struct NetworkHealth {
     pub round_millis: u64,
     /// The latest attested epoch.
     pub epoch: u64,
+    /// The round in which it started.
+    #[serde(skip)]
+    pub(super) epoch_first_round: Round,
     /// Whether its certificate has expired, by this machine's clock.
     pub is_certificate_expired: bool,
     /// t, its privacy threshold.
@@ -186,6 +189,7 @@ impl NetworkHealth {
             round,
             round_millis: parameters.round_millis,
             epoch: epoch.number,
+            epoch_first_round: epoch.first_round,
             is_certificate_expired: query.is_certificate_expired,
             threshold,
             holder_count: epoch.holders.len(),

@@ -101,7 +101,10 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
     } else if idle_rounds > STALE_ROUNDS {
         let condition = format!("no round has committed for {idle_rounds} rounds{reason}");
         create_problem(condition, "keep the server running, and send this output to the organizer")
-    } else if let Some(reason) = reason.strip_prefix(": ").filter(|reason| reason.contains("no current certificate")) {
+    } else if let Some(reason) = reason
+        .strip_prefix(": ")
+        .filter(|reason| reason.contains("no current certificate") || reason.contains("rounds ahead"))
+    {
         create_problem(reason, "keep the server running, and send this output to the organizer")
     } else if status.rounds_served == 0 {
         let action = "wait two rounds; if this lasts, check this machine's bandwidth and CPU load";

@@ -2,7 +2,7 @@
 //!
 //! A block starts a *probe*, and each member answers it with a [`RowReport`](super::RowReport).
 
-use qpost_protocol::parameters::{Parameters, get_round_quorum};
+use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, Parameters, get_round_quorum};
 use qpost_protocol::restart::Restart;
 use qpost_protocol::{Round, ServerId, ServerSet};
 
@@ -21,12 +21,19 @@ impl LedgerState {
         self.is_activated() && round.saturating_sub(self.get_committed_round()) >= STALL_ROUNDS
     }
 
-    /// Records at a commit whether the signers fail to certify a statement, or too few members hold all rows for a repair.
-    /// Rounds continue in both cases, but only a restart may end them.
+    /// Returns the rounds by which the current epoch starts after `round`, if only wrong clocks explain them. Servers
+    /// refuse all submissions until then.
+    pub fn find_epoch_lead(&self, round: Round) -> Option<Round> {
+        self.epoch.first_round.checked_sub(round).filter(|&round_count| round_count > MAX_LEDGER_LEAD_ROUNDS)
+    }
+
+    /// Records at a commit whether the signers fail to certify a statement, too few members hold all rows for a repair, or
+    /// the epoch is ahead of the committed round. Rounds continue in these cases, but only a restart may end them.
     pub(super) fn record_client_outage(&mut self) {
         let pending_round = self.chain.pending.as_ref().map(|pending| pending.statement.round);
         let is_outage = pending_round.is_some_and(|round| self.round.saturating_sub(round) > EPOCH_OVERLAP_ROUNDS)
-            || !self.has_complete_members(self.codes.polled_lanes + self.threshold);
+            || !self.has_complete_members(self.codes.polled_lanes + self.threshold)
+            || self.recent_seal_rounds.last().is_some_and(|&round| self.find_epoch_lead(round).is_some());
         self.activation.outage_stage = is_outage.then(|| self.get_first_restart_stage());
     }
 

@@ -50,6 +50,10 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
             state.chain.signer_ids.len()
         )),
     };
+    let lead_reason = state
+        .find_epoch_lead(monitoring.context.get_round())
+        .map(|round_count| format!("the ledger is {round_count} rounds ahead of this machine's clock"));
+    let waiting_reason = lead_reason.or(waiting_reason);
     ServerStatus {
         id: monitoring.context.id,
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),

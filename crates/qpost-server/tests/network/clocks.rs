@@ -141,6 +141,24 @@ fn restart_resumes_rounds_after_all_clocks_were_a_year_ahead() {
     }
 }
 
+/// With t = 3 a round needs all servers, so only blocks and an epoch record the wrong time.
+#[test]
+fn delayed_restart_resumes_mail_after_all_clocks_were_ahead_in_a_stall() {
+    let mut cluster = Cluster::start_network(9, 10, ParameterChanges { min_threshold: Some(3), ..Default::default() });
+    cluster.crash_servers(9..10);
+    run_with_wrong_clocks(&mut cluster, 0..9, LONG_STEP_MILLIS, 4);
+    cluster.run_rounds(2);
+    cluster.restart_server(9);
+    cluster.run_rounds(6);
+    assert_eq!(query_verdict(&mut cluster), "The network is not delivering mail.");
+    assert!(cluster.get_status(0).waiting_reason.is_some_and(|reason| reason.contains("rounds ahead")));
+    let (order, _) = sign_restart(&mut cluster, None).unwrap();
+    cluster.run_rounds(4);
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    assert_new_text_is_read(&mut cluster);
+}
+
 #[test]
 fn old_copy_of_the_directory_with_a_higher_serial_imports_the_moved_start() {
     let mut cluster = Cluster::start_network(8, 10, ParameterChanges::default());
