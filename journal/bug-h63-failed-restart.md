@@ -18,5 +18,10 @@ On processes, a server that left the restart later still reported one, so such a
 
 **Test.** `servers_of_a_restart_without_a_quorum_return_to_the_resumed_network` failed before.
 
+**Repeated restarts.** A model that tested the fix found two gaps. A second order of the same stage has the same generation, so the servers of the
+first did not return. They now take any running successor of the replaced chain (`servers_of_a_failed_restart_return_after_its_repetition_without_them`).
+And a survey counted them as survivors of the earlier chain, although they cannot apply its order, which then lacked a quorum. It now leaves
+them out (`survey_leaves_out_the_servers_of_a_failed_restart`), so 5 other servers must answer.
+
 **Cost.** Such a server repairs all rows from the first voided one. While it waits for a certificate, it may download a chain and a snapshot per round.
 If the restart is certified after all, it follows that with the rest of the resumed network.

@@ -22,7 +22,7 @@ use qpost_protocol::restart::{Holdings, LedgerSummary, MAX_VOIDED_RANGES, Server
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Response};
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::Environment;
-use qpost_server::fetch_proven_summary;
+use qpost_server::{MAX_HEIGHT_LEAD, fetch_proven_summary};
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
@@ -180,6 +180,8 @@ pub async fn survey_network(environment: &Environment, request: &SurveyRequest) 
         }
         known_summary = Some(ledger);
     };
+    // A server in a failed restart cannot follow an order for the earlier chain. It returns once that network runs.
+    reports.retain(|_, (_, report)| report.ledger.id.height.saturating_sub(ledger.id.height) < MAX_HEIGHT_LEAD);
     let mut holdings = BTreeMap::from_iter(ledger.members.iter().filter_map(|(id, endpoint)| {
         let (_, report) = reports.remove(&endpoint.transport_key)?;
         // The holdings of another stage say nothing about this one.

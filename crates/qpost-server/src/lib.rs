@@ -29,5 +29,6 @@ pub use init::{change_address, init_server, init_slot_server, prefill_dropbox, r
 pub use membership::REACHABILITY_ACTION;
 pub use monitoring::{ContactSummary, fetch_proven_summary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
+pub use qpost_consensus::MAX_HEIGHT_LEAD;
 pub use server::{ServerOptions, run_server};
 pub use storage::PROBE_BYTES;

@@ -68,13 +68,12 @@ impl LedgerView {
     }
 
     /// Returns whether this view is a restart without a certificate, and `state` continues the chain that it has replaced,
-    /// with commits up to `unix_millis`.
+    /// or another restart of that chain, with commits up to `unix_millis`.
     pub fn is_restart_outlived_by(&self, state: &LedgerState, unix_millis: u64) -> bool {
         let (base, generation) = (&self.history.base.chain, state.chain.get_position().generation);
         let round = state.get_parameters().get_round_at(unix_millis);
         self.is_uncertified_restart()
             && (base.certified.is_none() || base.get_position().generation <= generation)
-            && generation < self.state.chain.get_position().generation
             && state.stage > self.history.base.stage
             && state.has_current_certificate(round)
             && !state.is_stalled(round)

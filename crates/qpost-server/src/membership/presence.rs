@@ -134,16 +134,18 @@ async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerEr
             (context.get_view(), std::mem::take(&mut *membership.presence.recent_introducers.lock()));
         uncertified_round_count =
             if view.state.chain.certified.is_none() { uncertified_round_count.saturating_add(1) } else { 0 };
-        let outsiders = introducers.into_iter().filter(|(id, _)| !view.state.members.contains_key(id));
-        if let Some((_, endpoint)) =
-            outsiders.min_by_key(|(id, _)| hash_value("introducer", &(context.get_round(), context.id, id)))
+        let get_rank =
+            |&(id, _): &(&ServerId, &Endpoint)| hash_value("introducer", &(context.get_round(), context.id, id));
+        let outsiders = introducers.iter().filter(|(id, _)| !view.state.members.contains_key(id));
+        if let Some((_, endpoint)) = outsiders.min_by_key(get_rank)
+            && let Err(error) = adopt_later_generation(membership, endpoint).await
         {
-            if let Err(error) = adopt_later_generation(membership, &endpoint).await {
-                tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");
-            }
-            if uncertified_round_count > CERTIFICATE_TIMEOUT_ROUNDS {
-                check_failed_restart(membership, &endpoint).await?;
-            }
+            tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");
+        }
+        if uncertified_round_count > CERTIFICATE_TIMEOUT_ROUNDS
+            && let Some((_, endpoint)) = introducers.iter().min_by_key(get_rank)
+        {
+            check_failed_restart(membership, endpoint).await?;
         }
     }
 }

@@ -106,3 +106,47 @@ fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
     cluster.start_client(1);
     cluster.assert_all_read(20);
 }
+
+/// Both orders have the same stage, and so the same generation and height.
+#[test]
+fn servers_of_a_failed_restart_return_after_its_repetition_without_them() {
+    let mut cluster = Cluster::start_network(5, 12, ParameterChanges::default());
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.crash_servers(4..10);
+    cluster.submit_order(order).unwrap();
+    cluster.crash_servers(10..12);
+    (4..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    (10..12).for_each(|server| cluster.restart_server(server));
+    (10..12).for_each(|server| cluster.wait_until_serving(server, 20));
+}
+
+/// Servers 0 to 4 lack the latest commits. Three of them apply a restart, which the servers with those commits refuse.
+#[test]
+fn survey_leaves_out_the_servers_of_a_failed_restart() {
+    let mut cluster = Cluster::start_network(6, 17, ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(3);
+    cluster.crash_servers(0..5);
+    cluster.run_rounds(3);
+    cluster.crash_servers(5..17);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.crash_servers(0..2);
+    cluster.submit_order(order).unwrap();
+    (5..11).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(4);
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
+    assert_eq!(plan.survivors.len(), 6);
+    cluster.submit_order(order).unwrap();
+    cluster.start_client(1);
+    cluster.assert_all_read(30);
+    (2..5).for_each(|server| cluster.wait_until_serving(server, 20));
+}
