@@ -65,8 +65,11 @@ pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl
         let cell = trace.cells.iter().find(|cell| (cell.round, cell.from, cell.to) == (round, from, to));
         let cell = cell.unwrap_or_else(|| panic!("{entry:?} has no published cell"));
         // The ratchet decrypts a sender's cells in order, including its receipts and resends.
-        let required_cells =
-            trace.cells.iter().filter(|cell| (cell.from, cell.to) == (from, to) && cell.round <= round);
+        let sender_cells = trace.cells.iter().filter(|cell| (cell.from, cell.to) == (from, to) && cell.round <= round);
+        // The first may follow a restore, so it also waits for the earlier cells, whose senders are unknown until they are read.
+        let first_round = sender_cells.clone().map(|cell| cell.round).min();
+        let earlier_cells = trace.cells.iter().filter(|cell| cell.to == to && Some(cell.round) < first_round);
+        let required_cells = sender_cells.chain(earlier_cells);
         let deadline = required_cells.map(|cell| compute_deadline(trace, cell, &get_fault)).fold(0, u64::max);
         let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
         let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
