@@ -17,3 +17,7 @@ Clients keep both rules, so those of the majority wait for that.
 `majority_that_joins_a_restarted_network_repeats_its_later_parameter_order`.
 
 **Cost.** One order in the state, and in `parameter-order.bin`.
+
+**Open.** A model that tested the fix let only 4 of 11 servers of the majority return, too few for the threshold of its later order. The majority's clients
+then refuse the merged network. Following it would lower t below the organizer's latest signature, which no failure may do. A further order with
+`--min-threshold` ends that. `clients_of_a_majority_follow_a_restart_that_cannot_apply_their_later_order` is expected to fail.

@@ -7,6 +7,10 @@
 | They had joined, moved or been replaced since the previous import. | The survey asked only the directory's endpoints and the ledger's members. | Reports name the latest 1,024 former members, and an import records their endpoints. |
 | An earlier restart had lost too many survivors for its first certificate. | A returning server accepted only a certified state, so it never reached that of the survivors. | A server that has a state also accepts a later one that follows from the organizer's order. |
 
+**A regression, found by a model that tested the fix.** One server with a failed restart drew a whole returning quorum out of the old ledger. A server now
+accepts that state only if the members that it omits are no consensus quorum
+(`returning_quorum_resumes_beside_one_server_with_a_restart_without_a_certificate`). Otherwise former members still cannot rescue it.
+
 **Tests.** `survey_asks_former_members_that_the_organizer_has_never_confirmed` and
 `former_members_take_part_in_the_restart_of_a_restart_without_a_certificate`.
 

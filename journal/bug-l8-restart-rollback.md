@@ -25,7 +25,10 @@ The log names the revoked clients, like the members file on the same machine.
 If the log is lost too, only clients have seen the order. Each now stores the online keys' orders that it downloads, and submits them to up to 6
 servers after a restart without a vote (`restart_keeps_an_online_revocation_whose_servers_and_log_are_lost`, an expected failure before). That
 costs about 1.5 KB per order, once per start of a client in a restarted network, until the key's permit expires. The revoked device can send until
-the first such client is back. The ledger still refuses the order of a key that has expired or been revoked since, or whose registration it needs and has lost.
+the first such client is back. The ledger still refuses the order of a key that has expired or been revoked since.
+
+A model that tested this found that a key which had replaced revoked ones lost its registration with the same block. The restart order now registers each
+such key (`client_repeats_the_first_revocation_of_a_key_that_has_replaced_revoked_ones`).
 
 If no client has a copy either, every remaining party has the state that it would have without the revocation, so no rule can restore it.
 `restart_keeps_an_online_revocation_of_which_no_copy_remains` is expected to fail. `sign` asks the organizer to repeat such revocations.

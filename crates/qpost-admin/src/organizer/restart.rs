@@ -64,6 +64,14 @@ impl Organizer {
         Ok(orders)
     }
 
+    /// Registers the online keys that were issued since the latest revocation of all. A restart can discard their
+    /// registrations, without which the ledger refuses the orders that clients repeat.
+    fn list_key_registrations(&self) -> Vec<Order> {
+        let (keys, cutoff) = (self.registry.online_keys.iter(), self.registry.online_key_cutoff_unix_millis);
+        let valid_keys = keys.filter(|&&(_, revocation)| cutoff > 0 && revocation == Revocation::None);
+        valid_keys.map(|&(key, _)| Order::RegisterOnlineKey(key, cutoff)).collect()
+    }
+
     /// Returns an error that names each operator with more than `threshold` of the `survivors`.
     fn check_surviving_operators(&self, survivors: &ServerSet, threshold: usize) -> Result<(), AdminError> {
         let mut counts = BTreeMap::new();
@@ -189,8 +197,11 @@ impl Organizer {
         let survivors = survey.ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id));
         let returning = survey.returning_servers.iter().filter(|server| plan.survivors.contains(server.get_id()));
         // A quorum of the members has every decided block, and so every revocation.
-        let revocations =
-            [self.registry.list_unconfirmed_revocations(), self.registry.list_revocations(Revocation::Confirmed)];
+        let revocations = [
+            self.list_key_registrations(),
+            self.registry.list_unconfirmed_revocations(),
+            self.registry.list_revocations(Revocation::Confirmed),
+        ];
         let revocations = revocations.into_iter().flatten().map(|order| self.signing_key.sign_value(network, order));
         let extension = RestartExtension {
             // The orders of an online key precede the revocation of that key.

@@ -186,8 +186,12 @@ impl BootstrapPeer {
         let snapshot = self.download_snapshot().await?;
         let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound).and_then(|view| {
             // If too few survivors remain for a certificate, the next restart needs the former members in their state.
-            let is_new_restart =
-                view.is_uncertified_restart() && known_view.is_some_and(|known| known.state.height < view.state.height);
+            // Those that are a consensus quorum by themselves must stay able to resume their own ledger.
+            let is_new_restart = view.is_uncertified_restart()
+                && known_view.is_some_and(|LedgerView { state: known, .. }| {
+                    let omitted_count = known.get_member_set().difference(&view.state.get_member_set()).len();
+                    known.height < view.state.height && 3 * omitted_count <= 2 * known.members.len()
+                });
             match view.state.chain.certified {
                 None if !is_new_restart => Err(SnapshotError::Unproven),
                 _ if view.state.chain.get_position().get_successor() < next_position => Err(SnapshotError::Outdated),

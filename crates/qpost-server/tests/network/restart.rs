@@ -430,7 +430,10 @@ fn remove_all_copies(cluster: &mut Cluster) {
 
 /// Returns a network whose restart has discarded the block in which an online key revoked client 2.
 fn discard_online_revocation(prepare_restart: fn(&mut Cluster)) -> Cluster {
-    let mut cluster = start_network_with_former_members(15);
+    discard_online_revocation_in(start_network_with_former_members(15), prepare_restart)
+}
+
+fn discard_online_revocation_in(mut cluster: Cluster, prepare_restart: fn(&mut Cluster)) -> Cluster {
     let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
     revoke_online(&mut cluster, key, "client2").unwrap();
     cluster.run_rounds(3);
@@ -1046,4 +1049,48 @@ fn import_adopts_the_key_with_which_a_slot_has_joined() {
     let repeated = cluster.network.organizer.invite_operators(&operators).unwrap().remove(0);
     assert_eq!(repeated.list_server_ids(), grant.list_server_ids());
     assert_eq!(repeated.select_slot(Some(ServerId(10))).unwrap().invitation.grant, slot.invitation.grant);
+}
+
+#[test]
+fn returning_quorum_resumes_beside_one_server_with_a_restart_without_a_certificate() {
+    let mut cluster = Cluster::start_network(40, 16, ParameterChanges::default());
+    cluster.crash_servers(0..11);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.crash_servers(11..15);
+    cluster.submit_order(order).unwrap_err();
+    for server in 0..11 {
+        cluster.restart_server(server);
+        cluster.run_rounds(1);
+    }
+    assert!(
+        (0..11).all(|server| !has_joined_restart(&cluster, server)),
+        "a returning server adopts the failed restart"
+    );
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(30);
+}
+
+#[test]
+fn client_repeats_the_first_revocation_of_a_key_that_has_replaced_revoked_ones() {
+    let mut cluster = start_network_with_former_members(41);
+    let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
+    let order = cluster.network.organizer.revoke_targets(&targets).unwrap();
+    cluster.submit_order(order).unwrap();
+    let mut cluster = discard_online_revocation_in(cluster, remove_revocation_log);
+    assert_revoked(&mut cluster, 0, ClientId(2));
+}
+
+/// Its clients enforce the organizer's latest threshold, for which too few servers remain.
+#[test]
+#[should_panic(expected = "the majority's clients refuse the network")]
+fn clients_of_a_majority_follow_a_restart_that_cannot_apply_their_later_order() {
+    let mut cluster = submit_to_majority_after_restart(42, |organizer| {
+        organizer.set_parameters(&ParameterChanges { min_threshold: Some(3), ..Default::default() }).unwrap()
+    });
+    cluster.crash_servers(9..16);
+    cluster.wait_for_status(8, 40, |status| status.ledger_height >= 1 << 32 && status.member_count == 9);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(10);
+    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the majority's clients refuse the network");
 }
