@@ -23,7 +23,8 @@ let latestStatus;
 export function renderStatus(status) {
   latestStatus = status;
   const { pending_poll_count: pendingCount, held_message_count: heldCount, mailbox, network } = status;
-  getElement("status").dataset.isSafe = String(status.undelivered_message_count === 0 && !status.is_revoked);
+  const isAllDelivered = status.undelivered_message_count + heldCount === 0;
+  getElement("status").dataset.isSafe = String(isAllDelivered && !status.is_revoked);
   setText("offline-advice", describeQueue(status));
   const heldText = `${formatCount(heldCount, "message")} held for a revoked or blocked contact`;
   setText("held-messages", heldCount > 0 ? heldText : "");
@@ -72,9 +73,10 @@ export async function chooseProfile() {
 }
 
 /** @param {import("./api.js").Status} status */
-function describeQueue({ is_revoked: isRevoked, undelivered_message_count: count, network }) {
+function describeQueue(status) {
+  const { is_revoked: isRevoked, undelivered_message_count: count, held_message_count: heldCount, network } = status;
   if (isRevoked) return "The organizer has revoked this device";
-  if (count === 0) return "Safe to go offline";
+  if (count === 0) return heldCount > 0 ? "Nothing more can be sent" : "Safe to go offline";
   return `Stay online${network?.problem ? "" : describeSendDuration(0)}: ${formatCount(count, "message")} not delivered yet`;
 }
 

@@ -195,6 +195,7 @@ test("mail to a revoked contact is held, and the revoked user is told what to do
   await network.runQpost("network submit order.txt");
   await page.getByText("Held, not sent").waitFor();
   await page.getByText("1 message held").waitFor();
+  await page.getByText("Nothing more can be sent").waitFor();
   await checkView(page, "held");
   const revoked = await openClientPage("ana", PHONE);
   await revoked.getByText("Ask the organizer for a new invitation").waitFor();

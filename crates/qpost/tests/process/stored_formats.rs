@@ -63,3 +63,15 @@ fn assert_stored_organizer(release: &str) {
     let listing = run_qpost(directory.path(), "network list --dir organizer");
     assert!(listing.contains("operator9") && listing.contains("client1"), "{listing}");
 }
+
+#[test]
+fn going_offline_is_not_called_safe_while_a_message_is_held() {
+    let directory = copy_stored_directories("0.2.0");
+    let run_client = |command: &str| {
+        let mut command = create_command(directory.path(), &format!("{command} --dir client"));
+        run_successfully(command.env("QPOST_PASSPHRASE", "stored format test"))
+    };
+    run_client("contacts client0 --block");
+    let status = run_client("client status");
+    assert!(status.contains("1 held") && !status.contains("safe to go offline"), "{status}");
+}

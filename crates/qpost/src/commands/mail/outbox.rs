@@ -83,7 +83,7 @@ pub fn describe_queue(status: &ClientStatus) -> String {
         _ if status.is_revoked => {
             return "this device is revoked and sends nothing; ask the organizer for a new invitation".to_owned();
         }
-        0 if status.held_message_count > 0 => "it is safe to go offline".to_owned(),
+        0 if status.held_message_count > 0 => "nothing more can be sent".to_owned(),
         0 => "all delivered, so it is safe to go offline".to_owned(),
         count => format!("{count} not delivered yet, so {action}{}", duration.unwrap_or_default()),
     };
