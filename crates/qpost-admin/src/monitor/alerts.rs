@@ -1,5 +1,7 @@
 //! The conditions that need the organizer's attention.
 
+use std::collections::BTreeMap;
+
 use qpost_protocol::codec::PROTOCOL_VERSION;
 use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, MIN_SERVERS, get_threshold};
 use serde::Serialize;
@@ -44,6 +46,18 @@ pub struct Alert {
     pub action: String,
 }
 
+/// Returns the first step for each operator with over `threshold` members that answer, because no order lowers t below those.
+fn describe_large_operators(health: &NetworkHealth, threshold: usize) -> String {
+    let mut counts = BTreeMap::new();
+    for name in health.servers.iter().filter(|server| server.state.has_answered()).flat_map(|server| &server.operator) {
+        counts.entry(name.to_lowercase()).or_insert((name, 0)).1 += 1;
+    }
+    let large_operators = counts.into_values().filter(|&(_, count)| count > threshold);
+    large_operators
+        .map(|(name, count)| format!("have {name:?} stop {} of its {count} servers, then ", count - threshold))
+        .collect()
+}
+
 /// t never falls by itself, and a round needs over 3t servers. So a network stops once it has lost 40% of its peak size.
 /// This warns from 10% on, for as long as the servers can still decide the order.
 fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
@@ -59,7 +73,8 @@ fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
             "the network has shrunk to {live_count} live servers, and its privacy threshold of {threshold} stops rounds below {quorum}"
         ),
         action: format!(
-            "add servers, or let the threshold fall to 20% of the members: submit the order of `qpost network set-parameters --min-threshold {suited_threshold} --dir organizer --output order.txt`"
+            "add servers, or let the threshold fall to 20% of the members: {}submit the order of `qpost network set-parameters --min-threshold {suited_threshold} --dir organizer --output order.txt`",
+            describe_large_operators(health, suited_threshold)
         ),
     })
 }

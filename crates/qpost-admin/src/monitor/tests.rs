@@ -387,6 +387,18 @@ fn shrinkage_alert_names_the_order_that_lowers_the_threshold() {
 }
 
 #[test]
+fn shrinkage_alert_names_an_operator_that_keeps_the_threshold_from_falling() {
+    let report = HealthReport { member_count: 18, connected_count: 18, quorum: 13, ..create_report() };
+    let mut health = summarize_reports(&Epoch { threshold: 4, ..create_membership() }, &vec![report; 10]);
+    for (server_count, is_named) in [(3, false), (4, true)] {
+        health.servers[..server_count].iter_mut().for_each(|server| server.operator = Some("college".into()));
+        let alerts = super::alerts::list_alerts(&health, u64::MAX);
+        let has_step = |alert: &Alert| alert.action.contains("have \"college\" stop 1 of its 4 servers, then submit");
+        assert_eq!(alerts.iter().any(has_step), is_named, "{alerts:?}");
+    }
+}
+
+#[test]
 fn each_fault_gives_its_alert() {
     let membership = create_membership();
     let assert_alert = |change: fn(&mut HealthReport), severity, expected: &str| {
