@@ -166,7 +166,7 @@ impl Organizer {
         })
     }
 
-    /// Signs a grant for each operator in `sheet` that is new, or has fewer slots than the column `servers` states.
+    /// Signs a grant for each operator in `sheet` that is new, or was granted fewer slots than the column `servers` states.
     pub fn import_operators(&mut self, sheet: &Sheet) -> Result<RosterImport, AdminError> {
         let (rows, known) =
             (list_named_rows(sheet, &self.registry.servers)?, ActiveInvitees::new(&self.registry.servers));
@@ -183,7 +183,14 @@ impl Organizer {
             let needs_slots = |servers: &[&Invitee]| {
                 let known_count = servers.iter().filter(|server| server.is_slot).count();
                 let is_unwritten = self.is_token_unwritten(SheetKind::Operators, &name);
-                !servers.is_empty() && known_count < usize::from(slot_count) + usize::from(is_unwritten)
+                // An outdated sheet must not replace a revoked slot.
+                let has_same_grant = |old: &&Invitee| {
+                    servers.iter().any(|new| (&new.name, new.expiry_unix_millis) == (&old.name, old.expiry_unix_millis))
+                };
+                let revoked_slots = self.registry.servers.iter().filter(|server| server.is_slot && server.is_revoked());
+                let granted_count = known_count + revoked_slots.filter(has_same_grant).count();
+                !servers.is_empty()
+                    && (granted_count < slot_count.into() || (is_unwritten && known_count == usize::from(slot_count)))
             };
             if known.find_invitees(&name).is_none_or(needs_slots) {
                 operators.push((name, slot_count));

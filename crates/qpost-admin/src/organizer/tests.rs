@@ -409,3 +409,13 @@ fn threshold_that_the_capacity_forbids_is_not_signed_and_reaches_no_later_order(
     (parameters.serial, parameters.threshold_serial, parameters.min_threshold) = (1, 1, 3);
     assert_eq!(sign_threshold(&mut organizer, None).unwrap().0, 2);
 }
+
+#[test]
+fn outdated_sheet_does_not_replace_a_revoked_slot() {
+    let (mut organizer, sheet) =
+        (create_founded_organizer(), Sheet::parse_text("file", "operator,servers\nf,2", "operator").unwrap());
+    assert_eq!(organizer.import_operators(&sheet).unwrap().new_count, 1);
+    organizer.revoke_server(ServerId(11)).unwrap();
+    assert_eq!(organizer.import_operators(&sheet).unwrap().new_count, 0);
+    assert_eq!(organizer.invite_operators(&[("f".into(), 2)]).unwrap()[0].list_server_ids(), [10, 12].map(ServerId));
+}
