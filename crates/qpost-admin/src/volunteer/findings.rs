@@ -191,7 +191,7 @@ pub(super) fn list_joining_findings(contacts: &ContactSummary) -> Vec<Finding> {
     } else if contacts.dialed_count == 0 {
         findings.push(create_problem(
             "the server is starting, or knows no bootstrap server and waits for a member to dial its address",
-            "if this lasts, as it does after a change of address, add a running server's endpoint to bootstrap in server.toml",
+            "if this lasts, read the server's log; after a change of address, add a running server's endpoint to bootstrap in server.toml",
         ));
     } else if findings.iter().all(|finding| !finding.is_blocking) {
         findings.insert(0, create_problem("the server is starting or joining", "if this lasts, read the server's log"));

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::volume::{MountPointTest, check_volume, create_unmounted_error, is_mount_point};
+use super::volume::{MountPointTest, check_volume, create_unmounted_error, is_mount_point, parse_record_name};
 use super::{Disk, File, create_lock_error, validate_name};
 use crate::add_context;
 
@@ -63,6 +63,12 @@ impl DirectoryDisk {
             let entry = entry?;
             let Ok(component) = entry.file_name().into_string() else { continue };
             let (name, file_type) = (format!("{directory}{component}"), entry.file_type()?);
+            // Only its marker remains of a volume whose mount point was removed.
+            if let Some(volume) = parse_record_name(&component).map(|volume| format!("{directory}{volume}/"))
+                && (volume.starts_with(prefix) || prefix.starts_with(&volume))
+            {
+                self.check_volumes(&volume)?;
+            }
             if file_type.is_dir() || (file_type.is_symlink() && entry.path().is_dir()) {
                 let is_listed = validate_name(&name).is_ok() && component != RECOVERY_DIRECTORY;
                 let subdirectory = name + "/";

@@ -35,6 +35,11 @@ fn get_record_path(path: &Path) -> PathBuf {
     get_parent(path).join(format!(".{}{MARKER_NAME}", path.file_name().unwrap_or_default().display()))
 }
 
+/// Returns the name of the mount point beside which `name` is the marker.
+pub(super) fn parse_record_name(name: &str) -> Option<&str> {
+    name.strip_prefix('.')?.strip_suffix(MARKER_NAME).filter(|volume| !volume.is_empty())
+}
+
 fn create_marker(path: &Path) -> io::Result<()> {
     if path.exists() { Ok(()) } else { fs::File::create(path).and_then(|_| sync_parent(path)) }
 }
@@ -153,6 +158,7 @@ mod tests {
         let [path, device] = ["root/volume", "device"].map(|name| parent.path().join(name));
         fs::rename(&path, &device).unwrap();
         assert_unavailable(&disk);
+        disk.list_files("").unwrap_err();
         fs::rename(&device, &path).unwrap();
         assert_eq!(disk.read_file("volume/file").unwrap().unwrap(), b"rows");
     }
