@@ -32,6 +32,8 @@ use crate::token::{RELEASED_VERSION, Token};
 const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time in which a server must send the chain of signer sets and its snapshot.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(900);
+/// The passes over the servers that have answered, while members report different stages.
+const MAX_REPEATED_PASSES: usize = 2;
 const CONCURRENT_PROOFS: usize = 4;
 const CONCURRENT_SERVERS: usize = 128;
 /// The fewest members that have a privacy threshold of 1.
@@ -169,12 +171,21 @@ pub async fn survey_network(environment: &Environment, request: &SurveyRequest) 
     let (mut reports, mut asked, mut endpoints) = (BTreeMap::new(), BTreeSet::new(), request.bootstrap.clone());
     let get_key = |endpoint: &Endpoint| (endpoint.address.clone(), endpoint.transport_key);
     let (online_orders, mut known_summary) = (read_logged_orders(environment, request.network)?, None);
+    let mut repeated_pass_count = 0;
     let ledger = loop {
         asked.extend(endpoints.iter().map(get_key));
         reports.extend(request_reports(environment, request, endpoints).await);
         let ledger = find_latest_summary(environment, request, &reports, known_summary).await?;
         let members = ledger.members.iter().map(|(_, endpoint)| endpoint).chain(&ledger.former_members);
         endpoints = members.filter(|endpoint| !asked.contains(&get_key(endpoint))).cloned().collect();
+        // Rounds can commit while a pass waits for a silent server, so those that have answered are asked again.
+        let is_outdated = |(_, member): &(_, Endpoint)| {
+            reports.get(&member.transport_key).is_some_and(|(_, report)| report.ledger.stage != ledger.stage)
+        };
+        if endpoints.is_empty() && repeated_pass_count < MAX_REPEATED_PASSES && ledger.members.iter().any(is_outdated) {
+            repeated_pass_count += 1;
+            endpoints.extend(reports.values().map(|(endpoint, _)| endpoint.clone()));
+        }
         if endpoints.is_empty() {
             break ledger;
         }

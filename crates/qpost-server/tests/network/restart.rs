@@ -640,8 +640,12 @@ fn sender_resends_the_mail_that_a_released_restart_order_discarded() {
 
 #[test]
 fn slot_server_with_only_its_identity_joins_again_after_a_restart_has_discarded_its_assignment() {
-    let mut cluster = start_network_with_former_members(29);
+    let mut cluster = Cluster::start_network(29, 16, ParameterChanges::default());
+    // A grant from after the kept state would count as an invitation that the restart extends.
     let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    cluster.run_rounds(3);
+    cluster.crash_servers(0..5);
+    cluster.wait_for_status(15, 12, |status| status.member_count == 11);
     let server = cluster.add_slot_server(&grant.select_slot(None).unwrap());
     cluster.wait_until_serving(server, 10);
     cluster.crash_servers(5..17);
@@ -1093,4 +1097,17 @@ fn clients_of_a_majority_follow_a_restart_that_cannot_apply_their_later_order() 
     cluster.send_text(0, 1);
     cluster.run_rounds(10);
     assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the majority's clients refuse the network");
+}
+
+#[test]
+fn survey_with_a_silent_server_and_an_unconfirmed_member_has_one_stage_while_rounds_commit() {
+    let mut cluster = Cluster::start_network(43, 10, ParameterChanges::default());
+    let mut registry = cluster.network.organizer.get_registry().clone();
+    registry.servers[9].endpoint = None;
+    cluster.network.organizer.restore_registry(registry).unwrap();
+    cluster.simulation.pause_host(cluster.servers[0].host);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    assert_eq!(survey.holdings.values().filter(|holdings| holdings.chain_key.is_some()).count(), 9);
 }
