@@ -380,8 +380,8 @@ fn monitor_reports_an_outage_while_the_epoch_cannot_be_certified() {
     assert!(health.alerts[0].condition.contains("refuse every client"), "{:?}", health.alerts);
 }
 
-#[test]
-fn lost_rows_are_resent_and_older_ones_stay_readable() {
+/// Returns a stalled network, and a restart order that loses the row of client 0's text to client 1, but not that of client 2.
+fn sign_restart_with_lost_rows() -> (Cluster, impl FnOnce(&mut Cluster)) {
     let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
     let mut cluster = Cluster::start_with_options(14, 10, ParameterChanges::default(), options);
     cluster.stop_client(1);
@@ -403,7 +403,27 @@ fn lost_rows_are_resent_and_older_ones_stay_readable() {
     let options = RestartOptions { min_threshold: Some(1), ..Default::default() };
     let (order, plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
     assert_eq!(plan.count_lost_rows(&survey.ledger), 5);
-    cluster.submit_order(order).unwrap();
+    (cluster, move |cluster: &mut Cluster| cluster.submit_order(order).unwrap())
+}
+
+#[test]
+fn older_row_is_read_without_the_resend_of_a_lost_one_which_precedes_its_successor() {
+    let (mut cluster, submit_order) = sign_restart_with_lost_rows();
+    cluster.stop_client(0);
+    submit_order(&mut cluster);
+    cluster.start_client(1);
+    let log = cluster.clients[1].1.clone();
+    cluster.simulation.run_until(15 * ROUND, || !log.lock().read_texts.is_empty()).unwrap();
+    cluster.start_client(0);
+    cluster.run_rounds(1);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(14);
+}
+
+#[test]
+fn lost_rows_are_resent_and_older_ones_stay_readable() {
+    let (mut cluster, submit_order) = sign_restart_with_lost_rows();
+    submit_order(&mut cluster);
     cluster.start_client(1);
     // The texts have two senders, so the shuffle's columns decide their order.
     let log = cluster.clients[1].1.clone();
