@@ -1,5 +1,6 @@
 //! Runs the real servers and clients on virtual time under random faults.
 
+mod earliest_read;
 mod read_model;
 
 use std::borrow::Borrow;
@@ -15,6 +16,7 @@ use qpost_lab::record::Record;
 use qpost_lab::simulate::{Fault, SimulationOptions, simulate_seeds, simulate_traced_workload};
 use qpost_lab::workload::Workload;
 
+use self::earliest_read::find_earliest_read_round;
 use self::read_model::{FetchFault, assert_timely_reads};
 
 /// The saved seeds whose faults can let one message expire unread after its sender is restored without it.
@@ -96,6 +98,28 @@ fn polls_do_not_stall_while_rows_expire() {
         assert_eq!(history.entries.iter().filter(|entry| matches!(entry, Entry::Read { .. })).count(), 16);
         assert_timely_reads(&history, &trace, |_| FetchFault::default());
     }
+}
+
+/// The 24 cells of round 0 share columns, so some are fetched after those of the three later senders.
+#[test]
+fn first_message_of_a_sender_is_shown_exactly_when_the_earlier_cells_are_fetched() {
+    let sends = Vec::from_iter((1..=27).map(|from: usize| (from.saturating_sub(24) as u64, from)));
+    let header = r#"{"type":"header","servers":10,"clients":28,"rounds":4}"#.to_owned();
+    let send = |&(round, from): &_| format!(r#"{{"type":"send","from":{from},"to":0,"bytes":10,"round":{round}}}"#);
+    let lines = Vec::from_iter([header].into_iter().chain(sends.iter().map(send)));
+    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
+    let (record, trace) = simulate_traced_workload(&workload, &SimulationOptions::default(), 0).unwrap();
+    let history = record.assemble_history();
+    let fetch_rounds =
+        Vec::from_iter(sends.iter().map(|&(round, from)| find_earliest_read_round(&trace, (round, from, 0)).unwrap()));
+    let mut waiting_count = 0;
+    for (index, &(_, sender)) in sends.iter().enumerate().skip(24) {
+        let is_read_entry = |entry: &&Entry| matches!(entry, &&Entry::Read { from, .. } if from == sender);
+        let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
+        assert_eq!(read_round, fetch_rounds[..=index].iter().max().copied(), "sender is {sender}");
+        waiting_count += usize::from(read_round > Some(fetch_rounds[index]));
+    }
+    assert!(waiting_count > 0, "no message has waited; fetch_rounds is {fetch_rounds:?}");
 }
 
 /// The twelfth server raises k from 1 to 2.
