@@ -14,6 +14,7 @@ under a lower identifier. No request depends on the pinned keys, which would sho
 | A discarded client joined from a new device, and its mail was `delivered` and never read. | The confirmed key replaces a pinned one of the same name. That is a key change: mail is read, and nothing is sent before an approval. | `replacement_of_a_pinned_key_is_a_key_change` |
 | After the loss of `directory.bin`, that contact stayed revoked, because replacements were detected against the old directory. | Pins are compared with all confirmed admissions. | `pinned_key_is_replaced_although_the_directory_was_lost` |
 | A name that was invited again under a lower identifier resolved to the discarded device. | The discarded admission is dropped, and its conversation counts as replaced. | `discarded_admission_does_not_hide_a_contact_who_is_invited_under_a_lower_identifier` |
+| So did one that was invited again under the identifier of its own first device. | The same, since the invitation is new. | `discarded_second_device_does_not_hide_a_new_invitation_with_the_first_identifier` |
 | The next person with a discarded and revoked identifier was shown as revoked. | The revocation ends with the admission, and the ledger's orders are applied again. | `discarded_revocation_does_not_affect_the_next_person_with_its_identifier` |
 | So was a new invitation of the same name and identifier. | The same. The earlier invitation stays revoked. | `discarded_revocation_ends_only_with_a_new_invitation_of_its_name` |
 | A cell that was polled before its sender's new key was stored was dropped. | It waits for up to 8 rounds, like one of an unknown sender. | `cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key` |
@@ -42,6 +43,10 @@ contacts always count as earlier holders of a name, so the first person's next k
 **Regression.** A model that tested the fix passed a revoked contact's identifier to another person's further mailbox, and the contact's held
 mail left. The comparison of keys had skipped further mailboxes, and now includes them
 (`contact_stays_revoked_after_its_identifier_has_passed_to_a_further_mailbox`).
+
+That model also found two records of an identifier without a pin, which passed to the second person. A draft now pins its further recipients
+(`further_recipient_of_a_draft_does_not_become_another_person`), and the block of an earlier key stores its name
+(`block_of_an_earlier_key_does_not_pass_to_another_person_with_its_identifier`).
 
 ## Mail under a replaced key
 

@@ -25,4 +25,6 @@ expected the rejected design. `revocation_of_a_discarded_client_does_not_affect_
 **Cost.** After a restart, clients learn the names of revoked invitees who never joined. While the list has such an order, each further
 revocation takes up to 17 downloads of the list.
 
-**Limit.** An order that release 0.2.0 has applied after a restart of its own is not listed, because that release did not keep it.
+**Limit.** Release 0.2.0 did not keep such an order, so the organizer must repeat one that it applied after a restart. A model that tested the
+fix found that the ledger ignored the repetition. An order now counts as applied only once it is listed
+(`revocation_of_a_discarded_client_from_before_the_activation_is_listed_when_it_is_repeated`).

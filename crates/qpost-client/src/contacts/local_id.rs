@@ -2,11 +2,12 @@
 //!
 //! A restart can discard a join, after which an old copy of the organizer's directory can assign the identifier to another
 //! person. A conversation keeps its *local* identifier for good. That is the ledger's, plus [`MAX_CLIENT_CAPACITY`] for each
-//! earlier person with that identifier whom the store has pinned.
+//! earlier person with that identifier whom the store knows.
 
 use qpost_protocol::ClientId;
 use qpost_protocol::parameters::MAX_CLIENT_CAPACITY;
 
+use super::compute_name_key;
 use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
 
@@ -15,21 +16,36 @@ pub(crate) fn get_ledger_id(id: ClientId) -> ClientId {
     ClientId(id.0 % MAX_CLIENT_CAPACITY as u32)
 }
 
-/// Returns the pinned contacts with the ledger identifier of `id`, and then the `listed` one unless its name is among them.
-/// All have their local identifiers. `find_pinned` reads the store.
+/// The person for whom the store has used a local identifier.
+pub(crate) enum IdHolder {
+    Pinned(Contact),
+    /// The name of a client that was blocked as an earlier holder of that name, without a pinned key.
+    Named(String),
+}
+
+/// Returns the pinned contacts with the ledger identifier of `id`, and the `listed` one unless its name is among them. All
+/// have their local identifiers. `find_holder` reads the store.
 fn list_holders(
     id: ClientId,
-    listed: Option<Contact>,
-    find_pinned: impl Fn(ClientId) -> Result<Option<Contact>>,
+    mut listed: Option<Contact>,
+    find_holder: impl Fn(ClientId) -> Result<Option<IdHolder>>,
 ) -> Result<Vec<Contact>> {
-    let mut contacts: Vec<Contact> = Vec::new();
+    let mut contacts = Vec::new();
     for id in (get_ledger_id(id).0..=u32::MAX).step_by(MAX_CLIENT_CAPACITY).map(ClientId) {
-        let Some(pinned) = find_pinned(id)? else {
-            let listed = listed.filter(|listed| contacts.iter().all(|pinned| pinned.name != listed.name));
-            contacts.extend(listed.map(|listed| Contact { id, ..listed }));
-            break;
-        };
-        contacts.push(pinned);
+        match find_holder(id)? {
+            Some(IdHolder::Pinned(pinned)) => {
+                listed.take_if(|listed| listed.name == pinned.name);
+                contacts.push(pinned);
+            }
+            Some(IdHolder::Named(name)) => {
+                let listed = listed.take_if(|listed| compute_name_key(&listed.name) == compute_name_key(&name));
+                contacts.extend(listed.map(|listed| Contact { id, ..listed }));
+            }
+            None => {
+                contacts.extend(listed.map(|listed| Contact { id, ..listed }));
+                break;
+            }
+        }
     }
     Ok(contacts)
 }
@@ -38,17 +54,17 @@ fn list_holders(
 pub(crate) fn list_id_holders(
     directory: &Directory,
     id: ClientId,
-    find_pinned: impl Fn(ClientId) -> Result<Option<Contact>>,
+    find_holder: impl Fn(ClientId) -> Result<Option<IdHolder>>,
 ) -> Result<Vec<Contact>> {
-    list_holders(id, directory.find_by_id(get_ledger_id(id))?, find_pinned)
+    list_holders(id, directory.find_by_id(get_ledger_id(id))?, find_holder)
 }
 
 /// Returns the local identifier of the `listed` contact of the directory.
 pub(super) fn resolve_local_id(
     listed: &Contact,
-    find_pinned: impl Fn(ClientId) -> Result<Option<Contact>>,
+    find_holder: impl Fn(ClientId) -> Result<Option<IdHolder>>,
 ) -> Result<ClientId> {
-    let holders = list_holders(listed.id, Some(listed.clone()), find_pinned)?;
+    let holders = list_holders(listed.id, Some(listed.clone()), find_holder)?;
     let holder = holders.iter().find(|holder| holder.name == listed.name);
     holder.map(|holder| holder.id).ok_or(ClientError::UnknownContact(listed.id))
 }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qpost_protocol::ClientId;
 
 pub use card::{ContactCard, KeyApproval, Trust};
-pub(crate) use local_id::{get_ledger_id, list_id_holders};
+pub(crate) use local_id::{IdHolder, get_ledger_id, list_id_holders};
 pub use name::compute_name_key;
 pub use search::SearchQuery;
 
@@ -83,19 +83,19 @@ impl<'a> Contacts<'a> {
         if id == self.context.identity.get_id() {
             return Ok(self.context.identity.admission.clone().into());
         }
-        if let Some(contact) = self.find_pinned(id)? {
+        if let Some(contact) = self.context.store.read(|records| records.find_contact(id))? {
             return Ok(contact);
         }
-        let holders = list_id_holders(&self.directory, id, |id| self.find_pinned(id))?;
+        let holders = list_id_holders(&self.directory, id, |id| self.find_id_holder(id))?;
         holders.into_iter().find(|holder| holder.id == id).ok_or(ClientError::UnknownContact(id))
     }
 
-    fn find_pinned(&self, id: ClientId) -> Result<Option<Contact>> {
-        self.context.store.read(|records| records.find_contact(id))
+    fn find_id_holder(&self, id: ClientId) -> Result<Option<IdHolder>> {
+        self.context.store.read(|records| records.find_id_holder(id))
     }
 
     fn resolve_local_id(&self, listed: &Contact) -> Result<ClientId> {
-        resolve_local_id(listed, |id| self.find_pinned(id))
+        resolve_local_id(listed, |id| self.find_id_holder(id))
     }
 
     fn get_card(&self, id: ClientId) -> Result<ContactCard> {
@@ -249,7 +249,7 @@ impl Client {
             }
             let update_contacts = |records: &mut Transaction| {
                 for &earlier_id in &namesake_ids {
-                    records.set_blocked_by_id(earlier_id, is_blocked)?;
+                    records.set_blocked_by_id(earlier_id, &contact.name, is_blocked)?;
                 }
                 records.set_blocked(&contact, is_blocked)
             };

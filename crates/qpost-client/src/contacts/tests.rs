@@ -148,3 +148,31 @@ async fn block_covers_an_earlier_key_whose_mail_arrives_later() {
     client.set_blocked(ClientId(2), false).await.unwrap();
     assert!(!client.get_contact(ClientId(1)).await.unwrap().is_blocked);
 }
+
+/// Replaces the admission of `id` with one of `name`, as after a restart with an old copy of the organizer's directory.
+fn reassign_id(fixture: &mut Fixture, id: usize, name: &str) {
+    fixture.admissions[id] = admit_client(id, name).1;
+    fixture.write_directory(fixture.admissions.len(), &[]);
+}
+
+#[tokio::test]
+async fn block_of_an_earlier_key_does_not_pass_to_another_person_with_its_identifier() {
+    let mut fixture = Fixture::new(&["kiona", "ana", "Ana"]);
+    fixture.client.set_blocked(ClientId(2), true).await.unwrap();
+    reassign_id(&mut fixture, 1, "cy");
+    assert!(!fixture.client.resolve_contact("cy").await.unwrap().is_blocked, "another person is blocked");
+    fixture.send_message("cy").await.unwrap();
+}
+
+#[tokio::test]
+async fn further_recipient_of_a_draft_does_not_become_another_person() {
+    let mut fixture = Fixture::new(&["kiona", "ana", "ben"]);
+    let draft = crate::Draft { text: "text".to_owned(), also_to: vec![ClientId(2)] };
+    fixture.client.replace_draft(ClientId(1), draft.clone(), None).await.unwrap();
+    reassign_id(&mut fixture, 2, "cy");
+    let result = fixture.client.queue_draft(ClientId(1), &draft).await;
+    assert!(
+        matches!(result, Err(ClientError::RevokedRecipient(name)) if name == "ben"),
+        "another person gets the text"
+    );
+}

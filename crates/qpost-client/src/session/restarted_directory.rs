@@ -102,9 +102,10 @@ impl Entries {
         self.admissions.extend_from_slice(&page);
         self.progress.confirmed_count = self.admissions.len();
         // The highest identifier has a name, but an old copy of the organizer's directory can invite it under a lower one.
-        let known_grants = BTreeSet::from_iter(unconfirmed.iter().map(|old| Target::from(&old.grant.value)));
+        let identify_grant = |grant: &Grant<ClientId>| (Target::from(grant), grant.invitation_key);
+        let known_grants = BTreeSet::from_iter(unconfirmed.iter().map(|old| identify_grant(&old.grant.value)));
         let new_grants = page.iter().filter(|new| find_claimed_owner(new).is_none()).map(|new| &new.grant.value);
-        let new_grants = new_grants.filter(|&grant| !known_grants.contains(&grant.into()));
+        let new_grants = new_grants.filter(|&grant| !known_grants.contains(&identify_grant(grant)));
         let new_grants = BTreeMap::from_iter(new_grants.map(|grant| (compute_name_key(&grant.name), grant)));
         for old in &unconfirmed {
             let (id, grant) = (old.get_id(), &old.grant.value);

@@ -31,7 +31,11 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    pub fn replace_draft(&mut self, peer: &Contact, draft: Draft) -> Result<()> {
+    /// Pins `others`, the further recipients, so that their identifiers cannot pass to other people.
+    pub fn replace_draft(&mut self, peer: &Contact, draft: Draft, others: &[Contact]) -> Result<()> {
+        if !draft.text.is_empty() {
+            others.iter().try_for_each(|other| self.add_contact(other))?;
+        }
         self.store_draft(peer, draft.text)?;
         self.insert(DRAFT_RECIPIENTS, (peer.id.0.into(), 0, 0), &draft.also_to)?;
         self.remove_unused_draft_recipients(peer.id)

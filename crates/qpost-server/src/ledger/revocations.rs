@@ -130,6 +130,17 @@ impl LedgerState {
         }
     }
 
+    /// Returns whether clients lack an order for `target`, although a restart may have discarded a join that they still know.
+    /// Release 0.2.0 has kept no such order, so it is allowed again.
+    pub(super) fn is_revocation_unlisted(&self, target: &Target<ClientId>) -> bool {
+        let has_target =
+            |order: &Signed<Order>| matches!(&order.value, Order::RevokeClientGrant(other, _) if other == target);
+        self.is_activated()
+            && self.chain.get_position().generation > 0
+            && self.directory.find_client(target.id).is_none()
+            && !self.client_revocations.iter().any(has_target)
+    }
+
     pub(super) fn revoke_client_grant(
         &mut self,
         target: &Target<ClientId>,
@@ -142,8 +153,7 @@ impl LedgerState {
         }
         if self.directory.find_client(target.id).is_some() {
             self.revoke_client(target.id, order);
-        } else if self.is_activated() && self.chain.get_position().generation > 0 {
-            // A restart may have discarded the join, which the client's contacts still know.
+        } else if self.is_revocation_unlisted(target) {
             Arc::make_mut(&mut self.client_revocations).push(order.clone());
         }
     }

@@ -1,7 +1,7 @@
 //! Restarts of the network that lose rows.
 
 use qpost_field::Fp;
-use qpost_protocol::admission::Grant;
+use qpost_protocol::admission::{ClientAdmission, Grant};
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
@@ -268,6 +268,31 @@ fn discarded_revocation_does_not_affect_the_next_person_with_its_identifier() {
     assert_eq!(network.list_texts(2), ["text"]);
 }
 
+fn replace_invitation_key(admission: &mut ClientAdmission) {
+    let key = get_organizer_key();
+    let grant = Grant { invitation_key: key.get_verifying_key(), ..admission.grant.value.clone() };
+    admission.grant = key.sign_value(get_network(), grant);
+    admission.keys = key.sign_value(get_network(), admission.keys.value.clone());
+}
+
+#[test]
+fn discarded_second_device_does_not_hide_a_new_invitation_with_the_first_identifier() {
+    let mut network = Network::new(2);
+    let invitation = crate::testing::create_invitation(ClientId(2), "client1".to_owned());
+    network.start_client(|environment| crate::init_client(environment, &invitation).unwrap());
+    network.run_rounds(3.0);
+    let resolve_id =
+        |network: &Network| network.call_client(0, async |client| client.resolve_contact("client1").await).unwrap().id;
+    assert_eq!(resolve_id(&network), ClientId(2));
+    network.simulation.crash_host(network.clients[2].host);
+    let mut admission = network.servers.lock().directory[1].clone();
+    discard_join(&mut network);
+    replace_invitation_key(&mut admission);
+    network.servers.lock().directory.push(admission);
+    network.run_rounds(3.0);
+    assert_eq!(resolve_id(&network), ClientId(1));
+}
+
 #[test]
 fn discarded_revocation_ends_only_with_a_new_invitation_of_its_name() {
     for is_invitation_new in [false, true] {
@@ -278,10 +303,7 @@ fn discarded_revocation_ends_only_with_a_new_invitation_of_its_name() {
         let mut admission = network.servers.lock().directory[1].clone();
         discard_join(&mut network);
         if is_invitation_new {
-            let key = get_organizer_key();
-            let grant = Grant { invitation_key: key.get_verifying_key(), ..admission.grant.value };
-            (admission.grant, admission.keys) =
-                (key.sign_value(get_network(), grant), key.sign_value(get_network(), admission.keys.value));
+            replace_invitation_key(&mut admission);
         }
         network.servers.lock().directory.push(admission);
         network.run_rounds(3.0);
