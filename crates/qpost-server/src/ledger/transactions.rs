@@ -229,6 +229,7 @@ impl LedgerState {
             Order::RegisterOnlineKey(key, _) => self.activation.online_key_times.contains_key(key),
             Order::RevokeOperatorKey(key) => self.is_operator_revoked(key),
             Order::RevokeInvitation(key) => self.activation.revoked_invitation_keys.contains(key),
+            Order::RevokeClientGrant(target, None) if self.is_revocation_unlisted(target) => false,
             _ => self.extension.revoked_targets.contains_target(order),
         }
     }
