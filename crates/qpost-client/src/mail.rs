@@ -203,14 +203,14 @@ impl Client {
         let replace_draft = move |context: &Context| {
             let contacts = Contacts::open(context)?;
             let contact = contacts.get_contact(peer)?;
-            draft.also_to.iter().try_for_each(|&id| contacts.get_contact(id).map(drop))?;
+            let others = draft.also_to.iter().map(|&id| contacts.get_contact(id)).collect::<Result<Vec<_>>>()?;
             context.store.update(|records| {
                 if let Some(expected_text) = &expected_text
                     && ![expected_text, &draft.text].contains(&&records.get_draft(peer)?)
                 {
                     return Err(ClientError::DraftChanged);
                 }
-                records.replace_draft(&contact, draft)
+                records.replace_draft(&contact, draft, &others)
             })
         };
         self.context.run_blocking(replace_draft).await

@@ -310,7 +310,8 @@ impl Reader {
             return Ok(CellVerdict::Accepted);
         }
         // After a restart, the sender can have a key or a name that the directory or the store has yet to replace.
-        let senders = list_id_holders(&context.open_directory()?, cell.claimed_sender, |id| records.find_contact(id))?;
+        let senders =
+            list_id_holders(&context.open_directory()?, cell.claimed_sender, |id| records.find_id_holder(id))?;
         let sender = senders.into_iter().find(|sender| self.secret.is_cell_from(&cell, sender));
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };

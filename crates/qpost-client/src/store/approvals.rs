@@ -7,6 +7,7 @@ use super::task_index::PeerState;
 use super::timeline::MessageReference;
 use super::{ALL_KEYS, COUNTERS, INBOX, PEER_STATES, PEERS, RATCHETS, RawKey, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
+use crate::contacts::IdHolder;
 use crate::directory::Contact;
 use crate::error::{ClientError, Result};
 
@@ -14,6 +15,8 @@ use crate::error::{ClientError, Result};
 const APPROVALS: Table<KeyApproval> = Table::new(63);
 /// By blocked peer: the inbox index of the first message that arrived during the block, or that a follower has passed.
 pub(super) const FIRST_HIDDEN_INDICES: Table<u64> = Table::new(24);
+/// By identifier that has a block setting but had no pinned key: the name to which the setting belongs.
+const BLOCKED_NAMES: Table<String> = Table::new(96);
 /// By peer whose pinned key has been replaced, until the next approval.
 const CHANGED_KEYS: Table<()> = Table::new(91);
 
@@ -30,6 +33,13 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// Returns the contact of an existing conversation.
     pub fn find_contact(&self, id: ClientId) -> Result<Option<Contact>> {
         Ok(self.get(PEERS, (id.0.into(), 0, 0))?.map(|peer| peer.contact))
+    }
+
+    pub(crate) fn find_id_holder(&self, id: ClientId) -> Result<Option<IdHolder>> {
+        match self.find_contact(id)? {
+            Some(contact) => Ok(Some(IdHolder::Pinned(contact))),
+            None => Ok(self.get(BLOCKED_NAMES, (id.0.into(), 0, 0))?.map(IdHolder::Named)),
+        }
     }
 
     /// Returns the peers whose keys are pinned.
@@ -101,11 +111,12 @@ impl Transaction<'_> {
     }
 
     /// Like [`Self::set_blocked`], but pins no key: all mail from `id` may still be in the backlog.
-    pub fn set_blocked_by_id(&mut self, id: ClientId, is_blocked: bool) -> Result<()> {
-        match self.find_contact(id)? {
-            Some(contact) => self.set_blocked(&contact, is_blocked),
-            None => self.insert(PEER_STATES, (id.0.into(), 0, 0), &PeerState { is_blocked, ..PeerState::default() }),
+    pub fn set_blocked_by_id(&mut self, id: ClientId, name: &str, is_blocked: bool) -> Result<()> {
+        if let Some(contact) = self.find_contact(id)? {
+            return self.set_blocked(&contact, is_blocked);
         }
+        self.insert(BLOCKED_NAMES, (id.0.into(), 0, 0), &name.to_owned())?;
+        self.insert(PEER_STATES, (id.0.into(), 0, 0), &PeerState { is_blocked, ..PeerState::default() })
     }
 
     /// Stores inbox `index` if it is that of the first message from `peer` during a block.
