@@ -142,9 +142,9 @@ fn revocation_affects_only_the_name_in_it() {
 
 #[test]
 fn revocation_of_a_discarded_client_from_before_the_activation_is_listed_when_it_is_repeated() {
-    let mut state = create_genesis_state(10);
-    state.run_rounds(3, &create_set(0..10));
-    let mut state = state.force_restart(&state.create_restart(create_set(0..10), 2)).unwrap();
+    let mut state = create_released_state(10);
+    state.apply_upgrade();
+    let mut state = state.force_restart(&state.create_restart(create_set(2..10), 1)).unwrap();
     let order = Order::RevokeClientGrant(create_target(ClientId(1), "ben"), None);
     state.try_transaction(create_order(order.clone())).unwrap();
     assert!(!state.is_activated() && state.is_order_applied(&order) && state.client_revocations.is_empty());
