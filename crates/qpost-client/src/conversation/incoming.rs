@@ -170,9 +170,8 @@ impl Incoming {
 
     /// Returns whether `fragment` is a new part of a text.
     fn buffer_fragment(&mut self, fragment: &Fragment, submission_round: Round, arrival: Arrival) -> bool {
-        // A restored sender renumbers a message that has already arrived if it cancels a predecessor.
-        let mut later_keys = self.buffered.range((fragment.header.sequence, 0)..).map(|(&key, _)| key);
-        let key = later_keys.find(|key| key.1 == fragment.header.id);
+        // A message has two sequence numbers if only one of a restored sender and its original cancels a predecessor.
+        let key = self.buffered.keys().rev().copied().find(|key| key.1 == fragment.header.id);
         let key = key.unwrap_or((fragment.header.sequence, fragment.header.id));
         let header = &MessageHeader { sequence: key.0, ..fragment.header };
         let is_awaited = header.sequence == self.next_sequence && self.buffered.len() == MAX_BUFFERED_MESSAGES;

@@ -684,3 +684,26 @@ fn follower_of_the_original_gets_the_first_message_after_a_restore() {
         ["report"]
     );
 }
+
+#[test]
+fn message_that_a_restored_sender_repeats_under_a_higher_sequence_number_is_shown_once() {
+    for repeated_cell_count in [1, 2] {
+        let (alice, bob) = create_answered_pair();
+        let report = "x".repeat(6000);
+        let (_, late_frame) = alice.send_message(&bob, "first", 1);
+        ["cancelled", &report].iter().for_each(|text| alice.queue_message(&bob, text));
+        let backup = run_call(alice.client.create_backup());
+        run_call(alice.client.cancel_message(1));
+        exchange_cells(&alice, &bob, 2..4);
+        let alice = restore_from_backup(&backup, 7);
+        let cells = Vec::from_iter((4..7).map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap()));
+        cells[..=repeated_cell_count].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+        bob.receive_cell(&alice, &(7, late_frame), None);
+        cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+        bob.receive_cell(&alice, &alice.send_message(&bob, "last", 8), None);
+        assert!(
+            bob.list_texts() == ["first", &report, "cancelled", "last"],
+            "repeated_cell_count is {repeated_cell_count}"
+        );
+    }
+}
