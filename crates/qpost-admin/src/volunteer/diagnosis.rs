@@ -69,9 +69,11 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         None => vec![create_stopped_finding()],
     };
     // A server that starts without one of its volumes has no status yet.
-    if let Err(error) = environment.disk.list_files("")
-        && error.kind() == std::io::ErrorKind::ResourceBusy
-    {
+    let links = walkdir::WalkDir::new(directory).min_depth(1).max_depth(1).into_iter().flatten();
+    let dangling_links = links.filter(|entry| file.is_none() && entry.path_is_symlink() && !entry.path().exists());
+    let prefixes = dangling_links.map(|entry| format!("{}/", entry.file_name().display())).chain([String::new()]);
+    let mut errors = prefixes.filter_map(|prefix| environment.disk.list_files(&prefix).err());
+    if let Some(error) = errors.find(|error| error.kind() == std::io::ErrorKind::ResourceBusy) {
         let action = "correct that; a running server resumes by itself".to_owned();
         findings.insert(0, Finding { is_blocking: true, condition: error.to_string(), action });
     }

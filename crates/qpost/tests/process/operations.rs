@@ -187,3 +187,11 @@ fn server_status_names_a_volume_that_is_not_mounted() {
     fs::write(root.join("server/.dropbox.mount-point"), "").unwrap();
     assert!(run_qpost(root, "server status --dir server").contains("server/dropbox is not mounted"));
 }
+
+#[test]
+fn server_status_names_a_link_to_an_absent_volume() {
+    let directory = crate::stored_formats::copy_stored_directories("0.2.0");
+    let (root, path) = (directory.path(), directory.path().join("server/dropbox"));
+    fs::remove_dir_all(&path).and_then(|()| std::os::unix::fs::symlink(root.join("absent"), &path)).unwrap();
+    assert!(run_qpost(root, "server status --dir server").contains("server/dropbox is not mounted"));
+}
