@@ -17,7 +17,9 @@ under a lower identifier. No request depends on the pinned keys, which would sho
 | So did one that was invited again under the identifier of its own first device. | The same, since the invitation is new. | `discarded_second_device_does_not_hide_a_new_invitation_with_the_first_identifier` |
 | The next person with a discarded and revoked identifier was shown as revoked. | The revocation ends with the admission, and the ledger's orders are applied again. | `discarded_revocation_does_not_affect_the_next_person_with_its_identifier` |
 | So was a new invitation of the same name and identifier. | The same. The earlier invitation stays revoked. | `discarded_revocation_ends_only_with_a_new_invitation_of_its_name` |
-| A cell that was polled before its sender's new key was stored was dropped. | It waits for up to 8 rounds, like one of an unknown sender. | `cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key` |
+| A cell that was polled before its sender's new key was stored was dropped. | It waits, like one of an unknown sender. | `cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key` |
+| Discarded admissions made the directory seem complete, which ended that wait and the wait of a search (found in the code). | Only confirmed ones count. | `discarded_admissions_do_not_end_the_wait_of_a_cell_for_its_senders_key` |
+| A discarded revocation outlasted a damaged directory, and hit the next person (found in the code). | An identifier without an earlier admission stays revoked only by the ledger's orders. | `discarded_revocation_does_not_outlast_a_damaged_directory` |
 
 Any other differing key makes the contact count as revoked (`contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key`,
 `t_servers_cannot_replace_a_pinned_key_in_a_restarted_network`).

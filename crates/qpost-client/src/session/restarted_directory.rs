@@ -55,6 +55,12 @@ impl Progress {
     }
 }
 
+/// Returns how many of the ledger's admissions `directory` has. After a restart, its length includes discarded ones.
+pub fn count_ledger_admissions(context: &Context, directory: &Directory) -> Result<usize> {
+    let confirmed_count = Progress::read_file(context)?.map_or(usize::MAX, |progress| progress.confirmed_count);
+    Ok(directory.get_length().min(confirmed_count))
+}
+
 fn compute_revoked_digest(revoked: &ClientSet) -> Digest {
     hash_value("revoked clients", &Vec::from_iter(revoked.iter()))
 }
@@ -63,6 +69,8 @@ fn compute_revoked_digest(revoked: &ClientSet) -> Digest {
 struct Entries {
     admissions: Vec<ClientAdmission>,
     revoked: ClientSet,
+    /// The revoked identifiers that were downloaded without an earlier admission, which would show whom they revoke.
+    unattributed_ids: Vec<ClientId>,
     progress: Progress,
 }
 
@@ -74,7 +82,10 @@ impl Entries {
         let confirmed_count = stored.select_confirmed(&admissions).len();
         let order_count =
             if stored.revoked_digest == compute_revoked_digest(&revoked) { stored.order_count } else { 0 };
-        Ok(Self { admissions, revoked, progress: Progress { generation, confirmed_count, order_count, ..stored } })
+        let progress = Progress { generation, confirmed_count, order_count, ..stored };
+        let entries = Self { admissions, revoked, unattributed_ids: Vec::new(), progress };
+        // The worker must learn that the directory is incomplete.
+        if progress == stored { Ok(entries) } else { entries.store_progress(context) }
     }
 
     fn get_confirmed(&self) -> &[ClientAdmission] {
@@ -99,6 +110,8 @@ impl Entries {
             self.progress.order_count = 0;
         }
         let unconfirmed = self.admissions.split_off(self.progress.confirmed_count);
+        let known_ids = ClientSet::from_iter(unconfirmed.iter().map(ClientAdmission::get_id));
+        self.unattributed_ids.extend(grants.keys().filter(|&&id| self.revoked.contains(id) && !known_ids.contains(id)));
         self.admissions.extend_from_slice(&page);
         self.progress.confirmed_count = self.admissions.len();
         // The highest identifier has a name, but an old copy of the organizer's directory can invite it under a lower one.
@@ -153,6 +166,9 @@ impl Entries {
                 revoked.remove(target.id);
             }
         }
+        if self.progress.order_count == order_count {
+            self.unattributed_ids.iter().for_each(|&id| _ = revoked.remove(id));
+        }
         let revoked = revoked.union(&ids);
         if revoked != self.revoked {
             self.revoked = revoked;
@@ -205,7 +221,7 @@ impl RestartedDirectory {
             entries = context.run_blocking(move |context| entries.store_page(context, page)).await?;
         }
         let mut has_all_revocations = false;
-        if entries.progress.order_count < status.revoked_count {
+        if entries.progress.order_count < status.revoked_count || !entries.unattributed_ids.is_empty() {
             let (mut revocations, order_count) =
                 (Revocations { is_restarted: true, ..Revocations::default() }, status.revoked_count);
             has_all_revocations =

@@ -21,11 +21,12 @@ use super::restarted_directory::PinCheck;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::CellResult;
+use crate::directory::Directory;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
 use crate::polling::MailboxReading;
 use crate::receipt_schedule::ReceiptSchedule;
-use crate::store::{ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE};
+use crate::store::{ALL_KEYS, DEFERRED_CELLS, ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE};
 
 /// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
 #[derive(Default, Serialize, Deserialize)]
@@ -163,6 +164,10 @@ impl Worker {
                 if id.client == self.secret.get_id() {
                     records.apply_timeouts(context, id.round + 1, self.reader.get_retention_rounds(&view))?;
                 }
+                // The retry drops an old cell whose sender's key is confirmed but not pinned yet.
+                if !records.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.is_empty() {
+                    self.replace_pinned_keys(context, records, &context.open_directory()?, id.round)?;
+                }
                 self.reader.retry_deferred_cells(context, records, &view, id.round)?;
             }
             Job::RecordConflict(id) => self.resolve_submission(records, id, CellResult::Failed)?,
@@ -258,10 +263,7 @@ impl Worker {
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
         let directory = context.open_directory()?;
-        for (id, message_key) in self.pin_check.list_replaced_keys(context, records, &directory, round)? {
-            records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
-            self.fail_unresolved_submissions(records)?;
-        }
+        self.replace_pinned_keys(context, records, &directory, round)?;
         let client_count = directory.get_length().max(self.reader.get_directory_length());
         // Only the first mailbox sends cells without a text, so that receipts stay sparse.
         let contacts = if client == self.secret.get_id() { records.load_slot_owners()? } else { Vec::new() };
@@ -290,6 +292,20 @@ impl Worker {
         unresolved.insert(round, Some(submitted_payload));
         let mailbox = directory.choose_mailbox(recipient.id, &mut context.environment.entropy.create_rng())?;
         Ok(Some(Box::new(Mail { recipient, mailbox, frame })))
+    }
+
+    fn replace_pinned_keys(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        directory: &Directory,
+        round: Round,
+    ) -> Result<()> {
+        for (id, message_key) in self.pin_check.list_replaced_keys(context, records, directory, round)? {
+            records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
+            self.fail_unresolved_submissions(records)?;
+        }
+        Ok(())
     }
 
     fn record_result(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {

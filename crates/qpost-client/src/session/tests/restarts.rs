@@ -333,6 +333,30 @@ fn contact_stays_revoked_after_its_identifier_has_passed_to_a_further_mailbox() 
 
 #[test]
 fn cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key() {
+    check_delayed_download(7.0);
+}
+
+#[test]
+fn discarded_admissions_do_not_end_the_wait_of_a_cell_for_its_senders_key() {
+    check_delayed_download(20.0);
+}
+
+#[test]
+fn discarded_revocation_does_not_outlast_a_damaged_directory() {
+    let mut network = Network::new(2);
+    network.servers.lock().revoked.insert(ClientId(1));
+    network.run_rounds(3.0);
+    network.servers.lock().revoked = Default::default();
+    discard_join(&mut network);
+    let environment = network.simulation.get_environment(network.clients[0].host);
+    crate::directory::Directory::discard_admissions(&environment, get_network()).unwrap();
+    network.run_rounds(2.0);
+    start_new_device(&mut network, "other");
+    assert!(!network.call_client(0, async |client| client.resolve_contact("other").await).unwrap().is_revoked);
+}
+
+/// Client 0 returns to a cell of a new device, and gets no page of the directory for `delay_rounds`.
+fn check_delayed_download(delay_rounds: f64) {
     let mut network = Network::new(2);
     network.accept_contact(0, 1);
     network.run_rounds(3.0);
@@ -342,7 +366,7 @@ fn cell_of_a_new_device_is_read_although_it_precedes_the_download_of_its_key() {
     network.run_rounds(3.0);
     let page_length = std::mem::take(&mut network.servers.lock().page_length);
     network.simulation.restart_host(network.clients[0].host);
-    network.run_rounds(7.0);
+    network.run_rounds(delay_rounds);
     network.servers.lock().page_length = page_length;
     network.run_rounds(4.0);
     assert_eq!(network.list_texts(0), ["text"]);

@@ -397,26 +397,22 @@ fn first_opening_on_a_full_disk_leaves_no_incomplete_key_mirror() {
     }
 }
 
+/// It writes to the file directly, because an opening with debug assertions already fails on any damaged page.
 #[test]
-fn remedy_for_damage_undoes_no_commit_although_the_mirror_was_detached() {
+fn damaged_database_accepts_no_write_that_its_mirror_lacks() {
     let (alice, mirror_name) = (create_mirrored_party(), format!("{DATABASE_FILE}.mirror"));
-    (0..8).for_each(|_| alice.queue_message(&Party::create(1), &"x".repeat(3000)));
     let old_mirror = alice.disk.read_file(&mirror_name).unwrap().unwrap();
     // A power loss during this commit leaves it only in the primary.
     alice.queue_message(&Party::create(1), "unconfirmed");
-    // The opening of a closed store, like that of a large one, does not read every page.
-    let closed_disk = alice.disk.clone();
-    drop(alice);
-    for offset in (4096..old_mirror.len() as u64).step_by(4136) {
-        let disk = closed_disk.copy_contents();
+    let key = alice.client.context.identity.storage_key.derive_keys("pages");
+    for offset in (4096..old_mirror.len()).step_by(4136) {
+        let disk = alice.disk.copy_contents();
         disk.replace_file(&mirror_name, &old_mirror).unwrap();
-        disk.open_file(DATABASE_FILE).unwrap().write_at(offset, b"damage").unwrap();
-        let store_setting =
-            |client: Client| client.context.store.update(|records| records.insert(ROUND_MILLIS, SINGLE_KEY, &7));
-        let is_confirmed = open_client(&disk).and_then(store_setting).is_ok();
-        disk.replace_file(DATABASE_FILE, &disk.read_file(&mirror_name).unwrap().unwrap()).unwrap();
-        let stored =
-            open_client(&disk).unwrap().context.store.read(|records| records.get_single(ROUND_MILLIS)).unwrap();
-        assert!(!is_confirmed || stored == 7, "the remedy has undone a commit, offset is {offset}");
+        let primary = disk.open_file(DATABASE_FILE).unwrap();
+        primary.write_at(offset as u64, b"damage").unwrap();
+        let file = mirror::attach_database_mirror(&create_environment(&disk, 7), primary, key.clone()).unwrap();
+        let is_accepted = file.write_at(4096, b"write").and_then(|()| file.sync()).is_ok();
+        let is_mirrored = disk.read_file(&mirror_name).unwrap().unwrap()[4096..].starts_with(b"write");
+        assert_eq!(is_accepted, is_mirrored, "the remedy would undo a write, offset is {offset}");
     }
 }
