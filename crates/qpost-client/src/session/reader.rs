@@ -13,6 +13,7 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 
 use super::builder::Fetch;
 use super::content::{FetchPlan, PollChoice};
+use super::restarted_directory::count_ledger_admissions;
 use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
@@ -161,7 +162,9 @@ impl Reader {
         round: Round,
     ) -> Result<()> {
         let cells = records.list_values(DEFERRED_CELLS, ALL_KEYS, MAX_DEFERRED_RETRIES)?;
-        if cells.is_empty() || context.open_directory()?.get_length() < self.get_directory_length() {
+        if cells.is_empty()
+            || count_ledger_admissions(context, &context.open_directory()?)? < self.get_directory_length()
+        {
             return Ok(());
         }
         for cell in cells {
@@ -260,8 +263,10 @@ impl Reader {
         (column, rows): (usize, Range<u64>),
         entries: &[IndexEntry],
     ) -> Result<()> {
-        let keys = self.tag_keys.derive_keys(&self.secret, &context.open_directory()?)?;
-        if self.status.is_some_and(|status| keys.len() >= status.directory_length as usize) {
+        let directory = context.open_directory()?;
+        let (keys, length) =
+            (self.tag_keys.derive_keys(&self.secret, &directory)?, count_ledger_admissions(context, &directory)?);
+        if self.status.is_some_and(|status| length >= status.directory_length as usize) {
             let oldest_round = round.saturating_sub(view.get_parameters().retention_rounds.saturating_mul(2));
             let find_rows = |mailbox, entries: &[_]| {
                 let keys = Vec::from_iter(
