@@ -167,7 +167,7 @@ impl Entries {
             }
         }
         if self.progress.order_count == order_count {
-            self.unattributed_ids.iter().for_each(|&id| _ = revoked.remove(id));
+            self.unattributed_ids.iter().for_each(|&id| revoked.remove(id));
         }
         let revoked = revoked.union(&ids);
         if revoked != self.revoked {
