@@ -527,15 +527,22 @@ fn trial_run_of_a_backup_leaves_the_sessions_of_the_original_usable() {
     assert_eq!(bob.list_texts(), ["report"]);
 }
 
+/// Returns a pair in which a backup of the first can decrypt the next receipts of the second.
+fn create_greeted_pair() -> (Party, Party) {
+    let (alice, bob) = create_answered_pair();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 0), None);
+    (alice, bob)
+}
+
 #[test]
 fn restored_message_is_shown_before_it_is_confirmed_although_the_original_has_cancelled_it() {
     for has_earlier_receipt in [false, true] {
-        let (alice, bob) = create_answered_pair();
+        let (alice, bob) = create_greeted_pair();
         let report = "x".repeat(6000);
         [&report, "later"].iter().for_each(|text| alice.queue_message(&bob, text));
         let backup = run_call(alice.client.create_backup());
         exchange_cells(&alice, &bob, 1..2);
-        run_call(alice.client.cancel_message(0));
+        run_call(alice.client.cancel_message(1));
         bob.receive_cell(&alice, &alice.submit_cell(2, CellResult::Delivered).unwrap(), None);
         let alice = restore_from_backup(&backup, 7);
         if has_earlier_receipt {
@@ -546,7 +553,7 @@ fn restored_message_is_shown_before_it_is_confirmed_although_the_original_has_ca
             );
         }
         exchange_cells(&alice, &bob, 20..80);
-        assert!(bob.list_texts() == ["later", &report], "has_earlier_receipt is {has_earlier_receipt}");
+        assert!(bob.list_texts() == ["greeting", "later", &report], "has_earlier_receipt is {has_earlier_receipt}");
         assert!(alice.is_everything_read());
     }
 }
@@ -568,10 +575,10 @@ fn restored_message_replaces_its_tombstone_that_waits_for_a_predecessor() {
 
 #[test]
 fn receipt_does_not_confirm_a_restored_message_whose_sequence_number_has_passed_to_its_successor() {
-    let (alice, bob) = create_answered_pair();
+    let (alice, bob) = create_greeted_pair();
     ["first", "second"].iter().for_each(|text| alice.queue_message(&bob, text));
     let backup = run_call(alice.client.create_backup());
-    run_call(alice.client.cancel_message(0));
+    run_call(alice.client.cancel_message(1));
     bob.receive_cell(&alice, &alice.submit_cell(1, CellResult::Delivered).unwrap(), None);
     let alice = restore_from_backup(&backup, 7);
     // A receipt arrives while the restored messages are queued, and another while their cell is saved. That cell is lost.
@@ -579,9 +586,10 @@ fn receipt_does_not_confirm_a_restored_message_whose_sequence_number_has_passed_
     let (_, record_result) = super::outbox::take_cell(&alice, 3);
     record_result(CellResult::Saved);
     alice.receive_cell(&bob, &bob.send_message(&alice, "second reply", 4), None);
+    assert_eq!(alice.list_texts(), ["answer", "reply", "second reply"]);
     record_result(CellResult::Failed);
     exchange_cells(&alice, &bob, 5..60);
-    assert!(bob.list_texts() == ["second", "first"] && alice.is_everything_read());
+    assert!(bob.list_texts() == ["greeting", "second", "first"] && alice.is_everything_read());
 }
 
 /// Returns a pair, and a backup of the second that precedes their latest exchange.
