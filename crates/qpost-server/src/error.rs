@@ -68,7 +68,7 @@ pub enum ServerError {
     StartTimeChanged,
     /// Too few servers have applied a restart order, and the others have resumed without it. The server joins those.
     #[error(
-        "the restart order that this server has applied has no quorum, and the other servers commit rounds without it"
+        "the restart order that this server has applied has no quorum, and the other servers decide blocks without it"
     )]
     RestartFailed,
     /// The database of saved submissions failed.

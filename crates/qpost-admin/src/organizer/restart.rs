@@ -178,7 +178,13 @@ impl Organizer {
         if !options.is_trusting_large_operators {
             self.check_surviving_operators(&plan.survivors, plan.threshold)?;
         }
-        let (signers, signer_ids) = survey.build_signers(&plan)?;
+        let (mut signers, signer_ids) = survey.build_signers(&plan)?;
+        // The servers of an earlier order may return, and they join only a higher generation.
+        if !plan.has_consensus_quorum {
+            signers.position.generation =
+                signers.position.generation.max(self.registry.restart_generation.saturating_add(1));
+        }
+        let generation = signers.position.generation;
         let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
         let extended_expiry = self.compute_expiry(REJOIN_LIFETIME);
         let parameters = self.assign_restart_parameters(survey, &plan, may_lower_threshold, extended_expiry)?;
@@ -223,6 +229,7 @@ impl Organizer {
             .collect();
         let known_endpoints = self.registry.survivor_endpoints.clone();
         self.update_registry(|registry| {
+            registry.restart_generation = registry.restart_generation.max(generation);
             registry
                 .survivor_endpoints
                 .extend(endpoints.iter().filter(|endpoint| !known_endpoints.contains(endpoint)).cloned());

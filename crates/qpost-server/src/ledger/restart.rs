@@ -17,6 +17,12 @@ use super::members::Member;
 use super::state::LedgerState;
 use super::transactions::require_condition;
 
+/// Returns whether `restart` skips generations, to supersede an earlier order that its survey has not found.
+fn is_superseding_restart(restart: &Restart) -> bool {
+    let position = restart.signers.value.position;
+    restart.base.is_some() && position.index == 0 && position > ChainPosition::from_restart_stage(restart.stage)
+}
+
 impl LedgerState {
     pub fn compute_id(&self) -> StateId {
         StateId { height: self.height, digest: self.compute_digest() }
@@ -115,7 +121,8 @@ impl LedgerState {
     pub(super) fn is_restart_allowed(&self, restart: &Restart) -> bool {
         let survivor_count = self.get_member_set().intersection(&restart.survivors).len();
         self.is_restart_current(restart)
-            && restart.signers.value.position == ChainPosition::from_restart_stage(restart.stage)
+            && (restart.signers.value.position == ChainPosition::from_restart_stage(restart.stage)
+                || is_superseding_restart(restart))
             && restart.signers.value.keys.len() == restart.signer_ids.len()
             && restart.first_row <= self.rows.end
             && self.are_parameters_allowed(&restart.parameters.value, survivor_count, 1)
@@ -140,7 +147,7 @@ impl LedgerState {
         self.chain = ChainState::from_root(&restart.signers, restart.signer_ids.clone(), self.round);
         self.adapt_codes();
         self.activation.outage_stage = None;
-        self.stage += 1;
+        self.stage = (self.stage + 1).max(restart.signers.value.position.generation);
     }
 
     /// Gives up the latest commit, whose shares were lost before enough servers had its rows.
@@ -226,7 +233,12 @@ impl LedgerState {
     /// Returns the state after an authentic restart `order` whose base is this state.
     pub fn force_restart_order(&self, order: &Order) -> Result<Self, Refusal> {
         require_condition(self.is_restart_order_allowed(order, Some(self.compute_id())), Refusal::Rejected)?;
-        let mut state = Self { height: (self.height + 1).next_multiple_of(RESTART_HEIGHT_STRIDE), ..self.clone() };
+        // Each order has a higher serial, so this height exceeds those of the superseded restart.
+        let superseding = order.get_restart().filter(|restart| is_superseding_restart(restart));
+        let min_height =
+            superseding.map_or(0, |restart| u64::from(restart.parameters.value.serial) * RESTART_HEIGHT_STRIDE);
+        let height = (self.height + 1).next_multiple_of(RESTART_HEIGHT_STRIDE).max(min_height);
+        let mut state = Self { height, ..self.clone() };
         state.apply_restart_order(order);
         Ok(state)
     }

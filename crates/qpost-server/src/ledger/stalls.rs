@@ -53,6 +53,11 @@ impl LedgerState {
                 && self.count_spare_commit_holders(&survivors, threshold).is_some())
     }
 
+    /// Returns whether the latest block is as recent in `round` as that of a ledger with a consensus quorum.
+    pub(super) fn has_recent_block(&self, round: Round) -> bool {
+        round.saturating_sub(self.round) <= PROBE_INTERVAL_ROUNDS
+    }
+
     /// Returns whether a block of `round` starts a probe. None is repeated while a statement awaits its certificate,
     /// because a snapshot holds only a limited number of blocks after the latest one.
     pub(super) fn is_probe_due(&self, round: Round) -> bool {

@@ -68,15 +68,15 @@ impl LedgerView {
     }
 
     /// Returns whether this view is a restart without a certificate, and `state` continues the chain that it has replaced,
-    /// or another restart of that chain, with commits up to `unix_millis`.
+    /// or another restart of that chain, with blocks up to `unix_millis`.
     pub fn is_restart_outlived_by(&self, state: &LedgerState, unix_millis: u64) -> bool {
         let (base, generation) = (&self.history.base.chain, state.chain.get_position().generation);
         let round = state.get_parameters().get_round_at(unix_millis);
         self.is_uncertified_restart()
             && (base.certified.is_none() || base.get_position().generation <= generation)
-            && state.stage > self.history.base.stage
+            && state.height > self.history.base.height
             && state.has_current_certificate(round)
-            && !state.is_stalled(round)
+            && state.has_recent_block(round)
     }
 
     /// Returns whether the snapshot of this view follows from a restart order, and not yet from a certificate.
@@ -127,7 +127,7 @@ impl LedgerView {
             _ => {
                 history.verify_base(chain_store)?;
                 chain_store.check_expiries(std::slice::from_ref(&initial_state.chain.element))?;
-                if known_view.is_some_and(|known_view| known_view.supersedes(&initial_state, &history.proof)) {
+                if known_view.is_some_and(|known_view| known_view.supersedes(&initial_state, &history)) {
                     return Err(SnapshotError::Outdated);
                 }
                 Self::from_base(initial_state, history.clone())
@@ -149,12 +149,12 @@ impl LedgerView {
     }
 
     /// Returns whether installing `state`, which has a greater height, would undo a part of this view.
-    fn supersedes(&self, state: &LedgerState, proof: &BaseProof) -> bool {
+    fn supersedes(&self, state: &LedgerState, history: &History) -> bool {
         // Anyone who has seen an unused restart order can build its snapshot, which would undo later rounds.
-        let is_certified = !matches!(proof, BaseProof::Restart(_));
+        let is_certified = !matches!(history.proof, BaseProof::Restart(_));
         // A quorum of a restart's signers could certify any parameters, so refusing older ones would stop only honest ones.
         let is_running_restart = is_certified && self.is_restarted_by(state);
-        (!is_certified && state.stage <= self.state.stage)
+        (!is_certified && (history.base.stage < self.state.stage || history.base.height < self.state.height))
             || state.chain.get_position() < self.state.chain.get_position()
             || (!is_running_restart && state.get_parameters().serial < self.state.get_parameters().serial)
     }

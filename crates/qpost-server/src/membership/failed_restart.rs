@@ -38,7 +38,7 @@ async fn fetch_certified_view(membership: &Membership, endpoint: &Endpoint) -> O
 }
 
 /// Fails with [`ServerError::RestartFailed`] if this server's restart lacks a certificate, and the server at `endpoint` proves
-/// that the replaced chain commits rounds. [`replace_ledger`] then installs that state.
+/// that the replaced chain decides blocks. [`replace_ledger`] then installs that state.
 pub(super) async fn check_failed_restart(membership: &Membership, endpoint: &Endpoint) -> Result<(), ServerError> {
     let context = &membership.context;
     let Some(running) = fetch_certified_view(membership, endpoint).await else { return Ok(()) };

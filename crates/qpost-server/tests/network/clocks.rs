@@ -141,6 +141,24 @@ fn restart_resumes_rounds_after_all_clocks_were_a_year_ahead() {
     }
 }
 
+/// The clients follow the wrong clocks for 30 rounds after the latest block, and use no round twice.
+#[test]
+#[should_panic(expected = "the clients skip the rounds after the restart")]
+fn clients_send_at_once_after_a_restart_although_the_ledger_stalled_while_the_clocks_were_ahead() {
+    let mut cluster = Cluster::start_network(10, 10, ParameterChanges::default());
+    step_clocks(&mut cluster, 0..10, 2 * SHORT_STEP_MILLIS);
+    cluster.run_rounds(5);
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(30);
+    step_clocks(&mut cluster, 0..10, -2 * SHORT_STEP_MILLIS);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.send_text(0, 1);
+    cluster.run_rounds(12);
+    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the clients skip the rounds after the restart");
+}
+
 /// With t = 3 a round needs all servers, so only blocks and an epoch record the wrong time.
 #[test]
 fn delayed_restart_resumes_mail_after_all_clocks_were_ahead_in_a_stall() {

@@ -1,7 +1,7 @@
 //! Restarts whose orders meet a network that commits rounds.
 
-use qpost_admin::ParameterChanges;
 use qpost_admin::restart::{RestartOptions, survey_network};
+use qpost_admin::{OrderFile, ParameterChanges};
 use qpost_runtime::Disk;
 
 use crate::cluster::{Cluster, ROUND};
@@ -69,6 +69,15 @@ fn restart_is_refused_and_its_keys_are_erased_once_the_rows_have_returned() {
     cluster.submit_order(order).unwrap_err();
 }
 
+fn sign_restart_that_voids_rows(cluster: &mut Cluster) -> OrderFile {
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let mut survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    survey.holdings.values_mut().for_each(|holdings| holdings.missing_rows.insert(0, 1..7));
+    let options = RestartOptions { min_threshold: Some(1), ..Default::default() };
+    cluster.network.organizer.restart_network(&survey, &options).unwrap().0
+}
+
 /// Servers 7 to 9 apply an order that also voids the row of an unread text. The other survivors miss it.
 #[test]
 fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
@@ -79,12 +88,7 @@ fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
     cluster.stop_client(0);
     cluster.crash_servers(0..4);
     cluster.run_rounds(2);
-    let request = cluster.network.organizer.request_survey().unwrap();
-    let run_survey = |environment| async move { survey_network(&environment, &request).await };
-    let mut survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
-    survey.holdings.values_mut().for_each(|holdings| holdings.missing_rows.insert(0, 1..7));
-    let options = RestartOptions { min_threshold: Some(1), ..Default::default() };
-    let (order, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    let order = sign_restart_that_voids_rows(&mut cluster);
     cluster.crash_servers(4..7);
     cluster.submit_order(order).unwrap();
     cluster.run_rounds(2);
@@ -107,13 +111,15 @@ fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
     cluster.assert_all_read(20);
 }
 
-/// Both orders have the same stage, and so the same generation and height.
+/// An old copy of the directory signs the second order, so both have the same generation and height.
 #[test]
 fn servers_of_a_failed_restart_return_after_its_repetition_without_them() {
     let mut cluster = Cluster::start_network(5, 12, ParameterChanges::default());
     cluster.crash_servers(0..4);
     cluster.run_rounds(2);
+    let old_registry = cluster.network.organizer.get_registry().clone();
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
     cluster.crash_servers(4..10);
     cluster.submit_order(order).unwrap();
     cluster.crash_servers(10..12);
@@ -141,6 +147,8 @@ fn survey_leaves_out_the_servers_of_a_failed_restart() {
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.crash_servers(0..2);
     cluster.submit_order(order).unwrap();
+    // The three would return to a ledger with a recent block.
+    cluster.run_rounds(20);
     (5..11).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(4);
     let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
@@ -149,4 +157,64 @@ fn survey_leaves_out_the_servers_of_a_failed_restart() {
     cluster.start_client(1);
     cluster.assert_all_read(30);
     (2..5).for_each(|server| cluster.wait_until_serving(server, 20));
+}
+
+#[test]
+fn two_restarted_halves_merge_into_the_one_that_was_signed_later() {
+    assert_restarted_halves_merge(false);
+}
+
+/// The old copy has no record of the first order's generation.
+#[test]
+#[should_panic(expected = "the network stays split")]
+fn two_restarted_halves_merge_although_an_old_directory_signs_the_second_order() {
+    assert_restarted_halves_merge(true);
+}
+
+/// The first order voids the row of the unread text, and the second keeps it.
+fn assert_restarted_halves_merge(is_directory_old: bool) {
+    let mut cluster = Cluster::start_network(7, 14, ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(6);
+    cluster.stop_client(0);
+    cluster.crash_servers(0..7);
+    cluster.run_rounds(2);
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    let order = sign_restart_that_voids_rows(&mut cluster);
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(6);
+    if is_directory_old {
+        cluster.network.organizer.restore_registry(old_registry).unwrap();
+    }
+
+    cluster.crash_servers(7..14);
+    (0..7).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(3);
+    (7..14).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(25);
+    let member_counts = Vec::from_iter((0..14).map(|server| cluster.get_status(server).member_count));
+    assert_eq!(member_counts, [14; 14], "the network stays split");
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
+}
+
+/// With t = 4, a block needs 11 of the 16 servers, and a round 13.
+#[test]
+fn servers_of_a_failed_restart_return_to_a_ledger_whose_rounds_need_them() {
+    let mut cluster = Cluster::start_network(8, 16, ParameterChanges { min_threshold: Some(4), ..Default::default() });
+    cluster.crash_servers(0..11);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.crash_servers(11..13);
+    cluster.submit_order(order).unwrap();
+    cluster.crash_servers(13..16);
+    (0..11).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(6);
+    (13..16).for_each(|server| cluster.restart_server(server));
+    cluster.wait_until_serving(13, 20);
+    assert_eq!(cluster.get_status(13).threshold, 4);
 }

@@ -26,6 +26,8 @@ pub struct RollbackState {
     generation: u64,
     stage: u64,
     row_checkpoints: VecDeque<(Round, u64)>,
+    /// The rows that this server has overwritten with zeros.
+    voided_rows: Vec<std::ops::Range<u64>>,
     client_revocations: Arc<Vec<Signed<Order>>>,
     repeatable_orders: Arc<Vec<Signed<Order>>>,
     /// The content of [`PARAMETER_ORDER_FILE`], once that has been read.
@@ -50,6 +52,14 @@ impl RollbackState {
                 let (dropbox, first_row) = (publisher.dropbox.clone(), common.map_or(0, |&(_, row_count)| row_count));
                 publisher.context.environment.run_blocking(move || dropbox.remove_rows_from(first_row)).await?;
             }
+            // A superseded restart may have voided rows that this one keeps.
+            let is_kept = |rows: &&std::ops::Range<u64>| {
+                rows.end > state.rows.start && !state.extension.voided_rows.contains(rows)
+            };
+            if let Some(first_row) = self.voided_rows.iter().filter(is_kept).map(|rows| rows.start).min() {
+                let dropbox = publisher.dropbox.clone();
+                publisher.context.environment.run_blocking(move || dropbox.remove_rows_from(first_row)).await?;
+            }
             publisher.received_row_count.send_modify(|row_count| *row_count = state.rows.end.min(*row_count));
             for order in revocations.iter().chain(other_orders.iter()) {
                 self.pending_orders[get_order_rank(&order.value)]
@@ -57,6 +67,7 @@ impl RollbackState {
             }
         }
         (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
+        self.voided_rows.clone_from(&state.extension.voided_rows);
         self.repeat_parameter_order(publisher, state).await?;
         for orders in &mut self.pending_orders {
             // The removal of a server may have to wait for a commit, or for further members.

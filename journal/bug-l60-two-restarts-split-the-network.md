@@ -1,0 +1,18 @@
+# L60: two restarts split the network for good
+
+**Found by.** A model that tested the programs as separate processes.
+
+**How it showed.** The organizer restarted 8 of 16 servers. Those failed before the next import, so it restarted the other 8. When all ran again, they were
+two networks. Every status was healthy, and mail between their clients was delivered but never read.
+
+**Cause.** The generation and the height of a restart followed from its base state alone. A server joins only a higher generation at a greater height.
+
+**Fix.** The organizer's directory records the highest signed generation. An order without a vote exceeds it, and then takes its height from its serial.
+Its signers keep the keys of the survey. A server that follows it also removes the rows that only its earlier restart had overwritten with zeros.
+
+**Test.** `two_restarted_halves_merge_into_the_one_that_was_signed_later`.
+
+**Cost.** The earlier part loses what it has delivered, and the senders resend it. The stage skips to the generation.
+
+**Still open.** An old copy of the directory lacks the record (`two_restarted_halves_merge_although_an_old_directory_signs_the_second_order`). A restart with a vote cannot skip heights. If the second order has a later base than the
+first, its height is not raised, because the rows between the two bases would differ and nothing removes them. The last two were not run.
