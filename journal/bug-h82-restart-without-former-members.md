@@ -9,7 +9,12 @@
 
 **A regression, found by a model that tested the fix.** One server with a failed restart drew a whole returning quorum out of the old ledger. A server now
 accepts that state only if the members that it omits are no consensus quorum
-(`returning_quorum_resumes_beside_one_server_with_a_restart_without_a_certificate`). Otherwise former members still cannot rescue it.
+(`returning_quorum_resumes_beside_one_server_with_a_restart_without_a_certificate`).
+
+**Open.** Otherwise the two groups stay apart, and a restart needs 5 servers in one of them. A model showed that with 3 and 4 of 16 servers, which the
+first version had restarted. A returning server cannot know whether the rest of its quorum will follow, so only the organizer can decide. That needs
+an order that servers in both states can apply, which was not built. `four_returning_members_and_three_servers_of_a_failed_restart_are_restarted` is
+expected to fail.
 
 **Tests.** `survey_asks_former_members_that_the_organizer_has_never_confirmed` and
 `former_members_take_part_in_the_restart_of_a_restart_without_a_certificate`.

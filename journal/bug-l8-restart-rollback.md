@@ -28,7 +28,9 @@ costs about 1.5 KB per order, once per start of a client in a restarted network,
 the first such client is back. The ledger still refuses the order of a key that has expired or been revoked since.
 
 A model that tested this found that a key which had replaced revoked ones lost its registration with the same block. The restart order now registers each
-such key (`client_repeats_the_first_revocation_of_a_key_that_has_replaced_revoked_ones`).
+such key (`client_repeats_the_first_revocation_of_a_key_that_has_replaced_revoked_ones`). Its first version used the directory's cutoff as the time, which
+another model showed to void the new key of a restored directory. The registry now keeps each key's time
+(`restart_by_an_old_copy_of_the_directory_keeps_its_new_revocation_key_valid`).
 
 If no client has a copy either, every remaining party has the state that it would have without the revocation, so no rule can restore it.
 `restart_keeps_an_online_revocation_of_which_no_copy_remains` is expected to fail. `sign` asks the organizer to repeat such revocations.

@@ -92,6 +92,8 @@ pub struct Registry {
     pub online_keys: Vec<(VerifyingKey, Revocation)>,
     /// The Unix time of the latest revocation of all online keys, or 0. No later key is registered with an earlier time.
     pub online_key_cutoff_unix_millis: u64,
+    /// The Unix time with which each online key of this release is registered.
+    pub online_key_times: BTreeMap<VerifyingKey, u64>,
     /// The keys of the revoked operator grants.
     pub revoked_operator_keys: BTreeSet<VerifyingKey>,
     /// The lowest value to which an order has let `min_threshold` fall. It counts until an import confirms the latest change.

@@ -67,9 +67,9 @@ impl Organizer {
     /// Registers the online keys that were issued since the latest revocation of all. A restart can discard their
     /// registrations, without which the ledger refuses the orders that clients repeat.
     fn list_key_registrations(&self) -> Vec<Order> {
-        let (keys, cutoff) = (self.registry.online_keys.iter(), self.registry.online_key_cutoff_unix_millis);
-        let valid_keys = keys.filter(|&&(_, revocation)| cutoff > 0 && revocation == Revocation::None);
-        valid_keys.map(|&(key, _)| Order::RegisterOnlineKey(key, cutoff)).collect()
+        let valid_keys = self.registry.online_keys.iter().filter(|&&(_, revocation)| revocation == Revocation::None);
+        let times = valid_keys.filter_map(|(key, _)| self.registry.online_key_times.get_key_value(key));
+        times.map(|(&key, &unix_millis)| Order::RegisterOnlineKey(key, unix_millis)).collect()
     }
 
     /// Returns an error that names each operator with more than `threshold` of the `survivors`.

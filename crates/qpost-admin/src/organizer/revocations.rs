@@ -82,13 +82,15 @@ impl Organizer {
     pub fn authorize_revoker(&mut self, max_order_count: u32, lifetime: Duration) -> Result<RevocationKey, AdminError> {
         let seed = Secret::generate(&mut self.environment.entropy.create_rng());
         let key = SigningKey::from_seed(&seed).get_verifying_key();
+        let unix_millis = self.get_registration_time();
         self.update_registry(|registry| {
             registry.online_keys.push((key, Revocation::None));
+            registry.online_key_times.insert(key, unix_millis);
             registry.get_parameters().map(drop)
         })?;
         let permit = RevocationPermit { key, expiry_unix_millis: self.compute_expiry(lifetime), max_order_count };
         let permit = self.signing_key.sign_value(self.get_network(), permit);
-        let registration = Order::RegisterOnlineKey(key, self.get_registration_time());
+        let registration = Order::RegisterOnlineKey(key, unix_millis);
         let registration = Some(self.signing_key.sign_value(self.get_network(), registration));
         Ok(RevocationKey { permit, seed, registration, credential: self.authorize_monitor(lifetime) })
     }

@@ -1131,3 +1131,40 @@ fn survey_with_a_silent_server_and_an_unconfirmed_member_has_one_stage_while_rou
     let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
     assert_eq!(survey.holdings.values().filter(|holdings| holdings.chain_key.is_some()).count(), 9);
 }
+
+#[test]
+fn restart_by_an_old_copy_of_the_directory_keeps_its_new_revocation_key_valid() {
+    let mut cluster = Cluster::start_network(44, 10, ParameterChanges::default());
+    let revoke_keys = |cluster: &mut Cluster| {
+        let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
+        let order = cluster.network.organizer.revoke_targets(&targets).unwrap();
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(1);
+    };
+    revoke_keys(&mut cluster);
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    revoke_keys(&mut cluster);
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.wait_until_serving(9, 5);
+    revoke_online(&mut cluster, key, "client1").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "seven running servers cannot restart")]
+fn four_returning_members_and_three_servers_of_a_failed_restart_are_restarted() {
+    let mut cluster = Cluster::start_network(45, 16, ParameterChanges::default());
+    cluster.crash_servers(0..11);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.crash_servers(11..13);
+    cluster.submit_order(order).unwrap();
+    (0..4).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(10);
+    let result = sign_restart(&mut cluster, Some(1)).map(|(_, plan)| plan);
+    assert!(result.is_ok(), "seven running servers cannot restart: {result:?}");
+}
