@@ -13,3 +13,11 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - With two clocks 0.3 rounds ahead, reading took up to 8.4 rounds, against 3.5 with two servers killed (one run).
 - The limit on a slot's replacements does not wait for repair.
 - On a full disk, the page's list of conversations goes stale.
+- Revoked survivors of a restart get the survey's permit, and count toward the majority that needs no proof.
+- The alert "No reading" covers only the latest 4,096 rows.
+- Joins raise t whatever the client capacity, so a small network with many mailboxes can exceed the capacity's limit.
+- With 13 servers, rounds committed without a certificate after 3 had returned from graceful stops and 4 were paused (one run; seven
+  directed attempts did not repeat it). In the same run, 9 live servers committed nothing after 2 had returned as 4 were killed.
+- A survey after a rollback with paused servers counted only 3 of 5 survivors (one run).
+- Upgraded clients may never store earlier online revocations.
+- A late repeat of an interrupted import may print expired tokens.
