@@ -14,8 +14,8 @@ round. Reading it showed that a majority that returns after two weeks would deci
 An earlier attempt rejected this rule, because a majority that keeps running beside a restart needs a further signature of the organizer. A
 second restart order is one: it has a new expiry, and the restarted part applies it by vote, without a loss.
 
-**Tests.** `verifier_refuses_a_restart_order_that_the_network_has_outlived` was an expected failure. It now builds the root that the organizer
-signs. Also `network_that_has_outlived_a_restart_order_follows_only_a_new_one`, `expired_restart_order_is_refused` and
+**Tests.** `verifier_refuses_a_restart_order_that_the_network_has_outlived` was an expected failure. It passes only with the root that the organizer
+now signs. Its first body, with a root of 0.2.0, is still expected to fail, as `verifier_refuses_a_released_restart_order_that_the_network_has_outlived`. Also `network_that_has_outlived_a_restart_order_follows_only_a_new_one`, `expired_restart_order_is_refused` and
 `majority_that_returns_after_the_expiry_of_a_restart_order_joins_the_restarted_network`.
 
 **Cost.** An order must be submitted within a week of its survey. A split in which both parts run for longer ends only with a second restart.

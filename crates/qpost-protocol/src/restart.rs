@@ -235,4 +235,23 @@ mod tests {
         let result = follow_root(&verifier, position, (1 << 32, 500_001), (10_100, 10_090));
         assert!(result.is_err(), "the verifier follows an unused restart order");
     }
+
+    /// The root of an order of 0.2.0 has no expiry.
+    #[test]
+    #[should_panic(expected = "follows an unused restart order")]
+    fn verifier_refuses_a_released_restart_order_that_the_network_has_outlived() {
+        let [organizer, server] = [1, 2].map(|byte| SigningKey::from_seed(&Secret::from_bytes([byte; 32])));
+        let network = organizer.get_verifying_key();
+        let follow_root = |verifier: ChainVerifier, position, height, round| {
+            let signers = SignerSet { position, threshold: 0, keys: vec![server.get_verifying_key()] };
+            let statement =
+                EpochStatement { height, round, epoch_digest: [0; 32], state_digest: [0; 32], successor_digest: None };
+            let signatures = vec![Some(server.sign_bytes(&signers.compute_message(network, &statement)))];
+            let root = ChainElement::Root(organizer.sign_value(network, signers));
+            verifier.follow_elements(network, &[root], Some(&EpochCertificate { statement, signatures }))
+        };
+        let verifier = follow_root(ChainVerifier::default(), ChainPosition::default(), 1_000_000, 500_000).unwrap();
+        let result = follow_root(verifier, ChainPosition::from_restart_stage(10), 1 << 32, 500_001);
+        assert!(result.is_err(), "the verifier follows an unused restart order");
+    }
 }
