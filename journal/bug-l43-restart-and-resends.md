@@ -45,13 +45,16 @@ envelope twice.
 **Fix.** A deletion encrypts each saved message without a receipt from an ephemeral key to the recipient's message key, and keeps that. The
 device cannot decrypt it. It is resent inside ordinary ratchet messages, so the recorded cells keep their forward secrecy, and it follows a
 change of session. Its fragments are those of the text, so they complete a partly fetched message. A full one fits its cell with the ephemeral
-key in place of the receipts. An unsaved message is still never sent after its deletion.
+key in place of the receipts. A message that was never saved is still not sent after its deletion, nor is a cancelled one.
+
+A model that tested the first version lost a message that was deleted during its resend. Any message that was once saved is now sealed
+(`delivered_message_that_is_deleted_during_its_resend_arrives`).
 
 **Tests.** `deleted_message_is_resent_after_a_restart_discards_its_row`, which was expected to fail, and `store::tests::sealed_texts`.
 `refused_mailbox_does_not_delay_the_message_after_a_lost_one` asserted that a deleted, saved message is lost, and now asserts that it
 follows its successor.
 
-**Cost.** Whoever unlocks the sender's device and also has the recipient's key reads such a message until it is erased: at its receipt, after
-three retention periods, or when the contact is blocked or revoked. A silent contact gets two resends after a deletion, where it got none.
+**Cost.** Whoever unlocks the sender's device and also has the recipient's key reads such a message until it is erased: at its receipt, after about
+three and a half retention periods or later if the client is offline, or when the contact is blocked or revoked. A silent contact gets two resends after a deletion, where it got none.
 No later message waits for a deleted one, so it can be reported as missing and then shown late. Its resend does not count toward "safe to go
 offline". A sender that is restored from a backup has no such copies.

@@ -7,6 +7,7 @@ use redb::ReadableTable;
 
 use super::erasure::Erasable;
 use super::ratchets::RATCHET_SNAPSHOTS;
+use super::sending::REQUEUED_MESSAGES;
 use super::timeline::MessageReference;
 use super::{OUTBOX_TEXTS, RawKey, Records, Table, Transaction};
 use crate::conversation::{SealedMessages, SealedText};
@@ -56,7 +57,8 @@ impl Transaction<'_> {
             let mut keys = records.load_ephemeral_keys(id)?;
             for entry in records.list_last_entries(id, 0..end_position, usize::MAX)? {
                 let MessageReference::Outbox(outbox_id) = entry.reference else { continue };
-                if !peer.conversation.sealed.add_message(&peer.conversation.outgoing, outbox_id) {
+                let was_saved = records.get(REQUEUED_MESSAGES, (outbox_id, 0, 0))?.is_some();
+                if !peer.conversation.sealed.add_message(&peer.conversation.outgoing, outbox_id, was_saved) {
                     continue;
                 }
                 let text = match records.get_erasable(OUTBOX_TEXTS, (outbox_id, 0, 0)) {

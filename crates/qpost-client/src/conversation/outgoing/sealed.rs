@@ -16,10 +16,12 @@ use crate::conversation::{
 pub struct SealedMessages(Outgoing);
 
 impl SealedMessages {
-    /// Copies message `outbox_id` of `outgoing` if it is saved and not suspended, and returns whether it has.
-    pub fn add_message(&mut self, outgoing: &Outgoing, outbox_id: u64) -> bool {
+    /// Copies message `outbox_id` of `outgoing` if it is saved and not suspended, and returns whether it has. With
+    /// `was_saved`, it counts as saved during its resend.
+    pub fn add_message(&mut self, outgoing: &Outgoing, outbox_id: u64, was_saved: bool) -> bool {
         let message = outgoing.messages.values().rfind(|message| message.outbox_id == outbox_id);
-        let message = message.filter(|message| message.get_stage() >= Some(Stage::Saved) && !message.is_suspended());
+        let message = message
+            .filter(|message| (was_saved || message.get_stage() >= Some(Stage::Saved)) && !message.is_suspended());
         message.map(|message| self.0.messages.insert(message.header.sequence, message.clone())).is_some()
     }
 

@@ -126,3 +126,20 @@ fn full_sealed_fragment_fits_its_envelope() {
     bob.receive_cell(&alice, &(round + 1, encode(&frame)), None);
     assert_eq!(bob.list_texts().len(), 1);
 }
+
+#[test]
+fn delivered_message_that_is_deleted_during_its_resend_arrives() {
+    for resent_cell_count in [0, 1] {
+        let (alice, bob) = create_answered_pair();
+        let text = "x".repeat(6000);
+        alice.send_message(&bob, &text, 1);
+        alice.submit_cell(2, CellResult::Delivered);
+        alice.apply_retention(2);
+        exchange_cells(&alice, &bob, 3..3 + resent_cell_count);
+        assert_eq!(alice.list_states(), [MessageState::Resending]);
+        alice.delete_conversation(&bob);
+        exchange_cells(&alice, &bob, 4..50);
+        assert!(bob.list_texts() == [text], "the message is lost, and resent_cell_count is {resent_cell_count}");
+        assert_eq!(count_sealed_texts(&alice), 0);
+    }
+}
