@@ -143,3 +143,19 @@ fn delivered_message_that_is_deleted_during_its_resend_arrives() {
         assert_eq!(count_sealed_texts(&alice), 0);
     }
 }
+
+/// Two mailboxes submit the resends in one round, and the shuffle reverses their rows.
+#[test]
+#[should_panic(expected = "the resends are shown out of order")]
+fn sealed_resends_are_shown_in_order_although_their_rows_are_reversed() {
+    let (alice, bob) = create_answered_pair();
+    let texts = ["a", "b"].map(|letter| letter.repeat(3000));
+    (1..).zip(&texts).for_each(|(round, text)| drop(alice.send_message(&bob, text, round)));
+    alice.delete_conversation(&bob);
+    alice.apply_retention(2);
+    let [(_, first_frame), (_, second_frame)] = [(); 2].map(|()| alice.submit_cell(10, CellResult::Saved).unwrap());
+    bob.receive_cell(&alice, &(10, second_frame), Some(11));
+    bob.receive_cell(&alice, &(11, first_frame), None);
+    assert_eq!(bob.list_texts().len(), 2);
+    assert!(bob.list_texts() == texts, "the resends are shown out of order");
+}
