@@ -22,6 +22,10 @@ It also found a gap. If the clocks were ahead during a stall, only an epoch reco
 refused, the status was healthy, and each commit voided the restart order. The epoch's first round now counts for the status, and as an
 [outage](bug-h62-restart-while-rounds-commit.md) (`delayed_restart_resumes_mail_after_all_clocks_were_ahead_in_a_stall`).
 
+Servers whose future round a restart had discarded entered no shuffle if they returned at the same stage number, since the driver kept that round.
+It now drops it when the generation changes (`servers_with_a_discarded_future_round_return_at_the_same_stage_number`, which failed before). The monitor
+took commits during a slow query for a lead, and now compares them with the times in the reports (`commit_during_a_slow_query_is_not_ahead_of_the_clocks`).
+
 **Cost.** A surveying machine with a slow clock advances the round numbers needlessly, which takes up to 6 hours off each row's retention.
 So does a parameter order after an unused restart order. The start cannot precede 1970. After a move, a former server can present the
 earlier parameters with an old statement, so that a client which looks for a changed address accepts its key. The client still verifies the epoch.

@@ -86,7 +86,7 @@ fn count_idle_rounds(health: &NetworkHealth, totals: &NetworkTotals) -> u64 {
 /// Returns the rounds by which the latest commit or epoch is ahead of the servers' clocks, if only wrong clocks explain them.
 fn find_ledger_lead(health: &NetworkHealth, totals: &NetworkTotals) -> Option<u64> {
     let ledger_round = totals.last_committed_round.unwrap_or(0).max(health.epoch_first_round);
-    ledger_round.checked_sub(health.round).filter(|&round_count| round_count > MAX_LEDGER_LEAD_ROUNDS)
+    ledger_round.checked_sub(health.report_round).filter(|&round_count| round_count > MAX_LEDGER_LEAD_ROUNDS)
 }
 
 pub(super) fn is_stalled(health: &NetworkHealth, totals: &NetworkTotals) -> bool {

@@ -92,6 +92,9 @@ pub struct NetworkHealth {
     /// The round in which it started.
     #[serde(skip)]
     pub(super) epoch_first_round: Round,
+    /// The round in which the servers answered. After a slow query it is later than `round`.
+    #[serde(skip)]
+    pub(super) report_round: Round,
     /// Whether its certificate has expired, by this machine's clock.
     pub is_certificate_expired: bool,
     /// t, its privacy threshold.
@@ -190,6 +193,8 @@ impl NetworkHealth {
             round_millis: parameters.round_millis,
             epoch: epoch.number,
             epoch_first_round: epoch.first_round,
+            report_round: find_median(reports.iter().map(|report| parameters.get_round_at(report.unix_millis)))
+                .map_or(round, |median| median.max(round)),
             is_certificate_expired: query.is_certificate_expired,
             threshold,
             holder_count: epoch.holders.len(),

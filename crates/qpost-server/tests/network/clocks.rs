@@ -159,6 +159,30 @@ fn clients_send_at_once_after_a_restart_although_the_ledger_stalled_while_the_cl
     assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the clients skip the rounds after the restart");
 }
 
+/// Each empty commit adds a row, and the restart adds a stage.
+#[test]
+fn servers_with_a_discarded_future_round_return_at_the_same_stage_number() {
+    (1..=3).for_each(assert_return_from_discarded_future_round);
+}
+
+fn assert_return_from_discarded_future_round(missing_row_count: u64) {
+    let mut cluster = Cluster::start_network(11, 16, ParameterChanges::default());
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.crash_servers(0..5);
+    step_clocks(&mut cluster, 5..16, LONG_STEP_MILLIS);
+    cluster.run_rounds(7);
+    let row_count = cluster.get_status(15).retained_row_count;
+    cluster.crash_servers(5..16);
+    step_clocks(&mut cluster, 5..16, -LONG_STEP_MILLIS);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.wait_for_status(0, 12, |status| status.retained_row_count + missing_row_count >= row_count);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.wait_for_status(0, 12, |status| status.retained_row_count >= row_count + 5);
+}
+
 /// With t = 3 a round needs all servers, so only blocks and an epoch record the wrong time.
 #[test]
 fn delayed_restart_resumes_mail_after_all_clocks_were_ahead_in_a_stall() {

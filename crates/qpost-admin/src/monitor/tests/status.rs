@@ -126,3 +126,19 @@ async fn serve_500_mock_servers() {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
+
+#[test]
+fn commit_during_a_slow_query_is_not_ahead_of_the_clocks() {
+    for (delay_rounds, is_ahead) in [(10, false), (0, true)] {
+        let unix_millis = (CURRENT_ROUND + delay_rounds) * ROUND_MILLIS;
+        let report = HealthReport { unix_millis, last_committed_round: Some(CURRENT_ROUND + 8), ..create_report() };
+        let answers = (0..10).map(|_| Answer::Report { clock_offset_millis: 0, report: report.clone() }).collect();
+        let (query, start_millis) = (
+            HealthQuery { epoch: create_membership(), is_certificate_expired: false, answers },
+            CURRENT_ROUND * ROUND_MILLIS,
+        );
+        let health =
+            NetworkHealth::from_query(&query, &Default::default(), &mut History::default(), start_millis, u64::MAX);
+        assert_eq!(health.alerts.iter().any(|alert| alert.condition.contains("rounds ahead")), is_ahead);
+    }
+}
