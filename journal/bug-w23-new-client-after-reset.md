@@ -11,7 +11,9 @@ behind a gap waited for its timeout meanwhile.
 holds all of its cells. A client that was invited before an earlier restart without a vote still searches: that restart may have discarded
 its first join, and its contacts may have written to it since.
 
-**Test.** `client_that_joins_after_a_reset_of_the_mailboxes_searches_no_earlier_row`, with real servers, allows no round of `overflow`. It
-replaces a test in the model of the schedule, which has no admissions.
+**Test.** `client_that_joins_after_a_reset_of_the_mailboxes_searches_no_earlier_row`, with real servers, allows no round of `overflow`.
 
-**Cost.** One bit per mailbox reply. The resets that releases up to 0.2.0 have made have no record, and are still searched.
+**Cost.** One bit per mailbox reply.
+
+**Open.** Those clients still search, and so do new ones after a reset by a release up to 0.2.0, which has no record.
+`client_that_joins_after_a_reset_of_the_mailboxes_ends_its_search_within_a_day` shows that search, and is expected to fail.
