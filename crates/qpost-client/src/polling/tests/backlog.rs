@@ -211,3 +211,14 @@ fn cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_ex
         assert_eq!((backlog.count_expired_cells(), backlog.count_possibly_expired_cells()), expected_counts);
     }
 }
+
+/// The reply does not say that the client is new if the reset has no record, or an earlier restart may have discarded its join.
+#[test]
+#[should_panic(expected = "the new client still searches")]
+fn client_that_joins_after_a_reset_of_the_mailboxes_ends_its_search_within_a_day() {
+    let mut model = Model::new(1, ROWS_PER_ROUND, 1);
+    model.reset_mailboxes();
+    model.publish_rounds(100, 0, 0);
+    model.run_rounds(DAY_ROUNDS);
+    assert_eq!(model.backlog.get_health(), MailboxHealth::Ok, "the new client still searches");
+}
