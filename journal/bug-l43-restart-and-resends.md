@@ -28,7 +28,9 @@ and `restored_client_requests_no_session_from_a_peer_that_is_unaccepted_blocked_
 **Cost.** Each such contact gets one cell after a restore, also one that was blocked after the backup, and resends its unconfirmed messages.
 Whoever has a backup, its passphrase and the recorded cells reads what contacts send between the request and the next exchange. Once the
 original has used the prekey and deleted a message of that conversation, another trial of the same backup makes that contact's next
-message wait for a resend. A backup of release 0.2.0 has no such prekey.
+message wait for a resend. A backup of release 0.2.0 has no such prekey. A model that tested the fix found that the
+ratchets of an upgraded store had none either, so they now get one in the first round online
+(`backup_after_the_first_round_of_an_upgraded_store_requests_a_session`).
 
 **No fix exists** for a message that is encrypted before its sender has the request, if that sender never returns
 (`message_that_precedes_the_request_of_a_restored_recipient_is_read_without_its_sender`). The [argument](bug-l13-restored-ratchets.md#open)

@@ -108,12 +108,13 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    /// Adds the saved messages of release 0.1.0 to [`SAVED_MESSAGES`], unless that has been done.
-    pub(super) fn complete_saved_index(&mut self) -> Result<()> {
+    /// Adds the saved messages of release 0.1.0 to [`SAVED_MESSAGES`], unless that has been done. Returns whether this is
+    /// the first call since the store's creation or upgrade.
+    pub(super) fn complete_saved_index(&mut self) -> Result<bool> {
         if self.get_single(IS_SAVED_INDEX_COMPLETE)? {
-            return Ok(());
+            return Ok(false);
         }
         self.list_saved_ids()?.into_iter().try_for_each(|id| self.insert(SAVED_MESSAGES, (id, 0, 0), &()))?;
-        self.insert(IS_SAVED_INDEX_COMPLETE, SINGLE_KEY, &true)
+        self.insert(IS_SAVED_INDEX_COMPLETE, SINGLE_KEY, &true).map(|()| true)
     }
 }

@@ -182,6 +182,17 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Adds a restore prekey to each ratchet that a release up to 0.2.0 has stored.
+    pub(super) fn create_restore_prekeys(&mut self) -> Result<()> {
+        for peer in self.list_known_contacts()? {
+            let mut ratchet = self.load_ratchet(peer)?;
+            if ratchet.has_session() && ratchet.create_restored_ratchet(&mut self.rng).is_none() {
+                self.store_ratchet(peer, &mut ratchet)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Schedules the prepared session request for `peer`, unless no restore has left one.
     pub(super) fn schedule_restore_request(&mut self, peer: ClientId) -> Result<()> {
         let key = (peer.0.into(), 0, 0);

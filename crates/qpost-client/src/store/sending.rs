@@ -232,7 +232,9 @@ impl Transaction<'_> {
     /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`. Those of a held
     /// peer are only marked as overdue, because it may have them, and they would be shown as not sent.
     pub fn apply_timeouts(&mut self, context: &Context, round: Round, retention_rounds: u64) -> Result<()> {
-        self.complete_saved_index()?;
+        if self.complete_saved_index()? {
+            self.create_restore_prekeys()?;
+        }
         self.apply_pending_resends(context)?;
         let due_ids = self.take_timeout_peers(round, retention_rounds)?;
         let ids = self.remove_held_peers(context, due_ids.clone())?;

@@ -715,3 +715,24 @@ fn message_that_a_restored_sender_repeats_under_a_higher_sequence_number_is_show
         );
     }
 }
+
+#[test]
+fn backup_after_the_first_round_of_an_upgraded_store_requests_a_session() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.accept_contact(&alice);
+    bob.update(|records| {
+        let mut ratchet = Ratchet::default();
+        ratchet.encrypt_payload(Payload::default(), &bob.secret.derive_outgoing_key(&alice.contact), &mut records.rng);
+        records.insert_erasable(
+            RATCHETS,
+            (0, 0, 0),
+            alice.contact.id,
+            crate::store::key_file::KeyKind::Ratchet,
+            &ratchet,
+        )
+    });
+    bob.update(|records| records.apply_timeouts(&bob.client.context, 1, 1000));
+    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+    let frame = bob.submit_cell(2, CellResult::Delivered).map(|cell| decode(&cell.1).unwrap());
+    assert!(matches!(frame, Some(Frame::SessionRequest(_))), "the restored client sends no request");
+}
