@@ -8,4 +8,7 @@
 
 **Test.** The browser test "undo restores no text of another or a deleted conversation" failed before.
 
+**A regression.** Another model found that a draft with carriage returns replaced the element at every refresh, and lost the selection.
+The comparison now normalizes them ("a draft with carriage returns keeps the editor's selection").
+
 **Cost.** Undo no longer reaches back beyond those events.

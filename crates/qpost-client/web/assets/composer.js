@@ -70,7 +70,8 @@ function updateEditor() {
   if (recipientId === undefined) return;
   const { text, also_to: furtherIds } = getCurrentDraft(recipientId);
   form.hidden = !isRecipientAllowed && !text;
-  if (editor.value !== text) {
+  // A textarea normalizes line ends, which a draft from the API may have.
+  if (editor.value !== text.replace(/\r\n?/g, "\n")) {
     replaceEditor(text);
     resizeEditor();
   }

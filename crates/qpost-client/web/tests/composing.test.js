@@ -284,6 +284,16 @@ test("a refusal stays visible although the user has selected another conversatio
   await selectContact(page, "Cem");
 });
 
+test("a draft with carriage returns keeps the editor's selection", async () => {
+  const page = await openConversation("Ben");
+  await page.route(/draft$/, (route) => route.fulfill({ json: { text: "One\r\nTwo", also_to: [] } }));
+  await retryUntilSuccess(async () => assert.equal(await getEditor(page).inputValue(), "One\nTwo"));
+  await getEditor(page).selectText();
+  await waitForRefresh(page);
+  await page.keyboard.type("X");
+  assert.equal(await getEditor(page).inputValue(), "X");
+});
+
 test("undo restores no text of another or a deleted conversation", async () => {
   const page = await openConversation("Ana");
   await getEditor(page).pressSequentially("Source");
