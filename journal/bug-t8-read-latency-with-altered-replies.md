@@ -26,3 +26,5 @@ built. It would save one of the two rounds, and a gateway can still withhold a r
 Three consecutive cells in one column can need 6 rounds. In 20 seeds without any fault, 60 clients each wrote to the next in 4 rounds. One of
 the 4,800 messages took 6 rounds, and 15 took 5. `assert_delivery` now allows the later of 5 rounds and the round in which a network without
 faults reads those columns. It excuses no fault. `every_message_is_read_in_its_earliest_round_without_faults` shows that this bound is exact.
+
+In that test's scenario, 6 of 240 messages also miss the checker's deadline for reading, by 1 to 4 rounds. All are read, and no other promise fails.

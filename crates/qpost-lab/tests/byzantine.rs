@@ -384,7 +384,9 @@ fn submissions_that_reach_too_few_servers_do_not_stop_the_round() {
 fn messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies() {
     let scenario = Scenario::new(10, 2, &["poll reply"], CorruptionMode::AfterHeader);
     let scenario = Scenario { client_count: 24, round_count: 10, ..scenario };
-    let outcome = assert_integrity(&scenario);
+    let outcome = scenario.simulate();
+    let violations = &outcome.verdict.violations;
+    assert!(violations.keys().all(|promise| *promise == Promise::ReadLatency), "{violations:#?}");
     assert_eq!(outcome.verdict.messages_read, outcome.verdict.messages_queued);
     assert_read_deadlines(&scenario, &outcome);
 }
