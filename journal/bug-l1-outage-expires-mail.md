@@ -24,6 +24,14 @@ narrow one corrects 59 wrong shares instead of 80 or more. A larger budget resto
 code: correcting 80 of 400 needs k = 36, which takes twice the bytes, so a dropbox above half of its budget would overrun it or
 expire rows. With 100 of 500 down and not yet removed, a narrow fetch corrects 59 too.
 
+**Tried and failed.** The fallback code, which the budget does not count, started as soon as the budget code corrected under a fifth. That test then
+passed, but an outage of 100 of 500 servers took the dropbox to 270% of its budget, which is the original bug's full disks.
+`absent_fifth_expires_no_row_refuses_no_mail_and_overruns_no_budget` and `narrower_code_is_given_up_before_growing_traffic_fills_the_budget` failed.
+
+**Why no choice of k works.** A narrow reply is a codeword of dimension 2t + 2s + k - 2, so correcting 80 of 400 needs 2s + k <= 42 at t = 100, and
+failures may not lower t. Each server stores a k-th of the cells, so k <= 36 at least doubles its bytes. Above half of the budget, it must exceed the budget,
+expire rows, or correct fewer. Only a fetch of lower degree would avoid that choice.
+
 ## A further outage of a shrunken network
 
 **Found by.** A model that tested the fix. It shrank a network until its code needed every member, and stopped one more.

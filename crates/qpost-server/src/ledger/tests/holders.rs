@@ -234,3 +234,19 @@ fn order_that_lowers_the_threshold_to_9_ends_the_stall_of_28_of_40_members() {
     let commit_quorum = qpost_mpc::get_commit_quorum(state.members.len(), state.threshold, 1, 1);
     assert!(commit_quorum <= 28, "commit_quorum is {commit_quorum}");
 }
+
+/// Servers 3 and 4 have left, so they cannot release epoch 0, and only they could keep it reshareable under t = 2.
+#[test]
+#[should_panic(expected = "a key holder of the open epoch cannot return")]
+fn departed_key_holder_returns_although_its_open_epoch_limits_the_threshold() {
+    let mut state = create_genesis_state(5);
+    (5..9).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(5, &create_set(0..3).union(&create_set(5..9)));
+    (9..11).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(2, &state.get_member_set());
+    [0..3, 5..11].into_iter().for_each(|ids| state.report_rows(ids));
+    let mut closed = state.clone();
+    closed.earlier_epochs.clear();
+    assert_eq!((closed.try_join(3), closed.threshold), (Ok(()), 2));
+    assert_eq!(state.try_join(3), Ok(()), "a key holder of the open epoch cannot return");
+}
