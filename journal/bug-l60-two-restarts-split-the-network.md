@@ -12,7 +12,11 @@ Its signers keep the keys of the survey. A server that follows it also removes t
 
 **Test.** `two_restarted_halves_merge_into_the_one_that_was_signed_later`.
 
+**A regression.** A model that tested the fix found that servers kept the rows between the bases of two restarts, so that polls failed. A server now removes
+all rows of its superseded restart (`servers_of_a_superseded_restart_drop_all_of_its_rows`). One that leaves a [failed restart](bug-h63-failed-restart.md) applies
+the records after its base (`servers_of_a_failed_restart_drop_the_rows_that_the_running_one_has_discarded`). The first removal is not repeated after a crash.
+
 **Cost.** The earlier part loses what it has delivered, and the senders resend it. The stage skips to the generation.
 
 **Still open.** An old copy of the directory lacks the record (`two_restarted_halves_merge_although_an_old_directory_signs_the_second_order`). A restart with a vote cannot skip heights. If the second order has a later base than the
-first, its height is not raised, because the rows between the two bases would differ and nothing removes them. The last two were not run.
+first, its height is raised only when it is signed again. The last two were not run.

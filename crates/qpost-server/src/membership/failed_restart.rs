@@ -20,7 +20,7 @@ use crate::storage::{quarantine_file, read_record, write_record};
 
 /// The rounds that a restart has for its first certificate, before its servers look for a network without it.
 pub(super) const CERTIFICATE_TIMEOUT_ROUNDS: u32 = 3;
-/// Holds the snapshot that replaces the ledger, the generation of the failed restart, and the first row that it has
+/// Holds the snapshot that replaces the ledger, the generation before the failed restart, and the first row that it has
 /// overwritten with zeros.
 const REPLACEMENT_FILE: &str = "ledger-replacement.bin";
 const REPLACEMENT_VERSION: u8 = 1;
@@ -48,11 +48,10 @@ pub(super) async fn check_failed_restart(membership: &Membership, endpoint: &End
     }
     let voided_rows = view.state.extension.voided_rows.iter();
     let zeroed_rows = voided_rows.filter(|rows| !running.state.extension.voided_rows.contains(rows));
-    let replacement = (
-        running.encode_snapshot(),
-        view.state.chain.get_position().generation,
-        zeroed_rows.map(|rows| rows.start).min(),
-    );
+    let generations = view.state.activation.restarts.iter().map(|record| record.generation);
+    let base_generation =
+        generations.filter(|&generation| generation < view.state.chain.get_position().generation).max().unwrap_or(0);
+    let replacement = (running.encode_snapshot(), base_generation, zeroed_rows.map(|rows| rows.start).min());
     let disk = context.environment.disk.clone();
     let write_replacement = move || write_record(&*disk, REPLACEMENT_FILE, REPLACEMENT_VERSION, &replacement);
     context.environment.run_blocking(write_replacement).await?;
@@ -62,7 +61,7 @@ pub(super) async fn check_failed_restart(membership: &Membership, endpoint: &End
 /// Installs the state that [`check_failed_restart`] has stored, if any. No task may run. A crash repeats all steps.
 pub fn replace_ledger(environment: &Environment, identity: &Identity) -> Result<(), ServerError> {
     let disk = &*environment.disk;
-    let (snapshot, failed_generation, first_zeroed_row): (Vec<u8>, u64, Option<u64>) =
+    let (snapshot, base_generation, first_zeroed_row): (Vec<u8>, u64, Option<u64>) =
         match read_record(disk, REPLACEMENT_FILE, REPLACEMENT_VERSION) {
             Ok(Some(replacement)) => replacement,
             Err(ServerError::UnreadableFile { cause, .. }) => {
@@ -77,7 +76,7 @@ pub fn replace_ledger(environment: &Environment, identity: &Identity) -> Result<
     if let Some(first_row) = first_zeroed_row {
         Dropbox::open(environment, state.get_parameters().founding_column_count)?.remove_rows_from(first_row)?;
     }
-    write_generation(disk, state.chain.get_position().generation.min(failed_generation.saturating_sub(1)))?;
+    write_generation(disk, state.chain.get_position().generation.min(base_generation))?;
     disk.replace_file(BASE_SNAPSHOT_FILE, &snapshot)?;
     for directory in LEDGER_DIRECTORIES {
         disk.list_files(directory)?.iter().try_for_each(|name| disk.remove_file(name))?;

@@ -218,3 +218,42 @@ fn servers_of_a_failed_restart_return_to_a_ledger_whose_rounds_need_them() {
     cluster.wait_until_serving(13, 20);
     assert_eq!(cluster.get_status(13).threshold, 4);
 }
+
+/// Servers 0 to 4 restart and commit without the last rows of servers 5 to 9, which then get the second order.
+fn assert_mail_is_read_after_restarts_from_two_bases(is_second_restart_applied: bool) {
+    let mut cluster = Cluster::start_network(9, 17, ParameterChanges::default());
+    cluster.crash_servers(0..5);
+    cluster.run_rounds(5);
+    cluster.crash_servers(5..17);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(10);
+
+    cluster.crash_servers(0..5);
+    (5..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(2);
+    let (mut order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    match is_second_restart_applied {
+        // Only a repeated order skips a generation and heights.
+        true => order = sign_restart(&mut cluster, Some(1)).unwrap().0,
+        false => cluster.crash_servers(5..7),
+    }
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(20);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
+}
+
+#[test]
+fn servers_of_a_failed_restart_drop_the_rows_that_the_running_one_has_discarded() {
+    assert_mail_is_read_after_restarts_from_two_bases(false);
+}
+
+#[test]
+fn servers_of_a_superseded_restart_drop_all_of_its_rows() {
+    assert_mail_is_read_after_restarts_from_two_bases(true);
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use qpost_protocol::Round;
 use qpost_protocol::admission::Order;
 use qpost_protocol::keys::Signed;
+use qpost_protocol::restart::{MAX_RESTART_RECORDS, RestartRecord};
 use qpost_protocol::wire::Refusal;
 
 use super::Publisher;
@@ -28,6 +29,8 @@ pub struct RollbackState {
     row_checkpoints: VecDeque<(Round, u64)>,
     /// The rows that this server has overwritten with zeros.
     voided_rows: Vec<std::ops::Range<u64>>,
+    /// The latest restart of the previous state.
+    last_restart: Option<RestartRecord>,
     client_revocations: Arc<Vec<Signed<Order>>>,
     repeatable_orders: Arc<Vec<Signed<Order>>>,
     /// The content of [`PARAMETER_ORDER_FILE`], once that has been read.
@@ -56,7 +59,13 @@ impl RollbackState {
             let is_kept = |rows: &&std::ops::Range<u64>| {
                 rows.end > state.rows.start && !state.extension.voided_rows.contains(rows)
             };
-            if let Some(first_row) = self.voided_rows.iter().filter(is_kept).map(|rows| rows.start).min() {
+            // Its own rows may start before those of this one. A full list may have dropped the record of an ancestor.
+            let records = &state.activation.restarts;
+            let superseded = self.last_restart.filter(|own| {
+                records.len() < MAX_RESTART_RECORDS && records.iter().all(|record| record.generation != own.generation)
+            });
+            let first_rows = self.voided_rows.iter().filter(is_kept).map(|rows| rows.start);
+            if let Some(first_row) = first_rows.chain(superseded.map(|own| own.row_count)).min() {
                 let dropbox = publisher.dropbox.clone();
                 publisher.context.environment.run_blocking(move || dropbox.remove_rows_from(first_row)).await?;
             }
@@ -67,6 +76,7 @@ impl RollbackState {
             }
         }
         (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
+        self.last_restart = state.activation.restarts.last().copied();
         self.voided_rows.clone_from(&state.extension.voided_rows);
         self.repeat_parameter_order(publisher, state).await?;
         for orders in &mut self.pending_orders {
