@@ -133,3 +133,30 @@ fn delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round() 
     cluster.run_rounds(30);
     assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the delivered message was not read");
 }
+
+/// Returns the longer wait for the first two commits after an overload of `overload_rounds`.
+fn measure_commit_interval_after_overload(bits_per_second: u64, overload_rounds: u32) -> Duration {
+    let options = ClusterOptions { client_count: 12, has_jitter: false, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(4, 10, ParameterChanges::default(), options);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    hosts.iter().for_each(|&host| cluster.simulation.set_host_bandwidth(host, bits_per_second.try_into().ok()));
+    cluster.run_rounds(overload_rounds);
+    hosts.iter().for_each(|&host| cluster.simulation.set_host_bandwidth(host, None));
+    let log = cluster.servers[0].log.clone();
+    let wait_for_commit = |_| {
+        let (commit_count, start) = (log.lock().commits.len(), cluster.simulation.get_elapsed());
+        cluster.simulation.run_until(20 * ROUND, || log.lock().commits.len() > commit_count).unwrap();
+        cluster.simulation.get_elapsed() - start
+    };
+    (0..2).map(wait_for_commit).max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the pause outlasts the overload")]
+fn rounds_commit_without_a_pause_after_an_overload_has_ended() {
+    // The pause begins only if the overload ends during a long shuffle.
+    for (bits_per_second, overload_rounds) in (16..40).flat_map(|rounds| [(1_200_000, rounds), (800_000, rounds)]) {
+        let interval = measure_commit_interval_after_overload(bits_per_second, overload_rounds);
+        assert!(interval < 4 * ROUND, "the pause outlasts the overload: no commit for {interval:?}");
+    }
+}
