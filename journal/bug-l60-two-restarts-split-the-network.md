@@ -14,7 +14,11 @@ Its signers keep the keys of the survey. A server that follows it also removes t
 
 **A regression.** A model that tested the fix found that servers kept the rows between the bases of two restarts, so that polls failed. A server now removes
 all rows of its superseded restart (`servers_of_a_superseded_restart_drop_all_of_its_rows`). One that leaves a [failed restart](bug-h63-failed-restart.md) applies
-the records after its base (`servers_of_a_failed_restart_drop_the_rows_that_the_running_one_has_discarded`). The first removal is not repeated after a crash.
+the records after its base (`servers_of_a_failed_restart_drop_the_rows_that_the_running_one_has_discarded`). The first test failed without the fix. The second also
+passes without it, so only the tester's diagnosis supports that part. The first removal is not repeated after a crash.
+
+**Not fixed.** If the second restart has a later base, a sender does not resend what the first had delivered, and its later messages wait for that. A client
+reports a loss only for rows beyond the restart's. The same tester found it too late for a fix or a test.
 
 **Cost.** The earlier part loses what it has delivered, and the senders resend it. The stage skips to the generation.
 
