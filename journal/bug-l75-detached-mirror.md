@@ -13,3 +13,13 @@ database did.
 **Test.** `damaged_database_accepts_no_write_that_its_mirror_lacks`.
 
 **Cost.** The client sends only dummies until the user copies the mirror, or removes it.
+
+## An intact mirror was overwritten
+
+**Found by** a model that tested the fix, on processes. If the damaged page held no record, the database passed the verification, and the
+mirror was rebuilt from it. Every write then failed, and the remedy no longer helped.
+
+**Fix.** The verification also tries a commit in memory.
+
+**Test.** `intact_mirror_is_not_rebuilt_from_a_database_that_cannot_commit`. Without the fix it fails only with
+`--config profile.dev.package.redb.debug-assertions=false`, because the debug assertions reject the page at the opening.

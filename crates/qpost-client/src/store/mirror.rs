@@ -116,7 +116,7 @@ impl MirroredFile {
         (copy.read_at(offset, &mut page).is_ok() && is_authentic_page(&self.key, offset, &page)).then_some(page)
     }
 
-    /// Reads every record of the primary, without a write.
+    /// Reads every record of the primary and tries a commit, without a write to the file.
     fn verify_primary_database(&self, environment: &Environment) -> Result<()> {
         let database =
             open_encrypted_database(self.primary.clone(), self.key.clone(), environment.entropy.create_rng(), false)?;
@@ -126,7 +126,14 @@ impl MirroredFile {
                 table => Ok(table?.iter()?.try_for_each(|entry| entry.map(drop))?),
             }
         };
-        read_records().map_err(ClientError::from_database)
+        // A commit also needs the pages of the database's own tables.
+        let commit_in_memory = || -> Result<(), redb::Error> {
+            let mut transaction = database.begin_write()?;
+            transaction.set_two_phase_commit(true);
+            transaction.open_table(RECORDS)?.insert((u8::MAX, 0, 0, 0), &[][..])?;
+            Ok(transaction.commit()?)
+        };
+        read_records().and_then(|()| commit_in_memory()).map_err(ClientError::from_database)
     }
 
     /// The header is last, so an incomplete mirror is never used.

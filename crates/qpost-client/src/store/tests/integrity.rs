@@ -416,3 +416,23 @@ fn damaged_database_accepts_no_write_that_its_mirror_lacks() {
         assert_eq!(is_accepted, is_mirrored, "the remedy would undo a write, offset is {offset}");
     }
 }
+
+/// Only a `redb` without debug assertions opens such a database.
+#[test]
+fn intact_mirror_is_not_rebuilt_from_a_database_that_cannot_commit() {
+    let (alice, mirror_name) = (create_mirrored_party(), format!("{DATABASE_FILE}.mirror"));
+    let (old_mirror, closed_disk) = (alice.disk.read_file(&mirror_name).unwrap().unwrap(), alice.disk.clone());
+    alice.queue_message(&Party::create(1), "unconfirmed");
+    drop(alice);
+    let length = closed_disk.read_file(DATABASE_FILE).unwrap().unwrap().len() as u64;
+    for offset in (4096..length).step_by(4136) {
+        let disk = closed_disk.copy_contents();
+        disk.replace_file(&mirror_name, &old_mirror).unwrap();
+        disk.open_file(DATABASE_FILE).unwrap().write_at(offset, b"damage").unwrap();
+        drop(open_client(&disk));
+        disk.replace_file(DATABASE_FILE, &disk.read_file(&mirror_name).unwrap().unwrap()).unwrap();
+        let store_setting =
+            |client: Client| client.context.store.update(|records| records.insert(ROUND_MILLIS, SINGLE_KEY, &7));
+        assert!(open_client(&disk).and_then(store_setting).is_ok(), "the remedy does not help, offset is {offset}");
+    }
+}
