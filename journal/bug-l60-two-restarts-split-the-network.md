@@ -17,8 +17,9 @@ all rows of its superseded restart (`servers_of_a_superseded_restart_drop_all_of
 the records after its base (`servers_of_a_failed_restart_drop_the_rows_that_the_running_one_has_discarded`). The first test failed without the fix. The second also
 passes without it, so only the tester's diagnosis supports that part. The first removal is not repeated after a crash.
 
-**Not fixed.** If the second restart has a later base, a sender does not resend what the first had delivered, and its later messages wait for that. A client
-reports a loss only for rows beyond the restart's. The same tester found it too late for a fix or a test.
+**Resends.** The same tester found that senders did not resend what the first restart had delivered, if the second had a later base. A client
+reported a loss only for rows beyond the restart's. It now also does if the list of restarts lacks the one that it knows.
+`delivered_message_is_resent_after_a_restart_with_a_later_base_supersedes_its_own` failed before.
 
 **Cost.** The earlier part loses what it has delivered, and the senders resend it. The stage skips to the generation.
 

@@ -190,8 +190,11 @@ impl Reader {
         // The migration is still due if the choice of this fetch's polls has failed.
         self.migrate_rows(records, view)?;
         let (known_generation, mut has_lost_rows) = (records.record_restarts(restarts)?, false);
+        // A restart that does not list the known one has discarded all its rows, whatever their numbers.
+        let is_superseded =
+            known_generation > 0 && restarts.iter().all(|restart| restart.generation != known_generation);
         for restart in restarts.iter().filter(|restart| restart.generation > known_generation) {
-            has_lost_rows |= self.backlog.apply_restart(restart);
+            has_lost_rows |= self.backlog.apply_restart(restart) || is_superseded;
         }
         if let Some(reading) = &reading {
             self.backlog.search_reset_row(id.client, reading, view.get_parameters().founding_column_count);

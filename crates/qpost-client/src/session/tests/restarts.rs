@@ -65,6 +65,37 @@ fn delivered_message_is_resent_and_read_after_a_rollback_reuses_its_row() {
 }
 
 #[test]
+fn delivered_message_is_resent_after_a_restart_with_a_later_base_supersedes_its_own() {
+    let mut network = Network::new(2);
+    let replace_restart = |network: &Network, generation| {
+        let servers = &mut *network.servers.lock();
+        let row_count = servers.rows.len() as u64;
+        let (first_voided_row, end_voided_row) = (row_count, row_count);
+        servers.restarts.clear();
+        servers.restarts.push(RestartRecord {
+            generation,
+            first_kept_row: 0,
+            first_voided_row,
+            end_voided_row,
+            row_count,
+        });
+        servers.rows.iter_mut().flatten().for_each(|body| body.fill(Fp::ZERO));
+        servers.mailbox_first_row = row_count;
+        servers.mailboxes.clear();
+    };
+    network.run_rounds(2.4);
+    replace_restart(&network, 9);
+    network.run_rounds(3.6);
+    network.add_faults(&Vec::from_iter((6..10).map(|round| (round, Fault::DropPollReplies))));
+    network.queue_message(0, 1, "first");
+    network.run_rounds(4.4);
+    assert_eq!((network.list_states(0), network.list_texts(1).len()), (vec![MessageState::Delivered], 0));
+    replace_restart(&network, 20);
+    network.run_rounds(12.0);
+    assert_eq!(network.list_texts(1), ["first"], "the message of the superseded restart was not resent");
+}
+
+#[test]
 fn saved_messages_of_every_mailbox_are_resent_after_their_row_is_voided() {
     let mut network = Network::new(1);
     network.start_client(create_editor);
