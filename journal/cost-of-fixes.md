@@ -31,3 +31,17 @@ the host disturbed one run of each build.
 | Deadline to commit, p50, s | 0.247 (0.244 to 0.247) | 0.255 (0.246 to 0.283) |
 
 Every run read all 143 messages. The replicas of L19 probably cause most of the added bytes. No fix was measured alone.
+
+## The fixes of restarts, restores and overload
+
+The same method, from "Show the read latency at which the test of corrupted steps fails" to "Require every other promise in T8's test, and list L73".
+Other tenants of the host disturbed most runs, so the times show no difference either way.
+
+| per round: median (range) | before | after |
+|---|---|---|
+| Busiest server, MB | 9.14 (9.13 to 9.17) | 9.10 (9.08 to 9.11) |
+| Client, bytes | 61,474 | 61,474 |
+| Median server's CPU, s | 0.342 (0.279 to 0.366) | 0.354 (0.300 to 0.360) |
+| Deadline to commit, p50, s | 0.308 (0.254 to 0.318) | 0.310 (0.264 to 0.310) |
+
+Every run read all 143 messages.

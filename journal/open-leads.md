@@ -21,3 +21,9 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A survey after a rollback with paused servers counted only 3 of 5 survivors (one run).
 - Upgraded clients may never store earlier online revocations.
 - A late repeat of an interrupted import may print expired tokens.
+- An empty mailbox reading after a reset may mask a superseding restart.
+- An outdated sheet may replace a revoked slot after its grant is renewed.
+- An unreadable header of a client's database may leave the store writable without its mirror.
+- A deletion needs free space for the sealed copies, so it may fail on a full disk.
+- 40 rounds may be too few for all session requests of a restored client.
+- A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
