@@ -27,3 +27,4 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A deletion needs free space for the sealed copies, so it may fail on a full disk.
 - 40 rounds may be too few for all session requests of a restored client.
 - A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
+- No test covers the removal of rows after a restart that precedes the activation (`rollback.rs`).

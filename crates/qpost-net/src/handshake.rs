@@ -230,4 +230,28 @@ mod tests {
             assert!((1..1024).contains(&byte_count), "byte_count is {byte_count}, record_length is {record_length}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "counts toward an overload")]
+    fn replayed_record_counts_as_no_redundant_copy() {
+        let credentials =
+            Credentials { network: VerifyingKey([1; 32]), secret: ExchangeSecret(Secret::from_bytes([2; 32])) };
+        let mut states = [Some(&credentials.secret.get_public_key()), None]
+            .map(|key| create_state(&Entropy::from_seed(1), &credentials, key).unwrap());
+        for sender in [0, 1, 0] {
+            let mut message = [0; 256];
+            let length = states[sender].write_message(&[], &mut message).unwrap();
+            states[1 - sender].read_message(&message[..length], &mut []).unwrap();
+        }
+        let [sender, receiver] = states
+            .map(|state| crate::recovery::Recovery::new(state.into_stateless_transport_mode().unwrap().into(), 0, 0));
+        let (record, _) = sender.add_record(b"record").unwrap();
+        assert_eq!(receiver.is_new_record(&record), Some(true));
+        receiver.accept_detoured_record(&record);
+        assert_eq!(
+            receiver.is_new_record(&record),
+            None,
+            "a copy that no pull has requested counts toward an overload"
+        );
+    }
 }

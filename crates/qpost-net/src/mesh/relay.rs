@@ -179,7 +179,7 @@ impl Shared {
     /// Passes `ciphertext` to the connection to `source`, and sends its answer.
     fn accept_ciphertext(&self, relay: ServerId, source: ServerId, ciphertext: &Ciphertext) -> Option<()> {
         let queue = self.peers.read().get(&source)?.queue.clone();
-        if let Some(is_new) = queue.get_recovery()?.count_copy(ciphertext) {
+        if let Some(is_new) = queue.get_recovery()?.is_new_record(ciphertext) {
             let (peer_count, idle_timeout) = (self.peers.read().len(), self.get_idle_timeout());
             self.relaying.lock().overload.record_copy(source, is_new, peer_count, idle_timeout);
         }

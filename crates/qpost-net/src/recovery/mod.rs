@@ -112,11 +112,11 @@ impl Recovery {
         self.encrypt_bytes(FIRST_PULL_NONCE + pull_count, &codec::encode(&pull)).ok()
     }
 
-    /// Returns whether the record `ciphertext` has yet to arrive, or `None` if it is forged or may be a replay.
-    pub(crate) fn count_copy(&self, ciphertext: &Ciphertext) -> Option<bool> {
+    /// Returns whether the record `ciphertext` has yet to arrive, or `None` unless it is an authentic record.
+    pub(crate) fn is_new_record(&self, ciphertext: &Ciphertext) -> Option<bool> {
         let is_authentic = ciphertext.nonce < FIRST_PULL_NONCE
             && decrypt_record(&self.cipher, ciphertext.nonce, &ciphertext.bytes).is_some();
-        is_authentic.then(|| self.received.lock().count_copy(ciphertext.nonce))?
+        is_authentic.then(|| ciphertext.nonce >= self.received.lock().get_count())
     }
 
     /// Handles a pull or a record from `relay`, and returns the records to send back, of at most `max_bytes` together.

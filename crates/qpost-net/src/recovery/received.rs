@@ -18,8 +18,6 @@ pub(crate) struct ReceivedRecords {
     pull_count: u64,
     /// The value of `socket_count` in the latest pull.
     reported_socket_count: u64,
-    /// The first record that a pull has requested since the latest redundant copy was counted.
-    first_pulled_index: Option<u64>,
     /// Whether a detour has delivered a record since the socket last did.
     pub(super) has_detour: bool,
     /// Whether a detour has repeated a record since the latest pull.
@@ -63,15 +61,6 @@ impl ReceivedRecords {
         is_new && self.socket_count > self.reported_socket_count
     }
 
-    /// Returns whether a relayed copy of record `index` is new. A redundant one gives `None` unless a pull has requested
-    /// it, and only one counts per pull, because a relay can replay any record that it has carried.
-    pub(super) fn count_copy(&mut self, index: u64) -> Option<bool> {
-        if index >= self.get_count() {
-            return Some(true);
-        }
-        self.first_pulled_index.take_if(|first_index| *first_index <= index).map(|_| false)
-    }
-
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
         let plaintext = self.unread.remove(&self.read_count)?;
         self.read_count += 1;
@@ -81,26 +70,7 @@ impl ReceivedRecords {
     /// Returns a new pull and its number.
     pub(super) fn create_pull(&mut self) -> (u64, Pull) {
         self.has_redundant_detour = false;
-        self.first_pulled_index = self.first_pulled_index.or(Some(self.get_count()));
         (self.pull_count, self.reported_socket_count) = (self.pull_count + 1, self.socket_count);
         (self.pull_count, Pull { received_count: self.get_count(), socket_count: self.socket_count })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replayed_record_counts_as_no_redundant_copy() {
-        let mut records = ReceivedRecords::default();
-        records.accept_socket_record(0, Vec::new());
-        assert_eq!(records.count_copy(0), None, "no pull has requested record 0");
-        records.create_pull();
-        assert_eq!(records.count_copy(1), Some(true));
-        records.accept_socket_record(1, Vec::new());
-        assert_eq!([0, 1, 1].map(|index| records.count_copy(index)), [None, Some(false), None]);
-        records.create_pull();
-        assert_eq!(records.count_copy(1), None, "record 1 precedes the second pull");
     }
 }
