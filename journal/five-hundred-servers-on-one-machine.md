@@ -1,6 +1,6 @@
 # 500 servers and 5,000 clients on one machine
 
-No such run with 20% down has passed the checker yet.
+The third attempt passed the checker. [performance.md](../docs/performance.md#on-one-machine) has its commands and figures.
 
 **Attempt at a8492d7.** 32 cores and 125 GB, a tmpfs, rounds of 100 s and `--prefill-days 0.02`. The workload was
 `--rounds 14 --seed 1 --kill-fraction 0.2 --fault-round 2`, with a restart of the 100 killed servers in round 10.
@@ -18,7 +18,13 @@ No such run with 20% down has passed the checker yet.
 - The machine then ran out of memory, and nothing more was committed. The run was stopped in round 16, with 1,541 of 3,124 messages read.
 - It needed over 115 GB: 159 MB for each server that had run throughout, 11 GB for the clients, and 37 GB of tmpfs. Compilers took the rest.
 
-The next attempt needs an otherwise idle machine for about an hour, with swap space or a smaller dropbox.
+**Run at 395c817.** The same workload with rounds of 90 s, on 32 cores with priority. To fit the memory, it had half the prefill (6,005 rows),
+`MALLOC_ARENA_MAX=2` and swap space, of which the machine used 2 GB. A few compilers ran beside it at idle priority.
+
+- All 3,124 messages were read by round 31, no round aborted, and the checker passed. It counted 3 rounds as unhealthy.
+- Rounds committed 12 to 14 s after their deadlines with 20% down, and 15 to 18 s with all up. The two after the return took 35 and 43 s.
+- No message was read in round 11, the first after the return. No server logged a warning about polls. This resembles the late replies below,
+  but the cause was not established for this run.
 
 ## The slow round after the return
 
