@@ -21,3 +21,7 @@ daemon now waits for space, and connects to nobody meanwhile. `daemon_waits_for_
 
 Another model found that the waiting daemon kept the store locked, so that reading and backups hung. Each failed attempt now unlocks it
 (`store_is_readable_while_the_daemon_waits_for_space_to_store_its_proxy`).
+
+**Deletions.** A model suspected that a deletion fails on a full disk. It can, like any write: the store is copy-on-write, and the reserved space is
+only for the files that shape requests. The error names the file, and nothing is lost
+(`deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated`).

@@ -81,7 +81,8 @@ struct Floor {
     sequence: u64,
     submission_round: Round,
     /// The row of the first cell that stated `sequence`. The sender raises its floor only past messages whose
-    /// outcome it knows, so those were committed before that cell, or are overdue.
+    /// outcome it knows, so those were committed before that cell, or are overdue. Sealed resends follow it in their order, so
+    /// each new fragment up to `sequence` raises the row.
     row: u64,
 }
 
@@ -162,6 +163,9 @@ impl Incoming {
                 }
                 self.schedule_receipts(arrival.round);
             } else if self.buffer_fragment(fragment, payload.round, arrival) {
+                if fragment.header.sequence <= self.floor.sequence {
+                    self.floor.row = self.floor.row.max(arrival.row);
+                }
                 new_fragments.push(fragment);
             }
         }
@@ -303,7 +307,13 @@ impl Incoming {
         self.next_sequence = header.sequence.saturating_add(1).max(min_sequence);
         self.highest_id = self.highest_id.max(header.id);
         let receipt = Receipt { id: header.id, first_sequence };
-        self.latest_receipt = Some(receipt);
+        // The receipt of a later run makes the sender repeat what it skips. That of a late message has no such effect.
+        match self.latest_receipt {
+            Some(latest) if header.id < latest.id && header.sequence < latest.first_sequence => {
+                self.duplicate_receipt = Some(receipt)
+            }
+            _ => self.latest_receipt = Some(receipt),
+        }
         self.schedule_receipts(round);
         self.unreported_missing_count = self.unreported_missing_count.saturating_add(missing_count);
         if header.fragment_count == TOMBSTONE_FRAGMENT_COUNT {

@@ -96,7 +96,7 @@ pub struct Payload {
     pub round: Round,
     /// The recipient need not wait for a message with a lower sequence number.
     pub floor: u64,
-    /// For the latest message read, and for the latest duplicate.
+    /// For the latest message read, and for the latest duplicate or late message.
     pub receipts: [Option<Receipt>; 2],
     /// Release 0.1.0 sends an `Option`, which has the encoding of a list of at most one.
     pub fragments: Vec<Fragment>,
@@ -148,6 +148,12 @@ pub struct Conversation {
 }
 
 impl Conversation {
+    /// Returns whether a fragment is queued that does not wait for the outcome of a sealed resend.
+    pub fn can_submit_fragment(&self) -> bool {
+        let Self { outgoing, sealed, .. } = self;
+        sealed.is_next(outgoing) || outgoing.find_queued_sequence() < sealed.find_blocked_sequence(outgoing)
+    }
+
     /// Returns the payload to submit in `round`: the receipts, and as many of the first queued fragments as fit.
     /// `read_text` returns the text of an outbox identifier.
     pub fn take_payload<E>(
@@ -155,9 +161,10 @@ impl Conversation {
         round: Round,
         read_text: impl Fn(u64) -> Result<String, E>,
     ) -> Result<Payload, E> {
-        let fragments = self.outgoing.take_fragments(round, read_text)?;
+        let fragments =
+            self.outgoing.take_fragments(self.sealed.find_blocked_sequence(&self.outgoing), round, read_text)?;
         let receipts = self.incoming.take_receipts(round, fragments.is_empty());
-        Ok(Payload { round, floor: self.outgoing.get_floor(), receipts, fragments })
+        Ok(Payload { round, floor: self.sealed.get_floor(&self.outgoing), receipts, fragments })
     }
 
     /// Like [`Self::take_payload`], for the sealed messages. The receipts stay due if they do not fit.
@@ -166,13 +173,13 @@ impl Conversation {
         round: Round,
         read_text: impl Fn(u64) -> Result<Option<SealedText>, E>,
     ) -> Result<Payload, E> {
-        let fragments = self.sealed.take_fragments(round, read_text)?;
+        let fragments = self.sealed.take_fragments(&self.outgoing, round, read_text)?;
         let byte_count: usize = fragments.iter().map(|fragment| fragment.bytes.len() + FRAGMENT_OVERHEAD_BYTES).sum();
         let receipts = match byte_count <= CELL_CAPACITY_BYTES {
             true => self.incoming.take_receipts(round, fragments.is_empty()),
             false => [None; 2],
         };
-        Ok(Payload { round, floor: self.outgoing.get_floor(), receipts, fragments })
+        Ok(Payload { round, floor: self.sealed.get_floor(&self.outgoing), receipts, fragments })
     }
 
     /// Queues every message without a receipt again, and the receipts, because the peer could not decrypt a cell.

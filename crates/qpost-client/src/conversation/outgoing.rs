@@ -219,11 +219,16 @@ impl Outgoing {
         messages.filter(|message| message.cells.contains(&None))
     }
 
-    /// Returns the erased messages without an outcome for which a successor waits at the recipient.
-    pub fn count_unresolved_erasures(&self) -> u64 {
+    /// Returns the sequence number of the first message that has a queued fragment, or `u64::MAX`.
+    pub(super) fn find_queued_sequence(&self) -> u64 {
+        self.iter_queued_messages().next().map_or(u64::MAX, |message| message.header.sequence)
+    }
+
+    /// Iterates over the erased messages without an outcome for which a successor waits at the recipient.
+    fn iter_unresolved_erasures(&self) -> impl Iterator<Item = &Message> {
         let last_sequence = self.find_end_sequence().saturating_sub(1);
         let messages = self.messages.range(..last_sequence).map(|(_, message)| message);
-        messages.filter(|message| message.is_erased() && message.get_stage() < Some(Stage::Delivered)).count() as u64
+        messages.filter(|message| message.is_erased() && message.get_stage() < Some(Stage::Delivered))
     }
 
     /// Stops sending the message with `outbox_id`. `is_resending` is its state, and `was_saved` states that it was saved
@@ -276,7 +281,7 @@ impl Outgoing {
 
     /// Returns the lowest sequence number for which the recipient should wait. The resend of a suspended message counts only
     /// if no later one is backing off, because the recipient would wait for that one too.
-    pub fn get_floor(&self) -> u64 {
+    fn get_floor(&self) -> u64 {
         let mut floor = None;
         for message in self.messages.values().filter(|message| !message.is_floor_update()) {
             floor = floor.or(Some(message.header.sequence)).filter(|_| !message.is_backing_off());
@@ -337,14 +342,16 @@ impl Outgoing {
         self.messages.values().any(Message::is_backing_off) && self.find_queued_message().is_none()
     }
 
-    /// Returns as many of the first queued fragments as fit into one cell, and marks them as submitted in `round`.
+    /// Returns as many of the first queued fragments as fit into one cell, and marks them as submitted in `round`. It omits the
+    /// messages from `blocked_sequence` on.
     pub(super) fn take_fragments<E>(
         &mut self,
+        blocked_sequence: u64,
         round: Round,
         read_text: impl Fn(u64) -> Result<String, E>,
     ) -> Result<Vec<Fragment>, E> {
         let (mut fragments, mut free_bytes) = (Vec::new(), CELL_CAPACITY_BYTES);
-        let end_sequence = self.find_end_sequence();
+        let end_sequence = self.find_end_sequence().min(blocked_sequence);
         for (_, message) in self.messages.range_mut(..end_sequence).filter(|(_, message)| message.cells.contains(&None))
         {
             let text = if message.is_erased() { String::new() } else { read_text(message.outbox_id)? };

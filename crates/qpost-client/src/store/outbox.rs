@@ -24,7 +24,7 @@ pub struct QueueSize {
     /// Without those of held messages.
     pub cell_count: u64,
     pub held_message_count: u64,
-    /// With the erased messages for whose outcome a later message waits.
+    /// With the erased messages that are being resent, or for whose outcome a later message waits.
     pub saved_message_count: u64,
 }
 
@@ -100,7 +100,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         for id in self.list_due_peers(Task::ResolveErasures, u64::MAX)? {
             let peer = self.get_peer(id)?;
             if !peer.is_held(directory)? {
-                size.saved_message_count += peer.conversation.outgoing.count_unresolved_erasures();
+                size.saved_message_count +=
+                    peer.conversation.sealed.count_unresolved_erasures(&peer.conversation.outgoing);
             }
         }
         Ok(size)

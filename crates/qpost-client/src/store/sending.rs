@@ -189,7 +189,10 @@ impl Transaction<'_> {
         let next_turn = candidates.last().map_or(0, |(_, state)| state.last_turn).saturating_add(1);
         for (id, mut state) in candidates {
             let peer = self.get_peer(id)?;
-            if !peer.is_held(directory)? && !self.would_repeat_fragment(&peer, round)? {
+            if peer.conversation.can_submit_fragment()
+                && !peer.is_held(directory)?
+                && !self.would_repeat_fragment(&peer, round)?
+            {
                 state.last_turn = next_turn.max(round.saturating_mul(TURNS_PER_ROUND));
                 self.insert(PEER_STATES, (id.0.into(), 0, 0), &state)?;
                 return Ok(Some(id));

@@ -1,6 +1,9 @@
 //! The saved messages that the user has deleted before their receipt. Each is resent as a [`SealedText`].
 //!
-//! They do not hold the floor, so no later message waits for them.
+//! The floor can pass them, and the recipient then does not wait for them. The sender keeps the order instead: it submits no
+//! later message until such a resend is delivered.
+
+use std::collections::BTreeSet;
 
 use qpost_protocol::Round;
 use serde::{Deserialize, Serialize};
@@ -42,10 +45,43 @@ impl SealedMessages {
         self.find_first_queued().map(|message| message.outbox_id)
     }
 
-    /// Returns whether a queued fragment precedes those of `outgoing`.
+    /// Iterates over the undelivered messages, without those whose submission from before the deletion is still in `outgoing`.
+    fn iter_resends<'a>(&'a self, outgoing: &'a Outgoing) -> impl Iterator<Item = &'a Message> {
+        self.0.messages.values().filter(|message| {
+            let erased = outgoing.messages.get(&message.header.sequence);
+            message.get_stage() < Some(Stage::Delivered)
+                && erased.is_none_or(|erased| erased.is_floor_update() || erased.cells != message.cells)
+        })
+    }
+
+    /// Returns the sequence number from which the messages of `outgoing` wait for a resend.
+    pub fn find_blocked_sequence(&self, outgoing: &Outgoing) -> u64 {
+        self.iter_resends(outgoing).next().map_or(u64::MAX, |message| message.header.sequence)
+    }
+
+    /// Returns the highest sequence number that may be resent: that of the first resend with a cell whose outcome is unknown.
+    fn find_max_sequence(&self, outgoing: &Outgoing) -> u64 {
+        let has_pending_cell =
+            |message: &&Message| message.cells.iter().flatten().any(|cell| cell.0 < Stage::Delivered);
+        self.iter_resends(outgoing).find(has_pending_cell).map_or(u64::MAX, |message| message.header.sequence)
+    }
+
+    /// Returns whether a fragment may be submitted, and none of `outgoing` precedes it.
     pub fn is_next(&self, outgoing: &Outgoing) -> bool {
-        let end_sequence = outgoing.iter_queued_messages().next().map_or(u64::MAX, |message| message.header.sequence);
-        self.find_first_queued().is_some_and(|message| message.header.sequence < end_sequence)
+        let max_sequence = self.find_max_sequence(outgoing).min(outgoing.find_queued_sequence());
+        self.find_first_queued().is_some_and(|message| message.header.sequence <= max_sequence)
+    }
+
+    /// Returns the floor of `outgoing`. A resend holds it only if its floor update is queued, which raises it afterwards.
+    pub fn get_floor(&self, outgoing: &Outgoing) -> u64 {
+        let sequences = self.iter_resends(outgoing).map(|message| message.header.sequence);
+        sequences.filter(|&sequence| outgoing.is_queued((sequence, 0))).fold(outgoing.get_floor(), u64::min)
+    }
+
+    /// Returns the number of erased messages that are being resent, or for whose outcome a successor in `outgoing` waits.
+    pub fn count_unresolved_erasures(&self, outgoing: &Outgoing) -> u64 {
+        let messages = self.iter_resends(outgoing).chain(outgoing.iter_unresolved_erasures());
+        BTreeSet::from_iter(messages.map(|message| message.header.sequence)).len() as u64
     }
 
     pub fn is_queued(&self, fragment: FragmentIndex) -> bool {
@@ -56,14 +92,17 @@ impl SealedMessages {
     /// Removes each message for whose outbox identifier `read_text` returns `None`.
     pub fn take_fragments<E>(
         &mut self,
+        outgoing: &Outgoing,
         round: Round,
         read_text: impl Fn(u64) -> Result<Option<SealedText>, E>,
     ) -> Result<Vec<Fragment>, E> {
         // A full fragment fits with its key, in place of the receipts.
         let (mut fragments, mut free_bytes) = (Vec::new(), CELL_CAPACITY_BYTES + EPHEMERAL_KEY_BYTES);
-        while let Some(message) = self.0.messages.values_mut().find(|message| message.cells.contains(&None)) {
+        let max_sequence = self.find_max_sequence(outgoing);
+        while let Some((&sequence, message)) =
+            self.0.messages.range_mut(..=max_sequence).find(|(_, message)| message.cells.contains(&None))
+        {
             let Some(text) = read_text(message.outbox_id)? else {
-                let sequence = message.header.sequence;
                 self.0.messages.remove(&sequence);
                 continue;
             };

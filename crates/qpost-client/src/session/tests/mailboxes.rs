@@ -78,13 +78,14 @@ fn assert_successor_of_lost_message_is_read(mut network: Network) {
     network.queue_message(0, 1, "lost");
     network.run_rounds(1.0);
     network.call_client(0, async |client| client.delete_conversation(ClientId(1), u64::MAX).await).unwrap();
+    // A block erases the sealed text, whose resend would fill the gap.
+    for is_blocked in [true, false] {
+        network.call_client(0, async move |client| client.set_blocked(ClientId(1), is_blocked).await).unwrap();
+    }
     network.queue_message(0, 1, "next");
     network.run_rounds(8.0);
     let inbox = network.call_client(1, async |client| client.list_inbox(0).await).unwrap();
-    assert_eq!(
-        Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))),
-        [("next", 1), ("lost", 0)]
-    );
+    assert_eq!(Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))), [("next", 1)]);
 }
 
 #[test]

@@ -146,14 +146,22 @@ fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
 }
 
 /// Returns the cell that `sender` submits in `round`, and a function that records its results.
-pub(super) fn take_cell(sender: &Party, round: Round) -> (Cell, impl Fn(CellResult)) {
+pub(super) fn try_take_cell(sender: &Party, round: Round) -> Option<(Cell, impl Fn(CellResult))> {
     let directory = sender.client.context.open_directory().unwrap();
-    let (_, frame, payload) =
-        sender.update(|records| records.take_frame(&sender.secret, &directory, round, None)).unwrap();
+    let (_, frame, payload) = sender.update(|records| records.take_frame(&sender.secret, &directory, round, None))?;
     let id = qpost_protocol::SubmissionId { round, client: sender.contact.id };
-    ((round, encode(&frame)), move |result| {
+    Some(((round, encode(&frame)), move |result| {
         sender.update(|records| records.record_result(id.client, id, &payload, result))
-    })
+    }))
+}
+
+pub(super) fn take_cell(sender: &Party, round: Round) -> (Cell, impl Fn(CellResult)) {
+    try_take_cell(sender, round).unwrap()
+}
+
+/// Leaves `sender` unable to resend the deleted messages, as a later block or restore does.
+fn delete_without_sealed_texts(sender: &Party, peer: &Party) {
+    sender.update(|records| records.delete_conversation(sender.contact.id, peer.contact.id, u64::MAX));
 }
 
 #[test]
@@ -177,7 +185,7 @@ fn successor_reports_a_deleted_saved_message_that_the_servers_have_lost() {
     alice.queue_message(&bob, "lost");
     let (_, record_result) = take_cell(&alice, 0);
     record_result(CellResult::Saved);
-    alice.delete_conversation(&bob);
+    delete_without_sealed_texts(&alice, &bob);
     bob.receive_cell(&alice, &alice.send_message(&bob, "next", 1), None);
     alice.delete_conversation(&bob);
     record_result(CellResult::Failed);
@@ -290,7 +298,7 @@ fn overdue_fragment_completes_a_message_that_was_reported_as_missing() {
     bob.receive_cell(&alice, &alice.send_message(&bob, &report, 0), None);
     let ((_, late_frame), record_result) = take_cell(&alice, 1);
     [CellResult::Saved, CellResult::Failed].into_iter().for_each(record_result);
-    alice.delete_conversation(&bob);
+    delete_without_sealed_texts(&alice, &bob);
     bob.receive_cell(&alice, &alice.send_message(&bob, "next", 2), None);
     bob.receive_cell(&alice, &(50, late_frame), None);
     assert!(list_inbox(&bob) == [("next".to_owned(), 1), (report, 0)]);

@@ -2,6 +2,7 @@
 
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 
+use super::outbox::{take_cell, try_take_cell};
 use super::ratchets::{create_answered_pair, restore_from_backup};
 use super::resends::run_timeouts;
 use super::*;
@@ -144,18 +145,122 @@ fn delivered_message_that_is_deleted_during_its_resend_arrives() {
     }
 }
 
-/// Two mailboxes submit the resends in one round, and the shuffle reverses their rows.
-#[test]
-#[should_panic(expected = "the resends are shown out of order")]
-fn sealed_resends_are_shown_in_order_although_their_rows_are_reversed() {
+/// Returns a pair whose first party has deleted `texts` after their delivery. Their cells have expired, and are due again.
+fn create_pair_with_sealed_resends(texts: &[String]) -> (Party, Party) {
     let (alice, bob) = create_answered_pair();
-    let texts = ["a", "b"].map(|letter| letter.repeat(3000));
-    (1..).zip(&texts).for_each(|(round, text)| drop(alice.send_message(&bob, text, round)));
+    texts.iter().for_each(|text| alice.queue_message(&bob, text));
+    (1..9).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
     alice.delete_conversation(&bob);
-    alice.apply_retention(2);
-    let [(_, first_frame), (_, second_frame)] = [(); 2].map(|()| alice.submit_cell(10, CellResult::Saved).unwrap());
-    bob.receive_cell(&alice, &(10, second_frame), Some(11));
-    bob.receive_cell(&alice, &(11, first_frame), None);
-    assert_eq!(bob.list_texts().len(), 2);
-    assert!(bob.list_texts() == texts, "the resends are shown out of order");
+    alice.apply_retention(9);
+    (alice, bob)
+}
+
+/// Sends the queue of `sender` through four mailboxes. The shuffle reverses the rows of each round, and the cell with
+/// `lost_index` is saved, but never committed.
+fn deliver_in_reversed_rows(sender: &Party, recipient: &Party, lost_index: Option<usize>) {
+    let (mut cell_indices, mut rows) = (0.., 10..);
+    for round in 10..30 {
+        let submissions = (0..4).filter_map(|_| try_take_cell(sender, round));
+        let submissions = Vec::from_iter(submissions.inspect(|(_, record_result)| record_result(CellResult::Saved)));
+        for ((_, frame), record_result) in submissions.into_iter().rev() {
+            let outcome = if cell_indices.next() == lost_index { CellResult::Failed } else { CellResult::Delivered };
+            record_result(outcome);
+            if outcome == CellResult::Delivered {
+                let row = rows.next().unwrap();
+                recipient.receive_cell(sender, &(row, frame), Some(row + 1));
+            }
+        }
+    }
+}
+
+fn assert_inbox_has_no_gap(party: &Party, texts: &[String]) {
+    assert_eq!(party.list_texts().len(), texts.len());
+    assert!(party.list_texts() == texts, "the resends are shown out of order");
+    assert!(run_call(party.client.list_inbox(0)).iter().all(|message| message.missing_count == 0));
+}
+
+#[test]
+fn sealed_resends_are_shown_in_order_although_their_rows_are_reversed() {
+    let texts = ["a", "b"].map(|letter| letter.repeat(3000));
+    let (alice, bob) = create_pair_with_sealed_resends(&texts);
+    deliver_in_reversed_rows(&alice, &bob, None);
+    assert_inbox_has_no_gap(&bob, &texts);
+}
+
+#[test]
+fn sealed_resends_and_their_successor_are_shown_in_order_although_any_cell_is_lost() {
+    let texts = [("a", 9000), ("b", 10), ("c", 4000), ("d", 10)].map(|(letter, length)| letter.repeat(length));
+    for lost_index in 0..5 {
+        let (alice, bob) = create_pair_with_sealed_resends(&texts[..3]);
+        alice.queue_message(&bob, &texts[3]);
+        deliver_in_reversed_rows(&alice, &bob, Some(lost_index));
+        assert_inbox_has_no_gap(&bob, &texts);
+    }
+}
+
+#[test]
+fn delivered_successor_waits_for_the_resend_of_a_deleted_message_that_was_not_committed() {
+    let texts = ["a".repeat(9000), "b".to_owned()];
+    for lost_index in 0..4 {
+        let (alice, bob) = create_answered_pair();
+        alice.queue_message(&bob, &texts[0]);
+        let submissions = [1, 2, 3].map(|round| take_cell(&alice, round));
+        let record_results = |result| submissions.iter().for_each(|(_, record_result)| record_result(result));
+        record_results(CellResult::Saved);
+        alice.delete_conversation(&bob);
+        bob.receive_cell(&alice, &alice.send_message(&bob, &texts[1], 4), None);
+        record_results(CellResult::Failed);
+        deliver_in_reversed_rows(&alice, &bob, Some(lost_index));
+        assert_inbox_has_no_gap(&bob, &texts);
+    }
+}
+
+#[test]
+fn sealed_resend_waits_for_earlier_rows_although_its_floor_is_known() {
+    let texts = ["a", "b", "c"].map(|letter| letter.repeat(3000));
+    let (alice, bob) = create_pair_with_sealed_resends(&texts);
+    let cells = [10, 11, 12].map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap());
+    for (index, lowest_pending_row) in [(0, Some(11)), (2, Some(11)), (1, None)] {
+        bob.receive_cell(&alice, &cells[index], lowest_pending_row);
+    }
+    assert_inbox_has_no_gap(&bob, &texts);
+}
+
+#[test]
+fn sealed_resend_counts_as_undelivered_mail() {
+    let (alice, _) = create_pair_with_sealed_resends(&["a", "b"].map(|letter| letter.repeat(3000)));
+    let directory = alice.client.context.open_directory().unwrap();
+    for (round, expected_count) in [(10, 2), (11, 1), (12, 0)] {
+        assert_eq!(alice.update(|records| records.measure_queue(&directory)).saved_message_count, expected_count);
+        alice.submit_cell(round, CellResult::Delivered);
+    }
+}
+
+#[test]
+fn late_message_does_not_replace_the_receipt_of_its_successor() {
+    let (alice, bob) = create_answered_pair();
+    alice.send_message(&bob, "expired", 1);
+    alice.delete_conversation(&bob);
+    let successor = alice.send_message(&bob, "next", 2);
+    alice.apply_retention(1);
+    let resend = alice.submit_cell(3, CellResult::Delivered).unwrap();
+    [successor, resend].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    exchange_cells(&alice, &bob, 4..60);
+    assert_eq!((alice.list_states(), count_sealed_texts(&alice)), (vec![MessageState::Read], 0));
+}
+
+#[test]
+fn deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated() {
+    let (alice, bob) = create_answered_pair();
+    let texts = vec!["x".repeat(MAX_TEXT_BYTES); 16];
+    texts.iter().for_each(|text| alice.queue_message(&bob, text));
+    (1..300).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+    let states = alice.list_states();
+    alice.disk.set_capacity(Some(alice.disk.get_used_bytes()));
+    let error = run_call(async { Ok(alice.client.delete_conversation(bob.contact.id, u64::MAX).await) }).unwrap_err();
+    assert!(error.to_string().contains(DATABASE_FILE), "{error}");
+    assert_eq!((alice.list_states(), count_sealed_texts(&alice)), (states, 0));
+    alice.disk.set_capacity(None);
+    alice.delete_conversation(&bob);
+    assert_eq!((alice.list_states().len(), count_sealed_texts(&alice)), (0, texts.len()));
 }
