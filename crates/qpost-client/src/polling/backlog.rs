@@ -360,14 +360,24 @@ impl Backlog {
     /// Forgets the rows that a new `restart` has rolled back, because their numbers are used again. Returns whether it
     /// has lost any row.
     pub fn apply_restart(&mut self, restart: &RestartRecord) -> bool {
-        let (row_count, is_rollback) = (restart.row_count, self.get_newest_version() > restart.row_count);
-        for snapshot in self.snapshots.values_mut().filter(|snapshot| snapshot.rows.end > row_count) {
+        let is_rollback = self.get_newest_version() > restart.row_count;
+        self.truncate_rows(restart.row_count, |rows| rows.end > restart.row_count);
+        is_rollback || restart.first_kept_row > 0 || !restart.get_voided_rows().is_empty()
+    }
+
+    /// Forgets all readings since a superseded `restart`. Even one without a new row can have its reset of the mailboxes.
+    pub fn undo_restart(&mut self, restart: &RestartRecord) {
+        self.truncate_rows(restart.row_count, |rows| rows.end >= restart.row_count);
+    }
+
+    /// Forgets the rows from `row_count` on, and the sums of each snapshot for whose rows `is_outdated` holds.
+    fn truncate_rows(&mut self, row_count: u64, is_outdated: impl Fn(&Range<u64>) -> bool) {
+        for snapshot in self.snapshots.values_mut().filter(|snapshot| is_outdated(&snapshot.rows)) {
             (snapshot.sums, snapshot.rows) = (Vec::new().into(), 0..row_count);
         }
         self.gaps.iter_mut().for_each(|gap| gap.truncate_rows(row_count));
         self.versions.retain(|&version| version <= row_count);
         self.remove_rows(row_count..u64::MAX);
-        is_rollback || restart.first_kept_row > 0 || !restart.get_voided_rows().is_empty()
     }
 
     /// Stops reading `rows`, which no server holds. Their known cells count as expired.

@@ -189,12 +189,12 @@ impl Reader {
     ) -> Result<bool> {
         // The migration is still due if the choice of this fetch's polls has failed.
         self.migrate_rows(records, view)?;
-        let (known_generation, mut has_lost_rows) = (records.record_restarts(restarts)?, false);
-        // A restart that does not list the known one has discarded all its rows, whatever their numbers.
-        let is_superseded =
-            known_generation > 0 && restarts.iter().all(|restart| restart.generation != known_generation);
+        let (known_generation, superseded) = records.record_restarts(restarts)?;
+        // All rows of a superseded restart are lost, whatever their numbers.
+        let mut has_lost_rows = superseded.is_some();
+        superseded.iter().for_each(|restart| self.backlog.undo_restart(restart));
         for restart in restarts.iter().filter(|restart| restart.generation > known_generation) {
-            has_lost_rows |= self.backlog.apply_restart(restart) || is_superseded;
+            has_lost_rows |= self.backlog.apply_restart(restart);
         }
         if let Some(reading) = &reading {
             self.backlog.search_reset_row(id.client, reading, view.get_parameters().founding_column_count);

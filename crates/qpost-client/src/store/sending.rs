@@ -34,6 +34,8 @@ const PENDING_RESENDS: Table<ClientId> = Table::new(78);
 const ROUND_FRAGMENTS: Table<(Round, Vec<FragmentIndex>)> = Table::new(79);
 /// The generation of the latest restart of the network that the outbox and the backlog reflect.
 const RESTART_GENERATION: Table<u64> = Table::new(73);
+/// The list of restarts that ended with that generation.
+const KNOWN_RESTARTS: Table<Vec<RestartRecord>> = Table::new(106);
 /// Exceeds the cells that a client sends in one round.
 const TURNS_PER_ROUND: u64 = 1 << 16;
 
@@ -332,14 +334,20 @@ impl Transaction<'_> {
         Ok(other_ids)
     }
 
-    /// Records the latest generation of `restarts`, and returns the previous one.
-    pub fn record_restarts(&mut self, restarts: &[RestartRecord]) -> Result<u64> {
-        let known_generation = self.get_single(RESTART_GENERATION)?;
+    /// Records `restarts` if they have a new generation. Returns the previous generation, and the first of the known restarts
+    /// that they supersede.
+    pub fn record_restarts(&mut self, restarts: &[RestartRecord]) -> Result<(u64, Option<RestartRecord>)> {
+        let (known_generation, mut superseded) = (self.get_single(RESTART_GENERATION)?, None);
         let generation = restarts.iter().map(|restart| restart.generation).fold(known_generation, u64::max);
         if generation > known_generation {
+            let is_omitted = |known: &RestartRecord| {
+                known.generation > 0 && restarts.iter().all(|restart| restart.generation != known.generation)
+            };
+            superseded = self.get_single(KNOWN_RESTARTS)?.into_iter().rev().take_while(is_omitted).last();
             self.insert(RESTART_GENERATION, SINGLE_KEY, &generation)?;
+            self.insert(KNOWN_RESTARTS, SINGLE_KEY, &restarts.to_vec())?;
         }
-        Ok(known_generation)
+        Ok((known_generation, superseded))
     }
 
     /// Resends the delivered cells that have no receipt, because a restart has lost rows. A sender does not know the

@@ -64,23 +64,22 @@ fn delivered_message_is_resent_and_read_after_a_rollback_reuses_its_row() {
     }
 }
 
+/// Makes a restart at the current row count the only one.
+fn replace_restart_log(servers: &mut Servers, generation: u64) {
+    let row_count = servers.rows.len() as u64;
+    let (first_voided_row, end_voided_row) = (row_count, row_count);
+    servers.restarts.clear();
+    servers.restarts.push(RestartRecord { generation, first_kept_row: 0, first_voided_row, end_voided_row, row_count });
+}
+
 #[test]
 fn delivered_message_is_resent_after_a_restart_with_a_later_base_supersedes_its_own() {
     let mut network = Network::new(2);
     let replace_restart = |network: &Network, generation| {
         let servers = &mut *network.servers.lock();
-        let row_count = servers.rows.len() as u64;
-        let (first_voided_row, end_voided_row) = (row_count, row_count);
-        servers.restarts.clear();
-        servers.restarts.push(RestartRecord {
-            generation,
-            first_kept_row: 0,
-            first_voided_row,
-            end_voided_row,
-            row_count,
-        });
+        replace_restart_log(servers, generation);
         servers.rows.iter_mut().flatten().for_each(|body| body.fill(Fp::ZERO));
-        servers.mailbox_first_row = row_count;
+        servers.mailbox_first_row = servers.rows.len() as u64;
         servers.mailboxes.clear();
     };
     network.run_rounds(2.4);
@@ -93,6 +92,40 @@ fn delivered_message_is_resent_after_a_restart_with_a_later_base_supersedes_its_
     replace_restart(&network, 20);
     network.run_rounds(12.0);
     assert_eq!(network.list_texts(1), ["first"], "the message of the superseded restart was not resent");
+}
+
+/// Only the recipient follows the first restart, which rolls its message back. The second keeps every row and the mailboxes.
+#[test]
+fn message_that_only_a_superseded_restart_has_rolled_back_is_read() {
+    for (mailbox_first_row, superseded_rounds) in [(4, 1.0), (4, 3.0), (0, 1.0), (0, 5.0)] {
+        let mut network = Network::new(2);
+        network.run_rounds(6.0);
+        network.add_faults(&Vec::from_iter((6..14).map(|round| (round, Fault::DropPollReplies))));
+        network.queue_message(0, 1, "first");
+        network.run_rounds(8.4);
+        assert_eq!((network.list_states(0), network.list_texts(1).len()), (vec![MessageState::Delivered], 0));
+        network.simulation.crash_host(network.clients[0].host);
+        let (rows, mailboxes) = {
+            let servers = &mut *network.servers.lock();
+            let state = (servers.rows.clone(), std::mem::take(&mut servers.mailboxes));
+            servers.rows.truncate(4);
+            servers.mailbox_first_row = mailbox_first_row;
+            replace_restart_log(servers, 9);
+            state
+        };
+        network.run_rounds(superseded_rounds);
+        {
+            let servers = &mut *network.servers.lock();
+            (servers.rows, servers.mailboxes, servers.mailbox_first_row) = (rows, mailboxes, 0);
+            replace_restart_log(servers, 20);
+        }
+        network.run_rounds(8.0);
+        assert_eq!(
+            network.list_texts(1),
+            ["first"],
+            "mailbox_first_row is {mailbox_first_row}, superseded_rounds is {superseded_rounds}"
+        );
+    }
 }
 
 #[test]
