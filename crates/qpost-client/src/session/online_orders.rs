@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::watch;
 
 use super::Session;
-use super::revocations::{SAMPLE_SIZE, count_confirming_senders};
+use super::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, download_revocations};
 use super::sync::read_replaceable_record;
 use super::view::View;
 use crate::client::Context;
@@ -69,6 +69,30 @@ pub async fn store_online_orders(session: &Session, mut page: Vec<Signed<Order>>
     if let Err(error) = session.context.run_blocking(store_orders).await {
         tracing::warn!("cannot store {ORDERS_FILE}: {error}");
     }
+}
+
+/// Returns whether the directory has revocations whose orders were never stored, as after an upgrade from 0.2.0 or a restore.
+pub fn are_orders_missing(context: &Context) -> Result<bool> {
+    let orders: Option<Vec<Signed<Order>>> = read_replaceable_record(&context.get_download_environment(), ORDERS_FILE)?;
+    Ok(orders.is_none() && !context.open_directory()?.get_revoked().is_empty())
+}
+
+/// Downloads the first `order_count` orders of the ledger again, and returns whether all those of online keys are stored.
+pub async fn download_missing_orders(
+    session: &Session,
+    view: &View,
+    is_restarted: bool,
+    order_count: u32,
+) -> Result<bool> {
+    let admissions = session.context.run_blocking(|context| context.open_directory()?.read_admissions()).await?;
+    let mut revocations = Revocations { is_restarted, ..Revocations::default() };
+    if !download_revocations(session, view, &admissions, &mut revocations, order_count as usize).await {
+        return Ok(false);
+    }
+    // An empty list also records the download.
+    let create_file =
+        |context: &Context| write_record_file(&context.get_download_environment(), ORDERS_FILE, &read_orders(context)?);
+    session.context.run_blocking(create_file).await.map(|()| true)
 }
 
 /// Returns `Some` if the server at `endpoint` has applied or finally refused each of `orders`.

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::acknowledgements::{find_clock_error, find_majority_offset, get_clock_quorum};
 use super::connection::Backoff;
+use super::online_orders::{are_orders_missing, download_missing_orders};
 use super::query::{MAX_CANDIDATES, ServerQuery};
 use super::restarted_directory::RestartedDirectory;
 use super::revocations::{
@@ -119,6 +120,7 @@ async fn follow_statuses(
     if let Some(view) = view {
         synchronizer.publish_view(view);
     }
+    let mut has_missing_orders = session.context.run_blocking(are_orders_missing).await?;
     let mut agreed_status: Option<PublicStatus> = None;
     let (mut statement, mut adoption_time) = (None, Instant::now());
     loop {
@@ -144,6 +146,10 @@ async fn follow_statuses(
                 && !has_recent_check(session, &view, RENEWED_CHECK_ROUNDS)
             {
                 synchronizer.check_revocations(&view, status, checked_count).await?;
+            }
+            if has_missing_orders {
+                let is_restarted = synchronizer.verifier.get_next_position().generation > 0;
+                has_missing_orders = !download_missing_orders(session, &view, is_restarted, checked_count).await?;
             }
         }
         session.report_problem(ProblemSource::PublicFiles, None);

@@ -101,3 +101,18 @@ fn concealed_revocation_holds_mail_within_two_rounds() {
     network.run_rounds(4.0);
     assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
 }
+
+/// Release 0.2.0 stored only the revoked identifiers.
+#[test]
+fn orders_of_known_online_revocations_are_downloaded_if_their_file_is_missing() {
+    let mut network = Network::new(2);
+    revoke_online(&network, |_| Some(0));
+    network.run_rounds(3.0);
+    let (host, name) = (network.clients[1].host, "online-revocations.bin");
+    let read_orders = |network: &Network| network.simulation.get_environment(host).disk.read_file(name).unwrap();
+    let expected_orders = read_orders(&network).unwrap();
+    network.simulation.get_environment(host).disk.remove_file(name).unwrap();
+    network.simulation.restart_host(host);
+    network.run_rounds(3.0);
+    assert!(read_orders(&network) == Some(expected_orders), "the orders are not stored");
+}

@@ -363,9 +363,11 @@ impl Servers {
                     None => Response::Refused(Refusal::Unavailable),
                 }
             }
-            Request::GetRevocations { .. } if self.online_revoked.contains_key(&server) => {
+            Request::GetRevocations { start_index } if self.online_revoked.contains_key(&server) => {
                 match &self.online_revoked[&server] {
-                    Some(revoked) => Response::Revocations(revoked.iter().map(sign_online_revocation).collect()),
+                    Some(revoked) => Response::Revocations(
+                        revoked.iter().skip(start_index as usize).map(sign_online_revocation).collect(),
+                    ),
                     None => Response::Refused(Refusal::OverQuota),
                 }
             }
