@@ -24,4 +24,11 @@ such as "1 to 600 cells expired unread" (`possibly_expired_cell_count`).
 `cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_expire` checks both bounds before, during and after.
 
 `cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire` demands the exact number at once, and is expected to fail.
-The client has only the mailbox's power sums, and its decoder locates no more cells than there are sums. That is no proof of impossibility. The servers would need a secret count per mailbox and commit, which was not built.
+
+**No client can have that number.** A mailbox has 512 elements of 31 bits, and thus under 2^15,872 values. Take an absence of 16,000 commits, and
+one position in each. They have over 2^15,992 subsets of 8,000, so two of those give the same mailbox. At the first commit in which the two differ,
+their numbers of cells up to that commit differ. A client that returns when exactly those commits have expired has the same reply in both cases,
+and only its search of the retained rows separates them.
+
+The same count applies to any other format: an exact answer needs about a bit per mailbox and commit of an absence, and absences have no bound.
+The range is thus all that a mailbox of a fixed size can guarantee.

@@ -81,6 +81,16 @@ mod tests {
         }
     }
 
+    /// docs/device.md tells the user of a restored client to stay online for these rounds.
+    #[test]
+    fn each_contact_has_a_slot_within_80_rounds_or_8_per_contact_from_any_round() {
+        for (contact_count, online_rounds) in [(1, 80), (32, 80), (33, 8 * 33), (65, 8 * 65)] {
+            for owners in list_owners(1, contact_count, 2000).windows(online_rounds) {
+                assert_eq!(std::collections::BTreeSet::from_iter(owners.iter().flatten()).len(), contact_count);
+            }
+        }
+    }
+
     #[test]
     fn slots_depend_on_the_seed_and_not_on_the_next_31_contacts() {
         let list_slots = |seed_byte, contact_count| {

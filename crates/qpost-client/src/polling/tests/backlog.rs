@@ -222,3 +222,14 @@ fn client_that_joins_after_a_reset_of_the_mailboxes_ends_its_search_within_a_day
     model.run_rounds(DAY_ROUNDS);
     assert_eq!(model.backlog.get_health(), MailboxHealth::Ok, "the new client still searches");
 }
+
+/// Its readings do not tell it from a client that joins after the reset.
+#[test]
+fn client_without_a_reply_before_a_reset_of_the_mailboxes_finds_its_earlier_mail() {
+    let mut model = Model::new(1, 1, 1);
+    model.publish_rounds(10, 3, 0);
+    model.reset_mailboxes();
+    model.publish_rounds(100, 0, 0);
+    model.run_rounds(DAY_ROUNDS);
+    assert!(model.unread.is_empty(), "the cells from before the reset are not read");
+}
