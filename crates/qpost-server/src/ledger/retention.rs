@@ -29,11 +29,14 @@ impl LedgerState {
         rounds.fold(self.get_committed_round(), Round::max).min(self.round)
     }
 
+    fn get_max_gap_rounds(&self) -> u64 {
+        (MAX_COMMIT_GAP_MILLIS / self.get_parameters().round_millis).max(MIN_COMMIT_GAP_ROUNDS)
+    }
+
     /// Returns the retention round of `round`, if no commit precedes it but those on the ledger.
     pub(super) fn get_retention_round(&self, round: Round) -> Round {
         let Some(activation) = self.find_activation() else { return round };
-        let max_gap_rounds = (MAX_COMMIT_GAP_MILLIS / self.get_parameters().round_millis).max(MIN_COMMIT_GAP_ROUNDS);
-        let last_counted_round = activation.expiry_round.saturating_add(max_gap_rounds);
+        let last_counted_round = activation.expiry_round.saturating_add(self.get_max_gap_rounds());
         round.min(last_counted_round).saturating_sub(activation.skipped_round_count)
     }
 
@@ -45,6 +48,14 @@ impl LedgerState {
         (self.row_checkpoints.iter().take_while(is_expired).chain(&self.extension.budget_expiries))
             .map(|&(_, row_count)| row_count)
             .fold(self.rows.start, u64::max)
+    }
+
+    /// Returns the oldest row that a server must keep if it has not followed the ledger for `elapsed_rounds`.
+    pub fn find_first_required_row(&self, elapsed_rounds: u64) -> u64 {
+        let round = self.round.saturating_add(elapsed_rounds);
+        // The next block is the activation, which limits the time since the latest commit too.
+        let last_counted_round = self.derive_expiry_round().saturating_add(self.get_max_gap_rounds());
+        self.find_first_pollable_row(if self.is_activated() { round } else { round.min(last_counted_round) })
     }
 
     fn count_pollable_rows(&self) -> u64 {

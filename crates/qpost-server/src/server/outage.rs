@@ -32,10 +32,7 @@ impl Outage {
     async fn remove_expired_rows(&self, environment: &Environment) {
         let state = &self.view.state;
         let elapsed_rounds = self.start_time.elapsed().div_duration_f64(state.get_parameters().get_round_duration());
-        let (disk, first_row) = (
-            environment.disk.clone(),
-            state.find_first_pollable_row(state.round.saturating_add(elapsed_rounds as u64)),
-        );
+        let (disk, first_row) = (environment.disk.clone(), state.find_first_required_row(elapsed_rounds as u64));
         if let Err(error) = environment.run_blocking(move || Dropbox::remove_expired_segments(&*disk, first_row)).await
         {
             tracing::warn!(%error, "cannot delete expired rows");
