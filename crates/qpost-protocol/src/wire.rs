@@ -290,8 +290,10 @@ pub enum Refusal {
     /// The join or order would raise t above what the holders of stored mail support. The initiator should retry.
     #[error("this would raise the privacy threshold, which has to wait until more servers hold the stored mail")]
     ThresholdDelayed,
-    /// The replacement of a working member would leave under 80% of the members usable. The initiator should retry.
-    #[error("the slot's earlier server still counts as working, and too many other servers are down to replace it yet")]
+    /// The replacement of a working member would leave too few usable members or holders of all rows. The initiator should retry.
+    #[error(
+        "the slot's earlier server still counts as working, and too many other servers are down or being repaired to replace it yet"
+    )]
     ReplacementDelayed,
     /// The order raises `client_capacity` above what a round of the current members can carry.
     #[error("the client capacity exceeds what the current servers can carry")]

@@ -71,10 +71,15 @@ impl OpenEpoch {
         !self.released.contains(server) && !state.revoked_servers.contains(server)
     }
 
+    /// Returns whether the awaited servers that satisfy `predicate` suffice to reconstruct a submission.
+    pub(super) fn has_awaited_quorum(&self, state: &LedgerState, predicate: impl Fn(ServerId) -> bool) -> bool {
+        self.epoch.assign_committees().count_most_members(|id| self.is_awaited(state, id) && predicate(id))
+            >= self.epoch.get_committee_sizes().reconstruct_count
+    }
+
     fn is_closable(&self, state: &LedgerState) -> bool {
-        let most_awaited_count = self.epoch.assign_committees().count_most_members(|id| self.is_awaited(state, id));
         let unrevoked_holders = self.epoch.holders.iter().filter(|holder| !state.revoked_servers.contains(holder.id));
-        most_awaited_count < self.epoch.get_committee_sizes().reconstruct_count
+        !self.has_awaited_quorum(state, |_| true)
             || unrevoked_holders.count() < self.epoch.get_input_quorum()
             || self.seal_count >= state.get_parameters().retention_rounds.max(MIN_ABSENCE_SEALS)
     }

@@ -74,7 +74,17 @@ impl LedgerState {
     pub(super) fn has_row_holders(&self, threshold: usize) -> bool {
         let code = Code::from_lanes(self.codes.polled_lanes);
         let reply_quorum = code.get_reply_quorum(threshold, code.get_fetch_lanes());
-        self.has_complete_members(reply_quorum.max(code.get_lanes() + 2 * threshold))
+        self.has_complete_members(reply_quorum.max(self.get_repair_quorum(threshold)))
+    }
+
+    fn get_repair_quorum(&self, threshold: usize) -> usize {
+        self.codes.polled_lanes + 2 * threshold
+    }
+
+    /// Returns whether repair tolerates the loss of one more member's rows, or no present member needs repair.
+    pub(super) fn has_spare_row_holder(&self) -> bool {
+        let min_count = (self.get_repair_quorum(self.threshold) + 1).min(self.get_present_members().len());
+        !self.is_activated() || self.has_complete_members(min_count)
     }
 
     /// Returns whether `min_count` present members hold all settled rows.
@@ -130,6 +140,29 @@ impl LedgerState {
         threshold <= epoch.threshold
             || self.find_intact_holders(epoch).len() < epoch.get_input_quorum().min(self.get_input_quorum(epoch))
             || (quorum <= max_quorum && !(self.get_input_quorum(epoch)..quorum).contains(&present_count))
+    }
+
+    /// Returns the members that the departed `server` may replace, because an epoch that rules out `threshold` stays open
+    /// until departed key holders such as `server` release it. The stored mail needs none of these members.
+    pub(super) fn list_spare_members(&self, server: ServerId, threshold: usize) -> ServerSet {
+        let present = self.get_present_members();
+        let is_limiting = |epoch: &Epoch| !self.has_input_holders(epoch, &present, threshold);
+        let is_awaited = self.earlier_epochs.iter().any(|open| {
+            open.epoch.find_holder_index(server).is_some()
+                && open.is_awaited(self, server)
+                && is_limiting(&open.epoch)
+                && open.has_awaited_quorum(self, |id| !self.members.contains_key(&id))
+        });
+        let is_allowed = self.is_activated()
+            && is_awaited
+            && !self.is_stalled(self.round)
+            && self.has_spare_row_holder()
+            && self.count_spare_commit_holders(&present, self.threshold) > Some(self.get_commit_margin());
+        if !is_allowed {
+            return ServerSet::default();
+        }
+        let holders = self.iter_open_epochs().filter(|epoch| is_limiting(epoch)).flat_map(|epoch| &epoch.holders);
+        present.difference(&holders.map(|holder| holder.id).collect())
     }
 
     /// Returns whether all rows, mailboxes and pending submissions stay recoverable if t becomes `threshold`.

@@ -97,9 +97,9 @@ impl LedgerState {
                 .find_removable_members(self.threshold)
                 .iter()
                 .next()
-                .or_else(|| self.find_unrepaired_member(server));
+                .or_else(|| self.find_spare_member(server));
         }
-        self.find_replaced_member().or_else(|| self.find_unrepaired_member(server))
+        self.find_replaced_member().or_else(|| self.find_spare_member(server))
     }
 
     fn is_returning_holder(&self, server: &ServerAdmission) -> bool {
@@ -108,15 +108,20 @@ impl LedgerState {
             && self.departed_servers.get(&server.get_id()).is_some_and(has_same_key)
     }
 
-    /// Returns a member that has never held all rows, if `server` has, and its join would otherwise wait for more such
-    /// members. They may need its shares. At most 5% of the members, and at least one, change that way per commit.
-    fn find_unrepaired_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+    /// Returns an active member that `server` replaces because its join would otherwise wait for `server` itself: for the
+    /// repair of members that may need its shares, or for its release of an epoch. Those that have never held all rows
+    /// leave first. At most 5% of the members, and at least one, change that way per commit.
+    fn find_spare_member(&self, server: &ServerAdmission) -> Option<ServerId> {
         let (members, threshold) = (self.get_member_set(), get_threshold(self.members.len() + 1));
         let joined_count = members.difference(&self.committed.as_ref()?.participants).len();
-        let is_needed =
-            threshold > self.threshold && self.is_returning_holder(server) && !self.has_row_holders(threshold);
+        if threshold <= self.threshold || joined_count > members.len() / 20 {
+            return None;
+        }
         let unrepaired = members.difference(&self.activation.repaired_servers);
-        unrepaired.iter().last().filter(|_| is_needed && joined_count <= members.len() / 20)
+        let is_repair_needed = self.is_returning_holder(server) && !self.has_row_holders(threshold);
+        unrepaired.iter().last().filter(|_| is_repair_needed).or_else(|| {
+            self.list_spare_members(server.get_id(), threshold).iter().max_by_key(|&id| unrepaired.contains(id))
+        })
     }
 
     /// Returns the most members that one operator runs.

@@ -64,7 +64,8 @@ impl LedgerState {
     }
 
     /// Checks the limits on putting `server` in its slot. Replacing a working member discards its shares, so that
-    /// waits while it would leave under 80% of the members usable. A slot changes at most once per round.
+    /// waits while it would leave under 80% of the members usable, or too few with all rows. A slot changes at most once
+    /// per round.
     pub(super) fn check_slot_assignment(
         &self,
         server: &ServerAdmission,
@@ -76,7 +77,9 @@ impl LedgerState {
             member.is_active() && !member.is_current_key_lost && !unresponsive.contains(member.admission.get_id())
         };
         let remaining_count = self.members.values().filter(is_usable).count().saturating_sub(1);
-        let is_tolerable = !is_usable(&member) || 5 * remaining_count >= 4 * self.members.len();
+        let has_same_key = self.find_member(server).is_some();
+        let is_tolerable = !is_usable(&member)
+            || (5 * remaining_count >= 4 * self.members.len() && (has_same_key || self.has_spare_row_holder()));
         let is_new = *member.admission != *server && Some(announcement_round) > member.announcement_round;
         require_condition(is_new, Refusal::Rejected)?;
         require_condition(is_tolerable, Refusal::ReplacementDelayed)

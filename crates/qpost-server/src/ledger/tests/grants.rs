@@ -91,6 +91,18 @@ fn working_member_is_not_replaced_while_a_fifth_are_inactive() {
 }
 
 #[test]
+fn working_member_is_not_replaced_while_repair_needs_its_rows() {
+    let mut state = create_genesis_state(10);
+    assign_slot(&mut state, 10, 10, 1).unwrap();
+    state.run_rounds(3, &create_set(0..11));
+    let first_holder = 11 - (state.codes.polled_lanes + 2 * state.threshold) as u16;
+    state.report_rows(first_holder..11);
+    assert_eq!(assign_slot(&mut state, 10, 201, 2), Err(Refusal::ReplacementDelayed.into()));
+    state.report_rows(0..1);
+    assign_slot(&mut state, 10, 201, 2).unwrap();
+}
+
+#[test]
 fn pooled_transaction_of_a_replaced_server_is_dropped() {
     let (mut state, mut proposals) = (create_genesis_state(10), Proposals::default());
     assign_slot(&mut state, 10, 10, 1).unwrap();

@@ -237,7 +237,6 @@ fn order_that_lowers_the_threshold_to_9_ends_the_stall_of_28_of_40_members() {
 
 /// Servers 3 and 4 have left, so they cannot release epoch 0, and only they could keep it reshareable under t = 2.
 #[test]
-#[should_panic(expected = "a key holder of the open epoch cannot return")]
 fn departed_key_holder_returns_although_its_open_epoch_limits_the_threshold() {
     let mut state = create_genesis_state(5);
     (5..9).for_each(|id| state.try_join(id).unwrap());
@@ -248,5 +247,7 @@ fn departed_key_holder_returns_although_its_open_epoch_limits_the_threshold() {
     let mut closed = state.clone();
     closed.earlier_epochs.clear();
     assert_eq!((closed.try_join(3), closed.threshold), (Ok(()), 2));
+    assert_eq!(state.try_join(11), DELAYED);
     assert_eq!(state.try_join(3), Ok(()), "a key holder of the open epoch cannot return");
+    assert_eq!((state.get_member_set(), state.threshold), (create_set(0..4).union(&create_set(5..10)), 1));
 }
