@@ -46,10 +46,20 @@ pub struct SurveyRequest {
     pub network: NetworkId,
     /// The permit.
     pub permit: Signed<SurveyPermit>,
-    /// The confirmed servers.
+    /// The confirmed servers and the survivors of earlier restarts, unless they are revoked.
     pub bootstrap: Vec<Endpoint>,
+    /// The revoked ones. The survey asks them only if they are members, and they count toward no majority.
+    pub revoked: Vec<Endpoint>,
     /// The latest privacy threshold that the organizer knows. This many servers may agree on a false report.
     pub threshold: usize,
+}
+
+impl SurveyRequest {
+    /// A revoked server may have moved, so only its key identifies it.
+    fn is_revoked(&self, endpoint: &Endpoint) -> bool {
+        self.revoked.iter().any(|revoked| revoked.transport_key == endpoint.transport_key)
+            && !self.bootstrap.contains(endpoint)
+    }
 }
 
 impl Token for SurveyRequest {
@@ -58,7 +68,7 @@ impl Token for SurveyRequest {
 
     fn decode_released(record: &[u8]) -> Result<Self, qpost_protocol::codec::DecodeError> {
         let (network, permit, bootstrap): (_, _, Vec<_>) = decode_record(RELEASED_VERSION, record)?;
-        Ok(Self { network, permit, threshold: get_threshold(bootstrap.len()), bootstrap })
+        Ok(Self { network, permit, threshold: get_threshold(bootstrap.len()), bootstrap, revoked: Vec::new() })
     }
 }
 
@@ -110,13 +120,15 @@ async fn request_reports(
     results.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
 }
 
-/// Returns the state that more than half of `reports`, and more than `threshold` of them, name.
+/// Returns the state that more than half of the unrevoked servers in `reports`, and more than `threshold`, name.
 fn find_agreed_summary(
+    request: &SurveyRequest,
     reports: &BTreeMap<ExchangeKey, (Endpoint, ServerReport)>,
     threshold: usize,
 ) -> Option<LedgerSummary> {
     let mut counts = BTreeMap::new();
-    for (_, report) in reports.values() {
+    let reports = Vec::from_iter(reports.values().filter(|(endpoint, _)| !request.is_revoked(endpoint)));
+    for (_, report) in &reports {
         counts.entry(hash_value("ledger summary", &report.ledger)).or_insert((0, &report.ledger)).0 += 1;
     }
     counts
@@ -135,7 +147,8 @@ async fn find_latest_summary(
 ) -> Result<LedgerSummary, AdminError> {
     let get_height = |summary: &LedgerSummary| summary.id.height;
     let threshold = request.threshold.max(known_summary.as_ref().map_or(0, |summary| summary.threshold));
-    let mut latest = known_summary.into_iter().chain(find_agreed_summary(reports, threshold)).max_by_key(get_height);
+    let mut latest =
+        known_summary.into_iter().chain(find_agreed_summary(request, reports, threshold)).max_by_key(get_height);
     let mut claims =
         Vec::from_iter(reports.values().map(|(endpoint, report)| (get_height(&report.ledger), endpoint.clone())));
     claims.retain(|&(height, _)| Some(height) > latest.as_ref().map(get_height));
@@ -154,9 +167,9 @@ async fn find_latest_summary(
         latest = latest.into_iter().chain(proven).max_by_key(get_height);
     }
     // A ledger without any certificate has no proof. Its reports can at least invent no member.
-    let has_known_members =
-        |summary: &LedgerSummary| summary.members.iter().all(|(_, endpoint)| request.bootstrap.contains(endpoint));
-    latest.or_else(|| find_agreed_summary(reports, 0).filter(has_known_members)).ok_or_else(|| {
+    let is_known = |endpoint: &Endpoint| request.bootstrap.contains(endpoint) || request.revoked.contains(endpoint);
+    let has_known_members = |summary: &LedgerSummary| summary.members.iter().all(|(_, endpoint)| is_known(endpoint));
+    latest.or_else(|| find_agreed_summary(request, reports, 0).filter(has_known_members)).ok_or_else(|| {
         AdminError::Unavailable(match reports.len() {
             0 => "no server answered the survey: check the connection, and that the request has not expired; if its \
                   servers have been replaced, run `qpost network import-members` and sign a new request"
@@ -176,7 +189,8 @@ pub async fn survey_network(environment: &Environment, request: &SurveyRequest) 
         asked.extend(endpoints.iter().map(get_key));
         reports.extend(request_reports(environment, request, endpoints).await);
         let ledger = find_latest_summary(environment, request, &reports, known_summary).await?;
-        let members = ledger.members.iter().map(|(_, endpoint)| endpoint).chain(&ledger.former_members);
+        let former_members = ledger.former_members.iter().filter(|endpoint| !request.is_revoked(endpoint));
+        let members = ledger.members.iter().map(|(_, endpoint)| endpoint).chain(former_members);
         endpoints = members.filter(|endpoint| !asked.contains(&get_key(endpoint))).cloned().collect();
         // Rounds can commit while a pass waits for a silent server, so those that have answered are asked again.
         let is_outdated = |(_, member): &(_, Endpoint)| {
@@ -457,14 +471,18 @@ mod tests {
         let (Survey { network, ledger, .. }, environment) = (create_survey(0, 0), create_memory_environment());
         let key = SigningKey::from_seed(&decode(&[1; 32]).unwrap());
         let permit = key.sign_value(network, SurveyPermit { expiry_unix_millis: u64::MAX });
-        let request = SurveyRequest { network, permit, bootstrap: Vec::new(), threshold: 2 };
+        let request = SurveyRequest { network, permit, bootstrap: Vec::new(), revoked: Vec::new(), threshold: 2 };
         // The endpoint has no address, so no proof arrives.
         let endpoint = ledger.members[0].1.clone();
         let report = ServerReport { ledger, holdings: Holdings::default(), returning_admission: None };
         for report_count in 1..=3 {
             let reports = (0..report_count).map(|index| (ExchangeKey([index; 32]), (endpoint.clone(), report.clone())));
-            let result = find_latest_summary(&environment, &request, &reports.collect(), None).await;
+            let reports = reports.collect();
+            let result = find_latest_summary(&environment, &request, &reports, None).await;
             assert_eq!(result.is_ok(), report_count == 3, "report_count is {report_count}");
+            let request = SurveyRequest { revoked: vec![endpoint.clone()], ..request.clone() };
+            let result = find_latest_summary(&environment, &request, &reports, None).await;
+            assert!(result.is_err(), "{report_count} revoked servers are a majority");
         }
         let request = SurveyRequest { bootstrap: vec![endpoint.clone()], ..request };
         let reports = [(endpoint.transport_key, (endpoint, report))].into();

@@ -212,15 +212,7 @@ impl Organizer {
     pub fn reissue_client(&mut self, id: ClientId, lifetime: Duration) -> Result<Invitation<ClientId>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
         let seed = self.seed.clone();
-        let first_id = self.update_registry(|registry| {
-            registry.get_client_mut(id)?;
-            let mailboxes = registry.find_mailboxes(id);
-            let first_id = ClientId(mailboxes.start as u32);
-            let replaced = find_replaced_invitation(&seed, first_id, registry.get_client_mut(first_id)?, expiry);
-            registry.replaced_invitations.extend(replaced);
-            registry.clients[mailboxes.clone()].iter_mut().try_for_each(|client| renew_invitee(client, expiry))?;
-            Ok(first_id)
-        })?;
+        let first_id = self.update_registry(|registry| renew_client(registry, &seed, id, expiry))?;
         Ok(self.sign_client_invitations(&[first_id]).remove(0))
     }
 
@@ -445,6 +437,17 @@ where
     let key = SigningKey::from_seed(&derive_invitation_seed(seed, id, invitee)).get_verifying_key();
     (invitee.expiry_unix_millis != new_expiry_unix_millis)
         .then(|| (key, (invitee.name.clone(), invitee.expiry_unix_millis)))
+}
+
+/// Replaces the invitation of the client with the mailbox `id`, and returns its first mailbox.
+fn renew_client(registry: &mut Registry, seed: &Secret, id: ClientId, expiry: u64) -> Result<ClientId, AdminError> {
+    registry.get_client_mut(id)?;
+    let mailboxes = registry.find_mailboxes(id);
+    let first_id = ClientId(mailboxes.start as u32);
+    let replaced = find_replaced_invitation(seed, first_id, registry.get_client_mut(first_id)?, expiry);
+    registry.replaced_invitations.extend(replaced);
+    registry.clients[mailboxes.clone()].iter_mut().try_for_each(|client| renew_invitee(client, expiry))?;
+    Ok(first_id)
 }
 
 fn renew_invitee(invitee: &mut Invitee, expiry_unix_millis: u64) -> Result<(), AdminError> {

@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::Organizer;
+use super::name::compute_name_key;
 use super::registry::{Invitee, iter_with_ids};
 use crate::error::AdminError;
 
@@ -73,7 +74,10 @@ impl Organizer {
         let names = self.registry.resolve_operators(operators.iter().map(|(name, _)| name))?;
         let unix_millis = self.environment.clock.get_unix_millis();
         self.update_registry(|registry| {
+            registry.max_slot_counts = registry.list_max_slot_counts();
             for (name, &(_, slot_count)) in names.iter().zip(operators) {
+                let max_count = registry.max_slot_counts.entry(compute_name_key(name)).or_default();
+                *max_count = usize::from(slot_count).max(*max_count);
                 let slots = registry.servers.iter().filter(|server| server.is_slot && server.name == *name);
                 let active: Vec<&Invitee> = slots.clone().filter(|slot| slot.is_active()).collect();
                 let unused_expiry = slots.map(|slot| slot.expiry_unix_millis.saturating_add(1)).fold(unix_millis, u64::max);

@@ -103,7 +103,7 @@ pub struct Registry {
     /// The Unix time until which a restart may have extended invitations, or 0.
     pub extended_expiry_unix_millis: u64,
     /// The survivors of the signed restarts, including those that were revoked since.
-    pub survivor_endpoints: Vec<Endpoint>,
+    pub survivor_endpoints: Vec<(ServerId, Endpoint)>,
     /// The highest generation of the signed restarts, or 0.
     pub restart_generation: u64,
     /// The number of members in the latest imported file, or 0. Its epoch may still have key holders that have left.
@@ -112,6 +112,8 @@ pub struct Registry {
     pub admitted_servers: ServerSet,
     /// The name keys whose tokens an import has signed, but may not have written. The next import repeats those.
     pub unwritten_names: BTreeSet<(SheetKind, String)>,
+    /// The most slots that each operator has had at once, by name key.
+    pub max_slot_counts: BTreeMap<String, usize>,
 }
 
 impl Registry {
@@ -140,6 +142,20 @@ impl Registry {
     /// Returns the servers of `operator` that are not revoked, or else the latest one.
     pub fn find_servers(&self, operator: &str) -> Result<Vec<ServerId>, AdminError> {
         find_by_name(&self.servers, operator, "operator")
+    }
+
+    /// Returns the most slots that each operator has had at once, by name key. If this directory has not recorded that,
+    /// all slots of its largest grant count, including the revoked ones.
+    pub(super) fn list_max_slot_counts(&self) -> BTreeMap<String, usize> {
+        let (mut max_counts, mut grant_counts) = (self.max_slot_counts.clone(), BTreeMap::new());
+        for slot in self.servers.iter().filter(|server| server.is_slot) {
+            let key = compute_name_key(&slot.name);
+            let grant_count = grant_counts.entry((key.clone(), slot.expiry_unix_millis)).or_insert(0);
+            *grant_count += usize::from(slot.is_active() || !self.max_slot_counts.contains_key(&key));
+            let max_count = max_counts.entry(key).or_default();
+            *max_count = (*grant_count).max(*max_count);
+        }
+        max_counts
     }
 
     /// Returns the indices of all mailboxes of the client that has the valid `id`.

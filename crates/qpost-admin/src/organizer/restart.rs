@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use qpost_protocol::ServerSet;
 use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::chain::{RootExpiry, SignerSet};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, derive_capacity_limit};
 use qpost_protocol::restart::{LedgerSummary, Restart, RestartExtension, SurveyPermit};
-use qpost_protocol::{ServerId, ServerSet};
 
 use super::name::compute_name_key;
+use super::registry::iter_with_ids;
 use super::{Organizer, Revocation};
 use crate::error::AdminError;
 use crate::order::{Confirmers, OrderFile};
@@ -33,14 +34,22 @@ impl Organizer {
         let (network, expiry_unix_millis) = (self.get_network(), self.compute_expiry(PERMIT_LIFETIME));
         let permit = self.signing_key.sign_value(network, SurveyPermit { expiry_unix_millis });
         let (_, threshold) = self.read_confirmed_size()?;
-        Ok(SurveyRequest { network, permit, bootstrap: self.list_survey_endpoints(), threshold })
+        let [bootstrap, revoked] = [false, true].map(|is_revoked| self.list_survey_endpoints(is_revoked));
+        Ok(SurveyRequest { network, permit, bootstrap, revoked, threshold })
     }
 
-    /// A restart that has no certificate yet can be surveyed only if this lists all of its survivors.
-    fn list_survey_endpoints(&self) -> Vec<Endpoint> {
-        let mut endpoints = self.registry.list_known_endpoints();
-        endpoints.retain(|endpoint| !self.registry.survivor_endpoints.contains(endpoint));
-        [endpoints, self.registry.survivor_endpoints.clone()].concat()
+    /// A restart that has no certificate yet can be surveyed only if the request lists all of its survivors.
+    fn list_survey_endpoints(&self, is_revoked: bool) -> Vec<Endpoint> {
+        let (revoked, survivors) = (self.list_revoked_servers(), &self.registry.survivor_endpoints);
+        let confirmed = iter_with_ids(&self.registry.servers)
+            .filter_map(|(id, server)| Some((id, server.endpoint.clone()?)))
+            .filter(|server| !survivors.contains(server));
+        let servers = confirmed.chain(survivors.iter().cloned());
+        servers.filter(|&(id, _)| revoked.contains(id) == is_revoked).map(|(_, endpoint)| endpoint).collect()
+    }
+
+    fn list_revoked_servers(&self) -> ServerSet {
+        iter_with_ids(&self.registry.servers).filter(|(_, server)| server.is_revoked()).map(|(id, _)| id).collect()
     }
 
     /// Returns the orders of online keys in `survey` whose targets the registry has not revoked, with the registrations of
@@ -167,9 +176,7 @@ impl Organizer {
             ));
         }
         let online_orders = self.list_online_orders(survey)?;
-        let servers = self.registry.servers.iter().zip(0..=u16::MAX);
-        let revoked: ServerSet =
-            servers.filter(|(server, _)| server.is_revoked()).map(|(_, id)| ServerId(id)).collect();
+        let revoked = self.list_revoked_servers();
         let later_threshold = self.find_later_epoch(&survey.ledger).map(|epoch| epoch.threshold);
         let min_threshold = options.min_threshold.or(later_threshold);
         let mut plan = survey.plan_restart(&revoked, &RestartOptions { min_threshold, ..*options })?;
@@ -222,17 +229,15 @@ impl Organizer {
                 (start_unix_millis..extended_expiry, server_count, client_count)
             }),
         };
-        let endpoints: Vec<_> = survivors
-            .map(|(_, endpoint)| endpoint)
-            .chain(returning.map(|server| &server.keys.value.endpoint))
-            .cloned()
-            .collect();
+        let returning = returning.map(|server| (server.get_id(), server.keys.value.endpoint.clone()));
+        let survivors = Vec::from_iter(survivors.cloned().chain(returning));
+        let endpoints = survivors.iter().map(|(_, endpoint)| endpoint.clone()).collect();
         let known_endpoints = self.registry.survivor_endpoints.clone();
         self.update_registry(|registry| {
             registry.restart_generation = registry.restart_generation.max(generation);
             registry
                 .survivor_endpoints
-                .extend(endpoints.iter().filter(|endpoint| !known_endpoints.contains(endpoint)).cloned());
+                .extend(survivors.into_iter().filter(|survivor| !known_endpoints.contains(survivor)));
             Ok(())
         })?;
         let confirmers = Confirmers::Survivors { endpoints, threshold: plan.threshold };

@@ -9,7 +9,7 @@ use qpost_protocol::ClientId;
 use super::name::{NameIndex, compute_name_key, normalize_name};
 use super::registry::iter_with_ids;
 use super::sheet::{Row, Sheet};
-use super::{Invitee, Organizer, SheetKind};
+use super::{Invitee, Organizer, SheetKind, renew_client};
 use crate::error::AdminError;
 use crate::token::encode_token;
 
@@ -152,10 +152,18 @@ impl Organizer {
         active_clients.for_each(|(id, client)| _ = first_ids.entry(compute_name_key(&client.name)).or_insert(id));
         let repeated_ids = Vec::from_iter(repeated_rows.iter().map(|(name, _)| first_ids[&compute_name_key(name)]));
         let names = clients.iter().map(|(name, _)| name).chain(repeated_rows.iter().map(|(name, _)| name));
-        let mut invitations = self.sign_unwritten_tokens(SheetKind::Clients, names, |organizer| {
-            organizer.issue_client_invitations(&clients, lifetime)
+        // The earlier output may have been complete, so an invitation stays while half of `lifetime` remains.
+        let (seed, expiry, min_expiry) =
+            (self.seed.clone(), self.compute_expiry(lifetime), self.compute_expiry(lifetime / 2));
+        let mut expiring_ids = repeated_ids.clone();
+        expiring_ids.retain(|id| self.registry.clients[id.0 as usize].expiry_unix_millis < min_expiry);
+        let new_ids = self.sign_unwritten_tokens(SheetKind::Clients, names, |organizer| {
+            organizer.update_registry(|registry| {
+                expiring_ids.iter().try_for_each(|&id| renew_client(registry, &seed, id, expiry).map(drop))?;
+                registry.add_clients(&clients, expiry)
+            })
         })?;
-        invitations.extend(self.sign_client_invitations(&repeated_ids));
+        let invitations = self.sign_client_invitations(&[new_ids, repeated_ids].concat());
         rows.extend(repeated_rows.iter().map(|&(_, row)| row));
         let output = sheet.format_rows("invitation", rows.into_iter().zip(invitations.iter().map(encode_token)));
         Ok(RosterImport {
@@ -171,6 +179,7 @@ impl Organizer {
         let (rows, known) =
             (list_named_rows(sheet, &self.registry.servers)?, ActiveInvitees::new(&self.registry.servers));
         let (revoked_names, count_index) = (known.list_revoked_names(&rows), sheet.find_column("servers")?);
+        let max_counts = self.registry.list_max_slot_counts();
         let (mut operators, mut new_rows) = (Vec::new(), Vec::new());
         for (name, row) in rows {
             let cell = sheet.get_cell(row, count_index)?;
@@ -183,12 +192,8 @@ impl Organizer {
             let needs_slots = |servers: &[&Invitee]| {
                 let known_count = servers.iter().filter(|server| server.is_slot).count();
                 let is_unwritten = self.is_token_unwritten(SheetKind::Operators, &name);
-                // An outdated sheet must not replace a revoked slot.
-                let has_same_grant = |old: &&Invitee| {
-                    servers.iter().any(|new| (&new.name, new.expiry_unix_millis) == (&old.name, old.expiry_unix_millis))
-                };
-                let revoked_slots = self.registry.servers.iter().filter(|server| server.is_slot && server.is_revoked());
-                let granted_count = known_count + revoked_slots.filter(has_same_grant).count();
+                // An outdated sheet must not replace a revoked slot, of the current grant or of an earlier one.
+                let granted_count = known_count.max(max_counts.get(&compute_name_key(&name)).copied().unwrap_or(0));
                 !servers.is_empty()
                     && (granted_count < slot_count.into() || (is_unwritten && known_count == usize::from(slot_count)))
             };

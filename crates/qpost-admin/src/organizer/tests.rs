@@ -418,4 +418,36 @@ fn outdated_sheet_does_not_replace_a_revoked_slot() {
     organizer.revoke_server(ServerId(11)).unwrap();
     assert_eq!(organizer.import_operators(&sheet).unwrap().new_count, 0);
     assert_eq!(organizer.invite_operators(&[("f".into(), 2)]).unwrap()[0].list_server_ids(), [10, 12].map(ServerId));
+    let sheet = Sheet::parse_text("file", "operator,servers\ng,2", "operator").unwrap();
+    organizer.invite_operators(&[("g".into(), 1)]).unwrap();
+    organizer.revoke_server(ServerId(13)).unwrap();
+    organizer.invite_operators(&[("g".into(), 1)]).unwrap();
+    assert_eq!(organizer.import_operators(&sheet).unwrap().new_count, 1, "a replaced slot counts twice");
+}
+
+#[test]
+fn outdated_sheet_does_not_replace_a_slot_of_a_revoked_grant() {
+    let mut organizer = create_founded_organizer();
+    let parse_sheet =
+        |count: u16| Sheet::parse_text("file", &format!("operator,servers\nf,{count}"), "operator").unwrap();
+    for (revoked_ids, expected_count) in [(10..11, 1), (11..13, 0)] {
+        organizer.import_operators(&parse_sheet(1)).unwrap();
+        revoked_ids.for_each(|id| _ = organizer.revoke_server(ServerId(id)).unwrap());
+        organizer.invite_operators(&[("f".into(), 1)]).unwrap();
+        assert_eq!(organizer.import_operators(&parse_sheet(2)).unwrap().new_count, expected_count);
+    }
+}
+
+#[test]
+fn repeated_import_renews_only_the_invitations_that_expire_soon() {
+    let (mut organizer, sheet) = (create_founded_organizer(), Sheet::parse_text("file", "name\nAna", "name").unwrap());
+    let mut import_grant = |lifetime| {
+        organizer = Organizer::open(&organizer.environment).unwrap();
+        let output = organizer.import_clients(&sheet, lifetime).unwrap().output;
+        crate::decode_token::<Invitation<ClientId>>(&output).unwrap().grant.value
+    };
+    let [expired, renewed, repeated] = [Duration::ZERO, 100 * LIFETIME, 101 * LIFETIME].map(&mut import_grant);
+    assert!(renewed.expiry_unix_millis > expired.expiry_unix_millis, "the import repeats an expired invitation");
+    assert_eq!(repeated, renewed);
+    assert!(organizer.registry.replaced_invitations.keys().eq([&expired.invitation_key]));
 }

@@ -1168,3 +1168,66 @@ fn four_returning_members_and_three_servers_of_a_failed_restart_are_restarted() 
     let result = sign_restart(&mut cluster, Some(1)).map(|(_, plan)| plan);
     assert!(result.is_ok(), "seven running servers cannot restart: {result:?}");
 }
+
+/// The genesis precedes the activation, so a released order for that state leaves no record of the discarded rows.
+#[test]
+fn returning_servers_replace_the_rows_that_a_restart_before_the_activation_discarded() {
+    let mut cluster = Cluster::start_network(46, 10, ParameterChanges::default());
+    cluster.run_rounds(20);
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.crash_servers(0..10);
+    for server in 0..5 {
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
+        let mut names = disk.list_files("").unwrap();
+        names.retain(|name| ![qpost_server::IDENTITY_FILE, "genesis.bin"].contains(&name.as_str()));
+        names.iter().for_each(|name| disk.remove_file(name).unwrap());
+        cluster.restart_server(server);
+    }
+    cluster.run_rounds(3);
+    submit_released_restart(&mut cluster);
+    cluster.start_client(0);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(10);
+    assert!(cluster.clients[0].1.lock().delivered_count > 0);
+    cluster.stop_client(0);
+    (5..9).for_each(|server| cluster.restart_server(server));
+    (5..9).for_each(|server| cluster.wait_until_serving(server, 20));
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
+    assert!(cluster.servers.iter().all(|server| server.log.lock().wrong_reply_count == 0));
+}
+
+#[test]
+fn departed_survivors_return_although_their_open_epoch_limits_the_threshold() {
+    let mut cluster = Cluster::start_network(47, 14, ParameterChanges::default());
+    cluster.crash_servers(5..14);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(10);
+    (5..9).for_each(|server| cluster.restart_server(server));
+    cluster.wait_for_status(0, 10, |status| status.member_count == 9);
+    cluster.crash_servers(3..5);
+    cluster.wait_for_status(0, 10, |status| status.member_count == 7);
+    (9..14).for_each(|server| cluster.restart_server(server));
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(20);
+    assert_eq!(cluster.get_status(0).member_count, 9, "no open epoch limits the threshold");
+    (3..5).for_each(|server| cluster.restart_server(server));
+    cluster.wait_for_status(0, 20, |status| (status.member_count, status.threshold) == (14, 2));
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
+}
+
+#[test]
+fn survey_takes_no_state_from_revoked_survivors() {
+    let mut cluster = Cluster::start_network(48, 10, ParameterChanges::default());
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    sign_restart(&mut cluster, Some(1)).unwrap();
+    (7..10).for_each(|id| _ = cluster.network.organizer.revoke_server(ServerId(id)).unwrap());
+    cluster.crash_servers(4..7);
+    let error = sign_restart(&mut cluster, Some(1)).map(drop).unwrap_err().to_string();
+    assert!(error.contains("no server answered the survey"), "{error}");
+}
