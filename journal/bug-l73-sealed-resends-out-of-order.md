@@ -3,7 +3,8 @@
 **Found by** a model that tested the fix of [L43](bug-l43-restart-and-resends.md) on processes. Before that fix, these messages were lost.
 
 **How it showed.** A sender with 4 mailboxes resent deleted messages. In 4 of 5 pairs, some were reported as missing and then shown late. A
-later message could also stay `delivered` until its timeout.
+later message could also stay `delivered` until its timeout. Another model showed the same order with one mailbox, after a deletion during a resend.
+That sender was told that it was safe to go offline.
 
 | cause | fix | test |
 |---|---|---|
@@ -15,6 +16,7 @@ later message could also stay `delivered` until its timeout.
 
 All six tests failed before the fix. The first one demanded two cells in one round, and now reverses whatever four mailboxes submit.
 Four tests of floor updates relied on the update preceding the resend. Their senders now have no sealed text.
+The second model's script passes on processes. The first model's was not run again.
 
 **Rejected.** The resends could lower the floor. A later, delivered message would then wait for any deleted one between them that is not
 being resent, until a further cell raised the floor again.

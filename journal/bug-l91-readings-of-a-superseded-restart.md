@@ -1,6 +1,6 @@
 # L91: a client kept the readings of a superseded restart
 
-**Found by** a model that read the code, and confirmed by another with simulated servers.
+**Found by** a model that read the code, and shown by another on processes.
 
 **How it showed.** A recipient followed a restart that rolled its message back and reset the mailboxes. A second restart with a later base
 superseded it, and kept the message. The recipient did not read it, and a sender that has seen only the second restart has no cause to resend.
@@ -10,7 +10,7 @@ later reading as outdated. Without a reset, it took the rows that both restarts 
 
 **Fix.** The client stores the list of restarts. If a new list omits the latest ones, it forgets all rows and readings from the first of those on.
 
-**Test.** `message_that_only_a_superseded_restart_has_rolled_back_is_read` failed before.
+**Test.** `message_that_only_a_superseded_restart_has_rolled_back_is_read` failed before. The second model's script, with 16 servers, now passes.
 
 **Cost.** The client polls the cells between the two bases again, and drops those that it has read. Cells in rows that only the superseded restart
 voided or discarded stay counted as expired, and wait for their sender's timeout.
