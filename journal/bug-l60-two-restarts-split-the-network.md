@@ -23,5 +23,9 @@ reported a loss only for rows beyond the restart's. It now also does if the list
 
 **Cost.** The earlier part loses what it has delivered, and the senders resend it. The stage skips to the generation.
 
-**Still open.** An old copy of the directory lacks the record (`two_restarted_halves_merge_although_an_old_directory_signs_the_second_order`). A restart with a vote cannot skip heights. If the second order has a later base than the
-first, its height is raised only when it is signed again. The last two were not run.
+**A later base.** A second order with a later base than the first had a higher generation already, so it skipped none, and its heights were those of the
+first. A model that tested the programs found that the monitor and revocations then ignored it. Every order without a vote that follows another now skips a
+generation. `restart_with_a_later_base_supersedes_an_earlier_one` failed before.
+
+**Still open.** An old copy of the directory lacks the record (`two_restarted_halves_merge_although_an_old_directory_signs_the_second_order`). A restart with a vote
+cannot skip heights, which was not run.

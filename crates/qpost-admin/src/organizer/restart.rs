@@ -26,6 +26,8 @@ const REJOIN_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 const RESTART_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A bound on the mean number of blocks per round that lost servers may have decided after the surveyed state.
 const MAX_BLOCKS_PER_ROUND: u64 = 4;
+/// The most revocations in a restart with a vote, whose order must fit a block of 1 MiB. Each has under 256 bytes.
+const MAX_VOTED_REVOCATIONS: usize = 2048;
 
 impl Organizer {
     /// Signs the permit to survey the servers for one week.
@@ -186,10 +188,11 @@ impl Organizer {
             self.check_surviving_operators(&plan.survivors, plan.threshold)?;
         }
         let (mut signers, signer_ids) = survey.build_signers(&plan)?;
-        // The servers of an earlier order may return, and they join only a higher generation.
-        if !plan.has_consensus_quorum {
+        // The servers of an earlier order may return, and they join only a higher generation at a greater height. Only an
+        // order that skips a generation takes its height from its serial.
+        if !plan.has_consensus_quorum && self.registry.restart_generation > 0 {
             signers.position.generation =
-                signers.position.generation.max(self.registry.restart_generation.saturating_add(1));
+                signers.position.generation.max(self.registry.restart_generation).saturating_add(1);
         }
         let generation = signers.position.generation;
         let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
@@ -209,16 +212,21 @@ impl Organizer {
         };
         let survivors = survey.ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id));
         let returning = survey.returning_servers.iter().filter(|server| plan.survivors.contains(server.get_id()));
-        // A quorum of the members has every decided block, and so every revocation.
-        let revocations = [
-            self.list_key_registrations(),
-            self.registry.list_unconfirmed_revocations(),
-            self.registry.list_revocations(Revocation::Confirmed),
-        ];
-        let revocations = revocations.into_iter().flatten().map(|order| self.signing_key.sign_value(network, order));
-        let extension = RestartExtension {
+        let sign_order = |order| self.signing_key.sign_value(network, order);
+        let mut unconfirmed = self.registry.list_unconfirmed_revocations();
+        let revocations = if plan.has_consensus_quorum {
+            // A quorum of the members has every decided block, but the stalled ledger may have refused a revocation.
+            unconfirmed
+                .sort_by_key(|order| !matches!(order, Order::RevokeServerGrant(_) | Order::RevokeOperatorKey(_)));
+            unconfirmed.into_iter().take(MAX_VOTED_REVOCATIONS).map(sign_order).collect()
+        } else {
+            let orders =
+                [self.list_key_registrations(), unconfirmed, self.registry.list_revocations(Revocation::Confirmed)];
             // The orders of an online key precede the revocation of that key.
-            revocations: online_orders.into_iter().chain(revocations).filter(|_| !plan.has_consensus_quorum).collect(),
+            online_orders.into_iter().chain(orders.into_iter().flatten().map(sign_order)).collect()
+        };
+        let extension = RestartExtension {
+            revocations,
             returning_servers: returning.clone().cloned().collect(),
             voided_rows: plan.voided_rows.clone(),
             root_expiry: Some(root_expiry),

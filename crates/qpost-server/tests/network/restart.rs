@@ -1231,3 +1231,41 @@ fn survey_takes_no_state_from_revoked_survivors() {
     let error = sign_restart(&mut cluster, Some(1)).map(drop).unwrap_err().to_string();
     assert!(error.contains("no server answered the survey"), "{error}");
 }
+
+#[test]
+fn restart_with_a_vote_applies_a_revocation_that_the_ledger_has_refused() {
+    let mut cluster = Cluster::start_network(49, 10, ParameterChanges { min_threshold: Some(3), ..Default::default() });
+    cluster.crash_servers(0..1);
+    cluster.run_rounds(3);
+    let revocation = cluster.network.organizer.revoke_server(ServerId(1)).unwrap();
+    cluster.submit_order(revocation).unwrap_err();
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
+    assert!(plan.has_consensus_quorum);
+    cluster.submit_order(order).unwrap();
+    cluster.send_text(0, 1);
+    cluster.run_rounds(10);
+    assert_eq!(cluster.get_status(9).member_count, 8, "the revoked server has joined again");
+    cluster.assert_all_read(10);
+}
+
+#[test]
+fn restart_with_a_later_base_supersedes_an_earlier_one() {
+    let mut cluster = Cluster::start_network(50, 16, ParameterChanges::default());
+    cluster.crash_servers(0..5);
+    cluster.run_rounds(3);
+    for (stopped, survivors, round_count) in [(5..16, 0..5, 40), (0..5, 5..12, 0)] {
+        cluster.crash_servers(stopped);
+        survivors.for_each(|server| cluster.restart_server(server));
+        cluster.run_rounds(3);
+        let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(5);
+        let members = crate::organizer::query_members(&mut cluster);
+        cluster.network.organizer.import_membership(members).unwrap();
+        cluster.run_rounds(round_count);
+    }
+    (0..5).for_each(|server| cluster.restart_server(server));
+    (0..12).for_each(|server| cluster.wait_for_status(server, 20, |status| status.member_count == 12));
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
+}
