@@ -232,7 +232,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "counts toward an overload")]
     fn replayed_record_counts_as_no_redundant_copy() {
         let credentials =
             Credentials { network: VerifyingKey([1; 32]), secret: ExchangeSecret(Secret::from_bytes([2; 32])) };

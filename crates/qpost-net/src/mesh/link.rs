@@ -152,6 +152,7 @@ async fn monitor_progress(
             continue;
         }
         recovery.remove_old_records(timeout / CHECKS_PER_TIMEOUT * (CHECKS_BEFORE_PULL + 1));
+        recovery.received.lock().expire_pulls();
         let (sent, received) = get_progress();
         checks_without_read = if received == previously_received { checks_without_read + 1 } else { 0 };
         checks_without_write = if sent == previously_sent { checks_without_write + 1 } else { 0 };

@@ -28,7 +28,7 @@ pub(super) struct OverloadDetector {
 
 impl OverloadDetector {
     /// Records a pulled record of `source`. A sample needs over a third of `peer_count` peers within `idle_timeout`, so
-    /// Byzantine sources cannot feign an overload. A relay that replays the records of others can.
+    /// Byzantine sources cannot feign an overload. A relay that delays the answers to as many pulls can.
     pub(super) fn record_copy(&mut self, source: ServerId, is_new: bool, peer_count: usize, idle_timeout: Duration) {
         if self.sample_start.is_none_or(|start| start.elapsed() > idle_timeout) {
             *self = Self { sample_start: Some(Instant::now()), overload: self.overload.take(), ..Self::default() };

@@ -112,11 +112,14 @@ impl Recovery {
         self.encrypt_bytes(FIRST_PULL_NONCE + pull_count, &codec::encode(&pull)).ok()
     }
 
-    /// Returns whether the record `ciphertext` has yet to arrive, or `None` unless it is an authentic record.
+    /// Returns whether the record `ciphertext` has yet to arrive. Returns `None` unless it is an authentic record, and
+    /// for a redundant copy that no recent pull has requested, since a relay can replay any record that it has carried.
     pub(crate) fn is_new_record(&self, ciphertext: &Ciphertext) -> Option<bool> {
         let is_authentic = ciphertext.nonce < FIRST_PULL_NONCE
             && decrypt_record(&self.cipher, ciphertext.nonce, &ciphertext.bytes).is_some();
-        is_authentic.then(|| ciphertext.nonce >= self.received.lock().get_count())
+        let received = self.received.lock();
+        let is_new = ciphertext.nonce >= received.get_count();
+        (is_authentic && (is_new || received.is_recently_pulled(ciphertext.nonce))).then_some(is_new)
     }
 
     /// Handles a pull or a record from `relay`, and returns the records to send back, of at most `max_bytes` together.

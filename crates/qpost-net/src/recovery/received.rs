@@ -6,6 +6,8 @@ use super::Pull;
 
 /// A record is dropped if it is this far ahead of the connection's reader.
 const MAX_UNREAD_RECORDS: u64 = 64;
+/// The checks of a connection's progress for which a pull is recent: 4 idle timeouts. Its answer passes four queues.
+const RECENT_PULL_CHECKS: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct ReceivedRecords {
@@ -18,6 +20,8 @@ pub(crate) struct ReceivedRecords {
     pull_count: u64,
     /// The value of `socket_count` in the latest pull.
     reported_socket_count: u64,
+    /// The first record that a pull requested in each recent interval between checks, the latest first.
+    pulled_indices: [Option<u64>; RECENT_PULL_CHECKS],
     /// Whether a detour has delivered a record since the socket last did.
     pub(super) has_detour: bool,
     /// Whether a detour has repeated a record since the latest pull.
@@ -61,6 +65,17 @@ impl ReceivedRecords {
         is_new && self.socket_count > self.reported_socket_count
     }
 
+    /// Returns whether a recent pull has requested record `index`.
+    pub(super) fn is_recently_pulled(&self, index: u64) -> bool {
+        self.pulled_indices.iter().flatten().any(|&first_index| first_index <= index)
+    }
+
+    /// Starts the next interval between checks, and forgets the pulls of the oldest.
+    pub(crate) fn expire_pulls(&mut self) {
+        self.pulled_indices.rotate_right(1);
+        self.pulled_indices[0] = None;
+    }
+
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
         let plaintext = self.unread.remove(&self.read_count)?;
         self.read_count += 1;
@@ -70,7 +85,24 @@ impl ReceivedRecords {
     /// Returns a new pull and its number.
     pub(super) fn create_pull(&mut self) -> (u64, Pull) {
         self.has_redundant_detour = false;
+        self.pulled_indices[0] = self.pulled_indices[0].or(Some(self.get_count()));
         (self.pull_count, self.reported_socket_count) = (self.pull_count + 1, self.socket_count);
         (self.pull_count, Pull { received_count: self.get_count(), socket_count: self.socket_count })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pull_covers_only_later_records_and_expires() {
+        let mut records = ReceivedRecords::new(5);
+        records.create_pull();
+        for _ in 0..RECENT_PULL_CHECKS {
+            assert_eq!([4, 5, 6].map(|index| records.is_recently_pulled(index)), [false, true, true]);
+            records.expire_pulls();
+        }
+        assert!(!records.is_recently_pulled(5));
     }
 }
