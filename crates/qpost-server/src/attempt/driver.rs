@@ -67,10 +67,7 @@ pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: 
             first.stage == earliest.stage && (is_same_generation || earliest.round <= context.get_round() + 1);
         earliest = if is_same_stage { earliest.max(first) } else { first };
         let wait_for_start = async {
-            let pause_end = *driver.pause_end.lock();
-            if let Some(pause_end) = pause_end {
-                tokio::time::sleep_until(pause_end).await;
-            }
+            driver.wait_for_pause_end().await;
             pipeline.wait_for_start(earliest).await
         };
         let id = tokio::select! {

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use qpost_mpc::{MpcError, Step};
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 /// The rounds for which a server calls itself lagging after it paused, or was late for most layers of an attempt. It is then
 /// given less work, so it cannot tell earlier whether it has recovered.
@@ -70,6 +71,8 @@ pub struct AttemptHistory {
     failure_rounds: Mutex<Range<Round>>,
     /// The latest round for which this server sent its shares of the poll replies in time, or had none to send.
     pub answered_poll_round: Mutex<Option<Round>>,
+    /// The latest consecutive rounds whose polls this server answered promptly.
+    pub(super) prompt_poll_rounds: watch::Sender<Range<Round>>,
     /// The latest round in which a correction changed a share of each server.
     correction_rounds: Mutex<BTreeMap<ServerId, Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no

@@ -73,8 +73,7 @@ pub struct AttemptDriver {
     failure_count: Mutex<u32>,
     /// How often failures under overload have doubled the timeouts.
     doubling_count: Mutex<u32>,
-    /// The time before which this server starts no attempt by itself.
-    pause_end: Mutex<Option<Instant>>,
+    pause: Mutex<Option<overload::Pause>>,
 }
 
 impl AttemptDriver {
@@ -93,7 +92,7 @@ impl AttemptDriver {
             history,
             failure_count: Mutex::default(),
             doubling_count: Mutex::default(),
-            pause_end: Mutex::default(),
+            pause: Mutex::default(),
         }
     }
 

@@ -2,10 +2,12 @@
 //!
 //! An expired timeout adds dealers, votes and a retry to the same queues. Longer timeouts let the work finish late instead.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use qpost_protocol::Round;
-use qpost_protocol::schedule::Timeouts;
+use qpost_protocol::schedule::{LATEST_POLL_START_TIME, Timeouts};
+use tokio::time::{Instant, sleep_until};
 
 use super::AttemptDriver;
 use crate::transport::Topic;
@@ -14,8 +16,45 @@ use crate::transport::Topic;
 const MAX_DOUBLING_COUNT: u32 = 2;
 /// Polls starve if the latest answered ones precede the current round by more. A lower value delays commits needlessly.
 const MAX_POLL_LAG_ROUNDS: Round = 6;
+/// Polls are *prompt* if they are answered before this fraction of the next round.
+const PROMPT_POLL_TIME: f64 = LATEST_POLL_START_TIME + 0.25;
+/// The consecutive rounds of prompt polls that end a pause. The second shows that the replies of the first have left the queues.
+const PROMPT_POLL_ROUNDS: Round = 2;
+
+/// A period in which this server starts no attempt of a pipeline by itself.
+#[derive(Clone, Copy)]
+pub(super) struct Pause {
+    pub end: Instant,
+    /// The round whose polls were due at its start.
+    pub first_poll_round: Round,
+    /// Whether the announced links caused it. Unlike an overload, they slow the next session too.
+    pub has_slow_links: bool,
+}
 
 impl AttemptDriver {
+    /// Waits until the pause has expired, or prompt polls show that its overload has ended.
+    pub(super) async fn wait_for_pause_end(&self) {
+        let Some(pause) = *self.pause.lock() else { return };
+        let mut prompt_rounds = self.history.prompt_poll_rounds.subscribe();
+        let has_recovered =
+            |rounds: &Range<Round>| rounds.end >= rounds.start.max(pause.first_poll_round) + PROMPT_POLL_ROUNDS;
+        tokio::select! {
+            biased;
+            () = sleep_until(pause.end) => {}
+            _ = prompt_rounds.wait_for(has_recovered), if !pause.has_slow_links => {}
+        }
+    }
+
+    /// Records that this server has answered polls of `round`, if that is prompt.
+    pub fn record_prompt_polls(&self, round: Round) {
+        if !self.context.has_round_time_passed(round + 1, PROMPT_POLL_TIME) {
+            self.history.prompt_poll_rounds.send_modify(|rounds| {
+                let is_consecutive = (rounds.start..=rounds.end).contains(&round);
+                *rounds = if is_consecutive { rounds.start } else { round }..round + 1;
+            });
+        }
+    }
+
     /// Returns the timeouts of an attempt that starts now.
     pub(super) fn select_timeouts(&self) -> Timeouts {
         let timeouts = self.context.timeouts;

@@ -12,6 +12,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::channel::AttemptChannel;
+use super::overload::Pause;
 use super::{Attempt, Manifest};
 
 /// After a session of this many rounds, its pipeline pauses for half as long. The next one would otherwise fill the links at once, and
@@ -93,14 +94,16 @@ impl Drop for AttemptSession<'_> {
         let duration = attempt.get_transfer_time().min(trace.iter().map(|wait| wait.duration).sum());
         let running_duration: Duration =
             trace.iter().map(|wait| wait.duration.saturating_sub(wait.paused_duration)).sum();
+        let has_slow_links = duration > LONG_SESSION_ROUNDS * round_duration;
         let long_duration = [
-            (duration > LONG_SESSION_ROUNDS * round_duration).then_some(duration),
+            has_slow_links.then_some(duration),
             (running_duration > LONG_OVERLOADED_SESSION_ROUNDS * round_duration && attempt.driver.is_starving_polls())
                 .then_some(running_duration),
         ];
         if let Some(duration) = long_duration.into_iter().flatten().next() {
-            *attempt.driver.pause_end.lock() =
-                Some(Instant::now() + (duration / 2).max(MIN_PAUSE_ROUNDS * round_duration));
+            let end = Instant::now() + (duration / 2).max(MIN_PAUSE_ROUNDS * round_duration);
+            let first_poll_round = attempt.context.get_round().saturating_sub(1);
+            *attempt.driver.pause.lock() = Some(Pause { end, first_poll_round, has_slow_links });
         }
         let layer_count = trace.iter().filter(|wait| wait.step == Step::DegreeCheck).count();
         let late_count = trace.iter().filter(|wait| wait.late_servers.contains(attempt.context.id)).count();

@@ -152,7 +152,6 @@ fn measure_commit_interval_after_overload(bits_per_second: u64, overload_rounds:
 }
 
 #[test]
-#[should_panic(expected = "the pause outlasts the overload")]
 fn rounds_commit_without_a_pause_after_an_overload_has_ended() {
     // The pause begins only if the overload ends during a long shuffle.
     for (bits_per_second, overload_rounds) in (16..40).flat_map(|rounds| [(1_200_000, rounds), (800_000, rounds)]) {

@@ -35,8 +35,9 @@ fn get_tier(fetch: &PlannedFetch) -> u32 {
     ratio.checked_ilog(TIER_RATIO).map_or(0, |exponent| exponent + 1)
 }
 
-/// Records for the status that this server has answered the polls of `round`, unless their clients no longer wait.
+/// Records that this server has answered the polls of `round`, unless their clients no longer wait.
 pub fn record_answered_round(polls: &Polls, round: Round) {
+    polls.driver.record_prompt_polls(round);
     if polls.context.get_round() <= round + REPLY_ROUNDS {
         let mut answered_round = polls.driver.history.answered_poll_round.lock();
         *answered_round = answered_round.max(Some(round));
