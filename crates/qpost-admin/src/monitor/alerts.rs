@@ -165,6 +165,11 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
         let condition = format!("{abort_count} of the last {} rounds aborted", recent_rounds.len());
         alerts.push((Severity::Warning, condition, action));
     }
+    if totals.lacks_complete_servers && !totals.lacks_row_holders {
+        let condition = "too few servers hold all dropbox rows, so older mail may be unreadable";
+        let action = "keep the servers running until they have repaired their rows, and replace none meanwhile";
+        alerts.push((Severity::Warning, condition.into(), action));
+    }
     let action = "raise --storage-budget-bytes with `qpost network set-parameters`";
     match totals.required_budget_percent {
         _ if totals.is_storage_full() => {

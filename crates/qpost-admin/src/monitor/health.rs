@@ -40,6 +40,8 @@ pub struct NetworkTotals {
     pub idle_poll_round_count: u64,
     /// Whether too few servers hold the recent rows to answer a poll.
     pub lacks_row_holders: bool,
+    /// Whether too few servers hold all rows to answer a poll of the whole dropbox.
+    pub lacks_complete_servers: bool,
     /// Whether the servers refuse the latest epoch that clients can verify.
     pub is_certified_epoch_refused: bool,
 }
@@ -126,11 +128,15 @@ fn find_median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
 }
 
 fn compute_totals(reports: &[&HealthReport], threshold: usize) -> Option<NetworkTotals> {
-    let incomplete_count = reports.iter().filter(|report| report.lacks_recent_rows).count();
     let reply_quorum = find_median(reports.iter().map(|report| report.reply_quorum))?;
+    let lacks_quorum = |lacks_rows: fn(&HealthReport) -> bool| {
+        let incomplete_count = reports.iter().filter(|report| lacks_rows(report)).count();
+        incomplete_count > threshold && reports.len() - incomplete_count < reply_quorum
+    };
     Some(NetworkTotals {
         idle_poll_round_count: find_median(reports.iter().map(|report| report.idle_poll_round_count))?,
-        lacks_row_holders: incomplete_count > threshold && reports.len() - incomplete_count < reply_quorum,
+        lacks_row_holders: lacks_quorum(|report| report.lacks_recent_rows),
+        lacks_complete_servers: lacks_quorum(|report| report.missing_row_count > 0),
         is_certified_epoch_refused: find_median(reports.iter().map(|report| report.is_certified_epoch_refused))?,
         member_count: find_median(reports.iter().map(|report| report.member_count))?,
         live_count: find_median(reports.iter().map(|report| report.connected_count))?,

@@ -442,6 +442,17 @@ fn network_that_commits_but_serves_no_client_is_not_delivering_mail() {
 }
 
 #[test]
+fn older_rows_with_too_few_complete_servers_cause_a_warning() {
+    let (membership, complete) = (create_membership(), HealthReport { reply_quorum: 6, ..create_report() });
+    let incomplete = HealthReport { missing_row_count: 256, ..complete.clone() };
+    for (count, expected) in [(4, false), (5, true)] {
+        let reports = [vec![incomplete.clone(); count], vec![complete.clone(); 10 - count]].concat();
+        let alerts = summarize_reports(&membership, &reports).alerts;
+        assert_eq!(alerts.iter().any(|alert| alert.condition.contains("older mail")), expected, "{alerts:?}");
+    }
+}
+
+#[test]
 fn page_escapes_what_servers_send_and_loads_nothing() {
     let mut membership = create_membership();
     membership.holders[0].endpoint.address = "<img src=x>:1".into();
