@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use qpost_protocol::Round;
 use qpost_protocol::chain::{
     ChainElement, ChainError, ChainPosition, ChainVerifier, Checkpoint, EpochCertificate, EpochProof, EpochStatement,
 };
-use qpost_protocol::codec::{DecodeError, encode};
+use qpost_protocol::codec::{DecodeError, encode, hash_value};
 use qpost_protocol::keys::NetworkId;
+use qpost_protocol::{Digest, Round};
 use qpost_runtime::Disk;
 
 use super::LedgerState;
@@ -21,16 +21,29 @@ const ELEMENT_DIRECTORY: &str = "chain/";
 /// A page ends with the element that reaches this length, unless that is a root.
 const PAGE_BYTES: usize = 384 << 10;
 
+fn hash_element(element: &ChainElement) -> Digest {
+    hash_value("stored chain element", element)
+}
+
 struct Index {
     /// One per stored element.
     checkpoints: Vec<Checkpoint>,
+    /// The hash of each stored element. Unlike a checkpoint, it covers the signatures.
+    digests: Vec<Digest>,
+    /// The latest stored element that was unreadable, until its file is rewritten.
+    damaged_position: Option<ChainPosition>,
     /// At the last stored element.
     verifier: ChainVerifier,
 }
 
 impl Index {
     fn new(checkpoint: Option<Checkpoint>) -> Self {
-        Self { checkpoints: Vec::new(), verifier: ChainVerifier::new(checkpoint) }
+        Self {
+            checkpoints: Vec::new(),
+            digests: Vec::new(),
+            damaged_position: None,
+            verifier: ChainVerifier::new(checkpoint),
+        }
     }
 
     fn get_next_position(&self) -> ChainPosition {
@@ -51,7 +64,9 @@ impl Index {
     fn push_element(&mut self, element: &ChainElement) {
         if element.is_root() {
             self.checkpoints.clear();
+            self.digests.clear();
         }
+        self.digests.push(hash_element(element));
         self.checkpoints.push(element.compute_checkpoint());
         self.verifier.adopt_element(element);
     }
@@ -128,13 +143,46 @@ impl ChainStore {
         if element.is_root() {
             self.remove_elements(index)?;
         }
-        write_record(
-            &*self.disk,
-            &get_position_name(ELEMENT_DIRECTORY, element.get_signers().position),
-            ELEMENT_VERSION,
-            element,
-        )?;
+        self.write_element(element)?;
         index.push_element(element);
+        Ok(())
+    }
+
+    fn write_element(&self, element: &ChainElement) -> Result<(), ServerError> {
+        let name = get_position_name(ELEMENT_DIRECTORY, element.get_signers().position);
+        write_record(&*self.disk, &name, ELEMENT_VERSION, element)
+    }
+
+    /// Returns `None` if the element is unreadable, and marks it as damaged if it was stored.
+    fn read_element(&self, position: ChainPosition) -> Option<ChainElement> {
+        let name = get_position_name(ELEMENT_DIRECTORY, position);
+        let element = read_record(&*self.disk, &name, ELEMENT_VERSION).ok().flatten();
+        if element.is_none() {
+            let mut index = self.index.lock();
+            index.damaged_position = index.find_checkpoint(position).map(|_| position).or(index.damaged_position);
+        }
+        element
+    }
+
+    /// Returns the position of an element that needs [`Self::repair_elements`].
+    pub fn get_damaged_position(&self) -> Option<ChainPosition> {
+        self.index.lock().damaged_position
+    }
+
+    /// Rewrites each unreadable file whose element is among the unverified `elements`.
+    pub fn repair_elements(&self, elements: &[ChainElement]) -> Result<(), ServerError> {
+        for element in elements {
+            let (position, digest) = (element.get_signers().position, hash_element(element));
+            if self.get_damaged_position() != Some(position) && self.read_element(position).is_some() {
+                continue;
+            }
+            let mut index = self.index.lock();
+            if index.digests.contains(&digest) {
+                tracing::warn!(?position, "rewriting a damaged chain element");
+                self.write_element(element)?;
+                index.damaged_position.take_if(|damaged_position| *damaged_position == position);
+            }
+        }
         Ok(())
     }
 
@@ -206,8 +254,7 @@ impl ChainStore {
             }
             let element = match position == last {
                 true => (*chain.element).clone(),
-                false => read_record(&*self.disk, &get_position_name(ELEMENT_DIRECTORY, position), ELEMENT_VERSION)
-                    .ok()??,
+                false => self.read_element(position)?,
             };
             byte_count += encode(&element).len();
             elements.push(element);

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use qpost_consensus::DownloadPacer;
 use qpost_net::{FrameReceiver, FrameSender, NetError, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
-use qpost_protocol::chain::ChainError;
+use qpost_protocol::chain::{ChainError, ChainPosition, EpochProof};
 use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::Signed;
@@ -131,6 +131,14 @@ impl BootstrapPeer {
         }
     }
 
+    /// Downloads the unverified page of the chain that starts at `next_position`.
+    pub async fn fetch_page(&mut self, next_position: ChainPosition) -> Result<EpochProof, JoinError> {
+        match self.send_request(&Request::GetEpoch { next_position }).await? {
+            Response::Epoch { proof, .. } => Ok(*proof),
+            _ => Err(JoinError::UnexpectedResponse { expected: "Epoch" }),
+        }
+    }
+
     /// Downloads, verifies and stores the member's elements that `chain_store` lacks.
     pub async fn fetch_elements(
         &mut self,
@@ -139,9 +147,7 @@ impl BootstrapPeer {
     ) -> Result<(), JoinError> {
         loop {
             let (store, next_position) = (chain_store.clone(), chain_store.get_next_position());
-            let Response::Epoch { proof, .. } = self.send_request(&Request::GetEpoch { next_position }).await? else {
-                return Err(JoinError::UnexpectedResponse { expected: "Epoch" });
-            };
+            let proof = self.fetch_page(next_position).await?;
             let is_last_page = proof.epoch.is_some();
             let result = environment.run_blocking(move || store.import_page(&proof)).await;
             let result = result.map_err(|error| JoinError::Storage(Box::new(error)))?;

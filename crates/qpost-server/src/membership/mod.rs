@@ -286,11 +286,14 @@ impl MembershipTask<'_> {
     }
 }
 
-/// Downloads elements from connected servers whenever the ledger or a peer's snapshot is ahead of the stored ones.
+/// Downloads elements from connected servers whenever the ledger or a peer's snapshot is ahead of the stored ones,
+/// or one of those is damaged.
 pub async fn run_chain_downloads(membership: &Membership) -> Result<Infallible, ServerError> {
     loop {
         sleep(membership.context.timeouts.step / 8).await;
-        if !membership.chain_store.take_download_request() {
+        let is_download_needed = membership.chain_store.take_download_request();
+        let damaged_position = membership.chain_store.get_damaged_position().filter(|_| !is_download_needed);
+        if !is_download_needed && damaged_position.is_none() {
             continue;
         }
         let mut peers = sample_connected_peers(membership);
@@ -302,9 +305,15 @@ pub async fn run_chain_downloads(membership: &Membership) -> Result<Infallible, 
                 &membership.context.traffic,
             )
             .await?;
-            bootstrap_peer.fetch_elements(&membership.context.environment, &membership.chain_store).await
+            let (environment, chain_store) = (&membership.context.environment, membership.chain_store.clone());
+            let Some(position) = damaged_position else {
+                return bootstrap_peer.fetch_elements(environment, &chain_store).await;
+            };
+            let page = bootstrap_peer.fetch_page(position).await?;
+            let result = environment.run_blocking(move || chain_store.repair_elements(&page.elements)).await;
+            result.map_err(|error| JoinError::Storage(Box::new(error)))
         };
-        // The request recurs for as long as elements are missing.
+        // The request recurs for as long as elements are missing or damaged.
         _ = contact_servers(|| peers.pop(), contact).await;
     }
 }

@@ -163,3 +163,26 @@ fn chain_continues_if_two_servers_lose_their_disks_while_two_are_absent() {
     cluster.send_text(0, 1);
     cluster.assert_all_read(10);
 }
+
+#[test]
+fn running_server_repairs_chain_elements_that_a_request_finds_damaged() {
+    let mut cluster = start_short_epochs(2, 10);
+    cluster.stop_client(1);
+    for server in 0..3 {
+        cluster.crash_servers(server..server + 1);
+        cluster.run_rounds(4);
+    }
+    let names = cluster.list_files(9, "chain/");
+    assert_eq!(names.len(), 4);
+    // No server keeps both elements that precede the current one and that the client lacks.
+    for server in 3..10 {
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
+        match server % 2 {
+            0 => disk.replace_file(&names[1], b"damaged element").unwrap(),
+            _ => disk.remove_file(&names[2]).unwrap(),
+        }
+    }
+    cluster.start_client(1);
+    cluster.send_text(1, 0);
+    cluster.assert_all_read(10);
+}
