@@ -9,7 +9,7 @@ use std::sync::Arc;
 use qpost_runtime::{Disk, Environment, File};
 use redb::{ReadableDatabase, ReadableTable};
 
-use super::pages::{count_pages, is_authentic_page, locate_page, open_encrypted_database};
+use super::pages::{count_pages, create_damaged_page_error, is_authentic_page, locate_page, open_encrypted_database};
 use super::{DATABASE_FILE, KEY_FILE, RECORDS, has_file};
 use crate::error::{ClientError, Result};
 use crate::key_ring::KeyRing;
@@ -47,7 +47,7 @@ pub fn attach_database_mirror(
     environment: &Environment,
     primary: Arc<dyn File>,
     key: KeyRing,
-) -> io::Result<Arc<dyn File>> {
+) -> Result<Arc<dyn File>> {
     let disk = &*environment.disk;
     if !has_file(disk, DATABASE_MIRROR_FILE)? {
         return Ok(primary);
@@ -56,21 +56,24 @@ pub fn attach_database_mirror(
         MirroredFile { primary, mirror: disk.open_file(DATABASE_MIRROR_FILE)?, key, is_authentic: is_authentic_page };
     let read_copies = |index| [&file.primary, &file.mirror].map(|copy| file.read_authentic_page(&**copy, index));
     // Nonces are random, so equal pages come from the same write.
-    let has_equal_copies = |index| matches!(read_copies(index), [Some(page), Some(copy)] if page == copy);
+    let has_equal_copies = |index| matches!(read_copies(index), [Ok(page), Ok(copy)] if page == copy);
     // A crash between the writes of the two headers leaves all other pages equal.
-    let is_page_mirrored = |index| matches!(read_copies(index), [page, copy] if page.is_none() || page == copy);
+    let is_page_mirrored =
+        |index| matches!(read_copies(index).map(Result::ok), [page, copy] if page.is_none() || page == copy);
     let is_primary_complete = file.mirror.get_length()? <= file.primary.get_length()?;
     match read_copies(0) {
-        [Some(header), copy]
+        [Ok(header), copy]
             if is_primary_complete
-                && (copy.as_ref() == Some(&header) || (1..count_pages(&*file.primary)?).all(is_page_mirrored)) => {}
-        [None, Some(_)] if (1..count_pages(&*file.primary)?).any(has_equal_copies) => {}
-        [None, _] => return Ok(file.primary),
+                && (copy.as_ref().ok() == Some(&header) || (1..count_pages(&*file.primary)?).all(is_page_mirrored)) => {
+        }
+        [Err(_), Ok(_)] if (1..count_pages(&*file.primary)?).any(has_equal_copies) => {}
+        // The error may be transient, and `primary` alone would then get commits that the mirror lacks.
+        [Err(error), _] => return Err(ClientError::from_database(error)),
         // The mirror may be the only intact copy.
-        [Some(_), Some(_)] if file.verify_primary_database(environment).is_err() => {
+        [Ok(_), Ok(_)] if file.verify_primary_database(environment).is_err() => {
             return Ok(Arc::new(DamagedFile(file.primary)));
         }
-        [Some(_), _] => {
+        [Ok(_), _] => {
             if let Err(error) = file.rebuild_database_mirror() {
                 tracing::warn!("the store has no mirror until the next start: {error}");
                 // A user could copy an empty mirror over the store.
@@ -110,10 +113,11 @@ struct MirroredFile {
 }
 
 impl MirroredFile {
-    fn read_authentic_page(&self, copy: &dyn File, index: u64) -> Option<Vec<u8>> {
+    fn read_authentic_page(&self, copy: &dyn File, index: u64) -> io::Result<Vec<u8>> {
         let (offset, length) = locate_page(index);
         let mut page = vec![0; length];
-        (copy.read_at(offset, &mut page).is_ok() && is_authentic_page(&self.key, offset, &page)).then_some(page)
+        copy.read_at(offset, &mut page)?;
+        is_authentic_page(&self.key, offset, &page).then_some(page).ok_or_else(|| create_damaged_page_error(index))
     }
 
     /// Reads every record of the primary and tries a commit, without a write to the file.

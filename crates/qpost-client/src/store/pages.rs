@@ -83,6 +83,10 @@ pub fn is_authentic_page(key: &KeyRing, offset: u64, stored: &[u8]) -> bool {
     key.decrypt_bytes(&offset.div_ceil(STORED_PAGE_BYTES as u64).to_le_bytes(), stored).is_some()
 }
 
+pub fn create_damaged_page_error(index: u64) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("page {index} is damaged, or belongs to another identity"))
+}
+
 pub fn count_pages(file: &dyn File) -> io::Result<u64> {
     Ok(file.get_length()?.checked_sub(PAGE_BYTES as u64).map_or(0, |rest| 1 + rest / STORED_PAGE_BYTES as u64))
 }
@@ -126,10 +130,7 @@ impl EncryptedPages {
             Some(page) => page,
             None if (is_new || may_be_blank) && stored.iter().all(|&byte| byte == 0) => Zeroizing::default(),
             None if self.is_repairing.load(Ordering::Relaxed) => Zeroizing::default(),
-            None => {
-                let message = format!("page {index} is damaged, or belongs to another identity");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-            }
+            None => return Err(create_damaged_page_error(index)),
         };
         page.resize(PAGE_BYTES, 0);
         Ok(page)

@@ -436,3 +436,22 @@ fn intact_mirror_is_not_rebuilt_from_a_database_that_cannot_commit() {
         assert!(open_client(&disk).and_then(store_setting).is_ok(), "the remedy does not help, offset is {offset}");
     }
 }
+
+#[test]
+fn transient_read_error_of_both_headers_allows_no_write_that_the_mirror_lacks() {
+    let (alice, mirror_name) = (create_mirrored_party(), format!("{DATABASE_FILE}.mirror"));
+    let (disk, key) = (alice.disk.copy_contents(), alice.client.context.identity.storage_key.derive_keys("pages"));
+    let set_unreadable_offsets =
+        |offset| [DATABASE_FILE, &mirror_name].into_iter().for_each(|name| disk.set_unreadable_offset(name, offset));
+    set_unreadable_offsets(0);
+    let primary = disk.open_file(DATABASE_FILE).unwrap();
+    let result = mirror::attach_database_mirror(&create_environment(&disk, 7), primary, key.clone());
+    set_unreadable_offsets(usize::MAX);
+    match result {
+        // A writable opening rewrites the header.
+        Ok(file) => drop(DatabaseHandle::open(file, key, Entropy::from_seed(1)).unwrap()),
+        Err(error) => assert!([DATABASE_FILE, "unreadable"].iter().all(|part| error.to_string().contains(part))),
+    }
+    assert!(disk.read_file(&mirror_name).unwrap() == disk.read_file(DATABASE_FILE).unwrap(), "the mirror is outdated");
+    assert_eq!(Party::open(disk, 7).list_texts(), ["kept", "later"]);
+}
