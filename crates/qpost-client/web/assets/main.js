@@ -127,8 +127,13 @@ async function refreshPage() {
         : [];
     listVersion = version;
   }
-  const wasMarked = thread !== undefined && (await refreshThread(thread));
-  if (isOutdated || wasMarked) await refreshList();
+  let wasMarked = false;
+  try {
+    wasMarked = thread !== undefined && (await refreshThread(thread));
+  } finally {
+    // On a full disk, `markRead` fails in every refresh.
+    if (isOutdated || wasMarked) await refreshList();
+  }
 }
 
 /**
