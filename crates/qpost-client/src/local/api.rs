@@ -82,7 +82,7 @@ struct OutboxResponse {
 }
 
 pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
-    let guard = Guard::new(endpoint, &client.context.environment, &client.context.identity.storage_key);
+    let guard = Guard::new(endpoint, &client);
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/backup", get(create_backup))

@@ -11,7 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use qpost_protocol::keys::Secret;
-use qpost_runtime::{Clock, Entropy, Environment};
+use qpost_runtime::{Clock, Entropy};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::time::Instant;
@@ -20,6 +20,7 @@ use super::ApiEndpoint;
 use super::api::create_error_response;
 use super::http::AuthenticationFlag;
 use super::page_session::{PageSession, PageSessions, ResumeRequest};
+use crate::Client;
 
 const CODE_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_CODE_COUNT: usize = 16;
@@ -72,8 +73,8 @@ fn is_equal_secret(actual: &[u8], expected: &str) -> bool {
 }
 
 impl Guard {
-    pub fn new(endpoint: ApiEndpoint, environment: &Environment, storage_key: &crate::key_ring::KeyRing) -> Arc<Self> {
-        let sessions = PageSessions::new(storage_key, environment.clone());
+    pub fn new(endpoint: ApiEndpoint, client: &Client) -> Arc<Self> {
+        let (environment, sessions) = (&client.context.environment, PageSessions::new(client.context.clone()));
         Arc::new(Self {
             endpoint,
             entropy: environment.entropy.clone(),
@@ -156,15 +157,17 @@ pub async fn create_page_link(State(guard): State<Arc<Guard>>) -> Json<PageLink>
 /// Exchanges a login code for the token.
 pub async fn log_in(State(guard): State<Arc<Guard>>, Json(request): Json<LoginRequest>) -> Response {
     match guard.redeem_code(&request.code) {
-        true => Json(LoginResponse { token: guard.endpoint.token.clone(), session: guard.sessions.create_session() })
-            .into_response(),
+        true => {
+            let session = guard.sessions.create_session().await;
+            Json(LoginResponse { token: guard.endpoint.token.clone(), session }).into_response()
+        }
         false => create_error_response(StatusCode::UNAUTHORIZED, "the login code is used, expired or unknown"),
     }
 }
 
 /// Returns the token, encrypted under the key of a page's session.
 pub async fn resume_session(State(guard): State<Arc<Guard>>, Json(request): Json<ResumeRequest>) -> Response {
-    match guard.sessions.encrypt_token(&request, guard.endpoint.address.port(), &guard.endpoint.token) {
+    match guard.sessions.encrypt_token(&request, guard.endpoint.address.port(), &guard.endpoint.token).await {
         Some(response) => Json(response).into_response(),
         None => create_error_response(StatusCode::UNAUTHORIZED, "the session has expired; run `qpost web`"),
     }
@@ -177,8 +180,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_login_code_works_once_and_expires() {
         let endpoint = ApiEndpoint { address: ([127, 0, 0, 1], 0).into(), token: "token".to_owned() };
-        let environment = Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
-        let guard = Guard::new(endpoint, &environment, &Secret::from_bytes([0; 32]).into());
+        let environment = qpost_runtime::Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
+        crate::testing::create_client(&environment, 0);
+        let guard = Guard::new(endpoint, &Client::open(environment, Arc::new(())).unwrap());
         let [evicted, used, expired] = [(); 3].map(|()| guard.create_code());
         (2..MAX_CODE_COUNT).for_each(|_| drop(guard.create_code()));
         assert_eq!(

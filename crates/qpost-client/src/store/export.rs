@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::deletion::RESTORED_OUTBOX_END;
 use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
+use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES};
 use super::sealed_texts::{EPHEMERAL_KEYS, SEALED_TEXTS};
 use super::timeline::MessageReference;
@@ -31,6 +32,7 @@ const OMITTED_TABLES: &[u8] = &[
     SEALED_TEXTS.0,
     EPHEMERAL_KEYS.0,
     RATCHET_SNAPSHOTS.0,
+    PAGE_SESSIONS.0,
 ];
 
 #[derive(Serialize, Deserialize)]

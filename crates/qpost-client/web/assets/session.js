@@ -5,6 +5,8 @@ const TOKEN_KEY = "token";
 /** The session gives the token of a restarted daemon. Its key is never sent. */
 const SESSION_KEY = "session";
 const PROOF_BYTES = 32;
+/** The bytes that precede an X25519 private key in PKCS #8. */
+const PKCS8_PREFIX = [0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x6e, 0x04, 0x22, 0x04, 0x20];
 /** The daemon's HTTP library refuses a URL of 64 KiB without a JSON body. Only a search text can approach that. */
 const MAX_ROUTE_LENGTH = 60_000;
 
@@ -23,7 +25,7 @@ export class ApiError extends Error {
 /** The daemon is not listening, or the tab has no valid token. */
 export class ConnectionError extends Error {}
 
-/** The program on the port lacks the session's key: it is not the daemon, or the daemon's storage key has changed. */
+/** The program on the port lacks the session's key: it is not the daemon, or the daemon no longer has the session. */
 export class ProofError extends Error {}
 
 /**
@@ -77,13 +79,31 @@ export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
 export const hasSession = () => sessionStorage.getItem(SESSION_KEY) !== null;
 
+/**
+ * Returns the X25519 secret of both keys.
+ * @param {number[]} privateKey
+ * @param {number[]} publicKey
+ */
+async function deriveSharedSecret(privateKey, publicKey) {
+  try {
+    const encodedKey = new Uint8Array([...PKCS8_PREFIX, ...privateKey]);
+    const ownKey = await crypto.subtle.importKey("pkcs8", encodedKey, "X25519", false, ["deriveBits"]);
+    const peerKey = await crypto.subtle.importKey("raw", new Uint8Array(publicKey), "X25519", true, []);
+    return new Uint8Array(await crypto.subtle.deriveBits({ name: "X25519", public: peerKey }, ownKey, 256));
+  } catch {
+    throw new ProofError("privateKey or publicKey is invalid, or the browser lacks X25519");
+  }
+}
+
 /** Obtains the token from a daemon that proves that it knows the session's key, and listens on this port. */
 export async function resumeSession() {
-  const { id, key } = JSON.parse(sessionStorage.getItem(SESSION_KEY) ?? "{}");
+  const { id, key, private_key: privateKey } = JSON.parse(sessionStorage.getItem(SESSION_KEY) ?? "{}");
   const nonce = [...crypto.getRandomValues(new Uint8Array(16))];
-  /** @type {{nonce: number[], ciphertext: number[]}} */
+  /** @type {{nonce: number[], ciphertext: number[], public_key?: number[]}} */
   const response = await fetchJson("POST", "resume", { id, nonce });
-  const secret = await crypto.subtle.importKey("raw", new Uint8Array(key), "HKDF", false, ["deriveBits"]);
+  const sharedSecret = response.public_key ? await deriveSharedSecret(privateKey, response.public_key) : [];
+  const keyMaterial = new Uint8Array([...key, ...sharedSecret]);
+  const secret = await crypto.subtle.importKey("raw", keyMaterial, "HKDF", false, ["deriveBits"]);
   const [salt, info] = [new Uint8Array([...nonce, ...response.nonce]), new TextEncoder().encode(location.port || "80")];
   const algorithm = { name: "HKDF", hash: "SHA-256", salt, info };
   const pad = new Uint8Array(await crypto.subtle.deriveBits(algorithm, secret, 8 * response.ciphertext.length));

@@ -314,8 +314,33 @@ test("undo restores no text of another or a deleted conversation", async () => {
   assert.ok(!texts.some((text) => text.includes("S")), `undo restored another conversation's text: ${texts}`);
 });
 
-test("a page says that a passphrase change has ended its session", async () => {
+test("the list of conversations is current although marking messages as read fails", async () => {
+  const page = await openConversation("Ana");
+  await page.route(/read$/, (route) => route.fulfill({ status: 500, json: { error: "the disk is full" } }));
+  await network.runQpost("send --dir kiona", "Kiona", "Unread note");
+  await getButton(page, /^Kiona 1 unread/).click();
+  await page.waitForResponse(/read$/);
+  await network.runQpost("send --dir kiona", "Kiona", "Later note");
+  await getButton(page, /^Kiona 2 unread.*Later note/).waitFor();
+});
+
+test("a page reconnects after a passphrase change, whether or not its client was running", async () => {
   const page = await openConversation("Ben");
+  for (const isRunning of [true, false]) {
+    if (isRunning) await network.runQpost("client passphrase --dir kiona");
+    daemon.kill("SIGKILL");
+    await page.getByText("this page reconnects").waitFor();
+    if (!isRunning) await network.runQpost("client passphrase --dir kiona");
+    daemon = network.startProcess("client run --dir kiona");
+    await page.getByRole("heading", { name: "Ben" }).waitFor();
+  }
+});
+
+test("a page without its private key says that a passphrase change has ended its session", async () => {
+  const page = await openConversation("Ben");
+  await page.evaluate(() => {
+    sessionStorage.session = JSON.stringify({ ...JSON.parse(sessionStorage.session), private_key: Array(32).fill(1) });
+  });
   await network.runQpost("client passphrase --dir kiona --remove");
   daemon.kill("SIGKILL");
   await page.getByText("this page reconnects").waitFor();

@@ -12,7 +12,8 @@ import { chromium } from "playwright-core";
 
 const WORKSPACE = fileURLToPath(new URL("../../../..", import.meta.url));
 const PROGRAM = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target", "debug/qpost");
-const ENVIRONMENT = { ...process.env, QPOST_PASSPHRASE: "the passphrase of each invited client" };
+const PASSPHRASE = "the passphrase of each invited client";
+const ENVIRONMENT = { ...process.env, QPOST_PASSPHRASE: PASSPHRASE, QPOST_NEW_PASSPHRASE: PASSPHRASE };
 
 export class Localnet {
   /** @type {import("node:child_process").ChildProcess[]} */
