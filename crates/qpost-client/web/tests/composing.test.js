@@ -315,7 +315,7 @@ test("undo restores no text of another or a deleted conversation", async () => {
 });
 
 test("the list of conversations is current although marking messages as read fails", async () => {
-  const page = await openConversation("Ana");
+  const page = await openConversation("Ben");
   await page.route(/read$/, (route) => route.fulfill({ status: 500, json: { error: "the disk is full" } }));
   await network.runQpost("send --dir kiona", "Kiona", "Unread note");
   await getButton(page, /^Kiona 1 unread/).click();
