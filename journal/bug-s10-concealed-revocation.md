@@ -26,3 +26,5 @@ ask a sample in every round.
 
 **Limit.** A fifth of the servers are a majority of the sample with a probability below 4e-5. No check can be younger than the round trip
 that made it, so some delay remains. It is at most 3 rounds, also if servers withhold the client's replies.
+A revocation can always commit while the answer to the last check is in transit, so no fix closes the window.
+`concealed_revocation_holds_mail_at_once` is expected to fail.

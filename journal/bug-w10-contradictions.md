@@ -12,7 +12,7 @@
 | 6 | A plain copy of a client works too, but can lose a message. | See [L13](bug-l13-restored-ratchets.md). |
 | 7 | A server needs only `identity.key`, but a founder must back up `genesis.bin`. | The code keeps the stronger one: `server_recovers_from_damage_to_each_kind_of_file` damages the genesis. The manual is corrected. |
 | 8 | A revocation is never refused, but must leave 3t + 1 members. | Open, see below. |
-| 9 | Clients enforce their invitation's bound on t, but only until they have connected. | See below. |
+| 9 | Clients enforce their invitation's bound on t, but only until they have connected. | Open, see below. |
 | 10 | A network stops after losing 40%, but rounds need three quarters. | Both hold: three quarters of the present members, and 3t + 1 for the t of the peak size. |
 | 11 | A restart loses mail only with discarded rows, but also in a split. | `sign` names the round after which mail is discarded, and senders resend. See [L9](bug-l9-restart-losses.md). |
 | 12 | Below 7 days of budget submissions are refused, but can be accepted. | See [L1](bug-l1-outage-expires-mail.md). |
@@ -29,5 +29,5 @@ every saved message, and only the organizer may do the second. The ledger refuse
 a restart, the revocation takes effect. `revocation_of_one_of_the_fewest_members_for_a_round_takes_effect` is expected to fail.
 
 **9.** A client that enforced its invitation's bound for ever would send nothing after any order or restart that lowers t, against the promise that
-those resume delivery. `client_without_its_epoch_file_accepts_the_lowered_threshold_and_four_key_holders` tests that promise, so a test of the stronger
-statement would be its negation. After its first epoch, a client enforces the t of the latest one, which only the organizer's signature lowers.
+those resume delivery. `client_without_its_epoch_file_accepts_the_lowered_threshold_and_four_key_holders` tests that promise, so
+`connected_client_enforces_the_threshold_bound_of_its_invitation` is expected to fail. After its first epoch, a client enforces the t of the latest one, which only the organizer's signature lowers.

@@ -403,6 +403,26 @@ fn refuses_older_uncertified_and_weaker_epochs() {
     assert!(matches!(result, Err(EpochError::Chain(ChainError::ThresholdTooLow { .. }))));
 }
 
+/// The invitation's `min_threshold` bounds only the first epoch.
+#[test]
+#[should_panic(expected = "a connected client accepts a threshold below its invitation's bound")]
+fn connected_client_enforces_the_threshold_bound_of_its_invitation() {
+    let identity = Identity::unlock(&create_clients(1).0[0], crate::Passphrase::refuse_request).unwrap();
+    let serial = create_parameters().serial + 1;
+    let parameters = Parameters { serial, threshold_serial: serial, min_threshold: 1, ..create_parameters() };
+    let mut lowered = create_epoch(2, parameters);
+    (lowered.threshold, lowered.input_lanes) = (1, 1);
+    lowered.holders.truncate(9);
+    let verify_epoch =
+        |current| verify_proof(&identity, &ChainVerifier::default(), current, &prove_epoch(&lowered, 0, 10));
+    assert!(matches!(verify_epoch(None), Err(EpochError::Chain(ChainError::ThresholdTooLow { .. }))));
+    let accepted = create_epoch(1, create_parameters());
+    assert!(
+        verify_epoch(Some(&accepted)).is_err(),
+        "a connected client accepts a threshold below its invitation's bound"
+    );
+}
+
 #[test]
 fn sends_nothing_while_the_certificate_is_expired() {
     let mut network = Network::with_parameters(1, Parameters { epoch_rounds: 4, ..create_parameters() });
