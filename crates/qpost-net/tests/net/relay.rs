@@ -244,3 +244,20 @@ fn random_relay_frames_disturb_no_connection() {
     cluster.run_for(SECOND * 10);
     assert!(!connected.has_changed().unwrap() && cluster.take_deliveries().is_empty());
 }
+
+#[test]
+#[should_panic(expected = "one relay has feigned an overload")]
+fn copies_through_one_relay_are_no_overload() {
+    let mut cluster = Cluster::start_connected(0, 5);
+    for _ in 0..4 {
+        // Relay 4 holds the pulls until later records have arrived on the sockets.
+        cluster.simulation.pause_host(HostId(4));
+        (1..4).for_each(|source| cluster.get_mesh(0).pull_frames(ServerId(source)));
+        cluster.run_for(SECOND);
+        (1..4).for_each(|source| cluster.get_mesh(source).send(ServerId(0), 0, Bytes::from_static(b"frame")));
+        cluster.run_for(SECOND / 2);
+        cluster.simulation.resume_host(HostId(4));
+        cluster.run_for(SECOND);
+    }
+    assert!(!cluster.get_mesh(0).is_overloaded(), "one relay has feigned an overload");
+}

@@ -146,6 +146,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "waits for a whole cycle")]
+    fn submission_that_misses_the_first_commit_after_a_long_stall_is_in_one_of_the_next_five_windows() {
+        let (open_rounds, mut cursor) = (list_open_rounds(60), (0, 0));
+        let windows = (WEEK_ROUNDS..WEEK_ROUNDS + 6).map(|round| {
+            let window;
+            (window, cursor) = SubmissionWindow::new(&open_rounds, cursor, round, 6250);
+            window
+        });
+        assert!(windows.filter(|window| window.contains_round(0, 30)).count() > 1, "round 30 waits for a whole cycle");
+    }
+
+    #[test]
     fn window_of_a_healthy_network_has_every_open_round() {
         for cursor in [(0, 0), (9, 0)] {
             let (window, next_cursor) =

@@ -154,8 +154,12 @@ fn measure_commit_interval_after_overload(bits_per_second: u64, overload_rounds:
 #[test]
 fn rounds_commit_without_a_pause_after_an_overload_has_ended() {
     // The pause begins only if the overload ends during a long shuffle.
-    for (bits_per_second, overload_rounds) in (16..40).flat_map(|rounds| [(1_200_000, rounds), (800_000, rounds)]) {
-        let interval = measure_commit_interval_after_overload(bits_per_second, overload_rounds);
-        assert!(interval < 4 * ROUND, "the pause outlasts the overload: no commit for {interval:?}");
-    }
+    let cases = Vec::from_iter((16..40).flat_map(|rounds| [(1_200_000, rounds), (800_000, rounds)]));
+    let check_case = |&case: &(u64, u32)| {
+        let interval = measure_commit_interval_after_overload(case.0, case.1);
+        assert!(interval < 4 * ROUND, "the pause outlasts the overload {case:?}: no commit for {interval:?}");
+    };
+    std::thread::scope(|scope| {
+        cases.chunks(8).for_each(|cases| _ = scope.spawn(move || cases.iter().for_each(check_case)))
+    });
 }
