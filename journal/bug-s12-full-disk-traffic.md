@@ -45,3 +45,10 @@ Each test is expected to fail.
 - A directory outgrows the reserve if the organizer raises the capacity while the disk is full
   (`traffic_on_a_full_disk_is_unchanged_after_a_rise_of_the_client_capacity`). Nothing can be stored on a full disk beyond the reserve, so
   that would have to cover the highest possible capacity. A fixed reserve of 4 MiB has already failed on small volumes, as described above.
+
+A model built two attempts, and ran the 105 tests that `cargo test -p qpost-client --lib -- session::tests small_disk` selects. Neither was kept.
+
+| attempt | result |
+|---|---|
+| Each start discards the stored epoch and admissions. | Both open tests show equal traffic, and 6 others fail. Five cannot queue a text after a start. In the sixth, a client with a damaged `bootstrap.bin` delivers nothing. It also leaves an older `requests.state` visible, by reading. |
+| The reserve covers 65,536 mailboxes, the most that an order may set. | The second open test shows equal traffic. The reserve takes a calculated 59 MB, and a client with less space can store no mail: `client_with_mirrors_and_a_reserve_fits_on_a_small_disk` fails. |
