@@ -89,14 +89,26 @@ fn held_mail_stays_held_and_other_mail_leaves_after_the_directory_is_removed() {
     }
 }
 
+/// The latest check precedes the revocation, and is still valid.
+#[test]
+#[should_panic(expected = "mail left for the revoked device")]
+fn concealed_revocation_holds_mail_at_once() {
+    assert_concealed_revocation_holds_mail(0.0);
+}
+
 #[test]
 fn concealed_revocation_holds_mail_within_two_rounds() {
+    assert_concealed_revocation_holds_mail(2.0);
+}
+
+/// Queues a message `delay_rounds` after the revocation of its recipient.
+fn assert_concealed_revocation_holds_mail(delay_rounds: f64) {
     let mut network = Network::new(2);
     network.run_rounds(2.4);
     network.add_faults(&Vec::from_iter((2..20).map(|round| (round, Fault::DropFetches))));
     revoke_online(&network, |_| Some(0));
     network.servers.lock().forged_revoked = Some(ClientSet::default());
-    network.run_rounds(2.0);
+    network.run_rounds(delay_rounds);
     let _ = network.call_client(1, async |client| client.queue_message("client0", "text").await);
     network.run_rounds(4.0);
     assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
