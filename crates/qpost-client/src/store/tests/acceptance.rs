@@ -203,3 +203,32 @@ fn unblocking_repeats_a_listed_message_only_if_a_follower_has_passed_it() {
         assert_eq!(texts, expected_texts, "start_index is {start_index}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the follower skips the new message")]
+fn follower_gets_the_first_message_after_the_store_is_removed() {
+    let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "old", 0), None);
+    let (start_index, disk) = (run_call(bob.client.list_inbox(0))[0].index + 1, bob.disk.copy_contents());
+    [DATABASE_FILE, crate::store::key_file::KEY_FILE]
+        .iter()
+        .for_each(|name| qpost_runtime::Disk::remove_file(&disk, name).unwrap());
+    let bob = Party::open(disk, 7);
+    bob.receive_cell(&carol, &carol.send_message(&bob, "new", 1), None);
+    assert_eq!(bob.list_texts(), ["new"]);
+    assert_eq!(run_call(bob.client.list_inbox(start_index)).len(), 1, "the follower skips the new message");
+}
+
+#[test]
+#[should_panic(expected = "the follower skips the hidden message")]
+fn follower_gets_the_message_that_a_released_block_has_hidden() {
+    let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+    bob.update(|records| records.set_blocked(&alice.contact, true));
+    [&alice, &carol].iter().for_each(|sender| bob.receive_cell(sender, &sender.send_message(&bob, "text", 0), None));
+    let start_index = run_call(bob.client.list_inbox(0))[0].index + 1;
+    // Release 0.2.0 did not store it.
+    bob.update(|records| records.remove(crate::store::approvals::FIRST_HIDDEN_INDICES, (0, 0, 0)));
+    bob.update(|records| records.set_blocked(&alice.contact, false));
+    assert_eq!(run_call(bob.client.list_inbox(0)).len(), 2);
+    assert_eq!(run_call(bob.client.list_inbox(start_index)).len(), 1, "the follower skips the hidden message");
+}

@@ -736,3 +736,31 @@ fn backup_after_the_first_round_of_an_upgraded_store_requests_a_session() {
     let frame = bob.submit_cell(2, CellResult::Delivered).map(|cell| decode(&cell.1).unwrap());
     assert!(matches!(frame, Some(Frame::SessionRequest(_))), "the restored client sends no request");
 }
+
+#[test]
+#[should_panic(expected = "the waiting message is not read, and has_deletion is true")]
+fn restored_recipient_reads_waiting_mail_after_it_deletes_the_conversation() {
+    for has_deletion in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        let backup = run_call(bob.client.create_backup());
+        let cell = alice.send_message(&bob, "report", 1);
+        let bob = restore_from_backup(&backup, 7);
+        if has_deletion {
+            bob.delete_conversation(&alice);
+        }
+        bob.receive_cell(&alice, &cell, None);
+        assert!(bob.list_texts() == ["report"], "the waiting message is not read, and has_deletion is {has_deletion}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the outbox identifier is used again")]
+fn restored_client_repeats_no_outbox_identifier_of_the_original() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let restored = restore_from_backup(&run_call(alice.client.create_backup()), 7);
+    let [original_id, restored_id] = [alice, restored].map(|sender| {
+        sender.queue_message(&bob, "text");
+        run_call(sender.client.list_outbox())[0].record.id
+    });
+    assert_ne!(original_id, restored_id, "the outbox identifier is used again");
+}
