@@ -18,6 +18,9 @@ All six tests failed before the fix. The first one demanded two cells in one rou
 Four tests of floor updates relied on the update preceding the resend. Their senders now have no sealed text.
 The second model's script passes on processes. The first model's was not run again.
 
+A model that tested the fix on processes found that a tombstone did not raise the row, so its successor overtook a resend. It now does
+(`successor_of_a_tombstone_waits_for_the_rows_of_sealed_resends`).
+
 **Rejected.** The resends could lower the floor. A later, delivered message would then wait for any deleted one between them that is not
 being resent, until a further cell raised the floor again.
 

@@ -82,7 +82,7 @@ struct Floor {
     submission_round: Round,
     /// The row of the first cell that stated `sequence`. The sender raises its floor only past messages whose
     /// outcome it knows, so those were committed before that cell, or are overdue. Sealed resends follow it in their order, so
-    /// each new fragment up to `sequence` raises the row.
+    /// each unread fragment or tombstone up to `sequence` raises the row.
     row: u64,
 }
 
@@ -162,11 +162,11 @@ impl Incoming {
                     self.duplicate_receipt = Some(receipt);
                 }
                 self.schedule_receipts(arrival.round);
-            } else if self.buffer_fragment(fragment, payload.round, arrival) {
+            } else {
                 if fragment.header.sequence <= self.floor.sequence {
                     self.floor.row = self.floor.row.max(arrival.row);
                 }
-                new_fragments.push(fragment);
+                new_fragments.extend(self.buffer_fragment(fragment, payload.round, arrival).then_some(fragment));
             }
         }
         Ok(new_fragments)

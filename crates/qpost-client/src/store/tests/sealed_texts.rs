@@ -215,14 +215,32 @@ fn delivered_successor_waits_for_the_resend_of_a_deleted_message_that_was_not_co
     }
 }
 
+fn receive_second_cell_last(sender: &Party, recipient: &Party, cells: &[Cell; 3]) {
+    for (index, lowest_pending_row) in [(0, Some(11)), (2, Some(11)), (1, None)] {
+        recipient.receive_cell(sender, &cells[index], lowest_pending_row);
+    }
+}
+
 #[test]
 fn sealed_resend_waits_for_earlier_rows_although_its_floor_is_known() {
     let texts = ["a", "b", "c"].map(|letter| letter.repeat(3000));
     let (alice, bob) = create_pair_with_sealed_resends(&texts);
     let cells = [10, 11, 12].map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap());
-    for (index, lowest_pending_row) in [(0, Some(11)), (2, Some(11)), (1, None)] {
-        bob.receive_cell(&alice, &cells[index], lowest_pending_row);
-    }
+    receive_second_cell_last(&alice, &bob, &cells);
+    assert_inbox_has_no_gap(&bob, &texts);
+}
+
+#[test]
+fn successor_of_a_tombstone_waits_for_the_rows_of_sealed_resends() {
+    let ((alice, bob), texts) = (create_answered_pair(), ["a".repeat(3000), "b".repeat(3000), "next".to_owned()]);
+    (1..)
+        .zip([&texts[0], &texts[1], &"x".repeat(9000)])
+        .for_each(|(round, text)| drop(alice.send_message(&bob, text, round)));
+    alice.delete_conversation(&bob);
+    alice.apply_retention(9);
+    alice.queue_message(&bob, &texts[2]);
+    let cells = [10, 11, 12].map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap());
+    receive_second_cell_last(&alice, &bob, &cells);
     assert_inbox_has_no_gap(&bob, &texts);
 }
 
