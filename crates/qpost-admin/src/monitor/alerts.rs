@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
-use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, MIN_SERVERS, get_threshold};
+use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, MIN_SERVERS, get_round_quorum, get_threshold};
 use serde::Serialize;
 
 use super::health::{NetworkHealth, NetworkTotals, RoundOutcome};
@@ -46,36 +46,54 @@ pub struct Alert {
     pub action: String,
 }
 
-/// Returns the first step for each operator with over `threshold` members that answer, because no order lowers t below those.
-fn describe_large_operators(health: &NetworkHealth, threshold: usize) -> String {
+/// Returns the steps that lower t to `threshold`. No order lowers it below the members of one operator, so each larger
+/// operator first stops servers. Returns `None` if too few would remain to decide the order, or to run rounds.
+fn describe_threshold_order(health: &NetworkHealth, totals: &NetworkTotals, threshold: usize) -> Option<String> {
     let mut counts = BTreeMap::new();
     for name in health.servers.iter().filter(|server| server.state.has_answered()).flat_map(|server| &server.operator) {
         counts.entry(name.to_lowercase()).or_insert((name, 0)).1 += 1;
     }
-    let large_operators = counts.into_values().filter(|&(_, count)| count > threshold);
-    large_operators
-        .map(|(name, count)| format!("have {name:?} stop {} of its {count} servers, then ", count - threshold))
-        .collect()
+    counts.retain(|_, &mut (_, count)| count > threshold);
+    let remaining_count = totals.live_count.saturating_sub(counts.values().map(|(_, count)| count - threshold).sum());
+    let min_count = match totals.live_count < totals.quorum {
+        true => get_round_quorum(remaining_count.min(health.servers.len()), threshold)
+            .max(totals.member_count.saturating_mul(2) / 3 + 1),
+        false => totals.quorum,
+    };
+    let describe_stop =
+        |(name, count): &(_, usize)| format!("have {name:?} stop {} of its {count} servers, then ", count - threshold);
+    (counts.is_empty() || remaining_count >= min_count).then(|| {
+        format!(
+            "{}submit the order of `qpost network set-parameters --min-threshold {threshold} --dir organizer --output order.txt`",
+            String::from_iter(counts.values().map(describe_stop))
+        )
+    })
 }
 
 /// t never falls by itself, and a round needs over 3t servers. So a network stops once it has lost 40% of its peak size.
 /// This warns from 10% on, for as long as the servers can still decide the order.
 fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
-    let (&NetworkTotals { live_count, member_count, quorum, .. }, threshold) =
+    let (totals @ &NetworkTotals { live_count, member_count, quorum, .. }, threshold) =
         (health.totals.as_ref()?, health.threshold);
     let is_stalled = live_count < quorum;
     let has_shrunk = member_count.saturating_mul(2) <= threshold.saturating_mul(9) || is_stalled;
     let suited_threshold = get_threshold(member_count.max(MIN_SERVERS));
     let has_consensus = live_count > member_count.saturating_mul(2) / 3;
-    (has_shrunk && has_consensus && suited_threshold < threshold).then(|| Alert {
+    if !(has_shrunk && has_consensus && suited_threshold < threshold) {
+        return None;
+    }
+    let action = match (suited_threshold..threshold).find_map(|lower| describe_threshold_order(health, totals, lower)) {
+        Some(steps) => format!("add servers, or let the threshold fall: {steps}"),
+        // The alert of the stall names the remaining actions.
+        None if is_stalled => return None,
+        None => "add servers of further operators: the present ones run too many each for a lower threshold".into(),
+    };
+    Some(Alert {
         severity: if is_stalled { Severity::Critical } else { Severity::Warning },
         condition: format!(
             "the network has shrunk to {live_count} live servers, and its privacy threshold of {threshold} stops rounds below {quorum}"
         ),
-        action: format!(
-            "add servers, or let the threshold fall to 20% of the members: {}submit the order of `qpost network set-parameters --min-threshold {suited_threshold} --dir organizer --output order.txt`",
-            describe_large_operators(health, suited_threshold)
-        ),
+        action,
     })
 }
 

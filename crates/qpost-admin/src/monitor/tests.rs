@@ -399,6 +399,20 @@ fn shrinkage_alert_names_an_operator_that_keeps_the_threshold_from_falling() {
 }
 
 #[test]
+fn shrinkage_alert_stops_no_server_that_a_quorum_needs() {
+    for (connected_count, quorum, is_named) in [(15, 13, true), (14, 13, false), (15, 16, true), (14, 16, false)] {
+        let report = HealthReport { member_count: 18, connected_count, quorum, ..create_report() };
+        let mut health = summarize_reports(&Epoch { threshold: 4, ..create_membership() }, &vec![report; 10]);
+        for (index, server) in health.servers[..8].iter_mut().enumerate() {
+            server.operator = Some(format!("operator{}", index / 4));
+        }
+        let alerts = super::alerts::list_alerts(&health, u64::MAX);
+        let has_step = |alert: &Alert| alert.action.contains("stop 1 of its 4 servers");
+        assert_eq!(alerts.iter().any(has_step), is_named, "{alerts:?}");
+    }
+}
+
+#[test]
 fn each_fault_gives_its_alert() {
     let membership = create_membership();
     let assert_alert = |change: fn(&mut HealthReport), severity, expected: &str| {
