@@ -660,6 +660,33 @@ fn sender_resends_the_mail_that_a_released_restart_order_discarded() {
 
 #[test]
 fn slot_server_with_only_its_identity_joins_again_after_a_restart_has_discarded_its_assignment() {
+    let (mut cluster, server) = restart_without_slot_assignment();
+    cluster.wipe_server(server);
+    cluster.wait_until_serving(server, 10);
+}
+
+/// Neither this file nor the ledger has the assignment, which only the operator's key can sign.
+#[test]
+#[should_panic(expected = "the slot's server is refused")]
+fn slot_server_with_only_a_released_identity_joins_after_a_restart_has_discarded_its_assignment() {
+    use qpost_protocol::admission::ServerAdmission;
+    use qpost_protocol::chain::Checkpoint;
+    use qpost_protocol::keys::{IdentitySeed, NetworkId};
+    type ReleasedIdentity = (NetworkId, IdentitySeed, ServerAdmission, usize, Option<Checkpoint>, Vec<Endpoint>);
+
+    let (mut cluster, server) = restart_without_slot_assignment();
+    let disk = cluster.simulation.get_disk(cluster.servers[server].host);
+    let (identity, _): (ReleasedIdentity, Option<qpost_protocol::delegation::Delegation>) =
+        decode_record(3, &disk.read_file("identity.key").unwrap().unwrap()).unwrap();
+    disk.replace_file("identity.key", &qpost_protocol::codec::encode_record(2, &identity)).unwrap();
+    cluster.wipe_server(server);
+    let result = cluster.simulation.run_for(10 * ROUND).map_err(|error| error.to_string());
+    assert!(!result.is_err_and(|error| error.contains("refuses this server")), "the slot's server is refused");
+    cluster.wait_until_serving(server, 10);
+}
+
+/// Returns a restarted network, and the crashed server whose slot assignment the restart has discarded.
+fn restart_without_slot_assignment() -> (Cluster, usize) {
     let mut cluster = Cluster::start_network(29, 16, ParameterChanges::default());
     // A grant from after the kept state would count as an invitation that the restart extends.
     let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
@@ -674,8 +701,7 @@ fn slot_server_with_only_its_identity_joins_again_after_a_restart_has_discarded_
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.submit_order(order).unwrap();
     cluster.wait_until_serving(0, 5);
-    cluster.wipe_server(server);
-    cluster.wait_until_serving(server, 10);
+    (cluster, server)
 }
 
 #[test]
