@@ -146,6 +146,7 @@ fn import_admissions(
     for grant in &admissions.clients {
         void_names.extend(import_grant(&mut registry.clients, network, grant)?);
     }
+    registry.max_slot_counts = registry.list_max_slot_counts();
     confirm_revocations(&mut registry.servers, &admissions.revoked.servers);
     confirm_revocations(&mut registry.clients, &admissions.revoked.clients);
     for (_, revocation) in

@@ -99,7 +99,11 @@ impl LedgerState {
             }
             Order::SetParameters(_) | Order::Restart(_) | Order::ExtendedRestart(..) => false,
         };
-        if is_repeatable && self.is_activated() && !self.activation.repeatable_orders.contains(order) {
+        // Only this kind is applied repeatedly. A search for each of a restart's revocations would take quadratic time.
+        let is_new = || {
+            !matches!(order.value, Order::RevokeOperatorKey(_)) || !self.activation.repeatable_orders.contains(order)
+        };
+        if is_repeatable && self.is_activated() && is_new() {
             Arc::make_mut(&mut self.activation.repeatable_orders).push(order.clone());
         }
     }

@@ -1295,3 +1295,20 @@ fn restart_with_a_later_base_supersedes_an_earlier_one() {
     cluster.send_text(0, 1);
     cluster.assert_all_read(20);
 }
+
+#[test]
+fn sheet_does_not_replace_a_revoked_slot_that_a_restored_directory_has_imported() {
+    let mut cluster = Cluster::start_network(51, 10, ParameterChanges::default());
+    let organizer = &mut cluster.network.organizer;
+    organizer.invite_operators(&[("library".into(), 1)]).unwrap();
+    let old_registry = organizer.get_registry().clone();
+    let grant = organizer.invite_operators(&[("library".into(), 2)]).unwrap().remove(0);
+    organizer.restore_registry(old_registry).unwrap();
+    let server = cluster.add_slot_server(&grant.select_slot(Some(ServerId(11))).unwrap());
+    cluster.wait_until_serving(server, 10);
+    let (members, organizer) = (crate::organizer::query_members(&mut cluster), &mut cluster.network.organizer);
+    organizer.import_membership(members).unwrap();
+    organizer.revoke_server(ServerId(11)).unwrap();
+    let sheet = qpost_admin::Sheet::parse_text("file", "operator,servers\nlibrary,2", "operator").unwrap();
+    assert_eq!(organizer.import_operators(&sheet).unwrap().new_count, 0);
+}

@@ -103,6 +103,17 @@ fn working_member_is_not_replaced_while_repair_needs_its_rows() {
 }
 
 #[test]
+fn restart_records_each_of_65000_revocations_once() {
+    let state = create_genesis_state(10);
+    let signature = sign_value(ORGANIZER, Order::RevokeServer(ServerId(0))).signature;
+    let orders = (10..65_010).chain(10..20).map(|id| Order::RevokeServerGrant(create_target(ServerId(id), "former")));
+    let revocations = orders.map(|value| Signed { value, signature }).collect();
+    let extension = qpost_protocol::restart::RestartExtension { revocations, ..Default::default() };
+    let order = Order::ExtendedRestart(state.create_restart(create_set(0..6), 1), Box::new(extension));
+    assert_eq!(state.force_restart_order(&order).unwrap().activation.repeatable_orders.len(), 65_000);
+}
+
+#[test]
 fn pooled_transaction_of_a_replaced_server_is_dropped() {
     let (mut state, mut proposals) = (create_genesis_state(10), Proposals::default());
     assign_slot(&mut state, 10, 10, 1).unwrap();
