@@ -562,3 +562,34 @@ fn t_servers_cannot_replace_a_pinned_key_in_a_restarted_network() {
         assert!(network.call_client(0, Client::list_notices).unwrap().is_empty(), "a forged key was accepted");
     }
 }
+
+/// Returns whether new mail is read after a restart has superseded a reset of the mailboxes.
+fn is_mail_read_after_superseded_reset(is_reset_recorded: bool) -> bool {
+    let mut network = Network::new(2);
+    network.run_rounds(6.4);
+    {
+        let servers = &mut *network.servers.lock();
+        servers.mailbox_first_row = servers.rows.len() as u64;
+        if is_reset_recorded {
+            replace_restart_log(servers, 9);
+        }
+    }
+    network.run_rounds(3.0);
+    {
+        let servers = &mut *network.servers.lock();
+        servers.mailbox_first_row = 0;
+        replace_restart_log(servers, 20);
+    }
+    network.run_rounds(3.0);
+    network.queue_message(0, 1, "new");
+    network.run_rounds(20.0);
+    network.list_texts(1) == ["new"]
+}
+
+/// A client of 0.2.0 kept no record of a restart.
+#[test]
+#[should_panic(expected = "the client reads no new mail")]
+fn upgraded_client_reads_after_a_restart_supersedes_a_released_reset() {
+    assert!(is_mail_read_after_superseded_reset(true), "the control failed");
+    assert!(is_mail_read_after_superseded_reset(false), "the client reads no new mail");
+}

@@ -282,3 +282,12 @@ fn deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated() {
     alice.delete_conversation(&bob);
     assert_eq!((alice.list_states().len(), count_sealed_texts(&alice)), (0, texts.len()));
 }
+
+#[test]
+#[should_panic(expected = "cell_count omits the sealed resends")]
+fn estimate_of_the_queue_includes_sealed_resends() {
+    let (alice, _) = create_pair_with_sealed_resends(&["a".repeat(20_000)]);
+    let directory = alice.client.context.open_directory().unwrap();
+    let size = alice.update(|records| records.measure_queue(&directory));
+    assert!(size.cell_count >= 5, "cell_count omits the sealed resends");
+}
