@@ -152,7 +152,7 @@ pub struct HealthReport {
     pub retention_rounds: u64,
     /// The percentage of the budget that the minimum retention needs. It is 100 while submissions are refused.
     pub required_budget_percent: u64,
-    /// The rows within retention that the server lacks.
+    /// The rows within retention that the server lacks, except those of the latest commit.
     pub missing_row_count: u64,
     /// Whether it lacks one of the recent rows before the latest commit. The newest mail cannot be polled without them.
     pub lacks_recent_rows: bool,
