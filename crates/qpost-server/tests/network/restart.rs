@@ -1309,6 +1309,8 @@ fn sheet_does_not_replace_a_revoked_slot_that_a_restored_directory_has_imported(
     let (members, organizer) = (crate::organizer::query_members(&mut cluster), &mut cluster.network.organizer);
     organizer.import_membership(members).unwrap();
     organizer.revoke_server(ServerId(11)).unwrap();
-    let sheet = qpost_admin::Sheet::parse_text("file", "operator,servers\nlibrary,2", "operator").unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), "operator,servers\nlibrary,2").unwrap();
+    let sheet = qpost_admin::Sheet::read_file(file.path(), "operator", "utf-8").unwrap();
     assert_eq!(organizer.import_operators(&sheet).unwrap().new_count, 0);
 }
