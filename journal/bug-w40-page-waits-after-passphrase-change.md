@@ -20,3 +20,4 @@ of the sessions, once that holder has listened on the stopped client's port, whe
 **Cost.** A login waits for one commit. As in 0.2.0, a passphrase change does not sign out an open tab.
 
 **Limit.** A change still ends a session that began on a full disk, before the upgrade, before the latest 64, or in a browser without X25519.
+`oldest_of_65_sessions_is_resumed_after_a_passphrase_change` is expected to fail.

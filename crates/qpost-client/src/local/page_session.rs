@@ -170,4 +170,19 @@ mod tests {
         assert!(sessions.context.store.find_page_session(session.id.compute_digest()).unwrap().is_none());
         assert!(can_decrypt_token(&sessions, &session).await);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "the oldest session is not resumed")]
+    async fn oldest_of_65_sessions_is_resumed_after_a_passphrase_change() {
+        let sessions = open_sessions(&MemoryDisk::new());
+        let mut requests = Vec::new();
+        for _ in 0..65 {
+            requests.push(ResumeRequest { id: sessions.create_session().await.id, nonce: [1; 16] });
+        }
+        change_passphrase(&sessions.context.environment, &sessions.context.identity, None).unwrap();
+        let is_resumed =
+            async |request| sessions.encrypt_token(request, 80, "token").await.unwrap().public_key.is_some();
+        assert!(is_resumed(&requests[1]).await);
+        assert!(is_resumed(&requests[0]).await, "the oldest session is not resumed");
+    }
 }
