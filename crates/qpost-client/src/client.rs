@@ -130,8 +130,10 @@ impl Context {
             self.store.read(|records| Ok((records.load_backlog_for_status()?, records.get(FORECAST, SINGLE_KEY)?)))?;
         let reading_profile = *self.reading_profile.lock();
         let directory = self.open_directory()?;
-        let (counters, queue) =
-            self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory)?)))?;
+        let cells_per_round = self.identity.iter_admissions().count() as u64;
+        let (counters, queue) = self
+            .store
+            .read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory, cells_per_round)?)))?;
         let (usage, round_millis) =
             self.store.read(|records| Ok((records.get_single(USAGE)?, records.get(ROUND_MILLIS, SINGLE_KEY)?)))?;
         let network = self.network_status.lock().clone();
@@ -146,7 +148,7 @@ impl Context {
             undelivered_message_count: unsent_message_count + queue.saved_message_count,
             held_message_count: queue.held_message_count,
             queued_cell_count: queue.cell_count,
-            cells_per_round: self.identity.iter_admissions().count() as u64,
+            cells_per_round,
             round_millis,
             is_revoked: self.is_revoked(&directory),
             data_usage: usage.compute_usage(self.store.get_corrected_clock().get_unix_millis()),

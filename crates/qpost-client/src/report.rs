@@ -258,7 +258,8 @@ pub struct ClientStatus {
     pub undelivered_message_count: u64,
     /// The messages that are not sent, because their recipients are revoked, replaced or blocked.
     pub held_message_count: u64,
-    /// The cells that wait to be submitted, without those of held messages.
+    /// The cells that wait to be submitted, without those of held messages. A round that resends deleted messages counts with
+    /// all of its cells.
     pub queued_cell_count: u64,
     /// The cells that the client sends in one round.
     pub cells_per_round: u64,

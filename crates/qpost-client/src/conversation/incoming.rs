@@ -107,6 +107,9 @@ pub struct Incoming {
     /// the sender can submit the last one at the end of the first, and a saved cell can wait for a retention period.
     #[serde(deserialize_with = "deserialize_appended_field")]
     overdue: BTreeMap<MessageId, BufferedMessage>,
+    /// Whether `duplicate_receipt` is that of a late message, and no cell has carried it. No duplicate replaces it then.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    is_late_receipt_unsent: bool,
 }
 
 /// Returns the default at the end of a record of release 0.1.0 or 0.2.0, which lacks the fields that were appended later.
@@ -158,7 +161,9 @@ impl Incoming {
             if let Some(receipt) = find_in_history(fragment.header.id)? {
                 // The peer lacks the receipt. If it was restored, it does not know the latest message either.
                 // The cell's first unbroken run is confirmed, because the latest receipt covers only the last run.
-                if *duplicate_run.get_or_insert(receipt.first_sequence) == receipt.first_sequence {
+                if *duplicate_run.get_or_insert(receipt.first_sequence) == receipt.first_sequence
+                    && !self.is_late_receipt_unsent
+                {
                     self.duplicate_receipt = Some(receipt);
                 }
                 self.schedule_receipts(arrival.round);
@@ -310,7 +315,7 @@ impl Incoming {
         // The receipt of a later run makes the sender repeat what it skips. That of a late message has no such effect.
         match self.latest_receipt {
             Some(latest) if header.id < latest.id && header.sequence < latest.first_sequence => {
-                self.duplicate_receipt = Some(receipt)
+                (self.duplicate_receipt, self.is_late_receipt_unsent) = (Some(receipt), true)
             }
             _ => self.latest_receipt = Some(receipt),
         }
@@ -328,7 +333,7 @@ impl Incoming {
 
     /// Returns the receipts for a cell of `round`. `is_standalone` states that it has no fragment.
     pub(super) fn take_receipts(&mut self, round: Round, is_standalone: bool) -> [Option<Receipt>; 2] {
-        self.receipt_due_round = None;
+        (self.receipt_due_round, self.is_late_receipt_unsent) = (None, false);
         if is_standalone {
             self.next_receipt_round = round.saturating_add(RECEIPT_INTERVAL_ROUNDS);
         }

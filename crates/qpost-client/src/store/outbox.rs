@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use qpost_protocol::ClientId;
 use redb::ReadableTable;
 
+use super::sealed_texts::SEALED_TEXTS;
 use super::sending::REQUEUED_MESSAGES;
 use super::task_index::Task;
 use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES, SINGLE_KEY, Table, Transaction};
@@ -21,7 +22,7 @@ const IS_SAVED_INDEX_COMPLETE: Table<bool> = Table::new(77);
 /// What waits to be delivered.
 #[derive(Default)]
 pub struct QueueSize {
-    /// Without those of held messages.
+    /// Without those of held messages, and with all cells of the rounds that sealed resends take.
     pub cell_count: u64,
     pub held_message_count: u64,
     /// With the erased messages that are being resent, or for whose outcome a later message waits.
@@ -80,7 +81,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         Ok(records.filter(|record| record.state == MessageState::Saved).map(|record| record.id).collect())
     }
 
-    pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
+    pub fn measure_queue(&self, directory: &Directory, cells_per_round: u64) -> Result<QueueSize> {
         let saved_message_count = match self.get_single(IS_SAVED_INDEX_COMPLETE)? {
             true => self.list_values(SAVED_MESSAGES, ALL_KEYS, usize::MAX)?.len() as u64,
             false => self.list_saved_ids()?.len() as u64,
@@ -95,6 +96,12 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             } else {
                 let get_byte_count = |id| self.get_outbox_record(id).map(|record| record.byte_count);
                 size.cell_count += outgoing.count_queued_cells(get_byte_count)?;
+                let get_sealed_byte_count = |outbox_id| {
+                    let text = self.get(SEALED_TEXTS, (id.0.into(), outbox_id, 0));
+                    text.map(|text| text.map_or(0, |(_, ciphertext)| ciphertext.len()))
+                };
+                size.cell_count +=
+                    peer.conversation.sealed.count_queued_cells(cells_per_round, get_sealed_byte_count)?;
             }
         }
         for id in self.list_due_peers(Task::ResolveErasures, u64::MAX)? {

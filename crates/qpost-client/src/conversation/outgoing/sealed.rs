@@ -84,6 +84,34 @@ impl SealedMessages {
         BTreeSet::from_iter(messages.map(|message| message.header.sequence)).len() as u64
     }
 
+    /// Returns the cells of the rounds that the queued fragments take. Later messages wait for the outcome of a resend, so each
+    /// round counts with all `cells_per_round`. `get_byte_count` takes an outbox identifier.
+    pub fn count_queued_cells<E>(
+        &self,
+        cells_per_round: u64,
+        get_byte_count: impl Fn(u64) -> Result<usize, E>,
+    ) -> Result<u64, E> {
+        let (mut cell_count, mut free_bytes) = (0, 0);
+        for message in self.0.messages.values().filter(|message| message.cells.contains(&None)) {
+            let byte_count = get_byte_count(message.outbox_id)?;
+            let indices = (0..message.cells.len()).filter(|&index| message.cells[index].is_none());
+            let get_size =
+                |index| get_fragment_range(byte_count, index).len() + EPHEMERAL_KEY_BYTES + FRAGMENT_OVERHEAD_BYTES;
+            let sizes = Vec::from_iter(indices.map(get_size));
+            free_bytes = match sizes[..] {
+                [size] if size <= free_bytes => free_bytes - size,
+                _ => {
+                    let count = sizes.len() as u64;
+                    cell_count += count.next_multiple_of(cells_per_round);
+                    // The last fragment can share its cell only if the others are confirmed.
+                    let last_size = sizes.last().filter(|_| (count - 1).is_multiple_of(cells_per_round));
+                    last_size.map_or(0, |size| CELL_CAPACITY_BYTES + EPHEMERAL_KEY_BYTES - size)
+                }
+            };
+        }
+        Ok(cell_count)
+    }
+
     pub fn is_queued(&self, fragment: FragmentIndex) -> bool {
         self.0.is_queued(fragment)
     }

@@ -249,7 +249,7 @@ fn sealed_resend_counts_as_undelivered_mail() {
     let (alice, _) = create_pair_with_sealed_resends(&["a", "b"].map(|letter| letter.repeat(3000)));
     let directory = alice.client.context.open_directory().unwrap();
     for (round, expected_count) in [(10, 2), (11, 1), (12, 0)] {
-        assert_eq!(alice.update(|records| records.measure_queue(&directory)).saved_message_count, expected_count);
+        assert_eq!(alice.update(|records| records.measure_queue(&directory, 1)).saved_message_count, expected_count);
         alice.submit_cell(round, CellResult::Delivered);
     }
 }
@@ -284,10 +284,43 @@ fn deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "cell_count omits the sealed resends")]
 fn estimate_of_the_queue_includes_sealed_resends() {
     let (alice, _) = create_pair_with_sealed_resends(&["a".repeat(20_000)]);
     let directory = alice.client.context.open_directory().unwrap();
-    let size = alice.update(|records| records.measure_queue(&directory));
+    let size = alice.update(|records| records.measure_queue(&directory, 1));
     assert!(size.cell_count >= 5, "cell_count omits the sealed resends");
+}
+
+#[test]
+fn estimate_of_the_queue_has_the_rounds_of_sealed_resends_for_any_mailbox_count() {
+    let texts = [10, 10, 9000, 10, 3000, 3000].map(|length| "a".repeat(length));
+    for mailbox_count in [1, 2, 4] {
+        let (alice, _) = create_pair_with_sealed_resends(&texts);
+        let directory = alice.client.context.open_directory().unwrap();
+        let cell_count = alice.update(|records| records.measure_queue(&directory, mailbox_count)).cell_count;
+        let run_round = |&round: &u64| {
+            let submissions = Vec::from_iter((0..mailbox_count).filter_map(|_| try_take_cell(&alice, round)));
+            submissions.iter().for_each(|(_, record_result)| record_result(CellResult::Delivered));
+            !submissions.is_empty()
+        };
+        let round_count = (10..).take_while(run_round).count() as u64;
+        assert_eq!(cell_count.div_ceil(mailbox_count), round_count, "mailbox_count is {mailbox_count}");
+    }
+}
+
+#[test]
+fn duplicate_does_not_replace_the_unsent_receipt_of_a_late_message() {
+    let (alice, bob) = create_answered_pair();
+    alice.send_message(&bob, "expired", 1);
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "next", 2), None);
+    alice.apply_retention(2);
+    let [_expired_resend, duplicate] = [3, 4].map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap());
+    // The receipt of the successor crosses its resend, and makes the sender repeat the deleted message.
+    alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 5), None);
+    let second_resend = alice.submit_cell(6, CellResult::Delivered).unwrap();
+    [second_resend, duplicate].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    assert_eq!(bob.list_texts(), ["next", "expired"]);
+    exchange_cells(&alice, &bob, 7..60);
+    assert_eq!(count_sealed_texts(&alice), 0, "the late message has no receipt");
 }
