@@ -66,12 +66,14 @@ fn a_mailbox_is_no_contact_and_another_invitation_cannot_add_one() {
 
 #[test]
 fn refused_mailbox_does_not_delay_the_message_after_a_lost_one() {
-    let network = Network::new(1);
-    network.servers.lock().refused.insert(ClientId(4));
-    assert_successor_of_lost_message_is_read(network);
+    for is_text_erased in [false, true] {
+        let network = Network::new(1);
+        network.servers.lock().refused.insert(ClientId(4));
+        assert_successor_of_lost_message_is_read(network, is_text_erased);
+    }
 }
 
-fn assert_successor_of_lost_message_is_read(mut network: Network) {
+fn assert_successor_of_lost_message_is_read(mut network: Network, is_text_erased: bool) {
     network.start_client(create_editor);
     network.run_rounds(3.0);
     network.add_faults(&[(3, Fault::LoseSubmissions)]);
@@ -79,13 +81,14 @@ fn assert_successor_of_lost_message_is_read(mut network: Network) {
     network.run_rounds(1.0);
     network.call_client(0, async |client| client.delete_conversation(ClientId(1), u64::MAX).await).unwrap();
     // A block erases the sealed text, whose resend would fill the gap.
-    for is_blocked in [true, false] {
+    for is_blocked in [true, false].into_iter().filter(|_| is_text_erased) {
         network.call_client(0, async move |client| client.set_blocked(ClientId(1), is_blocked).await).unwrap();
     }
     network.queue_message(0, 1, "next");
     network.run_rounds(8.0);
     let inbox = network.call_client(1, async |client| client.list_inbox(0).await).unwrap();
-    assert_eq!(Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))), [("next", 1)]);
+    let expected = if is_text_erased { vec![("next", 1)] } else { vec![("lost", 0), ("next", 0)] };
+    assert_eq!(Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))), expected);
 }
 
 #[test]
@@ -107,11 +110,13 @@ fn mailbox_whose_submissions_are_refused_does_not_block_the_outbox() {
 
 #[test]
 fn mailbox_whose_identifier_belongs_to_another_client_delays_no_message_after_a_lost_one() {
-    let network = Network::new(1);
-    let other_environment = Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
-    network.servers.lock().directory.push(create_client(&other_environment, 4));
-    network.servers.lock().refused.insert(ClientId(4));
-    assert_successor_of_lost_message_is_read(network);
+    for is_text_erased in [false, true] {
+        let network = Network::new(1);
+        let other_environment = Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
+        network.servers.lock().directory.push(create_client(&other_environment, 4));
+        network.servers.lock().refused.insert(ClientId(4));
+        assert_successor_of_lost_message_is_read(network, is_text_erased);
+    }
 }
 
 #[test]
