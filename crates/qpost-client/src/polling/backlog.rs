@@ -367,7 +367,27 @@ impl Backlog {
 
     /// Forgets all readings since a superseded `restart`. Even one without a new row can have its reset of the mailboxes.
     pub fn undo_restart(&mut self, restart: &RestartRecord) {
+        // The record of a restart of 0.2.0 has this form, and the row count of the activation.
+        if restart.first_kept_row > 0 && restart.get_voided_rows().is_empty() {
+            self.forget_readings();
+        }
         self.truncate_rows(restart.row_count, |rows| rows.end >= restart.row_count);
+    }
+
+    /// Forgets the readings of all retained rows, because a restart with an unknown base is superseded. The next readings name
+    /// the kept cells again, so none counts as expired.
+    pub fn forget_readings(&mut self) {
+        let first_row = self.extent.first_row;
+        self.cells.retain(|position, _| position.row < first_row);
+        for snapshot in self.snapshots.values_mut() {
+            (snapshot.sums, snapshot.rows.start) = (Vec::new().into(), 0);
+        }
+        self.truncate_rows(first_row, |rows| rows.end > first_row);
+    }
+
+    /// Returns whether the snapshot of `mailbox` follows a later reset than `reading`.
+    pub fn has_later_reset(&self, mailbox: ClientId, reading: &MailboxReading) -> bool {
+        self.snapshots.get(&mailbox).is_some_and(|snapshot| snapshot.rows.start > reading.rows.start)
     }
 
     /// Forgets the rows from `row_count` on, and the sums of each snapshot for whose rows `is_outdated` holds.

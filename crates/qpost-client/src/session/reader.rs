@@ -14,6 +14,7 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use super::builder::Fetch;
 use super::content::{FetchPlan, PollChoice};
 use super::restarted_directory::count_ledger_admissions;
+use super::sync::read_released_generation;
 use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
@@ -190,8 +191,14 @@ impl Reader {
         // The migration is still due if the choice of this fetch's polls has failed.
         self.migrate_rows(records, view)?;
         let (known_generation, superseded) = records.record_restarts(restarts)?;
+        let is_unrecorded_restart_superseded = reading.as_ref().map_or(Ok(false), |reading| {
+            self.is_unrecorded_restart_superseded(context, id.client, reading, restarts, known_generation)
+        })?;
+        if is_unrecorded_restart_superseded {
+            self.backlog.forget_readings();
+        }
         // All rows of a superseded restart are lost, whatever their numbers.
-        let mut has_lost_rows = superseded.is_some();
+        let mut has_lost_rows = superseded.is_some() || is_unrecorded_restart_superseded;
         superseded.iter().for_each(|restart| self.backlog.undo_restart(restart));
         for restart in restarts.iter().filter(|restart| restart.generation > known_generation) {
             has_lost_rows |= self.backlog.apply_restart(restart);
@@ -209,6 +216,25 @@ impl Reader {
         }
         self.read_messages(context, records, view, id.round)?;
         Ok(has_lost_rows)
+    }
+
+    /// Returns whether `restarts` supersede a restart that this client has followed under 0.2.0, which stored no record of it.
+    fn is_unrecorded_restart_superseded(
+        &self,
+        context: &Context,
+        mailbox: ClientId,
+        reading: &MailboxReading,
+        restarts: &[RestartRecord],
+        known_generation: u64,
+    ) -> Result<bool> {
+        // Without the current generation, the reading can be a stale one from before a reset.
+        if restarts.iter().all(|restart| restart.generation < known_generation.max(1)) {
+            return Ok(false);
+        }
+        let released_generation = if known_generation == 0 { read_released_generation(context)? } else { 0 };
+        let is_omitted = restarts.iter().all(|restart| restart.generation != released_generation);
+        // A reset is evidence even if the epoch file is lost, or 0.2.0 has followed both restarts.
+        Ok((released_generation > 0 && is_omitted) || self.backlog.has_later_reset(mailbox, reading))
     }
 
     /// Applies a reply to the polls of `fetch`. `reply` is `None` if it has no cells.

@@ -53,11 +53,28 @@ struct EpochRecord {
     /// It is ahead of `epoch` during a download of several pages.
     verifier: ChainVerifier,
     epoch: Option<(Epoch, EpochStatement)>,
+    /// The generation of `verifier` when a release up to 0.2.0 last wrote the file, or 0 if none did. `None` in their files.
+    #[serde(deserialize_with = "crate::conversation::deserialize_appended_field")]
+    released_generation: Option<u64>,
+}
+
+/// Returns the generation of the latest restart that the client has followed before its upgrade, or 0 if none is known.
+pub fn read_released_generation(context: &Context) -> Result<u64> {
+    let record: Option<EpochRecord> = read_replaceable_record(&context.get_download_environment(), EPOCH_FILE)?;
+    Ok(record.map_or(0, |record| record.get_released_generation()))
+}
+
+impl EpochRecord {
+    fn get_released_generation(&self) -> u64 {
+        self.released_generation.unwrap_or(self.verifier.get_next_position().generation)
+    }
 }
 
 struct Synchronizer<'a> {
     session: &'a Session,
     verifier: ChainVerifier,
+    /// That of the [`EpochRecord`].
+    released_generation: u64,
     views: watch::Sender<Option<Arc<View>>>,
     /// The admissions and the revocations in the directory after its latest refresh.
     directory_counts: (usize, usize),
@@ -105,14 +122,16 @@ async fn follow_statuses(
     let read_epoch = |context: &Context| -> Result<_> {
         let (environment, identity) = (&context.get_download_environment(), &context.identity);
         let record = read_record_file(environment, EPOCH_FILE)?;
-        let EpochRecord { verifier, epoch } =
-            record.unwrap_or_else(|| EpochRecord { verifier: ChainVerifier::new(identity.checkpoint), epoch: None });
-        Ok((verifier, epoch.map(|(epoch, statement)| View::new(identity, epoch, statement, None))))
+        let released_generation = record.as_ref().map_or(0, EpochRecord::get_released_generation);
+        let (verifier, epoch) = record
+            .map_or_else(|| (ChainVerifier::new(identity.checkpoint), None), |record| (record.verifier, record.epoch));
+        Ok((verifier, released_generation, epoch.map(|(epoch, statement)| View::new(identity, epoch, statement, None))))
     };
-    let (verifier, view) = session.context.run_blocking(read_epoch).await?;
+    let (verifier, released_generation, view) = session.context.run_blocking(read_epoch).await?;
     let mut synchronizer = Synchronizer {
         session,
         verifier,
+        released_generation,
         views,
         directory_counts: (0, 0),
         restarted_directory: RestartedDirectory::default(),
@@ -262,6 +281,7 @@ impl Synchronizer<'_> {
     /// Stores what is new in `proof`, and publishes its epoch. The inner error is the server's fault.
     async fn accept_proof(&mut self, proof: Box<EpochProof>) -> Result<Result<(), String>> {
         let (current, known_verifier) = (self.get_view(), self.verifier.clone());
+        let released_generation = Some(self.released_generation);
         let store_proof = move |context: &Context| -> Result<_> {
             let (environment, identity) = (&context.get_download_environment(), &context.identity);
             let bound_epoch: Option<Epoch> = read_replaceable_record(environment, THRESHOLD_FILE)?;
@@ -281,7 +301,7 @@ impl Synchronizer<'_> {
             {
                 write_record_file(environment, THRESHOLD_FILE, &Epoch { holders: Vec::new(), ..epoch.clone() })?;
             }
-            let record = EpochRecord { verifier, epoch };
+            let record = EpochRecord { verifier, epoch, released_generation };
             if view.is_some() || record.verifier != known_verifier {
                 write_record_file(environment, EPOCH_FILE, &record)?;
             }

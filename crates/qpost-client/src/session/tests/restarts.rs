@@ -2,7 +2,8 @@
 
 use qpost_field::Fp;
 use qpost_protocol::admission::{ClientAdmission, Grant};
-use qpost_protocol::chain::ChainPosition;
+use qpost_protocol::chain::{ChainPosition, EpochStatement};
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::revocation::Target;
@@ -11,6 +12,7 @@ use qpost_runtime::Disk;
 use super::mailboxes::create_editor;
 use super::*;
 use crate::MailboxHealth;
+use crate::identity::{EPOCH_FILE, read_record_file, write_record_file};
 use crate::testing::{get_network, get_organizer_key};
 
 /// Delivers a message that its online recipient cannot poll, lets `lose_rows` lose the rows from 4 on, and checks that
@@ -588,8 +590,69 @@ fn is_mail_read_after_superseded_reset(is_reset_recorded: bool) -> bool {
 
 /// A client of 0.2.0 kept no record of a restart.
 #[test]
-#[should_panic(expected = "the client reads no new mail")]
 fn upgraded_client_reads_after_a_restart_supersedes_a_released_reset() {
     assert!(is_mail_read_after_superseded_reset(true), "the control failed");
     assert!(is_mail_read_after_superseded_reset(false), "the client reads no new mail");
+}
+
+/// Rewrites the epoch file of client `index` as 0.2.0 stored it, and starts the client again.
+fn store_released_epoch_file(network: &mut Network, index: usize) {
+    type ReleasedRecord = (ChainVerifier, Option<(Epoch, EpochStatement)>);
+    let host = network.clients[index].host;
+    let environment = network.simulation.get_environment(host);
+    let (record, _): (ReleasedRecord, Option<u64>) = read_record_file(&environment, EPOCH_FILE).unwrap().unwrap();
+    write_record_file(&environment, EPOCH_FILE, &record).unwrap();
+    network.simulation.restart_host(host);
+}
+
+/// Only the recipient follows a restart of 0.2.0, which rolls its message back. A later restart keeps that row. The record that the
+/// activation adds for the first has a later row count than its base.
+#[test]
+fn message_that_only_a_superseded_released_restart_has_rolled_back_is_read() {
+    for (is_reset, is_activated) in [(true, false), (true, true), (false, true), (false, false)] {
+        let mut network = Network::new(2);
+        network.run_rounds(2.0);
+        network.queue_message(0, 1, "read");
+        network.run_rounds(4.0);
+        network.simulation.crash_host(network.clients[1].host);
+        let copy_state = |servers: &Servers| (servers.rows.clone(), servers.mailboxes.clone());
+        let base_state = copy_state(&network.servers.lock());
+        network.queue_message(0, 1, "rolled back");
+        network.run_rounds(12.4);
+        network.simulation.crash_host(network.clients[0].host);
+        let kept_state = copy_state(&network.servers.lock());
+        {
+            let servers = &mut *network.servers.lock();
+            (servers.rows, servers.mailboxes) = base_state;
+            if is_reset {
+                servers.mailbox_first_row = servers.rows.len() as u64;
+                servers.mailboxes.clear();
+            }
+            servers.deliver_junk(1, Some(ClientId(1)));
+            servers.root_position = ChainPosition::from_restart_stage(8);
+        }
+        network.start_epoch();
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(6.0);
+        if is_activated {
+            let servers = &mut *network.servers.lock();
+            replace_restart_log(servers, 9);
+            servers.restarts[0].first_kept_row = 1;
+        } else {
+            store_released_epoch_file(&mut network, 1);
+        }
+        network.run_rounds(2.0);
+        {
+            let servers = &mut *network.servers.lock();
+            (servers.rows, servers.mailboxes) = kept_state;
+            (servers.mailbox_first_row, servers.root_position) = (0, ChainPosition::from_restart_stage(19));
+            replace_restart_log(servers, 20);
+        }
+        network.start_epoch();
+        network.run_rounds(12.0);
+        let case = format!("is_reset is {is_reset}, is_activated is {is_activated}");
+        assert_eq!(network.list_texts(1), ["read", "rolled back"], "{case}");
+        let status = network.get_status(1);
+        assert_eq!((status.expired_cell_count, status.undecryptable_cell_count), (0, 0), "{case}");
+    }
 }
