@@ -14,4 +14,4 @@ at once, and a sheet must exceed that. `outdated_sheet_does_not_replace_a_slot_o
 still count, and `invite-operator` adds the slot.
 
 A further model found that this record omitted the slots that a restored directory imports. An import now updates it
-(`sheet_does_not_replace_a_revoked_slot_that_a_restored_directory_has_imported`).
+(`sheet_does_not_replace_a_revoked_slot_that_a_restored_directory_has_imported`, which fails without that).

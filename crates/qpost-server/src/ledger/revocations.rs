@@ -18,6 +18,10 @@ fn check_target<Id>(target: &Target<Id>, admitted: Option<&Grant<Id>>) -> Result
     require_condition(admitted.is_none_or(|grant| grant.name == target.name), Refusal::OtherName)
 }
 
+fn find_client_target(order: &Signed<Order>) -> Option<Target<ClientId>> {
+    if let Order::RevokeClientGrant(target, _) = &order.value { Some(target.clone()) } else { None }
+}
+
 impl LedgerState {
     /// Refuses the revocation of a member without which no round could commit. One that would leave too few
     /// holders of the mailboxes waits until the next commit has reshared them.
@@ -117,9 +121,19 @@ impl LedgerState {
         }
     }
 
+    fn append_client_revocation(&mut self, order: &Signed<Order>) {
+        Arc::make_mut(&mut self.client_revocations).push(order.clone());
+        Arc::make_mut(&mut self.client_revocation_index).extend(find_client_target(order));
+    }
+
+    pub(super) fn rebuild_revocation_index(&mut self) {
+        self.client_revocation_index =
+            Arc::new(self.client_revocations.iter().filter_map(find_client_target).collect());
+    }
+
     pub(super) fn revoke_client(&mut self, id: ClientId, order: &Signed<Order>) {
         if self.revoked_clients.insert(id) {
-            Arc::make_mut(&mut self.client_revocations).push(order.clone());
+            self.append_client_revocation(order);
             if self.is_activated() {
                 Arc::make_mut(&mut self.activation.revocation_rounds).entry(id).or_insert(self.round);
             }
@@ -137,12 +151,10 @@ impl LedgerState {
     /// Returns whether clients lack an order for `target`, although a restart may have discarded a join that they still know.
     /// Release 0.2.0 has kept no such order, so it is allowed again.
     pub(super) fn is_revocation_unlisted(&self, target: &Target<ClientId>) -> bool {
-        let has_target =
-            |order: &Signed<Order>| matches!(&order.value, Order::RevokeClientGrant(other, _) if other == target);
         self.is_activated()
             && self.chain.get_position().generation > 0
             && self.directory.find_client(target.id).is_none()
-            && !self.client_revocations.iter().any(has_target)
+            && !self.client_revocation_index.contains(target)
     }
 
     pub(super) fn revoke_client_grant(
@@ -158,7 +170,7 @@ impl LedgerState {
         if self.directory.find_client(target.id).is_some() {
             self.revoke_client(target.id, order);
         } else if self.is_revocation_unlisted(target) {
-            Arc::make_mut(&mut self.client_revocations).push(order.clone());
+            self.append_client_revocation(order);
         }
     }
 }

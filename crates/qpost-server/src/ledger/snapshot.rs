@@ -123,6 +123,7 @@ impl History {
         base.activation = activation.unwrap_or_default();
         base.activation = base.find_activation().cloned().unwrap_or_default();
         base.directory = Arc::new(clients.into_iter().collect());
+        base.rebuild_revocation_index();
         (base.network == network).then(|| Self { base: Arc::new(base), proof, blocks }).ok_or(SnapshotError::Unproven)
     }
 

@@ -1,6 +1,6 @@
 //! The replicated state, and the queries that the rest of the server makes of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,8 +15,9 @@ use qpost_protocol::parameters::{
     COLUMN_COUNT, Parameters, get_computation_quorum, get_dealer_quorum, get_product_quorum, get_round_quorum,
     get_threshold,
 };
+use qpost_protocol::revocation::Target;
 use qpost_protocol::wire::Refusal;
-use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
+use qpost_protocol::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::activation::Activation;
@@ -73,6 +74,9 @@ pub struct LedgerState {
     pub revoked_clients: ClientSet,
     /// The order that revoked each of `revoked_clients`, oldest first. Clients verify them.
     pub client_revocations: Arc<Vec<Signed<Order>>>,
+    /// The targets of the orders in `client_revocations`. It is rebuilt when a snapshot is decoded.
+    #[serde(skip)]
+    pub client_revocation_index: Arc<BTreeSet<Target<ClientId>>>,
     pub exclusions: Exclusions,
     /// Snapshots carry it separately, and `compute_digest` covers its running hash.
     #[serde(skip)]
@@ -139,6 +143,7 @@ impl LedgerState {
             revoked_servers: ServerSet::default(),
             revoked_clients: ClientSet::default(),
             client_revocations: Arc::default(),
+            client_revocation_index: Arc::default(),
             exclusions: Exclusions::default(),
             directory: Arc::new(genesis.clients.iter().cloned().collect()),
             earlier_epochs: Vec::new(),

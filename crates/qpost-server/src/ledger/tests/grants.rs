@@ -6,6 +6,7 @@ use qpost_protocol::revocation::{RevocationPermit, Target, list_revoked_clients}
 use qpost_protocol::wire::Refusal;
 
 use super::*;
+use crate::ledger::LedgerView;
 use crate::ledger::proposals::Proposals;
 
 const OPERATOR: u16 = 1000;
@@ -111,6 +112,42 @@ fn restart_records_each_of_65000_revocations_once() {
     let extension = qpost_protocol::restart::RestartExtension { revocations, ..Default::default() };
     let order = Order::ExtendedRestart(state.create_restart(create_set(0..6), 1), Box::new(extension));
     assert_eq!(state.force_restart_order(&order).unwrap().activation.repeatable_orders.len(), 65_000);
+}
+
+/// Returns the state after a restart of `state` that applies `revocation`.
+fn restart_with_revocation(state: &LedgerState, revocation: &Signed<Order>) -> LedgerState {
+    let revocations = vec![revocation.clone()];
+    let extension = qpost_protocol::restart::RestartExtension { revocations, ..Default::default() };
+    let order = Order::ExtendedRestart(state.create_restart(create_set(0..6), 1), Box::new(extension));
+    state.force_restart_order(&order).unwrap()
+}
+
+/// A scan for each revocation takes quadratic time. It would find the copy that this test inserts, and append no second one.
+#[test]
+fn restart_does_not_scan_the_repeatable_orders_for_a_revocation() {
+    let mut state = create_genesis_state(10);
+    let revocation = sign_value(ORGANIZER, Order::RevokeServerGrant(create_target(ServerId(10), "former")));
+    Arc::make_mut(&mut state.activation.repeatable_orders).push(revocation.clone());
+    assert_eq!(restart_with_revocation(&state, &revocation).activation.repeatable_orders.len(), 2);
+}
+
+/// A scan would find the copy that this test inserts without an index entry, and append no second one.
+#[test]
+fn restart_does_not_scan_the_client_revocations_for_a_revocation() {
+    let mut state = create_genesis_state(10);
+    let revocation = sign_value(ORGANIZER, Order::RevokeClientGrant(create_target(ClientId(1), "ben"), None));
+    Arc::make_mut(&mut state.client_revocations).push(revocation.clone());
+    assert_eq!(restart_with_revocation(&state, &revocation).client_revocations.len(), 2);
+}
+
+#[test]
+fn listed_revocation_of_an_unadmitted_client_stays_applied_in_a_decoded_snapshot() {
+    let revocation = sign_value(ORGANIZER, Order::RevokeClientGrant(create_target(ClientId(1), "ben"), None));
+    let state = restart_with_revocation(&create_genesis_state(10), &revocation);
+    let snapshot = LedgerView::from_unproven_state(state.clone()).encode_snapshot();
+    for state in [state, LedgerView::decode_own_snapshot(&snapshot, get_network()).unwrap().state] {
+        assert!(state.is_order_applied(&revocation.value) && state.client_revocations.len() == 1);
+    }
 }
 
 #[test]
