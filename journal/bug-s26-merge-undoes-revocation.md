@@ -12,5 +12,10 @@ proposes the registrations of online keys, then the revocations of clients, and 
 
 **Cost.** One signed order in the ledger's state for each such revocation.
 
-**Limits.** The revoked server can be a member until the order is applied again. A server that stops before then forgets its pending orders. The
-organizer's next revocation order repeats those that no import has confirmed.
+**A crash lost the pending orders.** A model suspected this from the code, and another showed it on processes: 11 servers received the restarted ledger, and
+crashed before it had decided a block. A client whose revocation they had confirmed then submitted again. The restart's snapshot replaces the stored blocks, so
+the orders were only in memory. A server now copies its applied and pending orders to `revocation-orders.bin` whenever they change.
+`majority_repeats_its_revocation_after_a_crash_before_it_has_joined_the_restarted_network` failed before. Each block with a revocation rewrites that file, which
+has about 100 bytes per order. Servers that leave a [failed restart](bug-h63-failed-restart.md) now repeat its revocations too.
+
+**Limit.** The revoked server can be a member until the order is applied again.

@@ -913,6 +913,20 @@ fn majority_that_joins_a_restarted_network_repeats_its_revocation_of_a_server() 
     assert_eq!(cluster.get_status(0).member_count, 15);
 }
 
+#[test]
+fn majority_repeats_its_revocation_after_a_crash_before_it_has_joined_the_restarted_network() {
+    let mut cluster = submit_to_majority_after_restart(23, |organizer| organizer.revoke_server(ServerId(1)).unwrap());
+    // The restarted network decides no block without these servers.
+    cluster.crash_servers(3..5);
+    (5..16).for_each(|server| cluster.wait_for_status(server, 40, |status| status.ledger_height >= 1 << 32));
+    cluster.run_rounds(1);
+    assert_eq!(cluster.get_status(15).member_count, 5);
+    (0..16).for_each(|server| cluster.restart_server(server));
+    cluster.wait_for_status(15, 40, |status| status.member_count >= 15);
+    cluster.run_rounds(10);
+    assert_eq!(cluster.get_status(0).member_count, 15, "the revoked server is a member");
+}
+
 fn sign_epoch_change(organizer: &mut Organizer) -> OrderFile {
     organizer
         .set_parameters(&ParameterChanges { min_threshold: Some(2), epoch_rounds: Some(6), ..Default::default() })

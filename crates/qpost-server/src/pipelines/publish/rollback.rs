@@ -8,6 +8,7 @@ use qpost_protocol::admission::Order;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::restart::{MAX_RESTART_RECORDS, RestartRecord};
 use qpost_protocol::wire::Refusal;
+use serde::{Deserialize, Serialize};
 
 use super::Publisher;
 use crate::ServerError;
@@ -20,6 +21,29 @@ const GENERATION_VERSION: u8 = 1;
 /// Holds the order for parameters with the highest serial. It can be later than a restart that discards it.
 const PARAMETER_ORDER_FILE: &str = "parameter-order.bin";
 const PARAMETER_ORDER_VERSION: u8 = 1;
+/// Holds [`KnownRevocations`]. The snapshot of a restart replaces the stored blocks that contain these orders.
+const REVOCATIONS_FILE: &str = "revocation-orders.bin";
+const REVOCATIONS_VERSION: u8 = 1;
+
+/// The revocations, and the registrations of online keys, that this server has applied.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct KnownRevocations {
+    /// The generation of the state from which `client_revocations` and `repeatable_orders` were copied.
+    generation: u64,
+    client_revocations: Arc<Vec<Signed<Order>>>,
+    repeatable_orders: Arc<Vec<Signed<Order>>>,
+    /// The orders of other generations that the ledger may lack, by [`get_order_rank`].
+    pending_orders: [Vec<Transaction>; 3],
+}
+
+impl KnownRevocations {
+    /// Returns a value that differs after each change: within a generation, applied orders are only appended, and pending
+    /// ones only removed.
+    fn get_revision(&self) -> (u64, [usize; 2], [usize; 3]) {
+        let applied_counts = [self.client_revocations.len(), self.repeatable_orders.len()];
+        (self.generation, applied_counts, self.pending_orders.each_ref().map(Vec::len))
+    }
+}
 
 /// The part of the previous state that a restart may discard.
 #[derive(Default)]
@@ -31,20 +55,16 @@ pub struct RollbackState {
     voided_rows: Vec<std::ops::Range<u64>>,
     /// The latest restart of the previous state.
     last_restart: Option<RestartRecord>,
-    client_revocations: Arc<Vec<Signed<Order>>>,
-    repeatable_orders: Arc<Vec<Signed<Order>>>,
     /// The content of [`PARAMETER_ORDER_FILE`], once that has been read.
     parameter_order: Option<Option<Arc<Signed<Order>>>>,
-    /// The orders of earlier generations that the ledger may lack, by [`get_order_rank`].
-    pending_orders: [Vec<Transaction>; 3],
+    /// The content of [`REVOCATIONS_FILE`], once that has been read.
+    revocations: Option<KnownRevocations>,
 }
 
 impl RollbackState {
     /// Removes the rows of the blocks that `state` has discarded, and proposes their revocations again.
     pub async fn follow_state(&mut self, publisher: &Publisher, state: &LedgerState) -> Result<(), ServerError> {
         let generation = state.chain.get_position().generation;
-        let revocations = std::mem::replace(&mut self.client_revocations, state.client_revocations.clone());
-        let other_orders = std::mem::replace(&mut self.repeatable_orders, state.activation.repeatable_orders.clone());
         if std::mem::replace(&mut self.generation, generation) != generation {
             remove_discarded_rows(publisher, state).await?;
             // A restart of 0.2.0 has no record. It kept the stages below `generation`, and so each common checkpoint's rows.
@@ -70,16 +90,36 @@ impl RollbackState {
                 publisher.context.environment.run_blocking(move || dropbox.remove_rows_from(first_row)).await?;
             }
             publisher.received_row_count.send_modify(|row_count| *row_count = state.rows.end.min(*row_count));
-            for order in revocations.iter().chain(other_orders.iter()) {
-                self.pending_orders[get_order_rank(&order.value)]
-                    .push(Transaction::ApplyOrder(Box::new(order.clone())));
-            }
         }
         (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
         self.last_restart = state.activation.restarts.last().copied();
         self.voided_rows.clone_from(&state.extension.voided_rows);
         self.repeat_parameter_order(publisher, state).await?;
-        for orders in &mut self.pending_orders {
+        self.repeat_revocations(publisher, state).await
+    }
+
+    /// Proposes the revocations of other generations until `state` has them, and stores those of `state`.
+    async fn repeat_revocations(&mut self, publisher: &Publisher, state: &LedgerState) -> Result<(), ServerError> {
+        let (environment, disk) = (&publisher.context.environment, publisher.context.environment.disk.clone());
+        if self.revocations.is_none() {
+            let disk = disk.clone();
+            let read_revocations = move || match read_record(&*disk, REVOCATIONS_FILE, REVOCATIONS_VERSION) {
+                Err(ServerError::UnreadableFile { .. }) => Ok(None),
+                result => result,
+            };
+            self.revocations = environment.run_blocking(read_revocations).await?;
+        }
+        let known = self.revocations.get_or_insert_default();
+        let (stored_revision, generation) = (known.get_revision(), state.chain.get_position().generation);
+        if std::mem::replace(&mut known.generation, generation) != generation {
+            for order in known.client_revocations.iter().chain(known.repeatable_orders.iter()) {
+                known.pending_orders[get_order_rank(&order.value)]
+                    .push(Transaction::ApplyOrder(Box::new(order.clone())));
+            }
+        }
+        known.client_revocations = state.client_revocations.clone();
+        known.repeatable_orders = state.activation.repeatable_orders.clone();
+        for orders in &mut known.pending_orders {
             // The removal of a server may have to wait for a commit, or for further members.
             orders.retain(|order| {
                 matches!(
@@ -90,6 +130,12 @@ impl RollbackState {
             if !orders.is_empty() {
                 break;
             }
+        }
+        if known.get_revision() != stored_revision {
+            let known = known.clone();
+            environment
+                .run_blocking(move || write_record(&*disk, REVOCATIONS_FILE, REVOCATIONS_VERSION, &known))
+                .await?;
         }
         Ok(())
     }
