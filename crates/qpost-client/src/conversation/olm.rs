@@ -156,6 +156,19 @@ impl OlmSession {
         Some(plaintext)
     }
 
+    /// Keeps only the keys that decrypt. The session must not encrypt afterwards.
+    pub fn erase_sending_keys(&mut self) {
+        match &mut self.sending_chain {
+            SendingChain::Pending { root_key, .. } => *root_key = Secret::from_bytes([0; 32]),
+            SendingChain::Active(pickle) => {
+                let state = pickle.to_session().and_then(|session| session.active_sending_state());
+                let session = state
+                    .map(|state| create_session(&state.root_key, &[0; 32], &Secret::from_bytes(*state.ratchet_key)));
+                *pickle = session.as_ref().and_then(Pickle::from_session).unwrap_or(Pickle(Vec::new()));
+            }
+        }
+    }
+
     /// Returns whether `bytes` is a message of a chain that this session has started to receive.
     pub fn has_receiving_chain(&self, bytes: &[u8]) -> bool {
         let remote_key = Message::from_bytes(bytes).ok().map(|message| message.ratchet_key().to_bytes());
@@ -262,6 +275,23 @@ mod tests {
             encode(&session).len()
         };
         assert!((1..20).all(|seed| measure_session(seed) == measure_session(0)));
+    }
+
+    #[test]
+    fn session_without_sending_keys_decrypts_the_next_chain_and_repeats_no_message_key() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let (mut session, mut peer) = (initiate_session(rng), create_library_responder());
+        let mut copy = session.clone();
+        copy.erase_sending_keys();
+        let question = session.encrypt(b"question", rng).unwrap();
+        assert_ne!(copy.clone().encrypt(b"question", rng).unwrap(), question);
+        decrypt_with_library(&mut peer, &question);
+        for text in ["first", "second"] {
+            assert_eq!(*copy.decrypt(&encrypt_with_library(&mut peer, text)).unwrap(), text.as_bytes());
+            copy.erase_sending_keys();
+        }
+        let root_key = peer.active_sending_state().unwrap().root_key.clone();
+        assert!(!encode(&copy).windows(32).any(|part| part == &root_key[..]));
     }
 
     #[test]

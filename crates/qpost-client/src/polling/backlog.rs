@@ -187,7 +187,8 @@ impl Backlog {
         self.cells.contains_key(&position)
     }
 
-    fn get_newest_version(&self) -> u64 {
+    /// Returns the highest row count of any mailbox reading.
+    pub fn get_newest_version(&self) -> u64 {
         self.snapshots.values().map(|snapshot| snapshot.rows.end).max().unwrap_or(0)
     }
 

@@ -208,6 +208,7 @@ impl Reader {
             let retention_rounds = view.get_parameters().retention_rounds;
             records.record_row_count(id.round, self.backlog.get_first_row(), reading.rows.end, retention_rounds)?;
         }
+        let has_reading = reading.is_some();
         let is_changed = self.backlog.apply_reading(id.client, reading);
         // A reset, an overflow or a search can name voided rows at any later time.
         restarts.iter().for_each(|restart| self.backlog.remove_rows(restart.get_voided_rows()));
@@ -215,6 +216,11 @@ impl Reader {
             records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         }
         self.read_messages(context, records, view, id.round)?;
+        if has_reading {
+            let watermark =
+                records.compute_watermark(&self.backlog, id.round, view.get_parameters().retention_rounds)?;
+            records.expire_backup_ratchets(&self.backlog, watermark, has_lost_rows)?;
+        }
         Ok(has_lost_rows)
     }
 

@@ -1,10 +1,11 @@
-//! The records of a backup: all but the erasable keys. Ratchets become snapshots, which only decrypt.
+//! The records of a backup: all but the erasable keys. Ratchets become snapshots and backup ratchets, which only decrypt.
 
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode_record;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
+use super::backup_ratchets::BACKUP_RATCHETS;
 use super::deletion::RESTORED_OUTBOX_END;
 use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
@@ -32,6 +33,7 @@ const OMITTED_TABLES: &[u8] = &[
     SEALED_TEXTS.0,
     EPHEMERAL_KEYS.0,
     RATCHET_SNAPSHOTS.0,
+    BACKUP_RATCHETS.0,
     PAGE_SESSIONS.0,
 ];
 
@@ -61,13 +63,15 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             let (ratchet, key) = (self.load_ratchet(peer)?, FAILED_SESSIONS.to_raw_key((peer.0.into(), 0, 0)));
             let record = encode_record(RECORD_VERSION, &(peer, ratchet.get_failed_ids()));
             exported.extend(ratchet.has_request().then_some(ExportedRecord { key, peer: None, record }));
-            let mut snapshots = self.load_snapshots(peer)?;
-            if ratchet.has_session() {
-                push_bounded(&mut snapshots, ratchet, MAX_RATCHET_SNAPSHOTS);
+            for (table, mut ratchets) in
+                [(RATCHET_SNAPSHOTS, self.load_snapshots(peer)?), (BACKUP_RATCHETS, self.load_backup_ratchets(peer)?)]
+            {
+                if ratchet.has_session() {
+                    push_bounded(&mut ratchets, ratchet.clone(), MAX_RATCHET_SNAPSHOTS);
+                }
+                let (key, record) = (table.to_raw_key((peer.0.into(), 0, 0)), encode_record(RECORD_VERSION, &ratchets));
+                exported.extend((!ratchets.is_empty()).then_some(ExportedRecord { key, peer: Some(peer), record }));
             }
-            let (key, record) =
-                (RATCHET_SNAPSHOTS.to_raw_key((peer.0.into(), 0, 0)), encode_record(RECORD_VERSION, &snapshots));
-            exported.extend((!snapshots.is_empty()).then_some(ExportedRecord { key, peer: Some(peer), record }));
         }
         Ok(exported)
     }
@@ -88,6 +92,7 @@ impl Transaction<'_> {
             let erasable: Erasable<()> = self.encrypt_record(peer, KeyKind::Text, &record)?;
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
         })?;
+        self.import_backup_ratchets()?;
         self.restore_requests()?;
         // If the original has cancelled a message since the backup, its recipient has erased the saved fragments.
         for peer in self.list_known_contacts()? {

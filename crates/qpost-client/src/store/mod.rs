@@ -1,6 +1,7 @@
 //! The durable state of a client: typed tables in one `redb` table, which keeps the file small.
 
 mod approvals;
+mod backup_ratchets;
 mod commit;
 mod creation;
 mod database;

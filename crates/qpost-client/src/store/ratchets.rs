@@ -107,10 +107,14 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    /// Stores `ratchet`, and erases its previous state.
-    fn store_ratchet(&mut self, peer: ClientId, ratchet: &mut Ratchet) -> Result<()> {
+    /// Stores `ratchet`, and erases its previous state and those of the backup ratchets.
+    pub(super) fn store_ratchet(&mut self, peer: ClientId, ratchet: &mut Ratchet) -> Result<()> {
         ratchet.create_restore_prekey(&mut self.rng);
+        let backup_ratchets = self.load_backup_ratchets(peer)?;
+        // The old key stays readable until the commit.
+        self.remove(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
         self.rotate_key(peer, KeyKind::Ratchet)?;
+        self.store_backup_ratchets(peer, backup_ratchets)?;
         self.insert_erasable(RATCHETS, (peer.0.into(), 0, 0), peer, KeyKind::Ratchet, ratchet)
     }
 
@@ -197,7 +201,6 @@ impl Transaction<'_> {
     pub(super) fn schedule_restore_request(&mut self, peer: ClientId) -> Result<()> {
         let key = (peer.0.into(), 0, 0);
         let Some(mut ratchet) = self.get_unless_damaged(RESTORED_RATCHETS, key)? else { return Ok(()) };
-        self.remove(RESTORED_RATCHETS, key)?;
         self.store_ratchet(peer, &mut ratchet)?;
         self.schedule_request(peer, 0)
     }
@@ -300,8 +303,8 @@ impl Transaction<'_> {
         pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &mut ratchet))
     }
 
-    /// Returns the plaintext of `cell`. If `ratchet` lacks its key, requests a new session, and tries the snapshots.
-    /// If the cell repeats a deleted text, no snapshot keeps its key.
+    /// Returns the plaintext of `cell`. If `ratchet` lacks its key, requests a new session, and tries the backup ratchets
+    /// and the snapshots. If the cell repeats a deleted text, no snapshot keeps its key.
     fn decrypt_cell(
         &mut self,
         ratchet: &mut Ratchet,
@@ -313,10 +316,13 @@ impl Transaction<'_> {
         let snapshot = (snapshots.is_empty() || !ratchet.has_receiving_chain(message)).then(|| ratchet.clone());
         let mut plaintext = ratchet.decrypt_message(message, pair_key);
         let mut snapshot = snapshot.filter(|_| plaintext.is_some());
+        let backup_plaintext = self.advance_backup_ratchets(cell.sender, message, pair_key)?;
         if plaintext.is_none() {
             let due_round = ratchet.record_failure(message.session_id, &mut self.rng);
             self.schedule_request(cell.sender, due_round)?;
-            plaintext = snapshots.iter().rev().find_map(|snapshot| snapshot.clone().decrypt_message(message, pair_key));
+            plaintext = backup_plaintext.or_else(|| {
+                snapshots.iter().rev().find_map(|snapshot| snapshot.clone().decrypt_message(message, pair_key))
+            });
         }
         let mut has_erased_key = false;
         if let Some((payload, _)) = plaintext.as_ref().and_then(|plaintext| Payload::decode_plaintext(plaintext))

@@ -3,6 +3,8 @@ use rand::seq::SliceRandom;
 
 use super::*;
 use crate::conversation::{Frame, Payload, RatchetMessage, SendOrder};
+use crate::polling::{Extent, MailboxReading};
+use crate::store::backup_ratchets::BACKUP_RATCHETS;
 use crate::store::ratchets::RATCHET_SNAPSHOTS;
 use crate::testing::create_proptest_config;
 
@@ -20,7 +22,11 @@ fn can_decrypt(party: &Party, from: &Party, cell: &Cell) -> bool {
     let Ok(Frame::Message(message)) = decode(&cell.1) else { panic!("the cell has no message") };
     let pair_key = party.secret.derive_incoming_key(&from.contact);
     let ratchets = [party.update(|records| records.load_ratchet(from.contact.id)), Ratchet::default()];
-    ratchets.into_iter().any(|mut ratchet| ratchet.decrypt_message(&message, &pair_key).is_some())
+    let backup_ratchets = party.update(|records| records.load_backup_ratchets(from.contact.id));
+    ratchets
+        .into_iter()
+        .chain(backup_ratchets)
+        .any(|mut ratchet| ratchet.decrypt_message(&message, &pair_key).is_some())
 }
 
 #[test]
@@ -738,7 +744,6 @@ fn backup_after_the_first_round_of_an_upgraded_store_requests_a_session() {
 }
 
 #[test]
-#[should_panic(expected = "the waiting message is not read, and has_deletion is true")]
 fn restored_recipient_reads_waiting_mail_after_it_deletes_the_conversation() {
     for has_deletion in [false, true] {
         let (alice, bob) = create_answered_pair();
@@ -750,6 +755,58 @@ fn restored_recipient_reads_waiting_mail_after_it_deletes_the_conversation() {
         }
         bob.receive_cell(&alice, &cell, None);
         assert!(bob.list_texts() == ["report"], "the waiting message is not read, and has_deletion is {has_deletion}");
+    }
+}
+
+#[test]
+fn backup_ratchets_keep_the_keys_of_waiting_cells_and_none_of_read_cells() {
+    for has_second_restore in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        let first_cell = alice.send_message(&bob, "in the backup", 1);
+        bob.receive_cell(&alice, &first_cell, None);
+        let mut bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+        let cells = [2, 3, 4].map(|round| alice.send_message(&bob, &round.to_string(), round));
+        let old_record = bob.update(|records| records.get(BACKUP_RATCHETS, (0, 0, 0))).unwrap();
+        bob.receive_cell(&alice, &cells[0], None);
+        assert!(bob.update(|records| records.decrypt_record(&old_record)).is_none());
+        if has_second_restore {
+            bob = restore_from_backup(&run_call(bob.client.create_backup()), 9);
+        }
+        bob.delete_conversation(&alice);
+        assert!(!can_decrypt(&bob, &alice, &first_cell) && !can_decrypt(&bob, &alice, &cells[0]));
+        bob.queue_message(&alice, "reply");
+        bob.submit_cell(5, CellResult::Delivered).unwrap();
+        [2, 1].iter().for_each(|&index| bob.receive_cell(&alice, &cells[index], None));
+        assert_eq!(bob.list_texts(), ["3", "4"]);
+        assert!(cells.iter().all(|cell| !can_decrypt(&bob, &alice, cell)));
+    }
+}
+
+#[test]
+fn backup_ratchets_are_erased_once_a_cell_may_be_missed_and_the_waiting_mail_is_read() {
+    for has_lost_rows in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+        let missed_cell = alice.send_message(&bob, "missed", 1);
+        let expire_ratchets = |first_row, lowest_pending_row, has_lost_rows| {
+            let (mut backlog, sums) =
+                (Backlog::default(), vec![qpost_field::Fp::ZERO; qpost_protocol::parameters::MAILBOX_ELEMENTS]);
+            backlog.record_extent(Extent { first_row, row_count: 10, retention_rounds: 1000 });
+            backlog.apply_reading(bob.contact.id, Some(MailboxReading { sums, rows: 0..10 }));
+            let watermark =
+                Watermark { round: 10, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
+            bob.update(|records| records.expire_backup_ratchets(&backlog, watermark, has_lost_rows));
+        };
+        let first_row = if has_lost_rows { 0 } else { 2 };
+        expire_ratchets(0, None, false);
+        expire_ratchets(first_row, Some(9), has_lost_rows);
+        assert!(can_decrypt(&bob, &alice, &missed_cell));
+        let old_record = bob.update(|records| records.get(BACKUP_RATCHETS, (0, 0, 0))).unwrap();
+        expire_ratchets(first_row, Some(10), false);
+        assert!(!can_decrypt(&bob, &alice, &missed_cell));
+        assert!(bob.update(|records| records.decrypt_record(&old_record)).is_none());
+        let frame = bob.submit_cell(11, CellResult::Delivered).map(|cell| decode(&cell.1).unwrap());
+        assert!(matches!(frame, Some(Frame::SessionRequest(_))), "the restored client sends no request");
     }
 }
 

@@ -1,0 +1,113 @@
+//! The ratchets of a restored backup, which decrypt the waiting mail even after a deletion has erased the snapshots.
+
+use qpost_protocol::ClientId;
+use qpost_protocol::keys::Secret;
+use redb::ReadableTable;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::erasure::Erasable;
+use super::key_file::KeyKind;
+use super::ratchets::RESTORED_RATCHETS;
+use super::{BACKLOG, RawKey, Records, SINGLE_KEY, Table, Transaction};
+use crate::conversation::{Ratchet, RatchetMessage, Watermark};
+use crate::error::Result;
+use crate::polling::Backlog;
+
+/// By peer, under its ratchet key. They never send, and each decrypts every cell of the peer that it can. Unlike snapshots,
+/// they thus have no key of a cell that has been read.
+pub(super) const BACKUP_RATCHETS: Table<Erasable<Vec<Ratchet>>> = Table::new(130);
+/// Present from a restore until [`BACKUP_RATCHETS`] is erased.
+const BACKUP_RATCHET_EXPIRY: Table<BackupRatchetExpiry> = Table::new(131);
+
+/// The original may have read and deleted the text of a cell that the restored client can no longer fetch. The ratchets are
+/// erased once such a cell can exist, and the waiting mail has been read.
+#[derive(Serialize, Deserialize)]
+struct BackupRatchetExpiry {
+    /// The lowest row that the backup had not read.
+    unread_row: u64,
+    /// The row count when a row from `unread_row` on was first found to be expired or lost.
+    end_row: Option<u64>,
+}
+
+impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+    pub(super) fn load_backup_ratchets(&self, peer: ClientId) -> Result<Vec<Ratchet>> {
+        Ok(self.get_unless_damaged(BACKUP_RATCHETS, (peer.0.into(), 0, 0))?.unwrap_or_default())
+    }
+}
+
+impl Transaction<'_> {
+    /// Stores `ratchets` under the current ratchet key of `peer`, unless there are none.
+    pub(super) fn store_backup_ratchets(&mut self, peer: ClientId, ratchets: Vec<Ratchet>) -> Result<()> {
+        if ratchets.is_empty() {
+            return Ok(());
+        }
+        self.insert_erasable(BACKUP_RATCHETS, (peer.0.into(), 0, 0), peer, KeyKind::Ratchet, &ratchets)
+    }
+
+    /// Moves the imported ratchets from each text key to the ratchet key, and starts their expiry.
+    pub(super) fn import_backup_ratchets(&mut self) -> Result<()> {
+        for peer in self.list_known_contacts()? {
+            let mut ratchets = self.load_backup_ratchets(peer)?;
+            ratchets.iter_mut().for_each(Ratchet::erase_sending_keys);
+            self.store_backup_ratchets(peer, ratchets)?;
+        }
+        let backlog = self.get_single(BACKLOG)?;
+        let unread_row = match self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? {
+            // The backup is that of a restored client, and has the ratchets of the earlier backup too.
+            Some(expiry) => expiry.unread_row,
+            None => backlog.find_lowest_pending_row().unwrap_or(backlog.get_newest_version()),
+        };
+        self.insert(BACKUP_RATCHET_EXPIRY, SINGLE_KEY, &BackupRatchetExpiry { unread_row, end_row: None })
+    }
+
+    /// Removes the key of `message` from each backup ratchet of `peer`, and returns the plaintext if one had it. The caller then
+    /// stores the peer's ratchet, which erases their previous states.
+    pub(super) fn advance_backup_ratchets(
+        &mut self,
+        peer: ClientId,
+        message: &RatchetMessage,
+        pair_key: &Secret,
+    ) -> Result<Option<Zeroizing<Vec<u8>>>> {
+        let (mut ratchets, mut plaintext) = (self.load_backup_ratchets(peer)?, None);
+        for ratchet in &mut ratchets {
+            if let Some(output) = ratchet.decrypt_message(message, pair_key) {
+                ratchet.erase_sending_keys();
+                plaintext = Some(output);
+            }
+        }
+        self.store_backup_ratchets(peer, ratchets)?;
+        Ok(plaintext)
+    }
+
+    /// Applies [`BackupRatchetExpiry`]. `backlog` must have a current reading of a mailbox, and the cells that `watermark`
+    /// releases must be decrypted. `has_lost_rows` states that a new restart has lost rows.
+    pub fn expire_backup_ratchets(
+        &mut self,
+        backlog: &Backlog,
+        watermark: Watermark,
+        has_lost_rows: bool,
+    ) -> Result<()> {
+        let Some(mut expiry) = self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? else { return Ok(()) };
+        if expiry.end_row.is_none() && (has_lost_rows || expiry.unread_row < backlog.get_first_row()) {
+            expiry.end_row = Some(backlog.get_newest_version());
+            self.insert(BACKUP_RATCHET_EXPIRY, SINGLE_KEY, &expiry)?;
+        }
+        let pending_row = watermark.lowest_pending_row.map_or(u64::MAX, |row| row.max(backlog.get_first_row()));
+        if expiry.end_row.is_none_or(|end_row| pending_row < end_row) {
+            return Ok(());
+        }
+        for peer in self.list_known_contacts()? {
+            let key = (peer.0.into(), 0, 0);
+            if self.get(BACKUP_RATCHETS, key)?.is_some() {
+                let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, key)?;
+                self.remove(BACKUP_RATCHETS, key)?;
+                self.store_ratchet(peer, &mut self.load_ratchet(peer)?)?;
+                if let Some(ratchet) = restored_ratchet {
+                    self.insert_erasable(RESTORED_RATCHETS, key, peer, KeyKind::Ratchet, &ratchet)?;
+                }
+            }
+        }
+        self.remove(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)
+    }
+}
