@@ -8,7 +8,7 @@ use qpost_runtime::{Disk, Environment, File, MemoryDisk};
 use super::mirror::clear_mirrors;
 use super::pages::{count_pages, open_encrypted_database};
 use super::request_file::{REQUEST_FILE, RequestFile};
-use super::{DATABASE_FILE, RECORD_VERSION, RECORDS, SINGLE_KEY, UNKNOWN_PROXY};
+use super::{COUNTERS, Counters, DATABASE_FILE, RECORD_VERSION, RECORDS, SINGLE_KEY, UNKNOWN_PROXY};
 use crate::error::{ClientError, Result};
 use crate::key_ring::KeyRing;
 
@@ -52,19 +52,24 @@ pub fn prepare_database(
     Ok(())
 }
 
-/// Unless `is_first`, the database replaces one that may have had a proxy.
+/// Unless `is_first`, the database replaces one that may have had a proxy, and whose inbox indices and outbox
+/// identifiers a script may have kept.
 fn encode_new_database(environment: &Environment, page_key: &KeyRing, is_first: bool) -> Result<Vec<u8>> {
     let (disk, rng) = (MemoryDisk::new(), environment.entropy.create_rng());
     let database = open_encrypted_database(disk.open_file(DATABASE_FILE)?, page_key.clone(), rng, true)?;
-    let insert_unknown_proxy = || -> Result<(), redb::Error> {
+    let insert_records = || -> Result<(), redb::Error> {
         let mut transaction = database.begin_write()?;
         transaction.set_two_phase_commit(true);
         let record = encode_record(RECORD_VERSION, &());
         transaction.open_table(RECORDS)?.insert(UNKNOWN_PROXY.to_raw_key(SINGLE_KEY), &record[..])?;
+        let unix_millis = environment.clock.get_unix_millis();
+        let counters = Counters { next_inbox_index: unix_millis, next_outbox_id: unix_millis, ..Counters::default() };
+        let record = encode_record(RECORD_VERSION, &counters);
+        transaction.open_table(RECORDS)?.insert(COUNTERS.to_raw_key(SINGLE_KEY), &record[..])?;
         Ok(transaction.commit()?)
     };
     if !is_first {
-        insert_unknown_proxy().map_err(ClientError::from_database)?;
+        insert_records().map_err(ClientError::from_database)?;
     }
     drop(database);
     Ok(disk.read_file(DATABASE_FILE)?.unwrap_or_default())

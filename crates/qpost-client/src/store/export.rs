@@ -101,10 +101,13 @@ impl Transaction<'_> {
                 Ok(())
             })?;
         }
-        // A follower of the inbox can have any index of the original, or of an earlier restore of this backup.
-        let min_index = self.local_unix_millis;
-        self.update_counters(|counters| counters.next_inbox_index = counters.next_inbox_index.max(min_index))?;
         self.insert(RESTORED_OUTBOX_END, SINGLE_KEY, &self.get_single(COUNTERS)?.next_outbox_id)?;
+        // A script can have any inbox index or outbox identifier of the original, or of an earlier restore of this backup.
+        let unix_millis = self.local_unix_millis;
+        self.update_counters(|counters| {
+            counters.next_inbox_index = counters.next_inbox_index.max(unix_millis);
+            counters.next_outbox_id = counters.next_outbox_id.max(unix_millis);
+        })?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {
             self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;

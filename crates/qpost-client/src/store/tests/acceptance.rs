@@ -205,7 +205,6 @@ fn unblocking_repeats_a_listed_message_only_if_a_follower_has_passed_it() {
 }
 
 #[test]
-#[should_panic(expected = "the follower skips the new message")]
 fn follower_gets_the_first_message_after_the_store_is_removed() {
     let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
     bob.receive_cell(&alice, &alice.send_message(&bob, "old", 0), None);
@@ -217,6 +216,17 @@ fn follower_gets_the_first_message_after_the_store_is_removed() {
     bob.receive_cell(&carol, &carol.send_message(&bob, "new", 1), None);
     assert_eq!(bob.list_texts(), ["new"]);
     assert_eq!(run_call(bob.client.list_inbox(start_index)).len(), 1, "the follower skips the new message");
+}
+
+#[test]
+fn new_store_repeats_no_outbox_identifier_of_the_removed_one() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "old");
+    let (old_id, disk) = (run_call(alice.client.list_outbox())[0].record.id, alice.disk.copy_contents());
+    [DATABASE_FILE, KEY_FILE].iter().for_each(|name| qpost_runtime::Disk::remove_file(&disk, name).unwrap());
+    let alice = Party::open(disk, 7);
+    alice.queue_message(&bob, "new");
+    assert_ne!(run_call(alice.client.list_outbox())[0].record.id, old_id);
 }
 
 #[test]

@@ -506,7 +506,8 @@ fn message_that_was_queued_in_a_backup_may_arrive_after_its_cancellation() {
     alice.queue_message(&bob, "in the backup");
     let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
     alice.queue_message(&bob, "after the restore");
-    assert_eq!([1, 0].map(|id| run_call(alice.client.cancel_message(id))), [false, true]);
+    let new_id = run_call(alice.client.list_outbox())[1].record.id;
+    assert_eq!([new_id, 0].map(|id| run_call(alice.client.cancel_message(id))), [false, true]);
 }
 
 #[test]
@@ -811,7 +812,6 @@ fn backup_ratchets_are_erased_once_a_cell_may_be_missed_and_the_waiting_mail_is_
 }
 
 #[test]
-#[should_panic(expected = "the outbox identifier is used again")]
 fn restored_client_repeats_no_outbox_identifier_of_the_original() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     let restored = restore_from_backup(&run_call(alice.client.create_backup()), 7);

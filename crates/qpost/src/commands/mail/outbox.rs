@@ -41,11 +41,12 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
         return print_json(&messages);
     }
     let mut output = io::BufWriter::new(io::stdout().lock());
-    writeln!(output, "{:>6}  {:<9}  {:>5}  to", "id", "state", "bytes")?;
+    let id_width = messages.last().map_or(0, |message| message.record.id.to_string().len()).max(6);
+    writeln!(output, "{:>id_width$}  {:<9}  {:>5}  to", "id", "state", "bytes")?;
     for message in &messages {
         let OutboxRecord { id, state, byte_count, to, .. } = &message.record;
         let details = describe_delivery(message).map(|details| format!("  ({details})")).unwrap_or_default();
-        writeln!(output, "{id:>6}  {state:<9}  {byte_count:>5}  {}{details}", escape_line(to))?;
+        writeln!(output, "{id:>id_width$}  {state:<9}  {byte_count:>5}  {}{details}", escape_line(to))?;
     }
     writeln!(output, "Outbox: {}.", describe_queue(&client.get_status()?))?;
     Ok(output.flush()?)
