@@ -1,12 +1,25 @@
-# L94: a deletion after a restore makes waiting mail undecryptable (open)
+# L94: a deletion after a restore made waiting mail undecryptable
 
-**Found by** a model that read the code, and confirmed by another with a unit test.
+**Found by** a model that read the code, and confirmed by others with a unit test and on processes.
 
-**How it shows.** A restored client deletes a conversation before it has fetched that contact's waiting mail. It counts those cells as undecryptable,
-and requests a session. The mail is lost if its sender never returns.
+**How it showed.** A restored client deleted a conversation before it had fetched that contact's waiting mail. It counted those cells as undecryptable,
+and requested a session. The mail was lost if its sender never returned.
 
-**Cause.** A restored client has its backup's ratchets only as snapshots. A deletion erases all snapshots, because they can decrypt deleted texts.
+**Cause.** A restored client had its backup's ratchets only as snapshots. A deletion erases all snapshots, because they can decrypt deleted texts.
 
-**No fix was tried,** for lack of time to test one. A deletion could keep the backup's newest ratchet, if each decryption erased its key from that.
+**Fix.** It also keeps the backup's current ratchet under the ratchet key, without its sending keys. That copy decrypts each cell that it can, which
+erases the cell's key, so a deletion need not erase it. The newest snapshot could not serve: in the backup of a restored client, it decrypts stored texts.
 
-**Test.** `restored_recipient_reads_waiting_mail_after_it_deletes_the_conversation` is expected to fail.
+The copy also has the keys of cells that the original may have read and deleted, and that have expired since. It is therefore erased once a row from after
+the backup has expired or a restart has lost rows, as soon as the mail that waited then has been read.
+
+**Tests.** `restored_recipient_reads_waiting_mail_after_it_deletes_the_conversation`, which was expected to fail,
+`backup_ratchets_keep_the_keys_of_waiting_cells_and_none_of_read_cells`,
+`backup_ratchets_are_erased_once_a_cell_may_be_missed_and_the_waiting_mail_is_read` and
+`session_without_sending_keys_decrypts_the_next_chain_and_repeats_no_message_key`.
+
+**Cost.** A backup and a restored store have one more ratchet per contact. Until the copy is erased, an unlocked device reveals the text of cells
+that it has not fetched even after a deletion, as one that was never restored does.
+
+**Limit.** After the copy is erased, a deletion leaves no key for a message that the contact encrypts before it has the session request. That message needs
+a resend, like [any such message](bug-l43-restart-and-resends.md) after a further exchange.
