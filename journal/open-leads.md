@@ -21,5 +21,3 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - If an outdated mirror can be neither truncated nor removed, its database stays writable without it.
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
 - Rounds stalled for 8 rounds after 11 servers had returned to a restarted network of 5 (one run, on starved processors).
-- A server that returns to a restarted network has its pending revocations only in memory, so a crash before it joins may lose them.
-- A duplicate may overwrite the receipt of a late message.
