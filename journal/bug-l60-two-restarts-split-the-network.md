@@ -27,5 +27,11 @@ reported a loss only for rows beyond the restart's. It now also does if the list
 first. A model that tested the programs found that the monitor and revocations then ignored it. Every order without a vote that follows another now skips a
 generation. `restart_with_a_later_base_supersedes_an_earlier_one` failed before.
 
+**A first restart by 0.2.0.** A model that read the code found that a migrated directory has no record, and another showed the split on processes. Such a
+directory keeps its last serial. If the surveyed state has a lower one, 0.2.0 may have signed a restart, so the order exceeds the highest generation that the rounds
+since that state allow. That restart left no record of its rows either, so its servers remove those after the last common checkpoint.
+`restart_supersedes_a_released_one_with_a_later_base` and `restart_supersedes_a_released_one_with_an_earlier_base` failed before, and the second also without
+the removal.
+
 **Still open.** An old copy of the directory lacks the record (`two_restarted_halves_merge_although_an_old_directory_signs_the_second_order`). A restart with a vote
 cannot skip heights, which was not run.

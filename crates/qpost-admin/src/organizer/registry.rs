@@ -114,6 +114,8 @@ pub struct Registry {
     pub unwritten_names: BTreeSet<(SheetKind, String)>,
     /// The most slots that each operator has had at once, by name key.
     pub max_slot_counts: BTreeMap<String, usize>,
+    /// The serial of the latest parameters that 0.1.0 or 0.2.0 has signed, or 0. Those releases record no restart.
+    pub released_serial: u32,
 }
 
 impl Registry {

@@ -160,6 +160,16 @@ impl Organizer {
         self.signing_key.sign_value(self.get_network(), expiry)
     }
 
+    /// Returns an upper bound on the generation of a restart that 0.1.0 or 0.2.0 has signed, and that the surveyed state
+    /// lacks. Returns 0 if that state has the latest parameters of those releases, since each restart raises their serial.
+    fn bound_released_generation(&self, Survey { ledger, unix_millis, .. }: &Survey) -> u64 {
+        if self.registry.released_serial <= ledger.parameters.value.serial {
+            return 0;
+        }
+        let round_count = ledger.parameters.value.get_round_at(*unix_millis).saturating_sub(ledger.round) + 1;
+        ledger.stage.saturating_add(round_count.saturating_mul(MAX_BLOCKS_PER_ROUND))
+    }
+
     /// Signs the restart of the network among the servers that answered `survey`.
     pub fn restart_network(
         &mut self,
@@ -190,9 +200,9 @@ impl Organizer {
         let (mut signers, signer_ids) = survey.build_signers(&plan)?;
         // The servers of an earlier order may return, and they join only a higher generation at a greater height. Only an
         // order that skips a generation takes its height from its serial.
-        if !plan.has_consensus_quorum && self.registry.restart_generation > 0 {
-            signers.position.generation =
-                signers.position.generation.max(self.registry.restart_generation).saturating_add(1);
+        let earlier_generation = self.registry.restart_generation.max(self.bound_released_generation(survey));
+        if !plan.has_consensus_quorum && earlier_generation > 0 {
+            signers.position.generation = signers.position.generation.max(earlier_generation).saturating_add(1);
         }
         let generation = signers.position.generation;
         let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;

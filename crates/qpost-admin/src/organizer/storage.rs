@@ -37,7 +37,13 @@ fn migrate_registry((parameters, servers, clients, membership): ReleasedRegistry
         Invitee { name, expiry_unix_millis, revocation, endpoint, is_absent, ..Invitee::default() }
     };
     let [servers, clients] = [servers, clients].map(|invitees| invitees.into_iter().map(migrate_invitee).collect());
-    Registry { parameters, servers, clients, membership, ..Registry::default() }
+    Registry { servers, clients, membership, ..migrate_parameters(parameters) }
+}
+
+/// Returns a registry that has only the `parameters` of 0.1.0 or 0.2.0.
+fn migrate_parameters(parameters: Option<Parameters>) -> Registry {
+    let released_serial = parameters.as_ref().map_or(0, |parameters| parameters.serial);
+    Registry { parameters, released_serial, ..Registry::default() }
 }
 
 fn write_record<T: Serialize>(environment: &Environment, name: &str, version: u8, value: &T) -> Result<(), AdminError> {
@@ -152,7 +158,7 @@ pub(super) fn read_registry(environment: &Environment) -> Result<Registry, Admin
         && let Ok((parameters, servers, clients, membership, online_keys)) =
             decode_record(PREVIOUS_REGISTRY_VERSION, &record)
     {
-        return Ok(Registry { parameters, servers, clients, membership, online_keys, ..Registry::default() });
+        return Ok(Registry { servers, clients, membership, online_keys, ..migrate_parameters(parameters) });
     }
     read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_registry)
 }

@@ -12,7 +12,7 @@ use qpost_client::Protected;
 use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
 use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::chain::RootExpiry;
-use qpost_protocol::codec::{decode, decode_record, encode};
+use qpost_protocol::codec::{decode, decode_record, encode, encode_record};
 use qpost_protocol::keys::{ExchangeSecret, Secret, SigningKey};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Disk, Environment};
@@ -1308,6 +1308,60 @@ fn restart_with_a_later_base_supersedes_an_earlier_one() {
     (0..12).for_each(|server| cluster.wait_for_status(server, 20, |status| status.member_count == 12));
     cluster.send_text(0, 1);
     cluster.assert_all_read(20);
+}
+
+/// Reopens the organizer's directory with the registry that 0.2.0 would have written.
+fn reopen_released_registry(cluster: &mut Cluster) {
+    let (registry, host) = (cluster.network.organizer.get_registry(), cluster.organizer_host);
+    let fields =
+        (&registry.parameters, &registry.servers, &registry.clients, &registry.membership, &registry.online_keys);
+    cluster.simulation.get_disk(host).replace_file("registry.bin", &encode_record(3, &fields)).unwrap();
+    cluster.network.organizer = Organizer::open(&cluster.simulation.get_environment(host)).unwrap();
+}
+
+/// Servers 0 to 4 have only the genesis. Release 0.2.0 restarts `first_part`, and this release then restarts `second_part`.
+fn assert_released_restart_is_superseded(first_part: std::ops::Range<usize>, second_part: std::ops::Range<usize>) {
+    let mut cluster = Cluster::start_network(52, 10, ParameterChanges::default());
+    cluster.run_rounds(20);
+    cluster.stop_client(1);
+    cluster.crash_servers(0..10);
+    for server in 0..5 {
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
+        let mut names = disk.list_files("").unwrap();
+        names.retain(|name| ![qpost_server::IDENTITY_FILE, "genesis.bin"].contains(&name.as_str()));
+        names.iter().for_each(|name| disk.remove_file(name).unwrap());
+    }
+    first_part.clone().for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    submit_released_restart(&mut cluster);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(15);
+    assert!(cluster.clients[0].1.lock().delivered_count > 0);
+    cluster.crash_servers(first_part.clone());
+
+    reopen_released_registry(&mut cluster);
+    second_part.for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(3);
+    first_part.for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(25);
+    let member_counts = Vec::from_iter((0..10).map(|server| cluster.get_status(server).member_count));
+    assert_eq!(member_counts, [10; 10], "the network stays split");
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
+    assert!(cluster.servers.iter().all(|server| server.log.lock().wrong_reply_count == 0), "a row is outdated");
+}
+
+#[test]
+fn restart_supersedes_a_released_one_with_an_earlier_base() {
+    assert_released_restart_is_superseded(0..5, 5..10);
+}
+
+#[test]
+fn restart_supersedes_a_released_one_with_a_later_base() {
+    assert_released_restart_is_superseded(5..10, 0..5);
 }
 
 #[test]

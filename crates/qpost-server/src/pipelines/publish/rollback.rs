@@ -49,6 +49,8 @@ impl KnownRevocations {
 #[derive(Default)]
 pub struct RollbackState {
     generation: u64,
+    /// The result of [`get_released_generation`] for the previous state.
+    released_generation: u64,
     stage: u64,
     row_checkpoints: VecDeque<(Round, u64)>,
     /// The rows that this server has overwritten with zeros.
@@ -68,8 +70,10 @@ impl RollbackState {
         if std::mem::replace(&mut self.generation, generation) != generation {
             remove_discarded_rows(publisher, state).await?;
             // A restart of 0.2.0 has no record. It kept the stages below `generation`, and so each common checkpoint's rows.
-            if self.stage >= generation
-                && state.activation.restarts.iter().all(|record| record.generation != generation)
+            // The same checkpoints bound the common rows if `state` supersedes such a restart.
+            if (self.stage >= generation
+                && state.activation.restarts.iter().all(|record| record.generation != generation))
+                || get_released_generation(state) < self.released_generation
             {
                 let common = self.row_checkpoints.iter().rfind(|checkpoint| state.row_checkpoints.contains(checkpoint));
                 let (dropbox, first_row) = (publisher.dropbox.clone(), common.map_or(0, |&(_, row_count)| row_count));
@@ -92,6 +96,7 @@ impl RollbackState {
             publisher.received_row_count.send_modify(|row_count| *row_count = state.rows.end.min(*row_count));
         }
         (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
+        self.released_generation = get_released_generation(state);
         self.last_restart = state.activation.restarts.last().copied();
         self.voided_rows.clone_from(&state.extension.voided_rows);
         self.repeat_parameter_order(publisher, state).await?;
@@ -164,6 +169,14 @@ impl RollbackState {
                 .await?;
         }
         Ok(())
+    }
+}
+
+/// Returns the generation of the latest restart before the activation of `state`, or 0. No descendant has a lower one.
+fn get_released_generation(state: &LedgerState) -> u64 {
+    match state.is_activated() {
+        true => state.activation.released_restart.map_or(0, |record| record.generation),
+        false => state.chain.get_position().generation,
     }
 }
 
