@@ -22,7 +22,9 @@ pub use allocator::limit_allocator_arenas;
 pub use error::AdminError;
 pub use files::{DirectoryLock, OutputFile, lock_directory, open_environment};
 pub use localnet::find_free_ports;
-pub use order::{Confirmers, OrderFile, describe_order, list_remaining_namesakes, submit_order};
+pub use order::{
+    Confirmers, OrderFile, describe_order, find_threshold_obstacle, list_remaining_namesakes, submit_order,
+};
 pub use organizer::{
     FoundingOptions, Invitee, ORGANIZER_KEY_FILE, OperatorGrant, Organizer, ParameterChanges, Registry, Revocation,
     RevocationTargets, RosterImport, Sheet, compute_default_capacity,

@@ -1,6 +1,6 @@
 //! Submission of the organizer's orders from a machine that does not hold the organizer's key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,12 +9,13 @@ use qpost_net::{Credentials, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signed};
+use qpost_protocol::parameters::get_threshold;
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal, Response};
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
-use crate::monitor::{Answer, MonitorCredential, query_admissions, run_health_query};
+use crate::monitor::{Answer, MonitorCredential, STOP_DETECTION_ROUNDS, query_admissions, run_health_query};
 
 /// The time that one server has to get the order decided.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -187,6 +188,44 @@ async fn submit_to_server(
         });
     }
     Ok(results)
+}
+
+/// Describes the operators whose members have kept the threshold above the value that the applied order in `file` sets.
+/// Returns `None` if there is no such operator, or if the order sets no threshold.
+pub async fn find_threshold_obstacle(
+    environment: &Environment,
+    file: &OrderFile,
+) -> Result<Option<String>, AdminError> {
+    let ([Signed { value: Order::SetParameters(parameters), .. }], Confirmers::Membership(mut credential)) =
+        (&file.orders[..], file.confirmers.clone())
+    else {
+        return Ok(None);
+    };
+    if parameters.value.threshold_serial != parameters.value.serial {
+        return Ok(None);
+    }
+    let mut obstacle = None;
+    // The first list may be one block older than the order, which removes unresponsive members.
+    for delay in [Duration::ZERO, RETRY_INTERVAL] {
+        tokio::time::sleep(delay).await;
+        let admissions = query_admissions(environment, &mut credential).await?;
+        let mut counts = BTreeMap::new();
+        for name in admissions.servers.iter().filter(|server| server.is_member).map(|server| &server.grant.value.name) {
+            counts.entry(name.to_lowercase()).or_insert((name, 0)).1 += 1;
+        }
+        let target = parameters.value.min_threshold.max(get_threshold(counts.values().map(|(_, count)| count).sum()));
+        counts.retain(|_, &mut (_, count)| count > target);
+        if counts.is_empty() || credential.membership.get_epoch().is_none_or(|epoch| epoch.threshold <= target) {
+            return Ok(None);
+        }
+        let operators = Vec::from_iter(counts.values().map(|(name, count)| format!("{name:?} has {count} members")));
+        obstacle = Some(format!(
+            "the order is applied, but the privacy threshold has not fallen to {target}, because {}: follow `qpost network \
+             status`, and submit a new order {STOP_DETECTION_ROUNDS} rounds after the surplus servers have stopped",
+            operators.join(", ")
+        ));
+    }
+    Ok(obstacle)
 }
 
 /// Describes the admitted clients and members that have the name of a target of `file`, and are not revoked. An order

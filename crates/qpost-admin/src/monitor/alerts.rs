@@ -15,6 +15,8 @@ const STALLED_ROUNDS: u64 = 4;
 const ABORT_WINDOW_ROUNDS: usize = 20;
 /// Churn keeps a few servers of a large network failing, so a warning needs more than one member in this many.
 const CHURN_DIVISOR: usize = 50;
+/// The rounds after which the ledger knows that a server has stopped. In a stall it probes the members every 20 rounds.
+pub(crate) const STOP_DETECTION_ROUNDS: u64 = 25;
 const EXPIRY_WARNING_DAYS: u64 = 14;
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;
 
@@ -62,9 +64,10 @@ fn describe_threshold_order(health: &NetworkHealth, totals: &NetworkTotals, thre
     };
     let describe_stop =
         |(name, count): &(_, usize)| format!("have {name:?} stop {} of its {count} servers, then ", count - threshold);
+    let wait = if counts.is_empty() { String::new() } else { format!("wait {STOP_DETECTION_ROUNDS} rounds, then ") };
     (counts.is_empty() || remaining_count >= min_count).then(|| {
         format!(
-            "{}submit the order of `qpost network set-parameters --min-threshold {threshold} --dir organizer --output order.txt`",
+            "{}{wait}submit the order of `qpost network set-parameters --min-threshold {threshold} --dir organizer --output order.txt`",
             String::from_iter(counts.values().map(describe_stop))
         )
     })

@@ -22,6 +22,7 @@ use qpost_runtime::Environment;
 pub use self::admissions::MembersFile;
 pub(crate) use self::admissions::query_admissions;
 use self::admissions::update_admissions;
+pub(crate) use self::alerts::STOP_DETECTION_ROUNDS;
 pub use self::alerts::{Alert, Severity};
 pub use self::credential::MonitorCredential;
 pub use self::health::{NetworkHealth, NetworkTotals, RoundHealth, RoundOutcome};

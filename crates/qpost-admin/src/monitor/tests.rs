@@ -393,7 +393,9 @@ fn shrinkage_alert_names_an_operator_that_keeps_the_threshold_from_falling() {
     for (server_count, is_named) in [(3, false), (4, true)] {
         health.servers[..server_count].iter_mut().for_each(|server| server.operator = Some("college".into()));
         let alerts = super::alerts::list_alerts(&health, u64::MAX);
-        let has_step = |alert: &Alert| alert.action.contains("have \"college\" stop 1 of its 4 servers, then submit");
+        let has_step = |alert: &Alert| {
+            alert.action.contains("have \"college\" stop 1 of its 4 servers, then wait 25 rounds, then submit")
+        };
         assert_eq!(alerts.iter().any(has_step), is_named, "{alerts:?}");
     }
 }

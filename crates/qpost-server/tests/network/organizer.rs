@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_admin::monitor::{MembersFile, Monitor};
-use qpost_admin::{Organizer, ParameterChanges, Revocation, load_token};
-use qpost_protocol::ClientId;
+use qpost_admin::{Organizer, ParameterChanges, Revocation, find_threshold_obstacle, load_token};
+use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 
 use crate::cluster::{Cluster, ROUND};
@@ -61,4 +61,33 @@ fn revocation_that_was_never_submitted_takes_effect_with_the_next() {
         cluster.submit_order(orders.pop().unwrap()).unwrap();
         cluster.run_rounds(1);
     }
+}
+
+/// Submits an order for t = 2, and returns what has kept the threshold above that.
+fn submit_threshold_order(cluster: &mut Cluster) -> Option<String> {
+    let changes = ParameterChanges { min_threshold: Some(2), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order.clone()).unwrap();
+    let find_obstacle = |environment| async move { find_threshold_obstacle(&environment, &order).await };
+    cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, find_obstacle).unwrap().unwrap()
+}
+
+#[test]
+fn order_for_the_threshold_reports_a_stopped_server_that_still_counts_and_works_after_25_rounds() {
+    let mut cluster = Cluster::start_network(9, 12, ParameterChanges { min_threshold: Some(3), ..Default::default() });
+    cluster.crash_servers(0..1);
+    cluster.wait_for_status(10, 10, |status| status.member_count == 11);
+    let grant = cluster.network.organizer.invite_operators(&[("college".into(), 3)]).unwrap().remove(0);
+    for slot in 12..15 {
+        let server = cluster.add_slot_server(&grant.select_slot(Some(ServerId(slot))).unwrap());
+        cluster.wait_until_serving(server, 15);
+    }
+    cluster.crash_servers(13..14);
+    let obstacle = submit_threshold_order(&mut cluster).expect("the order counts as successful");
+    assert!(obstacle.contains("\"college\" has 3 members") && cluster.get_status(10).threshold == 3, "{obstacle}");
+    cluster.run_rounds(25);
+    assert_eq!(submit_threshold_order(&mut cluster), None);
+    cluster.wait_for_status(10, 5, |status| status.threshold == 2);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
 }

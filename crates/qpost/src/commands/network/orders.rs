@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use qpost_admin::{
     Confirmers, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, describe_order, encode_token,
-    list_remaining_namesakes, load_token, open_environment, submit_order,
+    find_threshold_obstacle, list_remaining_namesakes, load_token, open_environment, submit_order,
 };
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, ServerId};
@@ -89,6 +89,11 @@ pub fn run_submit(order: &str, members: Option<PathBuf>) -> Result<()> {
 fn submit_file(file: &OrderFile) -> Result<()> {
     let spinner = start_spinner("Waiting for the servers to confirm the order");
     run_interruptibly(submit_order(&create_diskless_environment(), file))?;
+    let obstacle = run_interruptibly(find_threshold_obstacle(&create_diskless_environment(), file));
     drop(spinner);
-    print_line("The order is in effect.")
+    match obstacle {
+        Ok(None) => print_line("The order is in effect."),
+        Ok(Some(obstacle)) => bail!(obstacle),
+        Err(error) => print_line(format!("The order is in effect. Cannot check the privacy threshold: {error}")),
+    }
 }
