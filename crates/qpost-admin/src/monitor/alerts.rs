@@ -65,7 +65,7 @@ fn describe_threshold_order(health: &NetworkHealth, totals: &NetworkTotals, thre
     let describe_stop =
         |(name, count): &(_, usize)| format!("have {name:?} stop {} of its {count} servers, then ", count - threshold);
     let wait = if counts.is_empty() { String::new() } else { format!("wait {STOP_DETECTION_ROUNDS} rounds, then ") };
-    (counts.is_empty() || remaining_count >= min_count).then(|| {
+    (remaining_count >= min_count).then(|| {
         format!(
             "{}{wait}submit the order of `qpost network set-parameters --min-threshold {threshold} --dir organizer --output order.txt`",
             String::from_iter(counts.values().map(describe_stop))

@@ -415,6 +415,19 @@ fn shrinkage_alert_stops_no_server_that_a_quorum_needs() {
 }
 
 #[test]
+fn shrinkage_alert_of_a_stall_names_no_threshold_that_needs_more_servers_than_are_live() {
+    let report = HealthReport { member_count: 13, connected_count: 9, quorum: 13, ..create_report() };
+    let mut health = summarize_reports(&Epoch { threshold: 4, ..create_membership() }, &vec![report; 10]);
+    for (server_count, expected) in [(2, vec![true]), (3, vec![])] {
+        health.servers[..server_count].iter_mut().for_each(|server| server.operator = Some("college".into()));
+        let alerts = super::alerts::list_alerts(&health, u64::MAX);
+        let orders = alerts.iter().filter(|alert| alert.condition.contains("has shrunk"));
+        let results = Vec::from_iter(orders.map(|alert| alert.action.contains("--min-threshold 2")));
+        assert_eq!(results, expected, "{alerts:?}");
+    }
+}
+
+#[test]
 fn each_fault_gives_its_alert() {
     let membership = create_membership();
     let assert_alert = |change: fn(&mut HealthReport), severity, expected: &str| {
