@@ -8,8 +8,9 @@ use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signable, Signed, 
 use qpost_protocol::query::{AdmissionList, MonitorPermit, MonitorRegistration};
 use qpost_protocol::revocation::Target;
 
+use super::name::compute_name_key;
 use super::operators::derive_operator_seed;
-use super::{Invitee, Organizer, Registry, Revocation};
+use super::{Invitee, Organizer, Registry, Revocation, SheetKind};
 use crate::error::AdminError;
 use crate::monitor::{MembersFile, MonitorCredential};
 
@@ -149,6 +150,9 @@ fn import_admissions(
     registry.max_slot_counts = registry.list_max_slot_counts();
     confirm_revocations(&mut registry.servers, &admissions.revoked.servers);
     confirm_revocations(&mut registry.clients, &admissions.revoked.clients);
+    let operators = admissions.revoked.servers.iter().map(|target| (SheetKind::Operators, &target.name));
+    let clients = admissions.revoked.clients.iter().map(|target| (SheetKind::Clients, &target.name));
+    registry.revoked_names.extend(operators.chain(clients).map(|(kind, name)| (kind, compute_name_key(name))));
     for (_, revocation) in
         registry.online_keys.iter_mut().filter(|(key, _)| admissions.revoked.online_keys.contains(key))
     {

@@ -116,6 +116,9 @@ pub struct Registry {
     pub max_slot_counts: BTreeMap<String, usize>,
     /// The serial of the latest parameters that 0.1.0 or 0.2.0 has signed, or 0. Those releases record no restart.
     pub released_serial: u32,
+    /// The name keys of the revocations in imported files. The invitees lack those that another copy of the directory has
+    /// invited, and that never joined.
+    pub revoked_names: BTreeSet<(SheetKind, String)>,
 }
 
 impl Registry {

@@ -9,7 +9,7 @@ use qpost_protocol::ClientId;
 use super::name::{NameIndex, compute_name_key, normalize_name};
 use super::registry::iter_with_ids;
 use super::sheet::{Row, Sheet};
-use super::{Invitee, Organizer, SheetKind, renew_client};
+use super::{Invitee, Organizer, Registry, SheetKind, renew_client};
 use crate::error::AdminError;
 use crate::token::encode_token;
 
@@ -74,8 +74,10 @@ fn parse_count(cell: &str) -> Option<u16> {
 struct ActiveInvitees<'a>(BTreeMap<String, Vec<&'a Invitee>>);
 
 impl<'a> ActiveInvitees<'a> {
-    fn new(invitees: &'a [Invitee]) -> Self {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+    fn new(registry: &'a Registry, kind: SheetKind) -> Self {
+        let revoked_names = registry.revoked_names.iter().filter(|(other, _)| *other == kind);
+        let mut groups = BTreeMap::from_iter(revoked_names.map(|(_, key)| (key.clone(), Vec::new())));
+        let invitees = if kind == SheetKind::Clients { &registry.clients } else { &registry.servers };
         for invitee in invitees {
             groups.entry(compute_name_key(&invitee.name)).or_default().extend(invitee.is_active().then_some(invitee));
         }
@@ -129,7 +131,7 @@ impl Organizer {
     /// Invites each client in `sheet` whose name was never invited, or none if a row is invalid.
     pub fn import_clients(&mut self, sheet: &Sheet, lifetime: Duration) -> Result<RosterImport, AdminError> {
         let (rows, known) =
-            (list_named_rows(sheet, &self.registry.clients)?, ActiveInvitees::new(&self.registry.clients));
+            (list_named_rows(sheet, &self.registry.clients)?, ActiveInvitees::new(&self.registry, SheetKind::Clients));
         let revoked_names = known.list_revoked_names(&rows);
         let count_index = sheet.find_column("mailboxes").ok();
         let parse_row = |(name, row)| {
@@ -176,8 +178,10 @@ impl Organizer {
 
     /// Signs a grant for each operator in `sheet` that is new, or was granted fewer slots than the column `servers` states.
     pub fn import_operators(&mut self, sheet: &Sheet) -> Result<RosterImport, AdminError> {
-        let (rows, known) =
-            (list_named_rows(sheet, &self.registry.servers)?, ActiveInvitees::new(&self.registry.servers));
+        let (rows, known) = (
+            list_named_rows(sheet, &self.registry.servers)?,
+            ActiveInvitees::new(&self.registry, SheetKind::Operators),
+        );
         let (revoked_names, count_index) = (known.list_revoked_names(&rows), sheet.find_column("servers")?);
         let max_counts = self.registry.list_max_slot_counts();
         let (mut operators, mut new_rows) = (Vec::new(), Vec::new());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_admin::monitor::{MembersFile, Monitor};
-use qpost_admin::{Organizer, ParameterChanges, Revocation, find_threshold_obstacle, load_token};
+use qpost_admin::{Organizer, ParameterChanges, Revocation, Sheet, find_threshold_obstacle, load_token};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 
@@ -61,6 +61,30 @@ fn revocation_that_was_never_submitted_takes_effect_with_the_next() {
         cluster.submit_order(orders.pop().unwrap()).unwrap();
         cluster.run_rounds(1);
     }
+}
+
+#[test]
+fn sheet_does_not_invite_a_name_that_another_copy_of_the_directory_revoked_before_it_joined() {
+    let mut cluster =
+        Cluster::start_network(10, 10, ParameterChanges { client_capacity: Some(8), ..Default::default() });
+    let organizer = &mut cluster.network.organizer;
+    let old_registry = organizer.get_registry().clone();
+    organizer.invite_clients(&["Eve".into()], ROUND).unwrap();
+    organizer.invite_operators(&[("college".into(), 1)]).unwrap();
+    organizer.revoke_client(ClientId(2)).unwrap();
+    let order = organizer.revoke_server(ServerId(10)).unwrap();
+    organizer.restore_registry(old_registry).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(1);
+    let (members, organizer) = (query_members(&mut cluster), &mut cluster.network.organizer);
+    organizer.import_membership(members).unwrap();
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), "name,servers\neve,1\ncollege,1").unwrap();
+    let sheet = Sheet::read_file(file.path(), "name", "utf-8").unwrap();
+    let imports = [organizer.import_clients(&sheet, ROUND).unwrap(), organizer.import_operators(&sheet).unwrap()];
+    let results = imports.map(|import| (import.new_count, import.revoked_names.concat()));
+    assert_eq!(results, [(1, "eve".into()), (1, "college".into())]);
 }
 
 /// Submits an order for t = 2, and returns what has kept the threshold above that.
