@@ -22,3 +22,4 @@ upgrade failed before, and now pass.
 if the client missed the last of several restarts of 0.2.0, or if a superseded restart of this release discarded rows and voided none.
 
 **Limit.** A restart that kept the mailboxes is not recognized if `epoch.bin` is lost, or if the client also followed the later restart under 0.2.0.
+`message_that_a_superseded_released_restart_has_rolled_back_is_read_without_the_epoch_file` is expected to fail.

@@ -85,6 +85,8 @@ impl Transaction<'_> {
     /// Removes `entries`, of which the latest is first, and erases the key of their texts.
     fn erase_messages(&mut self, id: ClientId, entries: &[TimelineEntry]) -> Result<()> {
         self.update_peer(id, |records, peer| {
+            // The loop can remove delivered tombstones, and add new ones.
+            peer.conversation.sealed.add_tombstones(&peer.conversation.outgoing);
             for entry in entries {
                 match entry.reference {
                     MessageReference::Inbox(index) => records.remove_from_inbox(index)?,
@@ -97,6 +99,7 @@ impl Transaction<'_> {
                 }
                 records.remove(TIMELINE, (id.0.into(), entry.position, 0))?;
             }
+            peer.conversation.sealed.add_tombstones(&peer.conversation.outgoing);
             peer.state.deleted_count += entries.len() as u64;
             records.rotate_text_key(id)
         })?;

@@ -14,7 +14,7 @@ use crate::conversation::{
     CELL_CAPACITY_BYTES, FRAGMENT_OVERHEAD_BYTES, Fragment, Receipt, ResendTimeouts, SealedText,
 };
 
-/// Only the `messages` of its [`Outgoing`] are used. They keep their outbox identifiers, which name their texts.
+/// Only the `messages` of its [`Outgoing`] are used. They keep their outbox identifiers, which name their texts, or are tombstones.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct SealedMessages(Outgoing);
 
@@ -28,12 +28,23 @@ impl SealedMessages {
         message.map(|message| self.0.messages.insert(message.header.sequence, message.clone())).is_some()
     }
 
+    /// Copies the tombstones of `outgoing` that precede a sealed message, so that they are resent with it. The recipient would
+    /// otherwise report their messages as missing.
+    pub fn add_tombstones(&mut self, outgoing: &Outgoing) {
+        let end_sequence = self.0.messages.last_key_value().map_or(0, |(&sequence, _)| sequence);
+        for (&sequence, message) in outgoing.messages.range(..end_sequence) {
+            if message.is_tombstone() && !message.is_suspended() {
+                self.0.messages.entry(sequence).or_insert_with(|| message.clone());
+            }
+        }
+    }
+
     pub fn has_messages(&self) -> bool {
         self.0.has_messages()
     }
 
     pub fn iter_outbox_ids(&self) -> impl Iterator<Item = u64> {
-        self.0.messages.values().map(|message| message.outbox_id)
+        self.0.messages.values().filter(|message| !message.is_tombstone()).map(|message| message.outbox_id)
     }
 
     fn find_first_queued(&self) -> Option<&Message> {
@@ -50,7 +61,9 @@ impl SealedMessages {
         self.0.messages.values().filter(|message| {
             let erased = outgoing.messages.get(&message.header.sequence);
             message.get_stage() < Some(Stage::Delivered)
-                && erased.is_none_or(|erased| erased.is_floor_update() || erased.cells != message.cells)
+                && erased.is_none_or(|erased| {
+                    erased.cells.contains(&None) || erased.is_floor_update() || erased.cells != message.cells
+                })
         })
     }
 
@@ -74,8 +87,14 @@ impl SealedMessages {
 
     /// Returns the floor of `outgoing`. A resend holds it only if its floor update is queued, which raises it afterwards.
     pub fn get_floor(&self, outgoing: &Outgoing) -> u64 {
+        let floor = outgoing.get_floor();
+        // A tombstone is not sent while only replacements follow it, so no sealed message may wait for it.
+        let is_passed = floor >= outgoing.find_end_sequence()
+            && outgoing.is_queued((floor, 0))
+            && self.0.messages.keys().any(|&sequence| sequence > floor);
+        let floor = if is_passed { outgoing.next_sequence } else { floor };
         let sequences = self.iter_resends(outgoing).map(|message| message.header.sequence);
-        sequences.filter(|&sequence| outgoing.is_queued((sequence, 0))).fold(outgoing.get_floor(), u64::min)
+        sequences.filter(|&sequence| outgoing.is_queued((sequence, 0))).fold(floor, u64::min)
     }
 
     /// Returns the number of erased messages that are being resent, or for whose outcome a successor in `outgoing` waits.
@@ -130,6 +149,16 @@ impl SealedMessages {
         while let Some((&sequence, message)) =
             self.0.messages.range_mut(..=max_sequence).find(|(_, message)| message.cells.contains(&None))
         {
+            if message.is_tombstone() {
+                // It counts with a key too, so that tombstones alone stay within `CELL_CAPACITY_BYTES`.
+                let Some(remaining_bytes) = free_bytes.checked_sub(EPHEMERAL_KEY_BYTES + FRAGMENT_OVERHEAD_BYTES)
+                else {
+                    break;
+                };
+                (free_bytes, message.cells) = (remaining_bytes, vec![Some((Stage::Submitted, round))]);
+                fragments.push(Fragment { header: message.header, index: 0, bytes: Vec::new() });
+                continue;
+            }
             let Some(text) = read_text(message.outbox_id)? else {
                 self.0.messages.remove(&sequence);
                 continue;

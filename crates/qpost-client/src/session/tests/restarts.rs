@@ -607,52 +607,66 @@ fn store_released_epoch_file(network: &mut Network, index: usize) {
 
 /// Only the recipient follows a restart of 0.2.0, which rolls its message back. A later restart keeps that row. The record that the
 /// activation adds for the first has a later row count than its base.
+fn run_superseded_released_restart(is_reset: bool, is_activated: bool, has_epoch_file: bool) -> Network {
+    let mut network = Network::new(2);
+    network.run_rounds(2.0);
+    network.queue_message(0, 1, "read");
+    network.run_rounds(4.0);
+    network.simulation.crash_host(network.clients[1].host);
+    let copy_state = |servers: &Servers| (servers.rows.clone(), servers.mailboxes.clone());
+    let base_state = copy_state(&network.servers.lock());
+    network.queue_message(0, 1, "rolled back");
+    network.run_rounds(12.4);
+    network.simulation.crash_host(network.clients[0].host);
+    let kept_state = copy_state(&network.servers.lock());
+    {
+        let servers = &mut *network.servers.lock();
+        (servers.rows, servers.mailboxes) = base_state;
+        if is_reset {
+            servers.mailbox_first_row = servers.rows.len() as u64;
+            servers.mailboxes.clear();
+        }
+        servers.deliver_junk(1, Some(ClientId(1)));
+        servers.root_position = ChainPosition::from_restart_stage(8);
+    }
+    network.start_epoch();
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(6.0);
+    if is_activated {
+        let servers = &mut *network.servers.lock();
+        replace_restart_log(servers, 9);
+        servers.restarts[0].first_kept_row = 1;
+    } else if has_epoch_file {
+        store_released_epoch_file(&mut network, 1);
+    }
+    network.run_rounds(2.0);
+    {
+        let servers = &mut *network.servers.lock();
+        (servers.rows, servers.mailboxes) = kept_state;
+        (servers.mailbox_first_row, servers.root_position) = (0, ChainPosition::from_restart_stage(19));
+        replace_restart_log(servers, 20);
+    }
+    network.start_epoch();
+    network.run_rounds(12.0);
+    network
+}
+
 #[test]
 fn message_that_only_a_superseded_released_restart_has_rolled_back_is_read() {
     for (is_reset, is_activated) in [(true, false), (true, true), (false, true), (false, false)] {
-        let mut network = Network::new(2);
-        network.run_rounds(2.0);
-        network.queue_message(0, 1, "read");
-        network.run_rounds(4.0);
-        network.simulation.crash_host(network.clients[1].host);
-        let copy_state = |servers: &Servers| (servers.rows.clone(), servers.mailboxes.clone());
-        let base_state = copy_state(&network.servers.lock());
-        network.queue_message(0, 1, "rolled back");
-        network.run_rounds(12.4);
-        network.simulation.crash_host(network.clients[0].host);
-        let kept_state = copy_state(&network.servers.lock());
-        {
-            let servers = &mut *network.servers.lock();
-            (servers.rows, servers.mailboxes) = base_state;
-            if is_reset {
-                servers.mailbox_first_row = servers.rows.len() as u64;
-                servers.mailboxes.clear();
-            }
-            servers.deliver_junk(1, Some(ClientId(1)));
-            servers.root_position = ChainPosition::from_restart_stage(8);
-        }
-        network.start_epoch();
-        network.simulation.restart_host(network.clients[1].host);
-        network.run_rounds(6.0);
-        if is_activated {
-            let servers = &mut *network.servers.lock();
-            replace_restart_log(servers, 9);
-            servers.restarts[0].first_kept_row = 1;
-        } else {
-            store_released_epoch_file(&mut network, 1);
-        }
-        network.run_rounds(2.0);
-        {
-            let servers = &mut *network.servers.lock();
-            (servers.rows, servers.mailboxes) = kept_state;
-            (servers.mailbox_first_row, servers.root_position) = (0, ChainPosition::from_restart_stage(19));
-            replace_restart_log(servers, 20);
-        }
-        network.start_epoch();
-        network.run_rounds(12.0);
+        let network = run_superseded_released_restart(is_reset, is_activated, true);
         let case = format!("is_reset is {is_reset}, is_activated is {is_activated}");
         assert_eq!(network.list_texts(1), ["read", "rolled back"], "{case}");
         let status = network.get_status(1);
         assert_eq!((status.expired_cell_count, status.undecryptable_cell_count), (0, 0), "{case}");
     }
+}
+
+/// The client replaces a lost epoch file with one that has no generation of 0.2.0.
+#[test]
+#[should_panic(expected = "the message is missed without a reset")]
+fn message_that_a_superseded_released_restart_has_rolled_back_is_read_without_the_epoch_file() {
+    let is_read = |is_reset| run_superseded_released_restart(is_reset, false, false).list_texts(1).len() == 2;
+    assert!(is_read(true), "the control failed");
+    assert!(is_read(false), "the message is missed without a reset");
 }

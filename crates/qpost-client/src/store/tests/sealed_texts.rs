@@ -324,3 +324,74 @@ fn duplicate_does_not_replace_the_unsent_receipt_of_a_late_message() {
     exchange_cells(&alice, &bob, 7..60);
     assert_eq!(count_sealed_texts(&alice), 0, "the late message has no receipt");
 }
+
+/// Returns a pair whose first party has delivered a report and a correction, between which it has submitted a part of a
+/// third text. With `is_cancelled`, it has cancelled that. No cell has been read.
+fn create_pair_with_partial_message(is_cancelled: bool) -> (Party, Party) {
+    let (alice, bob) = create_answered_pair();
+    alice.send_message(&bob, "report", 1);
+    alice.queue_message(&bob, &"x".repeat(6000));
+    let (_, record_result) = take_cell(&alice, 2);
+    if is_cancelled {
+        record_result(CellResult::Delivered);
+        let id = run_call(alice.client.list_outbox()).last().unwrap().id;
+        alice.update(|records| records.cancel_message(alice.contact.id, id));
+    } else {
+        alice.submit_cell(3, CellResult::Delivered);
+    }
+    alice.send_message(&bob, "correction", 4);
+    if !is_cancelled {
+        record_result(CellResult::Failed);
+    }
+    drop(record_result);
+    (alice, bob)
+}
+
+/// Queues every cell of `sender` again, as a session request of `recipient` does.
+fn requeue_messages(sender: &Party, recipient: &Party) {
+    sender.update(|records| {
+        let transitions = records.update_peer(recipient.contact.id, |_, peer| Ok(peer.conversation.resend_all(0)))?;
+        records.apply_transitions(sender.contact.id, transitions.unwrap())
+    });
+}
+
+#[test]
+fn sealed_resend_does_not_wait_for_a_tombstone_that_is_never_sent() {
+    for is_cancelled in [true, false] {
+        let (alice, bob) = create_pair_with_partial_message(is_cancelled);
+        requeue_messages(&alice, &bob);
+        alice.delete_conversation(&bob);
+        exchange_cells(&alice, &bob, 5..40);
+        assert_inbox_has_no_gap(&bob, &["report", "correction"].map(str::to_owned));
+        assert!(alice.update(|records| records.get_peer(bob.contact.id)).conversation.sealed == Default::default());
+    }
+}
+
+#[test]
+fn sealed_resend_reports_no_cancelled_message_as_missing() {
+    for is_cancelled in [true, false] {
+        let (alice, bob) = create_pair_with_partial_message(is_cancelled);
+        alice.delete_conversation(&bob);
+        (5..9).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+        alice.apply_retention(9);
+        deliver_in_reversed_rows(&alice, &bob, Some(0));
+        assert_inbox_has_no_gap(&bob, &["report", "correction"].map(str::to_owned));
+    }
+}
+
+#[test]
+fn delivered_tombstone_is_resent_with_a_message_that_follows_a_deletion() {
+    let (alice, bob) = create_answered_pair();
+    alice.send_message(&bob, "report", 0);
+    alice.queue_message(&bob, "refused");
+    alice.submit_cell(1, CellResult::Failed);
+    let id = run_call(alice.client.list_outbox()).last().unwrap().id;
+    alice.update(|records| records.cancel_message(alice.contact.id, id));
+    // The first fragment fills a cell, so the tombstone is sent alone.
+    alice.send_message(&bob, &"x".repeat(6000), 2);
+    alice.delete_conversation(&bob);
+    alice.send_message(&bob, "next", 3);
+    alice.apply_retention(3);
+    exchange_cells(&alice, &bob, 4..40);
+    assert_inbox_has_no_gap(&bob, &["report", "next"].map(str::to_owned));
+}
