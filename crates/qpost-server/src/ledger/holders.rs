@@ -138,7 +138,7 @@ impl LedgerState {
         let present_count = epoch.holders.iter().filter(|holder| present.contains(holder.id)).count();
         let max_quorum = (epoch.holders.len() - epoch.holders.len() / 5).max(epoch.get_input_quorum() + 1);
         threshold <= epoch.threshold
-            || self.find_intact_holders(epoch).len() < epoch.get_input_quorum().min(self.get_input_quorum(epoch))
+            || self.find_intact_holders(epoch).len() < self.get_input_quorum(epoch)
             || (quorum <= max_quorum && !(self.get_input_quorum(epoch)..quorum).contains(&present_count))
     }
 

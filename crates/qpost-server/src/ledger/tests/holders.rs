@@ -189,19 +189,20 @@ fn departure_does_not_admit_a_much_larger_capacity() {
 /// No member releases epoch 0, as when it holds submissions that nobody can open.
 #[test]
 fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
-    for (lost_count, is_supported) in [(2, false), (3, true)] {
+    for (lost_count, is_supported) in [(1, false), (2, true), (3, true)] {
         let mut state = create_genesis_state(5);
         let report_loss = |id| {
             let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(id, 0).value };
             Transaction::AnnounceKey(sign_value(id, announcement))
         };
         (0..lost_count).for_each(|id| state.try_transaction(report_loss(id)).unwrap());
-        assert_eq!(state.has_input_keys(&state.epoch), !is_supported);
+        assert_eq!(state.has_input_keys(&state.epoch), lost_count < 3);
         (5..9).for_each(|id| state.try_join(id).unwrap());
         state.run_rounds(3, &create_set(0..9));
         state.report_rows(0..9);
         (9..14).for_each(|id| state.try_join(id).unwrap());
         state.run_rounds(3, &create_set(0..14));
+        assert_eq!((state.threshold, state.has_input_keys(&state.earlier_epochs[0].epoch)), (2, !is_supported));
         assert_eq!(state.try_join(14), if is_supported { Ok(()) } else { DELAYED }, "lost_count is {lost_count}");
     }
 }
