@@ -17,9 +17,9 @@ use qpost_protocol::{Round, ServerId};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::Membership;
 use super::failed_restart::{CERTIFICATE_TIMEOUT_ROUNDS, check_failed_restart};
 use super::join::{BootstrapPeer, JoinError};
+use super::{MAX_STALLED_ROUNDS, Membership};
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::LedgerState;
@@ -136,7 +136,12 @@ async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerEr
             if view.state.chain.certified.is_none() { uncertified_round_count.saturating_add(1) } else { 0 };
         let get_rank =
             |&(id, _): &(&ServerId, &Endpoint)| hash_value("introducer", &(context.get_round(), context.id, id));
-        let outsiders = introducers.iter().filter(|(id, _)| !view.state.members.contains_key(id));
+        // Only commits remove the members that have left for a restarted network.
+        let is_stalled = context.get_round().abs_diff(view.state.get_committed_round()) > MAX_STALLED_ROUNDS;
+        let connected = context.mesh.get_connected();
+        let outsiders = introducers
+            .iter()
+            .filter(|&(&id, _)| !view.state.members.contains_key(&id) || (is_stalled && !connected.contains(id)));
         if let Some((_, endpoint)) = outsiders.min_by_key(get_rank)
             && let Err(error) = adopt_later_generation(membership, endpoint).await
         {

@@ -927,6 +927,31 @@ fn majority_repeats_its_revocation_after_a_crash_before_it_has_joined_the_restar
     assert_eq!(cluster.get_status(0).member_count, 15, "the revoked server is a member");
 }
 
+/// With t = 4, a block needs 11 of the 16 servers, and a round 13.
+#[test]
+fn majority_that_decides_blocks_but_commits_no_round_joins_the_restarted_network() {
+    let mut cluster = Cluster::start_network(53, 16, ParameterChanges { min_threshold: Some(4), ..Default::default() });
+    cluster.stop_client(0);
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&[&hosts[..5], &[cluster.clients[1].0]].concat(), &hosts[5..]);
+    cluster.simulation.partition_hosts(&hosts[..5], &[cluster.clients[0].0]);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(4);
+    cluster.start_client(0);
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.simulation.heal_partitions();
+    cluster.run_rounds(20);
+    assert!((5..16).all(|server| has_joined_restart(&cluster, server)), "the network stays split");
+    cluster.wait_for_status(0, 20, |status| status.member_count == 16);
+    cluster.assert_all_read(30);
+}
+
 fn sign_epoch_change(organizer: &mut Organizer) -> OrderFile {
     organizer
         .set_parameters(&ParameterChanges { min_threshold: Some(2), epoch_rounds: Some(6), ..Default::default() })
