@@ -164,7 +164,7 @@ impl Conversation {
         let fragments =
             self.outgoing.take_fragments(self.sealed.find_blocked_sequence(&self.outgoing), round, read_text)?;
         let receipts = self.incoming.take_receipts(round, fragments.is_empty());
-        Ok(Payload { round, floor: self.sealed.get_floor(&self.outgoing), receipts, fragments })
+        Ok(Payload { round, floor: self.sealed.get_floor(&self.outgoing, &fragments), receipts, fragments })
     }
 
     /// Like [`Self::take_payload`], for the sealed messages. The receipts stay due if they do not fit.
@@ -179,7 +179,7 @@ impl Conversation {
             true => self.incoming.take_receipts(round, fragments.is_empty()),
             false => [None; 2],
         };
-        Ok(Payload { round, floor: self.sealed.get_floor(&self.outgoing), receipts, fragments })
+        Ok(Payload { round, floor: self.sealed.get_floor(&self.outgoing, &fragments), receipts, fragments })
     }
 
     /// Queues every message without a receipt again, and the receipts, because the peer could not decrypt a cell.

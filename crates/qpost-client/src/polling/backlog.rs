@@ -89,6 +89,19 @@ impl Default for Snapshot {
     }
 }
 
+/// The rows whose readings were forgotten. Most of their cells have been read, and so do not count when they expire.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ForgottenRows {
+    end_row: u64,
+    unread_cells: BTreeSet<Position>,
+}
+
+impl ForgottenRows {
+    fn is_unread(&self, position: &Position) -> bool {
+        position.row >= self.end_row || self.unread_cells.contains(position)
+    }
+}
+
 /// What a client knows of its unread cells.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Backlog {
@@ -99,6 +112,8 @@ pub struct Backlog {
     pub(super) extent: Extent,
     /// The expired cells that have been removed from `cells` and `gaps`.
     pub(super) removed_expired_count: u64,
+    #[serde(deserialize_with = "crate::conversation::deserialize_appended_field")]
+    pub(super) forgotten_rows: ForgottenRows,
     /// The latest verified row counts. Each is the end of a commit.
     #[serde(skip)]
     pub(super) versions: BTreeSet<u64>,
@@ -109,6 +124,11 @@ pub struct Backlog {
 
 fn get_first_position(row: u64) -> Position {
     Position { row, column: 0 }
+}
+
+/// Returns whether `restart` has the form of the record of a restart of 0.2.0, whose row count is that of the activation.
+fn may_be_released(restart: &RestartRecord) -> bool {
+    restart.first_kept_row > 0 && restart.get_voided_rows().is_empty()
 }
 
 /// Returns the cells that are in `sums` and not in `old_sums`, unless they are too many.
@@ -162,7 +182,8 @@ impl Backlog {
         let first_row = self.extent.first_row;
         let gaps = self.iter_expired_gaps();
         let gap_counts = gaps.map(|gap| gap.find_lowest_row(first_row).map_or(gap.count_unknown_cells(), |_| 1));
-        self.removed_expired_count + self.iter_cells(0..first_row).count() as u64 + gap_counts.sum::<u64>()
+        let cells = self.iter_cells(0..first_row).filter(|(position, _)| self.forgotten_rows.is_unread(position));
+        self.removed_expired_count + cells.count() as u64 + gap_counts.sum::<u64>()
     }
 
     /// Returns the most cells that [`Self::count_expired_cells`] omits: the other unknown cells of each gap that has both
@@ -329,7 +350,7 @@ impl Backlog {
             let new_rows = snapshot.rows.end..rows.end;
             match decode_cells(&sums, &Snapshot::default().sums, rows.end) {
                 Some(cells) => self.add_cells(cells.into_iter().filter(|cell| new_rows.contains(&cell.row))),
-                None => self.gaps.extend((!new_rows.is_empty()).then(|| Gap::new(mailbox, new_rows, None))),
+                None => self.add_gap(mailbox, new_rows, None),
             }
             (snapshot.sums, snapshot.rows) = (sums.into(), rows);
             return MailboxHealth::Ok;
@@ -338,7 +359,7 @@ impl Backlog {
             // The mailboxes were reset, and the cells since the snapshot are known to the index alone.
             let lost_rows = snapshot.rows.end..rows.start;
             let lost_sums = (snapshot.rows.end == 0).then(|| Vec::new().into());
-            self.gaps.extend((!lost_rows.is_empty()).then(|| Gap::new(mailbox, lost_rows, lost_sums)));
+            self.add_gap(mailbox, lost_rows, lost_sums);
             *snapshot = Snapshot { rows: rows.start..rows.start, ..Snapshot::default() };
         }
         if self.cells.len() >= MAX_PENDING_CELLS {
@@ -351,11 +372,23 @@ impl Backlog {
             }
             None => {
                 let difference = Vec::from_iter(sums.iter().zip(snapshot.sums.iter()).map(|(&new, &old)| new - old));
-                self.gaps.push(Gap::new(mailbox, snapshot.rows.end..rows.end, Some(difference.into())));
+                if snapshot.rows.end < self.forgotten_rows.end_row {
+                    self.add_gap(mailbox, snapshot.rows.end..rows.end, None);
+                } else {
+                    self.gaps.push(Gap::new(mailbox, snapshot.rows.end..rows.end, Some(difference.into())));
+                }
             }
         }
         (snapshot.sums, snapshot.rows) = (sums.into(), rows);
         MailboxHealth::Ok
+    }
+
+    /// Searches `rows`. The expiry of forgotten ones is not reported.
+    fn add_gap(&mut self, mailbox: ClientId, rows: Range<u64>, sums: Option<Elements>) {
+        let split_row = self.forgotten_rows.end_row.max(rows.start).min(rows.end);
+        for (rows, sums) in [(rows.start..split_row, Some(Vec::new().into())), (split_row..rows.end, sums)] {
+            self.gaps.extend((!rows.is_empty()).then(|| Gap::new(mailbox, rows, sums)));
+        }
     }
 
     /// Forgets the rows that a new `restart` has rolled back, because their numbers are used again. Returns whether it
@@ -368,22 +401,50 @@ impl Backlog {
 
     /// Forgets all readings since a superseded `restart`. Even one without a new row can have its reset of the mailboxes.
     pub fn undo_restart(&mut self, restart: &RestartRecord) {
-        // The record of a restart of 0.2.0 has this form, and the row count of the activation.
-        if restart.first_kept_row > 0 && restart.get_voided_rows().is_empty() {
+        if may_be_released(restart) {
             self.forget_readings();
         }
         self.truncate_rows(restart.row_count, |rows| rows.end >= restart.row_count);
     }
 
-    /// Forgets the readings of all retained rows, because a restart with an unknown base is superseded. The next readings name
-    /// the kept cells again, so none counts as expired.
+    /// Forgets the readings of all retained rows, because some from an unknown row on are rolled back. The next readings name
+    /// the kept cells again.
     pub fn forget_readings(&mut self) {
         let first_row = self.extent.first_row;
+        let end_row = self.get_newest_version().max(self.forgotten_rows.end_row);
+        let unread_cells = self.cells.keys().copied().filter(|position| self.forgotten_rows.is_unread(position));
+        let unread_cells = unread_cells.chain(self.forgotten_rows.unread_cells.iter().copied()).collect();
         self.cells.retain(|position, _| position.row < first_row);
         for snapshot in self.snapshots.values_mut() {
             (snapshot.sums, snapshot.rows.start) = (Vec::new().into(), 0);
         }
         self.truncate_rows(first_row, |rows| rows.end > first_row);
+        self.forgotten_rows = ForgottenRows { end_row, unread_cells };
+    }
+
+    /// Returns whether `restart` may be one of 0.2.0, and `reading` lacks rows or cells of the earlier snapshot of `mailbox`.
+    pub fn has_released_rollback(
+        &self,
+        mailbox: ClientId,
+        reading: &MailboxReading,
+        restart: &RestartRecord,
+        is_new: bool,
+    ) -> bool {
+        let has_removed_cell = |snapshot: &Snapshot| {
+            let is_comparable = !snapshot.is_unread()
+                && snapshot.rows.start == reading.rows.start
+                && snapshot.rows.end <= restart.row_count.min(reading.rows.end);
+            is_comparable
+                && match decode_mailbox(&reading.sums, &snapshot.sums) {
+                    MailboxDelta::Positions(_) => false,
+                    // A negative count wraps around.
+                    MailboxDelta::Overflow { count } => (count / COLUMN_COUNT) as u64 > reading.rows.end,
+                    MailboxDelta::Corrupt => true,
+                }
+        };
+        may_be_released(restart)
+            && ((is_new && self.get_newest_version() > restart.row_count)
+                || self.snapshots.get(&mailbox).is_some_and(has_removed_cell))
     }
 
     /// Returns whether the snapshot of `mailbox` follows a later reset than `reading`.
@@ -399,6 +460,7 @@ impl Backlog {
         self.gaps.iter_mut().for_each(|gap| gap.truncate_rows(row_count));
         self.versions.retain(|&version| version <= row_count);
         self.remove_rows(row_count..u64::MAX);
+        self.forgotten_rows.end_row = self.forgotten_rows.end_row.min(row_count);
     }
 
     /// Stops reading `rows`, which no server holds. Their known cells count as expired.
@@ -407,7 +469,9 @@ impl Backlog {
             return;
         }
         let positions = get_first_position(rows.start)..get_first_position(rows.end);
-        self.removed_expired_count += self.cells.extract_if(positions, |_, _| true).count() as u64;
+        let cells = self.cells.extract_if(positions, |_, _| true);
+        self.removed_expired_count +=
+            cells.filter(|(position, _)| self.forgotten_rows.is_unread(position)).count() as u64;
         self.gaps.iter_mut().for_each(|gap| gap.remove_rows(rows.clone()));
         self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
     }
@@ -465,6 +529,7 @@ impl Backlog {
     /// Removes a cell that has been decrypted.
     pub fn remove_cell(&mut self, position: Position) {
         self.cells.remove(&position);
+        self.forgotten_rows.unread_cells.remove(&position);
     }
 
     /// Records a reply that did not decrypt. `body` is `None` if it was all zeros. The cell is removed once two polls have
@@ -482,7 +547,11 @@ impl Backlog {
     /// Records the verified `extent`, and removes the cells and gaps that have expired.
     pub fn record_extent(&mut self, extent: Extent) {
         self.extent = extent;
-        let cell_count = self.cells.extract_if(..get_first_position(extent.first_row), |_, _| true).count() as u64;
+        let cells = self.cells.extract_if(..get_first_position(extent.first_row), |_, _| true);
+        let cell_count = cells.filter(|(position, _)| self.forgotten_rows.is_unread(position)).count() as u64;
+        if self.forgotten_rows.end_row <= extent.first_row && !self.has_unread_mailbox() {
+            self.forgotten_rows = ForgottenRows::default();
+        }
         let gaps = self.gaps.extract_if(.., |gap| gap.end_row <= extent.first_row).filter(Gap::is_expiry_reported);
         self.removed_expired_count += cell_count + gaps.map(|gap| gap.count_unknown_cells()).sum::<u64>();
     }

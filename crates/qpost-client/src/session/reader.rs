@@ -194,7 +194,11 @@ impl Reader {
         let is_unrecorded_restart_superseded = reading.as_ref().map_or(Ok(false), |reading| {
             self.is_unrecorded_restart_superseded(context, id.client, reading, restarts, known_generation)
         })?;
-        if is_unrecorded_restart_superseded {
+        let first_restart = restarts.iter().find(|restart| restart.generation > 0);
+        let has_released_rollback = reading.as_ref().zip(first_restart).is_some_and(|(reading, restart)| {
+            self.backlog.has_released_rollback(id.client, reading, restart, restart.generation > known_generation)
+        });
+        if is_unrecorded_restart_superseded || has_released_rollback {
             self.backlog.forget_readings();
         }
         // All rows of a superseded restart are lost, whatever their numbers.
@@ -212,7 +216,7 @@ impl Reader {
         let is_changed = self.backlog.apply_reading(id.client, reading);
         // A reset, an overflow or a search can name voided rows at any later time.
         restarts.iter().for_each(|restart| self.backlog.remove_rows(restart.get_voided_rows()));
-        if is_changed || has_lost_rows {
+        if is_changed || has_lost_rows || has_released_rollback {
             records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         }
         self.read_messages(context, records, view, id.round)?;

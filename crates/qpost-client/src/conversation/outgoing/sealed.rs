@@ -86,14 +86,29 @@ impl SealedMessages {
     }
 
     /// Returns the floor of `outgoing`. A resend holds it only if its floor update is queued, which raises it afterwards.
-    pub fn get_floor(&self, outgoing: &Outgoing) -> u64 {
+    /// One without a successor is never sent, so its resend does not hold the floor of the cell whose `fragments` complete it.
+    pub fn get_floor(&self, outgoing: &Outgoing, fragments: &[Fragment]) -> u64 {
         let floor = outgoing.get_floor();
         // A tombstone is not sent while only replacements follow it, so no sealed message may wait for it.
         let is_passed = floor >= outgoing.find_end_sequence()
             && outgoing.is_queued((floor, 0))
             && self.0.messages.keys().any(|&sequence| sequence > floor);
         let floor = if is_passed { outgoing.next_sequence } else { floor };
-        let sequences = self.iter_resends(outgoing).map(|message| message.header.sequence);
+        let end_sequence = outgoing.find_end_sequence();
+        let is_completed = |message: &Message| {
+            let is_included = |index| {
+                fragments
+                    .iter()
+                    .any(|fragment| fragment.header.id == message.header.id && fragment.get_index() == index)
+            };
+            (0..)
+                .zip(&message.cells)
+                .all(|(index, cell)| matches!(cell, Some((Stage::Delivered, _))) || is_included(index))
+        };
+        let resends = self
+            .iter_resends(outgoing)
+            .filter(|message| message.header.sequence < end_sequence || !is_completed(message));
+        let sequences = resends.map(|message| message.header.sequence);
         sequences.filter(|&sequence| outgoing.is_queued((sequence, 0))).fold(floor, u64::min)
     }
 

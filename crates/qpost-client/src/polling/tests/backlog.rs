@@ -233,3 +233,28 @@ fn client_without_a_reply_before_a_reset_of_the_mailboxes_finds_its_earlier_mail
     model.run_rounds(DAY_ROUNDS);
     assert!(model.unread.is_empty(), "the cells from before the reset are not read");
 }
+
+#[test]
+fn only_unread_cells_count_as_expired_after_the_readings_are_forgotten() {
+    // The mailbox overflows with the higher count, unless it is read in two parts.
+    for (cell_count, expected_count) in [(10, 1), (600, 0)] {
+        let positions =
+            Vec::from_iter((0..cell_count).map(|row| Position { row: row.max(1), column: usize::from(row == 0) }));
+        let create_reading = |row_count: u64| {
+            let elements = Vec::from_iter(positions[..row_count as usize].iter().map(|position| position.to_element()));
+            Some(MailboxReading { sums: compute_power_sums(&elements), rows: 0..row_count })
+        };
+        let mut backlog = Backlog::default();
+        backlog.extent.first_row = 1;
+        backlog.apply_reading(ClientId(0), create_reading(cell_count / 2));
+        backlog.apply_reading(ClientId(0), create_reading(cell_count));
+        positions[expected_count as usize..].iter().for_each(|&position| backlog.remove_cell(position));
+        backlog.forget_readings();
+        backlog.apply_reading(ClientId(0), create_reading(cell_count));
+        assert!(backlog.count_waiting_cells(u64::MAX) > 0);
+        for first_row in [cell_count / 2, cell_count] {
+            backlog.record_extent(Extent { first_row, row_count: cell_count, retention_rounds: 1 });
+            assert_eq!(backlog.count_expired_cells(), expected_count, "cell_count is {cell_count}");
+        }
+    }
+}

@@ -670,3 +670,55 @@ fn message_that_a_superseded_released_restart_has_rolled_back_is_read_without_th
     assert!(is_read(true), "the control failed");
     assert!(is_read(false), "the message is missed without a reset");
 }
+
+/// Returns the inbox of a client that has read a row which a restart of 0.2.0 uses again for another message.
+fn list_texts_after_released_rollback(added_row_count: usize, reads_before_activation: bool) -> Vec<String> {
+    let mut network = Network::new(3);
+    network.run_rounds(4.4);
+    network.simulation.crash_host(network.clients[0].host);
+    let copy_state = |servers: &Servers| (servers.rows.clone(), servers.mailboxes.clone());
+    let base_state = copy_state(&network.servers.lock());
+    network.run_rounds(8.0);
+    network.queue_message(2, 1, "rolled back");
+    network.run_rounds(6.0);
+    [1, 2].into_iter().for_each(|index| network.simulation.crash_host(network.clients[index].host));
+    {
+        let servers = &mut *network.servers.lock();
+        (servers.rows, servers.mailboxes) = base_state;
+    }
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(1.0);
+    network.queue_message(0, 1, "reused row");
+    network.run_rounds(5.0);
+    network.simulation.crash_host(network.clients[0].host);
+    network.servers.lock().deliver_junk(added_row_count, None);
+    if reads_before_activation {
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(10.0);
+    }
+    {
+        let servers = &mut *network.servers.lock();
+        replace_restart_log(servers, 9);
+        servers.restarts[0].first_kept_row = 1;
+    }
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(10.0);
+    network.list_texts(1)
+}
+
+/// The activation has fewer or more rows than the client knows.
+#[test]
+fn message_in_a_row_that_a_released_restart_has_reused_is_read() {
+    for added_row_count in [0, 20] {
+        let texts = list_texts_after_released_rollback(added_row_count, false);
+        assert_eq!(texts, ["rolled back", "reused row"], "added_row_count is {added_row_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the message waits for its sender")]
+fn message_in_a_reused_row_that_the_client_has_passed_before_the_upgrade_is_read() {
+    let texts = list_texts_after_released_rollback(20, true);
+    assert_eq!(texts[0], "rolled back");
+    assert_eq!(texts.len(), 2, "the message waits for its sender");
+}

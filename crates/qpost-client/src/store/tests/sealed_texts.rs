@@ -395,3 +395,15 @@ fn delivered_tombstone_is_resent_with_a_message_that_follows_a_deletion() {
     exchange_cells(&alice, &bob, 4..40);
     assert_inbox_has_no_gap(&bob, &["report", "next"].map(str::to_owned));
 }
+
+#[test]
+fn sealed_resend_does_not_wait_for_a_floor_update_that_is_never_sent() {
+    let (alice, bob) = create_answered_pair();
+    (1..).zip(["first", "second", "third"]).for_each(|(round, text)| drop(alice.send_message(&bob, text, round)));
+    alice.apply_retention(3);
+    let id = run_call(alice.client.list_outbox()).iter().nth_back(1).unwrap().id;
+    alice.update(|records| records.cancel_message(alice.contact.id, id));
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &alice.submit_cell(4, CellResult::Delivered).unwrap(), None);
+    assert_eq!(bob.list_texts(), ["first", "third"]);
+}
