@@ -23,3 +23,16 @@ that it has not fetched even after a deletion, as one that was never restored do
 
 **Limit.** After the copy is erased, a deletion leaves no key for a message that the contact encrypts before it has the session request. That message needs
 a resend, like [any such message](bug-l43-restart-and-resends.md) after a further exchange.
+`message_that_precedes_the_request_is_read_after_a_deletion_and_the_expiry_of_the_backup_ratchets` is expected to fail. The chain key that would decrypt
+it also decrypts the expired cells before it.
+
+## A backup after the deletion
+
+**Found by** a model that tested the fix. A restored client deleted a conversation, and made a backup before its session request had left. A client
+that was restored from that requested no session, so the contact's next message needed a resend.
+
+**Cause.** A restore takes the request's prekey from the newest snapshot, which the deletion had erased.
+
+**Fix.** Such a backup gets a snapshot with only the prekey of the pending request.
+
+**Test.** `second_restore_requests_a_session_after_a_deletion`.

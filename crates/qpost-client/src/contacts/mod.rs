@@ -196,12 +196,32 @@ impl<'a> Contacts<'a> {
 
     fn approve_key(&self, id: ClientId, approval: &KeyApproval) -> Result<ContactCard> {
         let contact = self.get_contact(id)?;
-        if !approval.matches_fingerprint(&self.create_card(&contact)?.fingerprint) {
+        let card = self.create_card(&contact)?;
+        if !approval.matches_fingerprint(&card.fingerprint) {
             return Err(ClientError::FingerprintMismatch(contact.name));
         }
-        self.context.store.update(|records| records.record_approval(&contact, approval))?;
-        self.get_card(id)
+        self.context.store.update(|records| {
+            records.record_approval(&contact, approval)?;
+            update_card(records, card)
+        })
     }
+}
+
+/// Returns `card` with the approval and the flags of `records`. A read after the commit could fail although the change is stored.
+fn update_card(records: &Transaction, card: ContactCard) -> Result<ContactCard> {
+    let trust = match records.find_approval(card.id)? {
+        Some(approval) if approval.is_verified => Trust::Verified,
+        Some(_) => Trust::Accepted,
+        None => card.trust,
+    };
+    let flags = records.get_peer_flags(card.id)?;
+    Ok(ContactCard {
+        trust,
+        is_accepted: flags.is_accepted,
+        is_blocked: flags.is_blocked,
+        has_unreadable_mail: flags.has_unreadable_mail,
+        ..card
+    })
 }
 
 impl Client {
@@ -247,17 +267,18 @@ impl Client {
             if let Some(replacement_id) = contacts.find_replacement_id(&contact, &namesake_ids)? {
                 namesake_ids.retain(|&other| other != replacement_id && get_ledger_id(other) < get_ledger_id(id));
             }
+            let card = contacts.create_card(&contact)?;
             let update_contacts = |records: &mut Transaction| {
                 for &earlier_id in &namesake_ids {
                     records.set_blocked_by_id(earlier_id, &contact.name, is_blocked)?;
                 }
-                records.set_blocked(&contact, is_blocked)
+                records.set_blocked(&contact, is_blocked)?;
+                update_card(records, card)
             };
             match is_blocked {
-                true => contacts.context.update_with_withdrawal(id, update_contacts)?,
-                false => contacts.context.store.update(update_contacts)?,
+                true => contacts.context.update_with_withdrawal(id, update_contacts),
+                false => contacts.context.store.update(update_contacts),
             }
-            contacts.get_card(id)
         })
         .await
     }

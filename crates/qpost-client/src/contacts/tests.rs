@@ -176,3 +176,14 @@ async fn further_recipient_of_a_draft_does_not_become_another_person() {
         "another person gets the text"
     );
 }
+
+#[tokio::test]
+async fn block_that_fails_on_a_damaged_directory_is_not_stored() {
+    let fixture = Fixture::new(&["Ana", "Ben"]);
+    let (id, context) = (fixture.send_message("Ben").await.unwrap(), &fixture.client.context);
+    let file = context.environment.disk.open_file(crate::directory::DIRECTORY_FILE).unwrap();
+    file.write_at(file.get_length().unwrap() - 8, &[7; 8]).unwrap();
+    let result = fixture.client.set_blocked(id, true).await;
+    let is_blocked = context.store.read(|records| records.get_peer_flags(id)).unwrap().is_blocked;
+    assert_eq!(is_blocked, result.is_ok());
+}

@@ -136,6 +136,11 @@ impl Ratchet {
         Some(Self { prekey: Some(self.restore_prekey.clone()?), failed_ids: vec![rng.random()], ..Self::default() })
     }
 
+    /// Returns a state without sessions, whose restore prekey is the prekey of this restored ratchet.
+    pub fn create_prekey_snapshot(&self) -> Self {
+        Self { restore_prekey: self.prekey.clone(), ..Self::default() }
+    }
+
     /// Erases the keys from which those of sent messages follow. The ratchet must not encrypt afterwards.
     pub fn erase_sending_keys(&mut self) {
         self.sessions.iter_mut().for_each(|(_, session)| session.erase_sending_keys());

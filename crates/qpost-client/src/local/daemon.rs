@@ -13,6 +13,7 @@ use std::time::Duration;
 use axum::Router;
 use futures::FutureExt;
 use qpost_protocol::keys::Secret;
+use qpost_runtime::Environment;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
@@ -24,7 +25,7 @@ use super::{
 };
 use crate::error::{ClientError, Result, is_disk_full};
 use crate::store::{enable_mirrors, enable_reserve, has_file, remove_empty_mirrors};
-use crate::{Client, Identity, Passphrase, PassphraseSource};
+use crate::{Client, IDENTITY_FILE, Identity, Passphrase, PassphraseSource};
 
 /// The time that requests in progress get to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,6 +57,16 @@ pub fn unlock_and_pad_identity(directory: &Path, passphrase_source: PassphraseSo
     match open_identity_environment(directory) {
         Ok(environment) => Identity::unlock_and_pad(&environment, has_linked_identity(directory)?, passphrase_source),
         Err(_) => unlock_identity(directory, passphrase_source),
+    }
+}
+
+/// Records that a run with a proxy has started, so that the next one does not connect directly if this one ends before
+/// [`run_daemon`]. That function repeats the write, and reports its failure.
+pub fn record_pending_proxy(directory: &Path) {
+    // The identity file can be a link to a drive that is not mounted.
+    if directory.join(IDENTITY_FILE).symlink_metadata().is_ok() {
+        let _ = Environment::from_directory(directory)
+            .and_then(|environment| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
     }
 }
 

@@ -31,7 +31,7 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 pub use access::LocalClient;
-pub use daemon::{DaemonOptions, run_daemon, unlock_and_pad_identity, unlock_identity};
+pub use daemon::{DaemonOptions, record_pending_proxy, run_daemon, unlock_and_pad_identity, unlock_identity};
 pub use http::serve_connections;
 
 use crate::error::{ClientError, Result};

@@ -5,7 +5,7 @@ use redb::ReadableTable;
 
 use super::task_index::PeerState;
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, COUNTERS, INBOX, PEER_STATES, PEERS, RATCHETS, RawKey, Records, TIMELINE, Table, Transaction};
+use super::{ALL_KEYS, INBOX, PEER_STATES, PEERS, RATCHETS, RawKey, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
 use crate::contacts::IdHolder;
 use crate::directory::Contact;
@@ -135,8 +135,7 @@ impl Transaction<'_> {
                 && old_index >= first_index
                 && let Some(mut message) = self.get_erasable(INBOX, (old_index, 0, 0))?
             {
-                message.index = self.get_single(COUNTERS)?.next_inbox_index;
-                self.update_counters(|counters| counters.next_inbox_index += 1)?;
+                message.index = self.allocate_inbox_index()?;
                 entry.reference = MessageReference::Inbox(message.index);
                 self.remove(INBOX, (old_index, 0, 0))?;
                 self.insert_text(INBOX, (message.index, 0, 0), peer, &message)?;

@@ -7,6 +7,7 @@ use qpost_runtime::{Disk, Environment, File, MemoryDisk};
 
 use super::mirror::clear_mirrors;
 use super::pages::{count_pages, open_encrypted_database};
+use super::receiving::PENDING_INDEX_RAISE;
 use super::request_file::{REQUEST_FILE, RequestFile};
 use super::{COUNTERS, Counters, DATABASE_FILE, RECORD_VERSION, RECORDS, SINGLE_KEY, UNKNOWN_PROXY};
 use crate::error::{ClientError, Result};
@@ -62,8 +63,8 @@ fn encode_new_database(environment: &Environment, page_key: &KeyRing, is_first: 
         transaction.set_two_phase_commit(true);
         let record = encode_record(RECORD_VERSION, &());
         transaction.open_table(RECORDS)?.insert(UNKNOWN_PROXY.to_raw_key(SINGLE_KEY), &record[..])?;
-        let unix_millis = environment.clock.get_unix_millis();
-        let counters = Counters { next_inbox_index: unix_millis, next_outbox_id: unix_millis, ..Counters::default() };
+        transaction.open_table(RECORDS)?.insert(PENDING_INDEX_RAISE.to_raw_key(SINGLE_KEY), &record[..])?;
+        let counters = Counters { next_outbox_id: environment.clock.get_unix_millis(), ..Counters::default() };
         let record = encode_record(RECORD_VERSION, &counters);
         transaction.open_table(RECORDS)?.insert(COUNTERS.to_raw_key(SINGLE_KEY), &record[..])?;
         Ok(transaction.commit()?)

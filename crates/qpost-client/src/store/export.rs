@@ -11,6 +11,7 @@ use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
 use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES};
+use super::receiving::PENDING_INDEX_RAISE;
 use super::sealed_texts::{EPHEMERAL_KEYS, SEALED_TEXTS};
 use super::timeline::MessageReference;
 use super::{
@@ -63,8 +64,14 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             let (ratchet, key) = (self.load_ratchet(peer)?, FAILED_SESSIONS.to_raw_key((peer.0.into(), 0, 0)));
             let record = encode_record(RECORD_VERSION, &(peer, ratchet.get_failed_ids()));
             exported.extend(ratchet.has_request().then_some(ExportedRecord { key, peer: None, record }));
+            let mut snapshots = self.load_snapshots(peer)?;
+            // A deletion erases the snapshot whose restore prekey the pending request has.
+            if snapshots.is_empty() {
+                let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
+                snapshots.extend(restored_ratchet.map(|ratchet| ratchet.create_prekey_snapshot()));
+            }
             for (table, mut ratchets) in
-                [(RATCHET_SNAPSHOTS, self.load_snapshots(peer)?), (BACKUP_RATCHETS, self.load_backup_ratchets(peer)?)]
+                [(RATCHET_SNAPSHOTS, snapshots), (BACKUP_RATCHETS, self.load_backup_ratchets(peer)?)]
             {
                 if ratchet.has_session() {
                     push_bounded(&mut ratchets, ratchet.clone(), MAX_RATCHET_SNAPSHOTS);
@@ -104,10 +111,8 @@ impl Transaction<'_> {
         self.insert(RESTORED_OUTBOX_END, SINGLE_KEY, &self.get_single(COUNTERS)?.next_outbox_id)?;
         // A script can have any inbox index or outbox identifier of the original, or of an earlier restore of this backup.
         let unix_millis = self.local_unix_millis;
-        self.update_counters(|counters| {
-            counters.next_inbox_index = counters.next_inbox_index.max(unix_millis);
-            counters.next_outbox_id = counters.next_outbox_id.max(unix_millis);
-        })?;
+        self.update_counters(|counters| counters.next_outbox_id = counters.next_outbox_id.max(unix_millis))?;
+        self.insert(PENDING_INDEX_RAISE, SINGLE_KEY, &())?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {
             self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;

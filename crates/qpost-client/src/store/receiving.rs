@@ -25,6 +25,9 @@ use crate::{Event, InboxMessage};
 const TOMBSTONE_ROUNDS: Table<Round> = Table::new(101);
 /// The inbox index after the highest that has been listed. The messages of release 0.2.0 count as listed.
 const LISTED_END_INDEX: Table<u64> = Table::new(102);
+/// Present from a restore or the replacement of a store until the next message arrives. A follower can have any index of an
+/// earlier store, so the indices continue from the Unix time in milliseconds. Only a client that is online has corrected its clock.
+pub(super) const PENDING_INDEX_RAISE: Table<()> = Table::new(132);
 
 /// A cell whose claimed sender is not in the directory yet.
 #[derive(Serialize, Deserialize)]
@@ -194,11 +197,9 @@ impl Transaction<'_> {
             }
         };
         let text = self.take_text(sender.id, header)?;
-        let index = self.update_counters(|counters| {
-            counters.inbox_count += 1;
-            counters.next_inbox_index += 1;
-            counters.next_inbox_index - 1
-        })?;
+        let index = self.allocate_inbox_index()?;
+        self.remove(PENDING_INDEX_RAISE, SINGLE_KEY)?;
+        self.update_counters(|counters| counters.inbox_count += 1)?;
         if self.get(LISTED_END_INDEX, SINGLE_KEY)?.is_none() {
             self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?;
         }
@@ -209,6 +210,14 @@ impl Transaction<'_> {
         self.insert(HISTORY, (from_id.0.into(), header.id, 0), &receipt)?;
         self.events.push(Event::Read { from: from_id, text: message.text, missing_count });
         Ok(())
+    }
+
+    pub(super) fn allocate_inbox_index(&mut self) -> Result<u64> {
+        let min_index = self.get(PENDING_INDEX_RAISE, SINGLE_KEY)?.map_or(0, |()| self.unix_millis);
+        self.update_counters(|counters| {
+            counters.next_inbox_index = counters.next_inbox_index.max(min_index) + 1;
+            counters.next_inbox_index - 1
+        })
     }
 
     pub(super) fn remove_from_inbox(&mut self, index: u64) -> Result<()> {

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use qpost_admin::load_token;
 use qpost_client::local::{
-    DaemonOptions, change_directory_passphrase, run_daemon, unlock_and_pad_identity, unlock_identity,
+    DaemonOptions, change_directory_passphrase, record_pending_proxy, run_daemon, unlock_and_pad_identity,
+    unlock_identity,
 };
 use qpost_client::{
     ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client, restore_backup,
@@ -132,6 +133,9 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
             create_client(&directory, &invitation, no_passphrase)
         }
         ClientCommand::Run { directory, api_port, socks5, no_proxy } => {
+            if socks5.is_some() {
+                record_pending_proxy(&directory);
+            }
             // The prompt precedes the signal handler, so that SIGINT ends it.
             let identity = Some(unlock_and_pad_identity(&directory, read_passphrase)?);
             let options = DaemonOptions { port: api_port, socks5_address: socks5, removes_proxy: no_proxy, identity };

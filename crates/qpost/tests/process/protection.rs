@@ -95,3 +95,17 @@ fn an_encrypted_client_is_restored_from_a_live_backup_and_converses_through_a_pr
     assert_eq!(list_strings(&inbox, "text"), ["question", "restored"]);
     assert!(byte_count.load(Ordering::Relaxed) > 2 * 4096);
 }
+
+#[test]
+fn start_with_a_proxy_that_cannot_unlock_the_identity_prevents_a_direct_connection() {
+    let directory = crate::stored_formats::copy_stored_directories("0.2.0");
+    let (root, identity_path) = (directory.path(), directory.path().join("client/identity.key"));
+    let identity = fs::read(&identity_path).unwrap();
+    fs::write(&identity_path, "damaged").unwrap();
+    assert_failure(root, "client run --dir client --socks5 127.0.0.1:1", "identity.key");
+    fs::write(&identity_path, identity).unwrap();
+    assert!(root.join("client/pending-proxy").exists(), "the next run would connect directly");
+    let output =
+        create_command(root, "client run --dir client").env("QPOST_PASSPHRASE", "stored format test").output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--no-proxy"), "{output:?}");
+}

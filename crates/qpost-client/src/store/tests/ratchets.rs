@@ -821,3 +821,54 @@ fn restored_client_repeats_no_outbox_identifier_of_the_original() {
     });
     assert_ne!(original_id, restored_id, "the outbox identifier is used again");
 }
+
+#[test]
+fn follower_gets_the_first_message_after_each_restore_with_a_wrong_clock() {
+    for clock_errors_millis in [[1_800_000, 0], [0, -1_800_000]] {
+        let (backup, mut start_index) = (run_call(Party::create(2).client.create_backup()), 0);
+        for (round, error_millis) in (0..).zip(clock_errors_millis) {
+            let (disk, elapsed_millis) = (MemoryDisk::new(), round as i64 * 60_000);
+            let clock = Clock::from_system().with_offset(elapsed_millis + error_millis);
+            let environment = Environment { clock, ..create_environment(&disk, 7 + round) };
+            crate::restore_backup(&environment, &backup, crate::Passphrase::refuse_request).unwrap();
+            let bob = Party::from_client(Client::open(environment, Arc::new(())).unwrap(), disk);
+            // A client corrects its clock before it fetches.
+            bob.client.context.store.clock_offset_millis.store(-error_millis, Ordering::Relaxed);
+            let sender = Party::create(round as usize);
+            bob.receive_cell(&sender, &sender.send_message(&bob, "report", round), None);
+            assert_eq!(bob.list_texts(), ["report"]);
+            let messages = run_call(bob.client.list_inbox(start_index));
+            start_index = messages.last().expect("the follower skips the new message").index + 1;
+        }
+    }
+}
+
+#[test]
+fn second_restore_requests_a_session_after_a_deletion() {
+    let (alice, bob, backup) = create_pair_with_stale_backup();
+    let restored = restore_from_backup(&backup, 7);
+    restored.delete_conversation(&alice);
+    let restored = restore_from_backup(&run_call(restored.client.create_backup()), 9);
+    exchange_cells(&alice, &restored, 10..30);
+    let cell = alice.send_message(&bob, "report", 30);
+    restored.receive_cell(&alice, &cell, None);
+    assert_eq!(restored.list_texts(), ["report"]);
+    assert!(!can_decrypt(&restored, &alice, &cell));
+    // The restores may have been trials.
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!(bob.list_texts(), ["greeting", "report"]);
+}
+
+/// The backup ratchets have expired. The sender writes before it has the session request, and never returns.
+#[test]
+#[should_panic(expected = "the delivered message is lost")]
+fn message_that_precedes_the_request_is_read_after_a_deletion_and_the_expiry_of_the_backup_ratchets() {
+    let (alice, bob) = create_answered_pair();
+    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+    let watermark =
+        Watermark { round: 1, retention_rounds: 1000, lowest_pending_row: None, lowest_scheduled_row: None };
+    bob.update(|records| records.expire_backup_ratchets(&Backlog::default(), watermark, true));
+    bob.delete_conversation(&alice);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 1), None);
+    assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
+}
