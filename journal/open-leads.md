@@ -16,8 +16,12 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
 - In a stall of 32 rounds with epochs of 12, `revoke-online` and `submit` failed with `has expired`, and a retry worked (one run).
 - `invite-client` refused a name 47 rounds after a `revoke-online` that followed a restart (one run).
-- A key holder that returns without its keys counts as present for an open epoch, so t may rise beyond what the others can reshare.
 - A network whose polls take over a quarter of a round without load keeps the whole pause of 4 rounds after an overload.
 - If an outdated mirror can be neither truncated nor removed, its database stays writable without it.
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
 - Rounds stalled for 8 rounds after 11 servers had returned to a restarted network of 5 (one run, on starved processors).
+- A stored draft of over about 460 KB may be impossible to shorten on the page, because the request also has the earlier text.
+- After both ends were restored from backups of a release, the recipient counted one undecryptable cell although it had read all mail (may be L43).
+- Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
+- A second restore inherits the expiry of the first backup's ratchets. With a retention of 60 rounds, 6 of 16 pairs that restored and deleted at
+  random had undecryptable mail (one run). It looked like L43 and L94, but nobody isolated the cases.
