@@ -10,6 +10,4 @@ submissions needed 4, and a pending one kept it open. An epoch set no limit on t
 Copies of two stuck networks then grew to 15 members on processes.
 
 **Test.** `open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist` expected the refusal with 2 lost keys. It now expects it with 1, which leaves
-exactly the current quorum, and the join with 2. That failed before.
-
-**Limit.** The rise to t = 2 still counts members without their keys as present. Such an epoch stays open for a retention period, and its senders resend.
+exactly the current quorum, and the join with 2. That failed before. The rise to t = 2 was [a bug of its own](bug-h142-threshold-exceeds-intact-keys.md).

@@ -135,7 +135,7 @@ impl LedgerState {
     /// and by those in `present` if these can reshare them now. An epoch that has already lost too many keys sets no limit.
     fn has_input_holders(&self, epoch: &Epoch, present: &ServerSet, threshold: usize) -> bool {
         let quorum = get_dealer_quorum(threshold, epoch.get_input_degree());
-        let present_count = epoch.holders.iter().filter(|holder| present.contains(holder.id)).count();
+        let present_count = self.find_intact_holders(epoch).intersection(present).len();
         let max_quorum = (epoch.holders.len() - epoch.holders.len() / 5).max(epoch.get_input_quorum() + 1);
         threshold <= epoch.threshold
             || self.find_intact_holders(epoch).len() < self.get_input_quorum(epoch)

@@ -189,7 +189,7 @@ fn departure_does_not_admit_a_much_larger_capacity() {
 /// No member releases epoch 0, as when it holds submissions that nobody can open.
 #[test]
 fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
-    for (lost_count, is_supported) in [(1, false), (2, true), (3, true)] {
+    for (lost_count, has_later_loss, is_supported) in [(1, false, false), (1, true, true), (3, false, true)] {
         let mut state = create_genesis_state(5);
         let report_loss = |id| {
             let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(id, 0).value };
@@ -202,9 +202,27 @@ fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
         state.report_rows(0..9);
         (9..14).for_each(|id| state.try_join(id).unwrap());
         state.run_rounds(3, &create_set(0..14));
+        // As if the ledger had recorded this loss after the rise to t = 2, and before the next epoch.
+        if has_later_loss {
+            state.activation.lost_key_holders.insert(0, create_set(0..2));
+        }
         assert_eq!((state.threshold, state.has_input_keys(&state.earlier_epochs[0].epoch)), (2, !is_supported));
         assert_eq!(state.try_join(14), if is_supported { Ok(()) } else { DELAYED }, "lost_count is {lost_count}");
     }
+}
+
+/// Three of the five key holders of epoch 0 can reshare its submissions under t = 1, but not under t = 2.
+#[test]
+fn members_without_their_keys_do_not_let_the_threshold_exceed_what_the_others_can_reshare() {
+    let mut state = create_genesis_state(5);
+    for id in 0..2 {
+        let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(id, 0).value };
+        state.try_transaction(Transaction::AnnounceKey(sign_value(id, announcement))).unwrap();
+    }
+    (5..9).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(3, &create_set(0..9));
+    state.report_rows(0..9);
+    assert_eq!(state.try_join(9), DELAYED, "the join strands the submissions of epoch 0");
 }
 
 #[test]
