@@ -14,4 +14,7 @@ would also refuse each later one, which holds all earlier changes.
 **Tests.** `shrinkage_alert_names_an_operator_that_keeps_the_threshold_from_falling` now expects the wait.
 `order_for_the_threshold_reports_a_stopped_server_that_still_counts_and_works_after_25_rounds` calls the new check.
 
+A further model found that the same file counted as successful once the stopped server had left. `submit` now also fails if an epoch with the order's parameters
+has a higher threshold. The second test repeats the order, and failed before.
+
 **Cost.** One or two downloads of the list of admissions after such an order. An early order must be signed again.

@@ -215,8 +215,17 @@ pub async fn find_threshold_obstacle(
         }
         let target = parameters.value.min_threshold.max(get_threshold(counts.values().map(|(_, count)| count).sum()));
         counts.retain(|_, &mut (_, count)| count > target);
-        if counts.is_empty() || credential.membership.get_epoch().is_none_or(|epoch| epoch.threshold <= target) {
+        let Some(epoch) = credential.membership.get_epoch().filter(|epoch| epoch.threshold > target) else {
             return Ok(None);
+        };
+        if counts.is_empty() {
+            // The surplus members may have left after the ledger had applied the order.
+            return Ok((epoch.parameters.value == parameters.value).then(|| {
+                format!(
+                    "the order was applied earlier, but the privacy threshold is {}, not {target}: sign a new order",
+                    epoch.threshold
+                )
+            }));
         }
         let operators = Vec::from_iter(counts.values().map(|(name, count)| format!("{name:?} has {count} members")));
         obstacle = Some(format!(

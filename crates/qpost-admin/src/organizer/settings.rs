@@ -88,6 +88,8 @@ impl ParameterChanges {
             )
         } else if parameters.epoch_rounds < MIN_EPOCH_ROUNDS {
             format!("epoch_rounds must be at least {MIN_EPOCH_ROUNDS}, but is {}", parameters.epoch_rounds)
+        } else if self.epoch_rounds > Some(u32::MAX.into()) {
+            format!("epoch_rounds must be at most {}, but is {}", u32::MAX, parameters.epoch_rounds)
         } else if parameters.retention_rounds == 0 || parameters.storage_budget_bytes == 0 {
             "retention_rounds and storage_budget_bytes must be positive".to_owned()
         } else if is_storage_changed && parameters.storage_budget_bytes < min_budget_bytes {

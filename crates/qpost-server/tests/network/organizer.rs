@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_admin::monitor::{MembersFile, Monitor};
-use qpost_admin::{Organizer, ParameterChanges, Revocation, Sheet, find_threshold_obstacle, load_token};
+use qpost_admin::{OrderFile, Organizer, ParameterChanges, Revocation, Sheet, find_threshold_obstacle, load_token};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 
@@ -87,10 +87,41 @@ fn sheet_does_not_invite_a_name_that_another_copy_of_the_directory_revoked_befor
     assert_eq!(results, [(1, "eve".into()), (1, "college".into())]);
 }
 
-/// Submits an order for t = 2, and returns what has kept the threshold above that.
-fn submit_threshold_order(cluster: &mut Cluster) -> Option<String> {
+#[test]
+#[should_panic(expected = "the new invitation is revoked")]
+fn restored_directory_invites_a_revoked_name_under_another_identifier() {
+    let mut cluster =
+        Cluster::start_network(11, 10, ParameterChanges { client_capacity: Some(8), ..Default::default() });
+    let invite_eve =
+        |organizer: &mut Organizer| organizer.invite_clients(&["eve".into()], ROUND).unwrap()[0].grant.value.id;
+    let organizer = &mut cluster.network.organizer;
+    let old_registry = organizer.get_registry().clone();
+    let revoked_id = invite_eve(organizer);
+    let order = organizer.revoke_client(revoked_id).unwrap();
+    organizer.restore_registry(old_registry).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(1);
+    let (members, organizer) = (query_members(&mut cluster), &mut cluster.network.organizer);
+    organizer.import_membership(members).unwrap();
+    assert_ne!(invite_eve(organizer), revoked_id, "the new invitation is revoked");
+}
+
+#[test]
+fn epoch_length_that_the_ledger_refuses_is_not_signed() {
+    let mut cluster = Cluster::start_network(12, 10, ParameterChanges::default());
+    let create_changes = |epoch_rounds| ParameterChanges { epoch_rounds: Some(epoch_rounds), ..Default::default() };
+    assert!(cluster.network.organizer.set_parameters(&create_changes(1 << 32)).is_err(), "the order is signed");
+    let order = cluster.network.organizer.set_parameters(&create_changes(u32::MAX.into())).unwrap();
+    cluster.submit_order(order).unwrap();
+}
+
+fn sign_threshold_order(cluster: &mut Cluster) -> OrderFile {
     let changes = ParameterChanges { min_threshold: Some(2), ..Default::default() };
-    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.network.organizer.set_parameters(&changes).unwrap()
+}
+
+/// Submits `order`, and returns what has kept the threshold above its value.
+fn submit_threshold_order(cluster: &mut Cluster, order: OrderFile) -> Option<String> {
     cluster.submit_order(order.clone()).unwrap();
     let find_obstacle = |environment| async move { find_threshold_obstacle(&environment, &order).await };
     cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, find_obstacle).unwrap().unwrap()
@@ -107,10 +138,13 @@ fn order_for_the_threshold_reports_a_stopped_server_that_still_counts_and_works_
         cluster.wait_until_serving(server, 15);
     }
     cluster.crash_servers(13..14);
-    let obstacle = submit_threshold_order(&mut cluster).expect("the order counts as successful");
+    let order = sign_threshold_order(&mut cluster);
+    let obstacle = submit_threshold_order(&mut cluster, order.clone()).expect("the order counts as successful");
     assert!(obstacle.contains("\"college\" has 3 members") && cluster.get_status(10).threshold == 3, "{obstacle}");
     cluster.run_rounds(25);
-    assert_eq!(submit_threshold_order(&mut cluster), None);
+    assert!(submit_threshold_order(&mut cluster, order).is_some(), "the repeated order counts as successful");
+    let order = sign_threshold_order(&mut cluster);
+    assert_eq!(submit_threshold_order(&mut cluster, order), None);
     cluster.wait_for_status(10, 5, |status| status.threshold == 2);
     cluster.send_text(0, 1);
     cluster.assert_all_read(20);

@@ -477,6 +477,21 @@ fn restart_keeps_an_online_revocation_whose_key_was_revoked_since() {
 }
 
 #[test]
+#[should_panic(expected = "the revoked client submits")]
+fn returning_servers_repeat_an_online_revocation_whose_key_the_restart_has_revoked() {
+    let mut cluster = discard_online_revocation(|cluster| {
+        remove_revocation_log(cluster);
+        let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
+        cluster.network.organizer.revoke_targets(&targets).unwrap();
+    });
+    (5..9).for_each(|server| cluster.restart_server(server));
+    (5..9).for_each(|server| cluster.wait_until_serving(server, 20));
+    cluster.run_rounds(6);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(!delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)), "the revoked client submits");
+}
+
+#[test]
 fn restart_keeps_an_online_revocation_whose_servers_and_log_are_lost() {
     let delivered = discard_online_revocation(remove_revocation_log).servers[0].log.lock().delivered.clone();
     let (_, latest_clients) = delivered.iter_rounds().next_back().unwrap();
@@ -1257,6 +1272,38 @@ fn returning_servers_replace_the_rows_that_a_restart_before_the_activation_disca
     cluster.stop_client(0);
     (5..9).for_each(|server| cluster.restart_server(server));
     (5..9).for_each(|server| cluster.wait_until_serving(server, 20));
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
+    assert!(cluster.servers.iter().all(|server| server.log.lock().wrong_reply_count == 0));
+}
+
+#[test]
+fn returning_servers_replace_the_rows_that_a_released_restart_discarded_although_another_has_followed() {
+    let mut cluster = Cluster::start_network(54, 14, ParameterChanges::default());
+    cluster.run_rounds(20);
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.crash_servers(0..14);
+    for server in 0..8 {
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
+        let mut names = disk.list_files("").unwrap();
+        names.retain(|name| ![qpost_server::IDENTITY_FILE, "genesis.bin"].contains(&name.as_str()));
+        names.iter().for_each(|name| disk.remove_file(name).unwrap());
+        cluster.restart_server(server);
+    }
+    cluster.run_rounds(3);
+    submit_released_restart(&mut cluster);
+    cluster.start_client(0);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(10);
+    assert!(cluster.clients[0].1.lock().delivered_count > 0);
+    cluster.stop_client(0);
+    cluster.crash_servers(5..8);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(3);
+    (8..12).for_each(|server| cluster.restart_server(server));
+    (8..12).for_each(|server| cluster.wait_until_serving(server, 20));
     cluster.start_client(1);
     cluster.assert_all_read(20);
     assert!(cluster.servers.iter().all(|server| server.log.lock().wrong_reply_count == 0));

@@ -67,13 +67,16 @@ impl RollbackState {
     /// Removes the rows of the blocks that `state` has discarded, and proposes their revocations again.
     pub async fn follow_state(&mut self, publisher: &Publisher, state: &LedgerState) -> Result<(), ServerError> {
         let generation = state.chain.get_position().generation;
-        if std::mem::replace(&mut self.generation, generation) != generation {
+        let old_generation = std::mem::replace(&mut self.generation, generation);
+        if old_generation != generation {
             remove_discarded_rows(publisher, state).await?;
             // A restart of 0.2.0 has no record. It kept the stages below `generation`, and so each common checkpoint's rows.
-            // The same checkpoints bound the common rows if `state` supersedes such a restart.
+            // The same checkpoints bound the common rows if `state` supersedes such a restart, or another has followed it.
+            let released_generation = get_released_generation(state);
             if (self.stage >= generation
                 && state.activation.restarts.iter().all(|record| record.generation != generation))
-                || get_released_generation(state) < self.released_generation
+                || released_generation < self.released_generation
+                || (old_generation < released_generation && self.stage >= released_generation)
             {
                 let common = self.row_checkpoints.iter().rfind(|checkpoint| state.row_checkpoints.contains(checkpoint));
                 let (dropbox, first_row) = (publisher.dropbox.clone(), common.map_or(0, |&(_, row_count)| row_count));
