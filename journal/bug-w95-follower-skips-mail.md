@@ -14,6 +14,10 @@ A complete listing, the page and `qpost inbox` show the messages. Only a script 
 
 **Cost.** Indices then have 13 digits. So have those of a client that release 0.2.0 created and never opened.
 
+A model that tested the fix noticed that a crash during the creation of the first store could leave the file `new-client`, so that the store's
+replacement counted as the first. Each opening now removes it (`removed_store_is_noticed_after_a_crash_during_its_creation`). No proxy was at
+risk, since storing one already removed the file.
+
 ## Open: the end of a block during which release 0.2.0 received mail
 
 **Cause.** That release stores a block as one flag, and nothing when it lists the inbox.

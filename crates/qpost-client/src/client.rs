@@ -267,15 +267,16 @@ impl Client {
         let store_profile = move |records: &mut Transaction| records.insert(READING_PROFILE, SINGLE_KEY, &profile);
         // The caller may drop this future, so the blocking call also updates the copy.
         let update_profile = move |context: &Context| {
+            // A read after the commit could fail although the profile is stored.
+            let status = context.get_status()?;
             let result = context.store.update(store_profile);
             *context.reading_profile.lock() = match result {
                 Ok(()) => profile,
                 Err(_) => context.store.read(|records| records.get_single(READING_PROFILE))?,
             };
-            result
+            result.map(|()| ClientStatus { reading_profile: profile, ..status })
         };
-        self.context.run_blocking(update_profile).await?;
-        self.get_status().await
+        self.context.run_blocking(update_profile).await
     }
 
     /// Returns the client's state.

@@ -49,6 +49,9 @@ pub fn prepare_database(
         let content = encode_new_database(environment, page_key, has_file(disk, NEW_CLIENT_FILE)?)?;
         disk.replace_file(DATABASE_FILE, &content)?;
         disk.remove_file(NEW_CLIENT_FILE)?;
+    } else if has_file(disk, NEW_CLIENT_FILE)? {
+        // A crash during the creation has left it. This fails on a read-only disk, where reading must work.
+        let _ = disk.remove_file(NEW_CLIENT_FILE);
     }
     Ok(())
 }

@@ -242,3 +242,14 @@ fn follower_gets_the_message_that_a_released_block_has_hidden() {
     assert_eq!(run_call(bob.client.list_inbox(0)).len(), 2);
     assert_eq!(run_call(bob.client.list_inbox(start_index)).len(), 1, "the follower skips the hidden message");
 }
+
+#[test]
+fn removed_store_is_noticed_after_a_crash_during_its_creation() {
+    use qpost_runtime::Disk;
+
+    let disk = Party::create(0).disk.copy_contents();
+    disk.replace_file(NEW_CLIENT_FILE, &[]).unwrap();
+    let disk = Party::open(disk, 7).disk.copy_contents();
+    [DATABASE_FILE, KEY_FILE].iter().for_each(|name| disk.remove_file(name).unwrap());
+    assert!(Party::open(disk, 8).update(|records| records.get(UNKNOWN_PROXY, SINGLE_KEY)).is_some());
+}
