@@ -35,4 +35,7 @@ that was restored from that requested no session, so the contact's next message 
 
 **Fix.** Such a backup gets a snapshot with only the prekey of the pending request.
 
-**Test.** `second_restore_requests_a_session_after_a_deletion`.
+Another model found that the first version missed a request that had left but had no answer. The second restore repeated it with a new prekey,
+and the contact ignored the repeat. The snapshot now covers that request too.
+
+**Tests.** `second_restore_requests_a_session_after_a_deletion` and `second_restore_gets_a_session_after_an_unanswered_request_and_a_deletion`.

@@ -136,7 +136,7 @@ impl Ratchet {
         Some(Self { prekey: Some(self.restore_prekey.clone()?), failed_ids: vec![rng.random()], ..Self::default() })
     }
 
-    /// Returns a state without sessions, whose restore prekey is the prekey of this restored ratchet.
+    /// Returns a state without sessions, whose restore prekey is the prekey of this ratchet's session request.
     pub fn create_prekey_snapshot(&self) -> Self {
         Self { restore_prekey: self.prekey.clone(), ..Self::default() }
     }

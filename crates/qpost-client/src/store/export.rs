@@ -19,7 +19,7 @@ use super::{
     RESTORED_REQUEST_STATE, RawKey, Records, SINGLE_KEY, SLOT_COUNT, Store, Table, Transaction, UNKNOWN_PROXY,
     decode_value,
 };
-use crate::conversation::push_bounded;
+use crate::conversation::{Ratchet, push_bounded};
 use crate::error::{ClientError, Result};
 
 const OMITTED_TABLES: &[u8] = &[
@@ -68,7 +68,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             // A deletion erases the snapshot whose restore prekey the pending request has.
             if snapshots.is_empty() {
                 let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
-                snapshots.extend(restored_ratchet.map(|ratchet| ratchet.create_prekey_snapshot()));
+                let requesting_ratchet = (ratchet.has_request() && !ratchet.has_session()).then_some(&ratchet);
+                snapshots.extend(restored_ratchet.as_ref().or(requesting_ratchet).map(Ratchet::create_prekey_snapshot));
             }
             for (table, mut ratchets) in
                 [(RATCHET_SNAPSHOTS, snapshots), (BACKUP_RATCHETS, self.load_backup_ratchets(peer)?)]

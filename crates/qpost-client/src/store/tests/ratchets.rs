@@ -872,3 +872,25 @@ fn message_that_precedes_the_request_is_read_after_a_deletion_and_the_expiry_of_
     bob.receive_cell(&alice, &alice.send_message(&bob, "report", 1), None);
     assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
 }
+
+#[test]
+fn second_restore_gets_a_session_after_an_unanswered_request_and_a_deletion() {
+    let (alice, bob, backup) = create_pair_with_stale_backup();
+    let list_cells = |party: &Party, rounds: std::ops::Range<Round>| {
+        Vec::from_iter(rounds.filter_map(|round| party.submit_cell(round, CellResult::Delivered)))
+    };
+    let restored = restore_from_backup(&backup, 7);
+    let mut requests = list_cells(&restored, 10..30);
+    let watermark =
+        Watermark { round: 30, retention_rounds: 1000, lowest_pending_row: None, lowest_scheduled_row: None };
+    restored.update(|records| records.expire_backup_ratchets(&Backlog::default(), watermark, true));
+    restored.delete_conversation(&alice);
+    let restored = restore_from_backup(&run_call(restored.client.create_backup()), 9);
+    requests.extend(list_cells(&restored, 30..50));
+    assert_eq!(requests.len(), 2);
+    requests.iter().for_each(|cell| alice.receive_cell(&bob, cell, None));
+    let cell = alice.send_message(&bob, "report", 50);
+    restored.receive_cell(&alice, &cell, None);
+    assert_eq!(restored.list_texts(), ["report"]);
+    assert!(!can_decrypt(&restored, &alice, &cell));
+}
