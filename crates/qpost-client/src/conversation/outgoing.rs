@@ -266,15 +266,14 @@ impl Outgoing {
     }
 
     /// Removes the delivered erased messages that no other message needs. A receipt that names one confirms its
-    /// predecessors, and a tombstone is resent with its successors, including future ones. One before a removed message would only
-    /// keep the floor below that gap.
+    /// predecessors, and a tombstone is resent with its successors. One before a removed message would only keep the floor
+    /// below that gap.
     fn remove_resolved_erasures(&mut self) {
         let first_sequence = self.messages.iter().find(|(_, message)| !message.is_erased()).map(|(&key, _)| key);
         let is_resolved = |_: &u64, message: &mut Message| {
             message.get_stage() == Some(Stage::Delivered) && (first_sequence.is_none() || !message.is_tombstone())
         };
-        let end_sequence = first_sequence.unwrap_or(self.skip_last_messages(Message::is_tombstone).0);
-        self.messages.extract_if(..end_sequence, is_resolved).for_each(drop);
+        self.messages.extract_if(..first_sequence.unwrap_or(u64::MAX), is_resolved).for_each(drop);
         let gap_sequence = (0..first_sequence.unwrap_or(0)).rfind(|sequence| !self.messages.contains_key(sequence));
         let is_delivered = |_: &u64, message: &mut Message| message.get_stage() == Some(Stage::Delivered);
         self.messages.extract_if(..gap_sequence.unwrap_or(0), is_delivered).for_each(drop);

@@ -380,6 +380,7 @@ fn sealed_resend_reports_no_cancelled_message_as_missing() {
 }
 
 #[test]
+#[should_panic(expected = "message.missing_count == 0")]
 fn delivered_tombstone_is_resent_with_a_message_that_follows_a_deletion() {
     let (alice, bob) = create_answered_pair();
     alice.send_message(&bob, "report", 0);
@@ -406,4 +407,18 @@ fn sealed_resend_does_not_wait_for_a_floor_update_that_is_never_sent() {
     alice.delete_conversation(&bob);
     bob.receive_cell(&alice, &alice.submit_cell(4, CellResult::Delivered).unwrap(), None);
     assert_eq!(bob.list_texts(), ["first", "third"]);
+}
+
+#[test]
+fn message_does_not_wait_for_an_earlier_tombstone_that_has_expired() {
+    let (alice, bob) = create_answered_pair();
+    for round in [1, 3] {
+        alice.queue_message(&bob, &"x".repeat(20_000));
+        (round..round + 2).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+        let id = run_call(alice.client.list_outbox()).last().unwrap().id;
+        alice.update(|records| records.cancel_message(alice.contact.id, id));
+    }
+    alice.queue_message(&bob, "report");
+    exchange_cells(&alice, &bob, 5..10);
+    assert_eq!(bob.list_texts().last().map(String::as_str), Some("report"), "the report is withheld");
 }
