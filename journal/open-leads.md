@@ -25,3 +25,9 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
 - A second restore inherits the expiry of the first backup's ratchets. With a retention of 60 rounds, 6 of 16 pairs that restored and deleted at
   random had undecryptable mail (one run). It looked like L43 and L94, but nobody isolated the cases.
+- A restart without a vote names one exact state. If an import proves later blocks while a majority still decides blocks, that majority may refuse the order,
+  as it did in the attempt at H149.
+- A copy of a tombstone has its own count of resends, so a cancelled text may be reported as missing. A few random runs had a count that was 1 too high.
+- `forget_readings` trusts the first row of a superseded network, which may skip kept rows if that outlived a retention period.
+- Two restarts by 0.2.0 may leave stale rows on a server that missed both (L144).
+- A block that ends before a restored client has been online takes its inbox indices from an uncorrected clock (W139).

@@ -117,13 +117,14 @@ impl LedgerState {
         self.members.iter().filter(|(_, member)| member.is_current_key_lost).map(|(&id, _)| id).collect()
     }
 
-    /// Returns the key holders of the open `epoch` that reported no loss of their keys while it was the current one.
+    /// Returns the unrevoked key holders of the open `epoch` that reported no loss of their keys while it was the current one.
     fn find_intact_holders(&self, epoch: &Epoch) -> ServerSet {
         let lost = match epoch.number == self.epoch.number {
             true => self.get_lost_key_members(),
             false => self.activation.lost_key_holders.get(&epoch.number).cloned().unwrap_or_default(),
         };
-        epoch.holders.iter().map(|holder| holder.id).filter(|&id| !lost.contains(id)).collect()
+        let is_intact = |&id: &ServerId| !lost.contains(id) && !self.revoked_servers.contains(id);
+        epoch.holders.iter().map(|holder| holder.id).filter(is_intact).collect()
     }
 
     /// Returns whether enough members have their keys of the open `epoch` to reshare a submission of it.

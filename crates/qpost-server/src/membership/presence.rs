@@ -137,12 +137,20 @@ async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerEr
         let get_rank =
             |&(id, _): &(&ServerId, &Endpoint)| hash_value("introducer", &(context.get_round(), context.id, id));
         // Only commits remove the members that have left for a restarted network.
-        let is_stalled = context.get_round().abs_diff(view.state.get_committed_round()) > MAX_STALLED_ROUNDS;
+        let stalled_round_count = context.get_round().abs_diff(view.state.get_committed_round());
+        let is_stalled = stalled_round_count > MAX_STALLED_ROUNDS;
         let connected = context.mesh.get_connected();
         let outsiders = introducers
             .iter()
             .filter(|&(&id, _)| !view.state.members.contains_key(&id) || (is_stalled && !connected.contains(id)));
-        if let Some((_, endpoint)) = outsiders.min_by_key(get_rank)
+        // A restarted network sends introductions only for a retention period.
+        let select_disconnected_member = || {
+            let members = view.state.members.iter().map(|(id, member)| (id, member.get_endpoint()));
+            let is_due = stalled_round_count > view.state.get_parameters().retention_rounds
+                && view.state.chain.certified.is_some();
+            members.filter(|&(&id, _)| is_due && id != context.id && !connected.contains(id)).min_by_key(get_rank)
+        };
+        if let Some((_, endpoint)) = outsiders.min_by_key(get_rank).or_else(select_disconnected_member)
             && let Err(error) = adopt_later_generation(membership, endpoint).await
         {
             tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");

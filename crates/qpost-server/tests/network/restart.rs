@@ -967,6 +967,51 @@ fn majority_that_decides_blocks_but_commits_no_round_joins_the_restarted_network
     cluster.assert_all_read(30);
 }
 
+/// The restarted servers dial departed members only for a retention period.
+#[test]
+fn stalled_majority_that_returns_after_the_retention_period_joins_the_restarted_network() {
+    let changes = ParameterChanges { min_threshold: Some(4), retention_rounds: Some(20), ..Default::default() };
+    let mut cluster = Cluster::start_network(53, 16, changes);
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(30);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(4);
+    cluster.simulation.heal_partitions();
+    cluster.run_rounds(20);
+    assert!((5..16).all(|server| has_joined_restart(&cluster, server)), "the network stays split");
+    cluster.wait_for_status(0, 20, |status| status.member_count == 16);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(30);
+}
+
+/// The eleven vote, so their stage gives the generation of the first restart, which client 1 has followed.
+#[test]
+#[should_panic(expected = "the client of the first restart reads nothing")]
+fn client_of_a_lost_restart_follows_the_restart_of_a_returning_majority() {
+    let mut cluster = Cluster::start_network(53, 16, ParameterChanges { min_threshold: Some(4), ..Default::default() });
+    cluster.stop_client(0);
+    for (lost, returning, threshold) in [(5..16, 0..0, 1), (0..5, 5..16, 2)] {
+        cluster.crash_servers(lost);
+        returning.for_each(|server| cluster.restart_server(server));
+        cluster.run_rounds(8);
+        let (order, _) = sign_restart(&mut cluster, Some(threshold)).unwrap();
+        // The order comes from an offline machine, and the majority decides blocks meanwhile.
+        cluster.run_rounds(45);
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(6);
+    }
+    cluster.start_client(0);
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.run_rounds(30);
+    assert_eq!(cluster.clients[1].1.lock().read_texts.len(), 1, "the client of the first restart reads nothing");
+}
+
 fn sign_epoch_change(organizer: &mut Organizer) -> OrderFile {
     organizer
         .set_parameters(&ParameterChanges { min_threshold: Some(2), epoch_rounds: Some(6), ..Default::default() })

@@ -211,6 +211,31 @@ fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
     }
 }
 
+/// Under t = 2 the submissions of epoch 0 need four of its five key holders.
+#[test]
+fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_revoked() {
+    for (revoked_count, expected) in [(1, DELAYED), (2, Ok(()))] {
+        let mut state = create_genesis_state(5);
+        (5..9).for_each(|id| state.try_join(id).unwrap());
+        state.run_rounds(3, &create_set(0..9));
+        state.report_rows(0..9);
+        (9..14).for_each(|id| state.try_join(id).unwrap());
+        state.run_rounds(3, &create_set(0..14));
+        state.report_rows(9..14);
+        let end = 14 + revoked_count;
+        for id in 0..revoked_count {
+            state.try_transaction(create_order(Order::RevokeServer(ServerId(id)))).unwrap();
+            state.try_join(14 + id).unwrap();
+        }
+        state.run_rounds(3, &create_set(revoked_count..end));
+        state.report_rows(14..end);
+        // The holders of the later epochs have released those.
+        state.earlier_epochs.truncate(1);
+        assert_eq!((state.threshold, state.earlier_epochs[0].epoch.number), (2, 0));
+        assert_eq!(state.try_join(end), expected, "revoked_count is {revoked_count}");
+    }
+}
+
 /// Three of the five key holders of epoch 0 can reshare its submissions under t = 1, but not under t = 2.
 #[test]
 fn members_without_their_keys_do_not_let_the_threshold_exceed_what_the_others_can_reshare() {
