@@ -135,9 +135,8 @@ impl LedgerView {
         };
         let view = view.replay_blocks(&history.blocks, DecidedBlock::verify_and_apply_to)?;
         // The organizer's restart may have lowered the threshold before its later order to the other part of a split network.
-        let is_bound_void = known_view.is_some_and(|known_view| {
-            known_view.is_restarted_by(&view.state) && view.state.get_parameters().serial < bound.serial
-        });
+        // The restarted part keeps its lower threshold when it repeats that order, so no serial identifies this case.
+        let is_bound_void = known_view.is_some_and(|known_view| known_view.is_restarted_by(&view.state));
         let bound = if is_bound_void { ThresholdBound::default() } else { bound };
         bound.verify_epoch(chain_store.get_network(), &view.state.epoch)?;
         Ok(view)

@@ -1050,6 +1050,46 @@ fn majority_that_joins_a_restarted_network_repeats_its_later_parameter_order() {
     assert!(has_joined_restart(&cluster, 15));
 }
 
+/// The first four repeat the order, after which the restarted network has t = 2 under the parameters of the others' t = 3.
+#[test]
+fn rest_of_a_majority_joins_a_restarted_network_that_already_has_its_parameter_order() {
+    for has_further_order in [false, true] {
+        let mut cluster = Cluster::start_network(54, 16, ParameterChanges::default());
+        cluster.stop_client(0);
+        cluster.stop_client(1);
+        cluster.crash_servers(5..16);
+        cluster.run_rounds(6);
+        let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(4);
+        cluster.crash_servers(0..5);
+        (5..16).for_each(|server| cluster.restart_server(server));
+        cluster.run_rounds(3);
+        let order = sign_epoch_change(&mut cluster.network.organizer);
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(4);
+        cluster.crash_servers(5..16);
+        (0..9).for_each(|server| cluster.restart_server(server));
+        cluster.wait_for_status(0, 30, |status| status.member_count == 9);
+        cluster.run_rounds(8);
+        if has_further_order {
+            let members = crate::organizer::query_members(&mut cluster);
+            cluster.network.organizer.import_membership(members).unwrap();
+            let changes = ParameterChanges { retention_rounds: Some(777), ..Default::default() };
+            let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+            cluster.submit_order(order).unwrap();
+            cluster.run_rounds(4);
+        }
+        (9..14).for_each(|server| cluster.restart_server(server));
+        cluster.run_rounds(20);
+        assert!((5..14).all(|server| has_joined_restart(&cluster, server)), "has_further_order is {has_further_order}");
+        cluster.start_client(0);
+        cluster.start_client(1);
+        cluster.send_text(0, 1);
+        cluster.assert_all_read(30);
+    }
+}
+
 #[test]
 fn further_order_for_the_threshold_ends_a_split_with_a_later_parameter_order() {
     let mut cluster = submit_to_majority_after_restart(24, sign_epoch_change);
