@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::support::{KillOnDrop, create_command, list_strings, query_json, run_qpost, run_successfully, wait_until};
 
-const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 pub fn copy_stored_directories(release: &str) -> TempDir {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release).join(".");
