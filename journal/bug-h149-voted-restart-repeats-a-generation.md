@@ -11,3 +11,5 @@ each client that followed the first restart reports an unacceptable epoch, and n
 The majority keeps deciding blocks, so it refused the order 45 rounds after the survey, and every new survey would have the same race. That was worse than the bug.
 
 **Test.** `client_of_a_lost_restart_follows_the_restart_of_a_returning_majority` is expected to fail.
+
+**Remedies.** A further restart of the healthy network, and the removal of a client's `epoch.bin`, each worked in 2 of 2 runs. A restore did not.

@@ -31,3 +31,7 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - `forget_readings` trusts the first row of a superseded network, which may skip kept rows if that outlived a retention period.
 - Two restarts by 0.2.0 may leave stale rows on a server that missed both (L144).
 - A block that ends before a restored client has been online takes its inbox indices from an uncorrected clock (W139).
+- t may still rise beyond an open epoch's intact keys while one intact holder is briefly down (H142).
+- A server tracks a superseded restart of 0.2.0 only in memory, so a crash just after it has installed the snapshot may keep stale rows.
+- A restart does not repeat imported revocations of invitees that a restored directory lacks.
+- One random run of restarts ended split 8 to 8 before the fix of H151, and two of its logs lacked that bug's error.

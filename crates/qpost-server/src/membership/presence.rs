@@ -150,10 +150,18 @@ async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerEr
                 && view.state.chain.certified.is_some();
             members.filter(|&(&id, _)| is_due && id != context.id && !connected.contains(id)).min_by_key(get_rank)
         };
-        if let Some((_, endpoint)) = outsiders.min_by_key(get_rank).or_else(select_disconnected_member)
+        let outsider = outsiders.min_by_key(get_rank);
+        if let Some((_, endpoint)) = outsider.or_else(select_disconnected_member)
             && let Err(error) = adopt_later_generation(membership, endpoint).await
         {
             tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");
+        }
+        // The outsider may lack this network's restart, and belong to a part that nobody here dials any more.
+        if let Some((_, endpoint)) = outsider
+            && view.state.chain.get_position().generation > 0
+            && view.state.chain.certified.is_some()
+        {
+            send_introduction(context, endpoint).await;
         }
         if uncertified_round_count > CERTIFICATE_TIMEOUT_ROUNDS
             && let Some((_, endpoint)) = introducers.iter().min_by_key(get_rank)

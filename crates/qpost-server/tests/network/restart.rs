@@ -967,10 +967,19 @@ fn majority_that_decides_blocks_but_commits_no_round_joins_the_restarted_network
     cluster.assert_all_read(30);
 }
 
-/// The restarted servers dial departed members only for a retention period.
 #[test]
 fn stalled_majority_that_returns_after_the_retention_period_joins_the_restarted_network() {
-    let changes = ParameterChanges { min_threshold: Some(4), retention_rounds: Some(20), ..Default::default() };
+    assert_late_majority_joins_restart(4);
+}
+
+#[test]
+fn committing_majority_that_returns_after_the_retention_period_joins_the_restarted_network() {
+    assert_late_majority_joins_restart(3);
+}
+
+/// The restarted servers dial departed members only for a retention period. The other eleven can commit under t = 3.
+fn assert_late_majority_joins_restart(threshold: usize) {
+    let changes = ParameterChanges { min_threshold: Some(threshold), retention_rounds: Some(20), ..Default::default() };
     let mut cluster = Cluster::start_network(53, 16, changes);
     cluster.crash_servers(5..16);
     cluster.run_rounds(6);

@@ -211,17 +211,36 @@ fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
     }
 }
 
-/// Under t = 2 the submissions of epoch 0 need four of its five key holders.
+/// Returns 14 members with t = 2, under which the submissions of epoch 0 need four of its five key holders.
+fn create_state_with_open_first_epoch() -> LedgerState {
+    let mut state = create_genesis_state(5);
+    (5..9).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(3, &create_set(0..9));
+    state.report_rows(0..9);
+    (9..14).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(3, &create_set(0..14));
+    state.report_rows(9..14);
+    state
+}
+
+#[test]
+#[should_panic(expected = "the replaced holders still count")]
+fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_replaced() {
+    let mut state = create_state_with_open_first_epoch();
+    for id in 0..2 {
+        let admission = ServerAdmission { keys: create_admission(200 + id, "").keys, ..create_admission(id, "") };
+        let admission_digest = qpost_protocol::delegation::compute_admission_digest(&admission);
+        state.assign_slot(&admission, &qpost_protocol::delegation::SlotAssignment { admission_digest, unix_millis: 1 });
+    }
+    state.run_rounds(3, &create_set(0..14));
+    state.earlier_epochs.truncate(1);
+    assert_eq!(state.try_join(14), Ok(()), "the replaced holders still count");
+}
+
 #[test]
 fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_revoked() {
     for (revoked_count, expected) in [(1, DELAYED), (2, Ok(()))] {
-        let mut state = create_genesis_state(5);
-        (5..9).for_each(|id| state.try_join(id).unwrap());
-        state.run_rounds(3, &create_set(0..9));
-        state.report_rows(0..9);
-        (9..14).for_each(|id| state.try_join(id).unwrap());
-        state.run_rounds(3, &create_set(0..14));
-        state.report_rows(9..14);
+        let mut state = create_state_with_open_first_epoch();
         let end = 14 + revoked_count;
         for id in 0..revoked_count {
             state.try_transaction(create_order(Order::RevokeServer(ServerId(id)))).unwrap();
