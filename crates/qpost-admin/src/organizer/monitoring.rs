@@ -8,7 +8,6 @@ use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signable, Signed, 
 use qpost_protocol::query::{AdmissionList, MonitorPermit, MonitorRegistration};
 use qpost_protocol::revocation::Target;
 
-use super::name::compute_name_key;
 use super::operators::derive_operator_seed;
 use super::{Invitee, Organizer, Registry, Revocation, SheetKind};
 use crate::error::AdminError;
@@ -150,9 +149,14 @@ fn import_admissions(
     registry.max_slot_counts = registry.list_max_slot_counts();
     confirm_revocations(&mut registry.servers, &admissions.revoked.servers);
     confirm_revocations(&mut registry.clients, &admissions.revoked.clients);
-    let operators = admissions.revoked.servers.iter().map(|target| (SheetKind::Operators, &target.name));
-    let clients = admissions.revoked.clients.iter().map(|target| (SheetKind::Clients, &target.name));
-    registry.revoked_names.extend(operators.chain(clients).map(|(kind, name)| (kind, compute_name_key(name))));
+    let operators = admissions
+        .revoked
+        .servers
+        .iter()
+        .map(|target| (SheetKind::Operators, target.name.clone(), target.id.to_index()));
+    let clients =
+        admissions.revoked.clients.iter().map(|target| (SheetKind::Clients, target.name.clone(), target.id.to_index()));
+    registry.revoked_names.extend(operators.chain(clients));
     for (_, revocation) in
         registry.online_keys.iter_mut().filter(|(key, _)| admissions.revoked.online_keys.contains(key))
     {

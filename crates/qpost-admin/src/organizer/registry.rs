@@ -116,9 +116,9 @@ pub struct Registry {
     pub max_slot_counts: BTreeMap<String, usize>,
     /// The serial of the latest parameters that 0.1.0 or 0.2.0 has signed, or 0. Those releases record no restart.
     pub released_serial: u32,
-    /// The name keys of the revocations in imported files. The invitees lack those that another copy of the directory has
-    /// invited, and that never joined.
-    pub revoked_names: BTreeSet<(SheetKind, String)>,
+    /// The names of the revocations in imported files, each with the index of its identifier. The invitees lack those that
+    /// another copy of the directory has invited, and that never joined.
+    pub revoked_names: BTreeSet<(SheetKind, String, usize)>,
 }
 
 impl Registry {
@@ -235,11 +235,12 @@ impl Registry {
 
     /// Returns the identifier with the oldest invitation that the ledger accepts for a new one: the invitation had expired
     /// by the latest imported epoch, and the ledger had no grant of it. A revocation and a slot keep their identifiers.
-    fn find_reusable_server(&self) -> Option<ServerId> {
+    fn find_reusable_server(&self, is_allowed: impl Fn(&ServerId) -> bool) -> Option<ServerId> {
         let epoch_time = |epoch: &Epoch| epoch.parameters.value.get_round_time(epoch.first_round, 0.0);
         let unix_millis = self.membership.get_epoch().map_or(self.parameters.as_ref()?.start_unix_millis, epoch_time);
         let is_reusable = |&(id, server): &(ServerId, &Invitee)| {
             server.is_active()
+                && is_allowed(&id)
                 && !(server.is_slot || server.is_present() || self.admitted_servers.contains(id))
                 && server.expiry_unix_millis.max(self.extended_expiry_unix_millis) <= unix_millis
         };
@@ -247,9 +248,17 @@ impl Registry {
         servers.min_by_key(|(_, server)| server.expiry_unix_millis).map(|(id, _)| id)
     }
 
+    /// Returns whether an imported revocation makes the ledger refuse `name` under the identifier with `index`.
+    fn has_imported_revocation(&self, kind: SheetKind, name: &str, index: usize) -> bool {
+        self.revoked_names.contains(&(kind, name.to_owned(), index))
+    }
+
     /// Stores `server` under an unused identifier, or else under a reusable one.
     fn assign_server_id(&mut self, server: Invitee) -> Result<ServerId, AdminError> {
-        let id = ServerId::from_index(self.servers.len()).or_else(|| self.find_reusable_server()).ok_or_else(|| {
+        let is_allowed =
+            |id: &ServerId| !self.has_imported_revocation(SheetKind::Operators, &server.name, id.to_index());
+        let unused_id = (self.servers.len()..).map_while(ServerId::from_index).find(is_allowed);
+        let id = unused_id.or_else(|| self.find_reusable_server(is_allowed)).ok_or_else(|| {
             AdminError::InvalidState(
                 "all 65,536 server ids are used; `qpost network import-members` frees those that have expired".into(),
             )
@@ -277,13 +286,17 @@ impl Registry {
     ) -> Result<Vec<ClientId>, AdminError> {
         let capacity = self.parameters.as_ref().map_or(u32::MAX as usize, |parameters| parameters.client_capacity);
         let free_count = capacity.saturating_sub(self.clients.len());
-        let total_count: usize = clients.iter().map(|(_, mailbox_count)| usize::from(mailbox_count.get())).sum();
-        if total_count > free_count {
-            return Err(AdminError::InvalidState(format!(
-                "cannot assign {total_count} mailboxes: only {free_count} of the network's {capacity} mailboxes are free; \
-                 add more with `qpost network set-parameters --client-capacity`"
-            )));
-        }
+        let check_capacity = |total_count: usize| {
+            if total_count > free_count {
+                return Err(AdminError::InvalidState(format!(
+                    "cannot assign {total_count} mailboxes: only {free_count} of the network's {capacity} mailboxes are free; \
+                     add more with `qpost network set-parameters --client-capacity`"
+                )));
+            }
+            Ok(())
+        };
+        check_capacity(clients.iter().map(|(_, mailbox_count)| usize::from(mailbox_count.get())).sum())?;
+        let old_count = self.clients.len();
         let mut index: NameIndex = self.clients.iter().map(|client| &client.name).collect();
         let active_clients = self.clients.iter().filter(|client| client.is_active());
         let mut active_keys: BTreeSet<String> = active_clients.map(|client| compute_name_key(&client.name)).collect();
@@ -298,10 +311,18 @@ impl Registry {
                      new device needs `qpost network revoke` first, or `import-members` after `revoke-online`"
                 )));
             }
+            let mailbox_count = usize::from(mailbox_count.get());
+            // Another copy of the directory has assigned every identifier up to a revoked one.
+            while (self.clients.len()..)
+                .take(mailbox_count)
+                .any(|index| self.has_imported_revocation(SheetKind::Clients, &name, index))
+            {
+                self.clients.push(Invitee::default());
+            }
             ids.push(ClientId(self.clients.len() as u32));
-            self.clients
-                .extend(std::iter::repeat_n(Invitee::new(name, expiry_unix_millis), mailbox_count.get().into()));
+            self.clients.extend(std::iter::repeat_n(Invitee::new(name, expiry_unix_millis), mailbox_count));
         }
+        check_capacity(self.clients.len() - old_count)?;
         Ok(ids)
     }
 

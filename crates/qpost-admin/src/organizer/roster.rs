@@ -75,8 +75,8 @@ struct ActiveInvitees<'a>(BTreeMap<String, Vec<&'a Invitee>>);
 
 impl<'a> ActiveInvitees<'a> {
     fn new(registry: &'a Registry, kind: SheetKind) -> Self {
-        let revoked_names = registry.revoked_names.iter().filter(|(other, _)| *other == kind);
-        let mut groups = BTreeMap::from_iter(revoked_names.map(|(_, key)| (key.clone(), Vec::new())));
+        let revoked_names = registry.revoked_names.iter().filter(|(other, ..)| *other == kind);
+        let mut groups = BTreeMap::from_iter(revoked_names.map(|(_, name, _)| (compute_name_key(name), Vec::new())));
         let invitees = if kind == SheetKind::Clients { &registry.clients } else { &registry.servers };
         for invitee in invitees {
             groups.entry(compute_name_key(&invitee.name)).or_default().extend(invitee.is_active().then_some(invitee));

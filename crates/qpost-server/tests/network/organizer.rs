@@ -88,7 +88,6 @@ fn sheet_does_not_invite_a_name_that_another_copy_of_the_directory_revoked_befor
 }
 
 #[test]
-#[should_panic(expected = "the new invitation is revoked")]
 fn restored_directory_invites_a_revoked_name_under_another_identifier() {
     let mut cluster =
         Cluster::start_network(11, 10, ParameterChanges { client_capacity: Some(8), ..Default::default() });
@@ -104,6 +103,34 @@ fn restored_directory_invites_a_revoked_name_under_another_identifier() {
     let (members, organizer) = (query_members(&mut cluster), &mut cluster.network.organizer);
     organizer.import_membership(members).unwrap();
     assert_ne!(invite_eve(organizer), revoked_id, "the new invitation is revoked");
+}
+
+/// An unused invitation precedes each revoked one, so that its identifier is not the restored directory's next one.
+#[test]
+fn restored_directory_assigns_no_revoked_identifier_to_a_further_mailbox_or_slot() {
+    let mut cluster =
+        Cluster::start_network(11, 10, ParameterChanges { client_capacity: Some(8), ..Default::default() });
+    let organizer = &mut cluster.network.organizer;
+    let old_registry = organizer.get_registry().clone();
+    organizer.invite_clients(&["bob".into(), "eve".into()], ROUND).unwrap();
+    organizer.invite_operators(&[("library".into(), 1), ("college".into(), 1)]).unwrap();
+    organizer.revoke_client(ClientId(3)).unwrap();
+    let order = organizer.revoke_server(ServerId(11)).unwrap();
+    organizer.restore_registry(old_registry).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(1);
+    let (members, organizer) = (query_members(&mut cluster), &mut cluster.network.organizer);
+    organizer.import_membership(members).unwrap();
+
+    let grants = organizer.invite_operators(&[("college".into(), 2)]).unwrap();
+    let mut invite_eve = |mailbox_count: u8| {
+        let clients = [("eve".into(), mailbox_count.try_into().unwrap())];
+        organizer.issue_client_invitations(&clients, ROUND).ok().map(|invitations| invitations[0].grant.value.id)
+    };
+    assert_eq!(
+        (grants[0].list_server_ids(), invite_eve(5), invite_eve(4)),
+        (vec![ServerId(10), ServerId(12)], None, Some(ClientId(4)))
+    );
 }
 
 #[test]
