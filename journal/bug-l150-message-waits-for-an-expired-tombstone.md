@@ -6,6 +6,6 @@
 
 **Cause.** That fix kept a delivered tombstone at the end of the chain, where it held the floor of every later message after its row had expired.
 
-**Fix.** That part is undone. W132's third case, a count of missing messages that is too high, is the lesser bug and is open again.
+**Fix.** That part is undone. W132's third case, a count of missing messages that is too high, is the lesser bug, and has [another fix](bug-w132-cancelled-message-reported-as-missing.md).
 
 **Test.** `message_does_not_wait_for_an_earlier_tombstone_that_has_expired` failed before.

@@ -268,8 +268,17 @@ impl Outgoing {
     /// Removes the delivered erased messages that no other message needs. A receipt that names one confirms its
     /// predecessors, and a tombstone is resent with its successors. One before a removed message would only keep the floor
     /// below that gap.
+    ///
+    /// The tombstones at the end of the chain are queued again instead, and leave with the next message. Their cells can expire
+    /// long before that, so the recipient would wait for them if they stayed delivered, and count them as missing if removed.
     fn remove_resolved_erasures(&mut self) {
         let first_sequence = self.messages.iter().find(|(_, message)| !message.is_erased()).map(|(&key, _)| key);
+        if first_sequence.is_none() {
+            let tombstones = self.messages.range_mut(self.skip_last_messages(Message::is_tombstone).0..);
+            for (_, tombstone) in tombstones.filter(|(_, message)| message.get_stage() == Some(Stage::Delivered)) {
+                tombstone.cells.fill(None);
+            }
+        }
         let is_resolved = |_: &u64, message: &mut Message| {
             message.get_stage() == Some(Stage::Delivered) && (first_sequence.is_none() || !message.is_tombstone())
         };

@@ -380,7 +380,6 @@ fn sealed_resend_reports_no_cancelled_message_as_missing() {
 }
 
 #[test]
-#[should_panic(expected = "message.missing_count == 0")]
 fn delivered_tombstone_is_resent_with_a_message_that_follows_a_deletion() {
     let (alice, bob) = create_answered_pair();
     alice.send_message(&bob, "report", 0);
@@ -421,4 +420,30 @@ fn message_does_not_wait_for_an_earlier_tombstone_that_has_expired() {
     alice.queue_message(&bob, "report");
     exchange_cells(&alice, &bob, 5..10);
     assert_eq!(bob.list_texts().last().map(String::as_str), Some("report"), "the report is withheld");
+}
+
+#[test]
+fn consecutive_cancellations_are_not_reported_as_missing_after_their_cells_have_expired() {
+    let (alice, bob) = create_answered_pair();
+    for round in [1, 3, 5] {
+        alice.queue_message(&bob, &"x".repeat(20_000));
+        (round..round + 2).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+        let id = run_call(alice.client.list_outbox()).last().unwrap().id;
+        alice.update(|records| records.cancel_message(alice.contact.id, id));
+    }
+    let directory = alice.client.context.open_directory().unwrap();
+    let size = alice.update(|records| records.measure_queue(&directory, 1));
+    assert_eq!((size.cell_count, size.saved_message_count, run_timeouts(&alice, 7..100).len()), (0, 0, 0));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 100), None);
+    assert_inbox_has_no_gap(&bob, &["report".to_owned()]);
+}
+
+/// The recipient has no cell from which it could tell the cancelled message from the deleted one.
+#[test]
+#[should_panic(expected = "missing_count includes the cancelled message")]
+fn missing_count_omits_a_cancelled_message_whose_tombstone_has_expired_with_a_deleted_one() {
+    let (alice, bob) = create_pair_with_partial_message(true);
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "next", 5), None);
+    assert_eq!(run_call(bob.client.list_inbox(0))[0].missing_count, 2, "missing_count includes the cancelled message");
 }
