@@ -21,5 +21,7 @@ upgrade failed before, and now pass.
 **Cost.** The client polls its retained cells again, and drops those that it has read. That delays new mail as a backlog of that size does. It also happens
 if the client missed the last of several restarts of 0.2.0, or if a superseded restart of this release discarded rows and voided none.
 
-**Limit.** A restart that kept the mailboxes is not recognized if `epoch.bin` is lost, or if the client also followed the later restart under 0.2.0.
-`message_that_a_superseded_released_restart_has_rolled_back_is_read_without_the_epoch_file` is expected to fail.
+**Without evidence.** A restart that kept the mailboxes is not recognized if `epoch.bin` is lost, or if the client also followed the later restart under 0.2.0.
+The rescan of [L137](bug-l137-rollback-of-a-release.md#clients-without-evidence) needs no evidence, and has the same cost and limit here.
+`message_that_a_superseded_released_restart_has_rolled_back_is_read_without_the_epoch_file` failed before it. With 19 servers as processes, a client without its
+`epoch.bin` missed the message for 25 rounds without the rescan, and read it within 7 with it. Such a client may resend its own rolled-back mail only at its timeout.

@@ -422,6 +422,33 @@ impl Backlog {
         self.forgotten_rows = ForgottenRows { end_row, unread_cells };
     }
 
+    /// Adds the cells of `reading` in the retained rows that the `primary` backlog has passed, and a gap for the rows whose
+    /// cells it cannot name. A restart without a record may have replaced any of those rows. Returns false, and changes
+    /// nothing, after the first call for `mailbox`.
+    pub fn start_rescan(&mut self, primary: &Self, mailbox: ClientId, reading: &MailboxReading) -> bool {
+        if self.snapshots.contains_key(&mailbox) {
+            return false;
+        }
+        let end_row = primary.snapshots.get(&mailbox).map_or(0, |snapshot| snapshot.rows.end);
+        let rows = primary.extent.first_row..end_row;
+        let cells = decode_cells(&reading.sums, &Snapshot::default().sums, reading.rows.end);
+        let gap_end_row = match (&cells, reading.rows.start) {
+            (None, _) => end_row,
+            (Some(_), 0) => 0,
+            // A reset of release 0.1.0 can lie within `reset_row`.
+            (Some(_), reset_row) => end_row.min(reset_row.saturating_add(1)),
+        };
+        self.gaps.extend((rows.start < gap_end_row).then(|| Gap::new(mailbox, rows.start..gap_end_row, None)));
+        self.add_cells(cells.into_iter().flatten().filter(|cell| rows.contains(&cell.row)));
+        self.snapshots.insert(mailbox, Snapshot { sums: Vec::new().into(), ..Snapshot::default() });
+        true
+    }
+
+    /// Returns whether neither a cell nor an index page is left to poll.
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.gaps.is_empty()
+    }
+
     /// Returns whether `restart` may be one of 0.2.0, and `reading` lacks rows or cells of the earlier snapshot of `mailbox`.
     pub fn has_released_rollback(
         &self,

@@ -24,7 +24,9 @@ use crate::envelope::{MessageSecret, bind_receiving_mailbox};
 use crate::error::Result;
 use crate::polling::{Backlog, Extent, MailboxReading, Poll, REPLY_ROUNDS};
 use crate::report::ReadingForecast;
-use crate::store::{ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, SINGLE_KEY, Transaction};
+use crate::store::{
+    ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, RESCAN_BACKLOG, SINGLE_KEY, Transaction,
+};
 
 /// The rounds after which a complete directory must name the sender of a deferred cell.
 const DEFERRAL_ROUNDS: u64 = 8;
@@ -43,6 +45,9 @@ pub struct Reader {
     /// The latest status of this process on which the entry committee agreed.
     status: Option<PublicStatus>,
     backlog: Backlog,
+    /// The rows that `backlog` had passed at the first recorded restart. Nearly all of their cells have been read, so they
+    /// only replace dummy polls, and count for neither the watermark nor the status.
+    rescan_backlog: Backlog,
     /// The polls of each recent fetch without a reply.
     unanswered: BTreeMap<SubmissionId, [Option<Poll>; FETCH_CELLS]>,
     /// The forecast of the latest fetch, until it is stored.
@@ -53,8 +58,17 @@ pub struct Reader {
 impl Reader {
     pub fn load(context: &Context) -> Result<Self> {
         let backlog = context.store.read(|records| records.get_single(BACKLOG))?;
+        let rescan_backlog = context.store.read(|records| records.get_single(RESCAN_BACKLOG))?;
         let (secret, tag_keys) = (context.identity.derive_message_secret(), TagKeys::default());
-        Ok(Self { secret, status: None, backlog, unanswered: BTreeMap::new(), forecast: None, tag_keys })
+        Ok(Self {
+            secret,
+            status: None,
+            backlog,
+            rescan_backlog,
+            unanswered: BTreeMap::new(),
+            forecast: None,
+            tag_keys,
+        })
     }
 
     pub fn store_state(&mut self, records: &mut Transaction) -> Result<()> {
@@ -113,6 +127,10 @@ impl Reader {
         let unanswered = Vec::from_iter(others.flat_map(|(_, polls)| polls.iter().flatten()));
         let mut polls = self.backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
         self.backlog.add_stamp_polls(&mut polls, header, view.epoch.get_code());
+        let rescan_polls = self.rescan_backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
+        for (poll, rescan_poll) in polls.iter_mut().zip(rescan_polls) {
+            *poll = poll.take().or(rescan_poll);
+        }
         self.unanswered.insert(id, polls.clone());
         Ok(PollChoice {
             polls,
@@ -141,7 +159,9 @@ impl Reader {
     /// Removes the cells that have left retention, and computes the forecast for the others.
     fn expire_cells(&mut self, view: &View, round: Round, FetchPlan { rows, oldest_owed_row, .. }: FetchPlan) {
         let (parameters, retention_rounds) = (view.get_parameters(), self.get_retention_rounds(view));
-        self.backlog.record_extent(Extent { first_row: rows.start, row_count: rows.end, retention_rounds });
+        let extent = Extent { first_row: rows.start, row_count: rows.end, retention_rounds };
+        self.backlog.record_extent(extent);
+        self.rescan_backlog.record_extent(extent);
         self.backlog.first_window_row = oldest_owed_row;
         self.forecast = Some(ReadingForecast {
             retention_seconds: retention_rounds.saturating_mul(parameters.round_millis) / 1000,
@@ -212,6 +232,15 @@ impl Reader {
             let retention_rounds = view.get_parameters().retention_rounds;
             records.record_row_count(id.round, self.backlog.get_first_row(), reading.rows.end, retention_rounds)?;
         }
+        let is_current = restarts.iter().any(|restart| restart.generation >= known_generation.max(1));
+        let is_rescan_started = is_current
+            && reading
+                .as_ref()
+                .is_some_and(|reading| self.rescan_backlog.start_rescan(&self.backlog, id.client, reading));
+        restarts.iter().for_each(|restart| self.rescan_backlog.remove_rows(restart.get_voided_rows()));
+        if is_rescan_started {
+            records.insert(RESCAN_BACKLOG, SINGLE_KEY, &self.rescan_backlog)?;
+        }
         let has_reading = reading.is_some();
         let is_changed = self.backlog.apply_reading(id.client, reading);
         // A reset, an overflow or a search can name voided rows at any later time.
@@ -273,16 +302,21 @@ impl Reader {
                 _ => {}
             }
         }
+        let is_rescanning = !self.rescan_backlog.is_empty();
         for (poll, result) in polls.iter().cloned().zip(results) {
             match (poll, result) {
                 (None, _) => {}
-                (Some(Poll::Cell(position)), Some(Polled::Cell(body))) if self.backlog.is_pending(position) => {
+                (Some(Poll::Cell(position)), Some(Polled::Cell(body)))
+                    if self.backlog.is_pending(position) || self.rescan_backlog.is_pending(position) =>
+                {
                     let cell = DeferredCell { position, round: id.round, body: body.into() };
                     self.store_cell(context, records, cell, &index_entries, is_repeated)?;
                 }
                 _ if is_repeated => {}
-                (Some(Poll::Cell(position)), _) => self.backlog.record_failure(position, None),
-                (Some(Poll::Page { .. }), _) if !self.backlog.has_gaps() => {}
+                (Some(Poll::Cell(position)), _) => {
+                    self.update_backlogs(|backlog| backlog.record_failure(position, None))
+                }
+                (Some(Poll::Page { .. }), _) if !self.backlog.has_gaps() && !self.rescan_backlog.has_gaps() => {}
                 (Some(Poll::Page { column, rows }), result) => {
                     let entries = if let Some(Polled::IndexPage(entries)) = result { entries } else { Vec::new() };
                     self.search_page(context, view, id.round, (column, rows), &entries)?;
@@ -290,7 +324,15 @@ impl Reader {
             }
         }
         records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
+        if is_rescanning {
+            records.insert(RESCAN_BACKLOG, SINGLE_KEY, &self.rescan_backlog)?;
+        }
         self.read_messages(context, records, view, id.round)
+    }
+
+    /// Applies the result of a poll to both backlogs, whichever has chosen it.
+    fn update_backlogs(&mut self, update_backlog: impl FnMut(&mut Backlog)) {
+        [&mut self.backlog, &mut self.rescan_backlog].into_iter().for_each(update_backlog);
     }
 
     /// Searches an index page for the tags of every sender. The page stays unread while the directory lacks some.
@@ -313,7 +355,8 @@ impl Reader {
                 );
                 find_tagged_rows(entries, &keys, oldest_round..=round + REPLY_ROUNDS)
             };
-            self.backlog.record_page(column, rows, entries, find_rows);
+            self.backlog.record_page(column, rows.clone(), entries, find_rows);
+            self.rescan_backlog.record_page(column, rows, entries, find_rows);
         }
         Ok(())
     }
@@ -328,12 +371,14 @@ impl Reader {
     ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
         match self.receive_cell(context, records, arrival, &cell.body, index_entries)? {
-            CellVerdict::Accepted => self.backlog.remove_cell(cell.position),
+            CellVerdict::Accepted => self.update_backlogs(|backlog| backlog.remove_cell(cell.position)),
             CellVerdict::Invalid if is_repeated => {}
-            CellVerdict::Invalid => self.backlog.record_failure(cell.position, Some(&cell.body)),
+            CellVerdict::Invalid => {
+                self.update_backlogs(|backlog| backlog.record_failure(cell.position, Some(&cell.body)))
+            }
             CellVerdict::UnknownSender => {
                 records.insert(DEFERRED_CELLS, cell.get_key(), &cell)?;
-                self.backlog.remove_cell(cell.position);
+                self.update_backlogs(|backlog| backlog.remove_cell(cell.position));
             }
         }
         Ok(())

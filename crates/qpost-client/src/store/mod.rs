@@ -115,6 +115,8 @@ pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
 /// By the index of the mailbox.
 pub const WIRE_STATE: Table<WireState> = Table::new(11);
 pub const BACKLOG: Table<Backlog> = Table::new(12);
+/// The cells and index pages of [`Backlog::start_rescan`].
+pub const RESCAN_BACKLOG: Table<Backlog> = Table::new(140);
 pub const READING_PROFILE: Table<ReadingProfile> = Table::new(14);
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.

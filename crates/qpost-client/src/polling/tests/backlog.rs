@@ -258,3 +258,27 @@ fn only_unread_cells_count_as_expired_after_the_readings_are_forgotten() {
         }
     }
 }
+
+/// Returns how many of `cell_count` cells of the last 3 days expire before a rescan polls them.
+fn count_cells_missed_by_rescan(cell_count: usize) -> usize {
+    let (mut model, mut rescan_backlog) = (Model::start_online(1, ROWS_PER_ROUND, 1), Backlog::default());
+    model.publish_rounds(3 * DAY_ROUNDS, cell_count, 0);
+    model.run_round(0);
+    let elements = Vec::from_iter(model.tagged.keys().map(|position| position.to_element()));
+    let reading = MailboxReading { sums: compute_power_sums(&elements), rows: 0..model.row_count };
+    // The schedule owes these rows no pass when the rescan starts.
+    let unread_cells = std::mem::take(&mut model.unread);
+    rescan_backlog.start_rescan(&model.backlog, model.inputs.mailbox, &reading);
+    model.run_rounds(2 * WARM_UP_ROUNDS);
+    (model.backlog.cells, model.backlog.gaps, model.unread) = (rescan_backlog.cells, rescan_backlog.gaps, unread_cells);
+    model.drain_backlog(0);
+    model.unread.len()
+}
+
+#[test]
+#[should_panic(expected = "cells expire during the rescan")]
+fn rescan_polls_500_cells_before_they_expire_in_the_reference_network() {
+    let missed_counts = [100, 500, 600].map(count_cells_missed_by_rescan);
+    assert_eq!(missed_counts[0], 0, "the control failed");
+    assert_eq!(missed_counts, [0; 3], "cells expire during the rescan");
+}

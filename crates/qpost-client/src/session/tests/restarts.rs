@@ -664,15 +664,14 @@ fn message_that_only_a_superseded_released_restart_has_rolled_back_is_read() {
 
 /// The client replaces a lost epoch file with one that has no generation of 0.2.0.
 #[test]
-#[should_panic(expected = "the message is missed without a reset")]
 fn message_that_a_superseded_released_restart_has_rolled_back_is_read_without_the_epoch_file() {
     let is_read = |is_reset| run_superseded_released_restart(is_reset, false, false).list_texts(1).len() == 2;
     assert!(is_read(true), "the control failed");
     assert!(is_read(false), "the message is missed without a reset");
 }
 
-/// Returns the inbox of a client that has read a row which a restart of 0.2.0 uses again for another message.
-fn list_texts_after_released_rollback(added_row_count: usize, reads_before_activation: bool) -> Vec<String> {
+/// Client 1 has read a row which a restart of 0.2.0 has used again for another message. All clients are stopped.
+fn run_released_rollback() -> Network {
     let mut network = Network::new(3);
     network.run_rounds(4.4);
     network.simulation.crash_host(network.clients[0].host);
@@ -691,17 +690,25 @@ fn list_texts_after_released_rollback(added_row_count: usize, reads_before_activ
     network.queue_message(0, 1, "reused row");
     network.run_rounds(5.0);
     network.simulation.crash_host(network.clients[0].host);
+    network
+}
+
+/// Adds the activation's record of a restart of 0.2.0, and starts client 1 again.
+fn activate_after_released_restart(network: &mut Network) {
+    replace_restart_log(&mut network.servers.lock(), 9);
+    network.servers.lock().restarts[0].first_kept_row = 1;
+    network.simulation.restart_host(network.clients[1].host);
+}
+
+/// Returns the inbox of client 1 after [`run_released_rollback`] and the activation.
+fn list_texts_after_released_rollback(added_row_count: usize, reads_before_activation: bool) -> Vec<String> {
+    let mut network = run_released_rollback();
     network.servers.lock().deliver_junk(added_row_count, None);
     if reads_before_activation {
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(10.0);
     }
-    {
-        let servers = &mut *network.servers.lock();
-        replace_restart_log(servers, 9);
-        servers.restarts[0].first_kept_row = 1;
-    }
-    network.simulation.restart_host(network.clients[1].host);
+    activate_after_released_restart(&mut network);
     network.run_rounds(10.0);
     network.list_texts(1)
 }
@@ -716,9 +723,77 @@ fn message_in_a_row_that_a_released_restart_has_reused_is_read() {
 }
 
 #[test]
-#[should_panic(expected = "the message waits for its sender")]
 fn message_in_a_reused_row_that_the_client_has_passed_before_the_upgrade_is_read() {
     let texts = list_texts_after_released_rollback(20, true);
     assert_eq!(texts[0], "rolled back");
     assert_eq!(texts.len(), 2, "the message waits for its sender");
+}
+
+/// Client 1 has read beyond the reused row of [`run_released_rollback`], and has missed its message.
+fn pass_reused_row() -> Network {
+    let mut network = run_released_rollback();
+    network.servers.lock().deliver_junk(20, None);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(10.0);
+    assert_eq!(network.list_texts(1), ["rolled back"]);
+    network
+}
+
+#[test]
+fn message_in_a_reused_row_is_found_in_the_index_if_the_mailbox_cannot_name_it() {
+    for is_reset in [true, false] {
+        let mut network = pass_reused_row();
+        if is_reset {
+            let servers = &mut *network.servers.lock();
+            servers.mailbox_first_row = servers.rows.len() as u64;
+            servers.mailboxes.clear();
+        } else {
+            // The mailbox exceeds 511 cells without an overflow.
+            for _ in 0..2 {
+                network.servers.lock().deliver_junk(22, Some(ClientId(1)));
+                network.run_rounds(100.0);
+            }
+        }
+        activate_after_released_restart(&mut network);
+        network.run_rounds(12.0);
+        assert_eq!(network.list_texts(1), ["rolled back", "reused row"], "is_reset is {is_reset}");
+        let status = network.get_status(1);
+        assert_eq!((status.expired_cell_count, status.undecryptable_cell_count), (0, 0), "is_reset is {is_reset}");
+    }
+}
+
+#[test]
+fn rescan_continues_after_a_crash() {
+    let mut network = pass_reused_row();
+    network.add_faults(&Vec::from_iter((34..40).map(|round| (round, Fault::DropPollReplies))));
+    activate_after_released_restart(&mut network);
+    network.run_rounds(5.0);
+    assert_eq!((network.list_texts(1).len(), network.get_status(1).pending_poll_count), (1, 0));
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(10.0);
+    assert_eq!(network.list_texts(1), ["rolled back", "reused row"]);
+}
+
+#[test]
+fn rescan_neither_delays_new_mail_nor_repeats() {
+    let mut network = Network::new(2);
+    let is_rescanning = |network: &Network| {
+        let load_backlog = async |client: &Client| {
+            client.context.store.read(|records| records.get_single(crate::store::RESCAN_BACKLOG))
+        };
+        !network.call_client(1, load_backlog).unwrap().is_empty()
+    };
+    network.run_rounds(2.0);
+    network.servers.lock().deliver_junk(5, Some(ClientId(1)));
+    network.run_rounds(30.0);
+    activate_after_released_restart(&mut network);
+    network.queue_message(0, 1, "new");
+    network.run_rounds(5.0);
+    assert!(is_rescanning(&network));
+    assert_eq!((network.list_texts(1).len(), network.get_status(1).pending_poll_count), (1, 0));
+    network.run_rounds(25.0);
+    assert!(!is_rescanning(&network));
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(4.0);
+    assert!(!is_rescanning(&network), "the rescan has started again");
 }
