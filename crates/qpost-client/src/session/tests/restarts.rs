@@ -797,3 +797,22 @@ fn rescan_neither_delays_new_mail_nor_repeats() {
     network.run_rounds(4.0);
     assert!(!is_rescanning(&network), "the rescan has started again");
 }
+
+/// The recipient is offline from before the restart of 0.2.0 until after the reset.
+#[test]
+fn message_in_a_reused_row_is_read_although_a_later_restart_resets_the_mailboxes() {
+    let mut network = run_released_rollback();
+    {
+        let servers = &mut *network.servers.lock();
+        servers.deliver_junk(20, None);
+        replace_restart_log(servers, 9);
+        let later_restart = RestartRecord { generation: 20, ..servers.restarts[0] };
+        servers.restarts[0].first_kept_row = 1;
+        servers.restarts.push(later_restart);
+        servers.mailbox_first_row = later_restart.row_count;
+        servers.mailboxes.clear();
+    }
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(12.0);
+    assert_eq!(network.list_texts(1), ["rolled back", "reused row"]);
+}
