@@ -205,7 +205,7 @@ pub fn compute_directory_digest(admissions: &[ClientAdmission]) -> Digest {
 }
 
 /// What a server knows of the public state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublicStatus {
     /// The server's clock.
     pub unix_millis: u64,

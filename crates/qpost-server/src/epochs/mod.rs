@@ -23,7 +23,7 @@ use crate::transport::Topic;
 /// The stored elements, and the signatures of the pending statement.
 pub struct Chain {
     context: Arc<Context>,
-    chain_store: Arc<ChainStore>,
+    pub chain_store: Arc<ChainStore>,
     pub signatures: SignaturePool,
 }
 

@@ -1,13 +1,15 @@
 //! Gives joining servers the ledger's state, and proposes them for the membership.
 
 use qpost_net::Connection;
+use qpost_protocol::chain::EpochProof;
 use qpost_protocol::delegation::ServerCredential;
-use qpost_protocol::wire::{Refusal, Request, Response};
+use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
 
 use super::Inbound;
 use super::client::build_epoch_response;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
+use crate::epochs::read_proof;
 use crate::ledger::{SNAPSHOT_CHUNK_BYTES, Transaction};
 
 /// The limits per joining server and round.
@@ -30,6 +32,20 @@ async fn handle_request(
     let is_moved = view.state.find_moved_admission(admission, delegation.as_ref()).is_some();
     let delegation = delegation.as_ref().filter(|_| !is_moved);
     let checked = view.state.check_server_admission(admission, delegation, inbound.context.get_round());
+    // Refused servers can be a quorum of the ledger that a restart has replaced, so they get the proof of that restart.
+    // The elements are public, unlike the epoch and the status.
+    if checked.is_err()
+        && view.state.chain.certified.is_some()
+        && let Request::GetEpoch { next_position } = request
+        && next_position.generation < view.state.chain.get_position().generation
+    {
+        let resource = Resource::ChainPage(admission.get_id());
+        if !quotas.use_resource(inbound.context.get_round(), resource, 1, MAX_CHAIN_PAGES) {
+            return Err(Refusal::OverQuota);
+        }
+        let proof = EpochProof { epoch: None, ..read_proof(&inbound.chain, view, next_position).await? };
+        return Ok(Response::Epoch { proof: Box::new(proof), status: PublicStatus::default() });
+    }
     checked.map_err(|refusal| if inbound.context.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
     match request {
         // A member asks when it is cut off.

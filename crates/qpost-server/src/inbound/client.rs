@@ -245,6 +245,9 @@ pub async fn serve_client(
     let read_requests = async {
         loop {
             let request = receive_request(inbound, &mut receiver).await?;
+            if inbound.chain.chain_store.is_ledger_superseded() {
+                return Err(InboundError::LedgerSuperseded);
+            }
             #[cfg(feature = "lab")]
             inbound.context.observer.observe_request(admission.get_id(), &request);
             use_quota(

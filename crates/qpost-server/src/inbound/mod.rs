@@ -69,6 +69,8 @@ enum InboundError {
     Leaving,
     #[error("the ledger still has the rules of 0.1.0")]
     NotUpgraded,
+    #[error("a restart has superseded this server's ledger")]
+    LedgerSuperseded,
 }
 
 /// The names under which fault injection sees the responses to inbound connections.
@@ -123,6 +125,11 @@ async fn serve_connection(
         Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(InboundError::Leaving),
         Hello::Client(_) | Hello::JoiningClient(_) if !inbound.context.get_view().state.is_upgraded() => {
             Err(InboundError::NotUpgraded)
+        }
+        Hello::Client(_) | Hello::JoiningClient(_) | Hello::Orders(_)
+            if inbound.chain.chain_store.is_ledger_superseded() =>
+        {
+            Err(InboundError::LedgerSuperseded)
         }
         Hello::Client(id) => {
             let admission = inbound.context.get_view().state.directory.find_client(id).cloned();

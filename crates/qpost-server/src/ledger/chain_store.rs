@@ -1,7 +1,7 @@
 //! The stored elements of the chain's latest generation, from its root on.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qpost_protocol::chain::{
@@ -79,6 +79,8 @@ pub struct ChainStore {
     /// The checkpoint of this server's invitation.
     checkpoint: Option<Checkpoint>,
     index: Mutex<Index>,
+    /// The generation of `index`, whose lock is held during disk writes.
+    stored_generation: AtomicU64,
     /// Whether a snapshot or the ledger has named a chain element whose predecessors are not stored.
     is_download_needed: AtomicBool,
     /// The generation, the round and the height of the ledger's state. The stored elements can be much older, or absent.
@@ -100,7 +102,8 @@ impl ChainStore {
             }
         }
         let (is_download_needed, ledger_position) = Default::default();
-        Ok(Self { disk, network, checkpoint, index: Mutex::new(index), is_download_needed, ledger_position })
+        let (stored_generation, index) = (AtomicU64::new(index.get_next_position().generation), Mutex::new(index));
+        Ok(Self { disk, network, checkpoint, index, stored_generation, is_download_needed, ledger_position })
     }
 
     /// Makes the store refuse each new root that `state` has outlived, as that state's clients do.
@@ -113,6 +116,13 @@ impl ChainStore {
         let (generation, round, height) = *self.ledger_position.lock();
         let mut new_elements = elements.iter().filter(|element| element.get_signers().position.generation > generation);
         new_elements.try_for_each(|element| element.check_expiry(round, height))
+    }
+
+    /// Returns whether the stored elements belong to a restart that the ledger's state lacks. That is permanent if the
+    /// restarted network refuses this server its snapshot.
+    pub fn is_ledger_superseded(&self) -> bool {
+        let generation = self.stored_generation.load(Ordering::Relaxed);
+        generation > self.ledger_position.lock().0
     }
 
     pub fn get_network(&self) -> NetworkId {
@@ -136,6 +146,7 @@ impl ChainStore {
 
     fn remove_elements(&self, index: &mut Index) -> Result<(), ServerError> {
         *index = Index::new(self.checkpoint);
+        self.stored_generation.store(0, Ordering::Relaxed);
         Ok(self.disk.list_files(ELEMENT_DIRECTORY)?.iter().rev().try_for_each(|name| self.disk.remove_file(name))?)
     }
 
@@ -145,6 +156,7 @@ impl ChainStore {
         }
         self.write_element(element)?;
         index.push_element(element);
+        self.stored_generation.store(element.get_signers().position.generation, Ordering::Relaxed);
         Ok(())
     }
 

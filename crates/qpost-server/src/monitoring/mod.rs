@@ -23,7 +23,7 @@ pub use self::survey::fetch_proven_summary;
 use crate::attempt::AttemptHistory;
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
-use crate::ledger::LedgerState;
+use crate::ledger::{ChainStore, LedgerState};
 use crate::membership::EpochKeys;
 use crate::migration::count_missing_rows;
 
@@ -34,6 +34,7 @@ const RECENT_ROWS: u64 = 4096;
 pub struct Monitoring {
     context: Arc<Context>,
     epoch_keys: Arc<EpochKeys>,
+    chain_store: Arc<ChainStore>,
     dropbox: Dropbox,
     pub contacts: Mutex<Contacts>,
     history: Mutex<CommitHistory>,
@@ -45,11 +46,12 @@ impl Monitoring {
     pub fn new(
         context: Arc<Context>,
         epoch_keys: Arc<EpochKeys>,
+        chain_store: Arc<ChainStore>,
         dropbox: Dropbox,
         attempts: Arc<AttemptHistory>,
     ) -> Self {
         let (contacts, history, start_round) = (Mutex::default(), Mutex::default(), context.get_round());
-        Self { context, epoch_keys, dropbox, contacts, history, attempts, start_round }
+        Self { context, epoch_keys, chain_store, dropbox, contacts, history, attempts, start_round }
     }
 
     /// Returns the rounds since the latest one whose polls this server answered in time, or else since the start.

@@ -53,7 +53,11 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     let lead_reason = state
         .find_epoch_lead(monitoring.context.get_round())
         .map(|round_count| format!("the ledger is {round_count} rounds ahead of this machine's clock"));
-    let waiting_reason = lead_reason.or(waiting_reason);
+    let is_superseded = monitoring.chain_store.is_ledger_superseded();
+    let restart_reason = is_superseded.then(|| {
+        "it lacks the state of the restarted network, which is refused to a revoked or replaced server".to_owned()
+    });
+    let waiting_reason = restart_reason.or(lead_reason).or(waiting_reason);
     ServerStatus {
         id: monitoring.context.id,
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),
@@ -63,7 +67,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         rounds_served,
         ledger_height: state.height,
         is_caught_up: monitoring.context.ledger.is_caught_up(),
-        is_member: state.find_member(&monitoring.context.identity.admission).is_some(),
+        is_member: !is_superseded && state.find_member(&monitoring.context.identity.admission).is_some(),
         epoch: state.epoch.number,
         is_key_holder: monitoring.epoch_keys.find_epoch_key(&state.epoch).is_some(),
         member_count: state.members.len(),

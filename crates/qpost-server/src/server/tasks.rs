@@ -107,7 +107,8 @@ pub(super) async fn start_tasks(
         driver: create_driver(Topic::Round),
     });
     let polls = Arc::new(Polls::new(context.clone(), epoch_keys.clone(), dropbox.clone(), create_driver(Topic::Poll)));
-    let monitoring = Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), dropbox.clone(), history));
+    let monitoring =
+        Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), chain_store.clone(), dropbox.clone(), history));
     let membership =
         Arc::new(Membership { context: context.clone(), epoch_keys, presence: presence.clone(), chain_store });
     let inbound = Arc::new(Inbound {

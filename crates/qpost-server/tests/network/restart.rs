@@ -1548,3 +1548,33 @@ fn sheet_does_not_replace_a_revoked_slot_that_a_restored_directory_has_imported(
     let sheet = qpost_admin::Sheet::read_file(file.path(), "operator", "utf-8").unwrap();
     assert_eq!(organizer.import_operators(&sheet).unwrap().new_count, 0);
 }
+
+/// The 11 revoked servers are a quorum of the ledger that the restart has replaced. Client 1 first reaches only them.
+#[test]
+fn client_leaves_a_revoked_majority_that_returns_after_a_restart() {
+    let mut cluster = Cluster::start_network(154, 16, ParameterChanges::default());
+    cluster.send_text(1, 0);
+    cluster.assert_all_read(10);
+    cluster.stop_client(1);
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    let targets = RevocationTargets { servers: (5..16).map(ServerId).collect(), ..Default::default() };
+    let order = cluster.network.organizer.revoke_targets(&targets).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(3);
+
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host).chain([cluster.clients[1].0]));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.start_client(1);
+    cluster.run_rounds(10);
+    cluster.send_text(1, 0);
+    cluster.run_rounds(4);
+    cluster.simulation.heal_partitions();
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(40);
+    (5..16).for_each(|server| _ = cluster.wait_for_status(server, 10, |status| !status.is_member));
+}
