@@ -140,9 +140,11 @@ async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerEr
         let stalled_round_count = context.get_round().abs_diff(view.state.get_committed_round());
         let is_stalled = stalled_round_count > MAX_STALLED_ROUNDS;
         let connected = context.mesh.get_connected();
-        let outsiders = introducers
-            .iter()
-            .filter(|&(&id, _)| !view.state.members.contains_key(&id) || (is_stalled && !connected.contains(id)));
+        // A replaced server has the identifier of a member, but another key.
+        let outsiders = introducers.iter().filter(|&(&id, endpoint)| {
+            let member_key = view.state.members.get(&id).map(|member| member.get_endpoint().transport_key);
+            member_key != Some(endpoint.transport_key) || (is_stalled && !connected.contains(id))
+        });
         // A restarted network sends introductions only for a retention period.
         let select_disconnected_member = || {
             let members = view.state.members.iter().map(|(id, member)| (id, member.get_endpoint()));
