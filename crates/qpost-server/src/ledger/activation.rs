@@ -43,6 +43,7 @@ pub struct Activation {
     /// The members and departed servers that have held all rows at some time.
     pub repaired_servers: ServerSet,
     /// The retention round in which each server with a `last_contact` left, unless that was before the activation.
+    /// It is `Round::MAX` if a restart without a vote has removed the server.
     pub departure_retention_rounds: BTreeMap<ServerId, Round>,
     /// The departed servers of which only the key is kept.
     pub pruned_servers: ServerSet,

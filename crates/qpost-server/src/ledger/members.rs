@@ -58,7 +58,8 @@ impl Member {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DepartedServer {
     pub verifying_key: VerifyingKey,
-    /// Where it listened, and the round in which it left. Forgotten after one retention period.
+    /// Where it listened, and the round in which it left. Forgotten after one retention period, unless a restart without
+    /// a vote has removed it.
     pub last_contact: Option<(Endpoint, Round)>,
 }
 

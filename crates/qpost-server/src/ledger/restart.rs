@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use qpost_dropbox::Encoding;
+use qpost_protocol::Round;
 use qpost_protocol::admission::{Order, ServerAdmission};
 use qpost_protocol::chain::{ChainElement, ChainPosition};
 use qpost_protocol::restart::{
@@ -202,11 +203,16 @@ impl LedgerState {
         self.readmit_servers(&extension.returning_servers);
         self.extension.voided_rows.extend_from_slice(&extension.voided_rows);
         self.record_mailbox_reset(restart, extension.invitation_extension.as_ref().map_or(0, |extension| extension.2));
+        let omitted_members = self.get_member_set().difference(&restart.survivors);
         self.apply_restart(restart);
         if let Some(expiry) = &extension.root_expiry {
             self.chain.element = Arc::new(ChainElement::ExpiringRoot(restart.signers.value.clone(), expiry.clone()));
         }
         self.activate_after_restart(old_generation);
+        // Without a vote, the omitted members can continue the replaced ledger at any time, so their addresses never expire.
+        if restart.base.is_some() {
+            self.activation.departure_retention_rounds.extend(omitted_members.iter().map(|id| (id, Round::MAX)));
+        }
         self.activation.is_epoch_number_stale = true;
         let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
         self.activation.invitation_extensions.retain(|(expiries, ..)| expiries.end >= unix_millis);

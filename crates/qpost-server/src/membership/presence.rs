@@ -145,7 +145,7 @@ async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerEr
             let member_key = view.state.members.get(&id).map(|member| member.get_endpoint().transport_key);
             member_key != Some(endpoint.transport_key) || (is_stalled && !connected.contains(id))
         });
-        // A restarted network sends introductions only for a retention period.
+        // A restarted network dials no revoked or replaced server, and after a restart by 0.2.0 only for a retention period.
         let select_disconnected_member = || {
             let members = view.state.members.iter().map(|(id, member)| (id, member.get_endpoint()));
             let is_due = stalled_round_count > view.state.get_parameters().retention_rounds

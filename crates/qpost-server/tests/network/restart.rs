@@ -977,7 +977,7 @@ fn committing_majority_that_returns_after_the_retention_period_joins_the_restart
     assert_late_majority_joins_restart(3);
 }
 
-/// The restarted servers dial departed members only for a retention period. The other eleven can commit under t = 3.
+/// The eleven servers that the restart omits can commit under t = 3.
 fn assert_late_majority_joins_restart(threshold: usize) {
     let changes = ParameterChanges { min_threshold: Some(threshold), retention_rounds: Some(20), ..Default::default() };
     let mut cluster = Cluster::start_network(53, 16, changes);
@@ -1576,5 +1576,54 @@ fn client_leaves_a_revoked_majority_that_returns_after_a_restart() {
     cluster.simulation.heal_partitions();
     cluster.send_text(0, 1);
     cluster.assert_all_read(40);
-    (5..16).for_each(|server| _ = cluster.wait_for_status(server, 10, |status| !status.is_member));
+    (5..16).for_each(|server| cluster.wait_for_status(server, 10, |status| !status.is_member));
+}
+
+#[test]
+fn parts_that_have_both_committed_for_over_a_retention_period_merge() {
+    let changes = ParameterChanges { retention_rounds: Some(20), ..Default::default() };
+    let mut cluster = Cluster::start_network(156, 16, changes);
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.wait_for_status(15, 15, |status| status.member_count == 11);
+    cluster.run_rounds(24);
+    cluster.simulation.heal_partitions();
+    cluster.wait_for_status(0, 30, |status| status.member_count == 16);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(15);
+}
+
+/// The servers 10 to 20 have operators' slots, which other servers take after the restart.
+#[test]
+fn replaced_majority_that_returns_after_a_restart_stops_serving() {
+    let mut cluster = Cluster::start_network(155, 5, ParameterChanges::default());
+    (0..2).for_each(|client| cluster.stop_client(client));
+    let operators = Vec::from_iter((0..11).map(|index| (format!("library {index}"), 1)));
+    let grants = cluster.network.organizer.invite_operators(&operators).unwrap();
+    let fill_slots = |cluster: &mut Cluster, first_index: usize| {
+        grants[first_index..].iter().for_each(|grant| _ = cluster.add_slot_server(&grant.select_slot(None).unwrap()));
+        cluster.wait_for_status(0, 60, |status| status.member_count == 16);
+        cluster.run_rounds(5);
+    };
+    for (founder, grant) in (5..10).zip(&grants) {
+        let server = cluster.add_slot_server(&grant.select_slot(None).unwrap());
+        cluster.wait_until_serving(server, 10);
+        cluster.crash_servers(founder..founder + 1);
+        cluster.run_rounds(2);
+    }
+    fill_slots(&mut cluster, 5);
+    cluster.crash_servers(10..21);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    fill_slots(&mut cluster, 0);
+    (10..21).for_each(|server| cluster.restart_server(server));
+    (10..21).for_each(|server| cluster.wait_for_status(server, 30, |status| !status.is_member));
 }
