@@ -63,6 +63,15 @@ impl LedgerState {
         }
     }
 
+    /// Records that a server with other keys has taken the slot `id`, so that its keys of the superseded epochs are lost.
+    pub(super) fn record_replaced_holder(&mut self, id: ServerId) {
+        if self.is_activated() {
+            for open in self.earlier_epochs.iter().filter(|open| open.epoch.find_holder_index(id).is_some()) {
+                self.activation.lost_key_holders.entry(open.epoch.number).or_default().insert(id);
+            }
+        }
+    }
+
     /// Returns the members that are neither inactive nor unresponsive.
     pub(super) fn get_present_members(&self) -> ServerSet {
         let active = self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id);
@@ -117,7 +126,8 @@ impl LedgerState {
         self.members.iter().filter(|(_, member)| member.is_current_key_lost).map(|(&id, _)| id).collect()
     }
 
-    /// Returns the unrevoked key holders of the open `epoch` that reported no loss of their keys while it was the current one.
+    /// Returns the key holders of the open `epoch` that are neither revoked nor replaced, and that reported no loss of their
+    /// keys while it was the current one.
     fn find_intact_holders(&self, epoch: &Epoch) -> ServerSet {
         let lost = match epoch.number == self.epoch.number {
             true => self.get_lost_key_members(),
@@ -168,15 +178,26 @@ impl LedgerState {
 
     /// Returns whether all rows, mailboxes and pending submissions stay recoverable if t becomes `threshold`.
     pub(super) fn is_threshold_supported(&self, threshold: usize) -> bool {
+        self.is_threshold_supported_without(threshold, None)
+    }
+
+    /// The same if the keys of `replaced_holder`, which is not a member, count as lost.
+    pub(super) fn is_threshold_supported_without(&self, threshold: usize, replaced_holder: Option<ServerId>) -> bool {
         if !self.is_activated() || threshold <= self.threshold {
             return true;
         }
         let present = self.get_present_members();
         let is_probe_pending =
             self.committed.is_some() && self.is_stalled(self.round) && self.find_unresponsive_members().is_none();
+        let has_too_few_keys = |epoch: &Epoch| {
+            let intact = self.find_intact_holders(epoch);
+            intact.iter().filter(|&id| Some(id) != replaced_holder).count() < self.get_input_quorum(epoch)
+        };
         !is_probe_pending
             && self.has_row_holders(threshold)
             && self.count_spare_commit_holders(&present, threshold) >= Some(self.get_commit_margin())
-            && self.iter_open_epochs().all(|epoch| self.has_input_holders(epoch, &present, threshold))
+            && self
+                .iter_open_epochs()
+                .all(|epoch| self.has_input_holders(epoch, &present, threshold) || has_too_few_keys(epoch))
     }
 }

@@ -83,6 +83,13 @@ impl LedgerState {
         member.filter(|member| member.admission.keys.value.verifying_key == server.keys.value.verifying_key)
     }
 
+    /// Returns whether the identifier of `server` belongs to a member or a departed server with another verifying key.
+    pub(super) fn has_other_identity(&self, server: &ServerAdmission) -> bool {
+        let member_key = self.members.get(&server.get_id()).map(|member| member.admission.keys.value.verifying_key);
+        let departed_key = self.departed_servers.get(&server.get_id()).map(|departed| departed.verifying_key);
+        member_key.or(departed_key).is_some_and(|key| key != server.keys.value.verifying_key)
+    }
+
     /// Returns the inactive member that a joining server replaces. Without the replacement, servers
     /// that have vanished would inflate the quorums, and raise the threshold permanently.
     fn find_replaced_member(&self) -> Option<ServerId> {
@@ -152,7 +159,11 @@ impl LedgerState {
         // Resharing needs t surplus dealers, and only earlier members hold the stored shares.
         let max_threshold = self.committed_threshold + (self.committed_threshold / 10).max(1);
         let is_gradual = threshold <= max_threshold.max(self.threshold);
-        require_condition(is_gradual && self.is_threshold_supported(threshold), Refusal::ThresholdDelayed)
+        let replaced_holder = self.has_other_identity(server).then(|| server.get_id());
+        require_condition(
+            is_gradual && self.is_threshold_supported_without(threshold, replaced_holder),
+            Refusal::ThresholdDelayed,
+        )
     }
 
     pub(super) fn add_member(&mut self, server: &ServerAdmission) {

@@ -86,7 +86,7 @@ impl LedgerState {
     }
 
     pub(super) fn assign_slot(&mut self, server: &ServerAdmission, assignment: &SlotAssignment) {
-        let id = server.get_id();
+        let (id, is_replacement) = (server.get_id(), self.has_other_identity(server));
         Arc::make_mut(&mut self.extension.slot_assignments).insert(id, assignment.clone());
         match self.members.get_mut(&id) {
             None => self.add_member(server),
@@ -99,6 +99,10 @@ impl LedgerState {
                 self.activation.repaired_servers.remove(id);
                 self.record_disk_loss(id);
             }
+        }
+        // This follows `add_member`, which must remove the member that `check_join_limits` has selected.
+        if is_replacement {
+            self.record_replaced_holder(id);
         }
         // Clients dial the epoch's endpoint, so the member is of no use to them before the next epoch.
         let holder = self.epoch.find_holder_index(id).map(|index| &self.epoch.holders[index]);

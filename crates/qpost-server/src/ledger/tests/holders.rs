@@ -224,7 +224,6 @@ fn create_state_with_open_first_epoch() -> LedgerState {
 }
 
 #[test]
-#[should_panic(expected = "the replaced holders still count")]
 fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_replaced() {
     let mut state = create_state_with_open_first_epoch();
     for id in 0..2 {
@@ -235,6 +234,41 @@ fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_
     state.run_rounds(3, &create_set(0..14));
     state.earlier_epochs.truncate(1);
     assert_eq!(state.try_join(14), Ok(()), "the replaced holders still count");
+}
+
+/// The first replacement displaces a member. The second raises t, which its predecessor's return would not be allowed to.
+#[test]
+fn replacement_of_a_departed_key_holder_counts_for_its_own_join() {
+    let mut state = create_state_with_open_first_epoch();
+    state.run_rounds(5, &create_set(2..14));
+    (14..16).for_each(|id| state.try_join(id).unwrap());
+    state.report_rows(14..16);
+    for id in 0..2 {
+        state.run_rounds(3, &state.get_member_set());
+        state.earlier_epochs.truncate(1);
+        assert_eq!((state.try_join(16), state.members.len()), (DELAYED, 14));
+        assert!(id == 0 || state.try_join(id) == DELAYED);
+        let admission = create_admission(id, &format!("operator{id}"));
+        let admission = ServerAdmission { keys: create_admission(200 + id, "").keys, ..admission };
+        assert_eq!(state.check_slot_assignment(&admission, state.round), Ok(()), "id is {id}");
+        let admission_digest = qpost_protocol::delegation::compute_admission_digest(&admission);
+        state.assign_slot(&admission, &qpost_protocol::delegation::SlotAssignment { admission_digest, unix_millis: 1 });
+    }
+    assert_eq!((state.members.len(), state.threshold), (15, 3));
+}
+
+/// An announcement reports only the key of the current epoch, and a restored backup may still have the earlier ones.
+#[test]
+#[should_panic(expected = "the wiped holders still count")]
+fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_wiped() {
+    let mut state = create_state_with_open_first_epoch();
+    for id in 0..2 {
+        let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(id, state.round).value };
+        state.try_transaction(Transaction::AnnounceKey(sign_value(id, announcement))).unwrap();
+    }
+    state.run_rounds(3, &create_set(0..14));
+    state.earlier_epochs.truncate(1);
+    assert_eq!(state.try_join(14), Ok(()), "the wiped holders still count");
 }
 
 #[test]
