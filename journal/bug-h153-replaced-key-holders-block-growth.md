@@ -1,9 +1,17 @@
-# H153: replacing lost key holders does not let the network grow (open)
+# H153: replacing lost key holders did not let the network grow (partly open)
 
-**Found by** a model that tested the fix of [H147](bug-h147-revoked-key-holders-block-growth.md) on processes. Revoking the lost servers instead ends the wait.
+**Found by** a model that tested the fix of [H147](bug-h147-revoked-key-holders-block-growth.md) on processes. Two of a restart's five servers were lost and
+replaced, and the network stayed at 14 of 15 members.
 
-**Cause.** A replaced or lost holder of an earlier open epoch counts as having its keys, so that epoch limits t for up to a retention period.
+**Cause.** A replaced holder of a superseded open epoch counted as having its keys, so that epoch limited t for up to a retention period. The first replacement
+displaced a working member, and the second was refused because it would raise t.
 
-**No fix was built.** Discounting replaced holders would not end the tester's case: the second replacement is refused, because it would raise t itself.
+**Fix.** A slot's assignment to other keys records the loss of the slot's keys of each superseded epoch, and that loss counts for the assignment's own join.
+The first replacement can still displace a member, which then joins again. No format changes.
 
-**Test.** `open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_replaced` is expected to fail. It shows only the count of replaced holders.
+**Tests.** `open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_replaced` and
+`replacement_of_a_departed_key_holder_counts_for_its_own_join` fail without the fix.
+
+**Still open.** A holder that keeps its identity, and loses its disk after the epoch is superseded, counts as intact. It reports only the loss of its current key.
+Extending that report to earlier epochs was not built: a restored backup may have those keys, and a higher t would then strand submissions that can be reshared.
+`open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_wiped` is expected to fail.

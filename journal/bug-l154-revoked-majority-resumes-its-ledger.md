@@ -15,4 +15,4 @@ member. Its clients then find the restarted network, and resend. An introducer c
 **Cost.** Such a server stays unusable even if the restarted network is lost, until it has a ledger of that generation or a later one. A client that knows only
 such servers needs `client add-server`. Servers that reach no restarted one, or that run a modified program, still continue their ledger.
 
-**Test.** `client_leaves_a_revoked_majority_that_returns_after_a_restart` fails without the fix.
+**Tests.** `client_leaves_a_revoked_majority_that_returns_after_a_restart` and `replaced_majority_that_returns_after_a_restart_stops_serving` fail without the fix.

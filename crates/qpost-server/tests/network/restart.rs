@@ -1602,7 +1602,7 @@ fn parts_that_have_both_committed_for_over_a_retention_period_merge() {
 /// The servers 10 to 20 have operators' slots, which other servers take after the restart.
 #[test]
 fn replaced_majority_that_returns_after_a_restart_stops_serving() {
-    let mut cluster = Cluster::start_network(155, 5, ParameterChanges::default());
+    let mut cluster = Cluster::start_network(155, 10, ParameterChanges::default());
     (0..2).for_each(|client| cluster.stop_client(client));
     let operators = Vec::from_iter((0..11).map(|index| (format!("library {index}"), 1)));
     let grants = cluster.network.organizer.invite_operators(&operators).unwrap();
