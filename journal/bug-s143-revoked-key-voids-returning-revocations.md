@@ -5,7 +5,12 @@ lacked a `revoke-online`. The servers with that order returned, but the revoked 
 
 **Cause.** The restart applies the key's revocation, after which the ledger refuses every order of that key.
 
-**Fix.** None was built. An order has no time, so the restarted ledger cannot tell it from one that a thief of the key has signed since. Accepting it would let a
-stolen key and one server revoke clients. A fix needs a new transaction with which t + 1 servers attest the order. The organizer must repeat the revocation.
+**Failed attempt.** A new transaction applied an online key's order, whatever the state of its permit, with the signatures of t + 1 members that had applied it
+before the restart. Returning servers collected those in memory. In simulation that repeated the revocation. But it also let a stolen key revoke a client after
+the restart had revoked that key: a majority that was cut off accepted the thief's order, and then attested it. Revocations are permanent, so it was discarded.
+`returning_servers_do_not_repeat_an_order_that_follows_the_revocation_of_its_key` fails with that transaction, and passes without it.
+
+**Not built.** An order has no time. Each server could store the round in which it applied the order, and attest only those before the key's revocation. The
+ledger keeps only the latest such time, so a second `revoke --online-keys` would admit the thief's order again. The organizer must repeat the revocation.
 
 **Test.** `returning_servers_repeat_an_online_revocation_whose_key_the_restart_has_revoked` is expected to fail.

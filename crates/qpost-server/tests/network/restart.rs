@@ -1579,8 +1579,8 @@ fn client_leaves_a_revoked_majority_that_returns_after_a_restart() {
     (5..16).for_each(|server| cluster.wait_for_status(server, 10, |status| !status.is_member));
 }
 
-#[test]
-fn parts_that_have_both_committed_for_over_a_retention_period_merge() {
+/// Returns a restarted part and the earlier majority, which are connected again after a retention period of commits in each.
+fn reconnect_parts_after_retention(after_restart: fn(&mut Cluster)) -> Cluster {
     let changes = ParameterChanges { retention_rounds: Some(20), ..Default::default() };
     let mut cluster = Cluster::start_network(156, 16, changes);
     cluster.crash_servers(5..16);
@@ -1588,12 +1588,32 @@ fn parts_that_have_both_committed_for_over_a_retention_period_merge() {
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.submit_order(order).unwrap();
     cluster.run_rounds(4);
+    after_restart(&mut cluster);
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
     (5..16).for_each(|server| cluster.restart_server(server));
     cluster.wait_for_status(15, 15, |status| status.member_count == 11);
     cluster.run_rounds(24);
     cluster.simulation.heal_partitions();
+    cluster
+}
+
+/// A revocation removes the server's address from the ledger, so neither part dials the other.
+#[test]
+#[should_panic(expected = "the revoked majority continues its ledger")]
+fn revoked_majority_stops_serving_although_it_has_committed_for_over_a_retention_period() {
+    let mut cluster = reconnect_parts_after_retention(|cluster| {
+        let targets = RevocationTargets { servers: (5..16).map(ServerId).collect(), ..Default::default() };
+        let order = cluster.network.organizer.revoke_targets(&targets).unwrap();
+        cluster.submit_order(order).unwrap();
+    });
+    cluster.run_rounds(10);
+    assert!((5..16).any(|server| !cluster.get_status(server).is_member), "the revoked majority continues its ledger");
+}
+
+#[test]
+fn parts_that_have_both_committed_for_over_a_retention_period_merge() {
+    let mut cluster = reconnect_parts_after_retention(|_| {});
     cluster.wait_for_status(0, 30, |status| status.member_count == 16);
     cluster.send_text(0, 1);
     cluster.assert_all_read(15);
@@ -1626,4 +1646,29 @@ fn replaced_majority_that_returns_after_a_restart_stops_serving() {
     fill_slots(&mut cluster, 0);
     (10..21).for_each(|server| cluster.restart_server(server));
     (10..21).for_each(|server| cluster.wait_for_status(server, 30, |status| !status.is_member));
+}
+
+/// The majority is cut off, so it accepts the order although the restart has revoked its key.
+#[test]
+fn returning_servers_do_not_repeat_an_order_that_follows_the_revocation_of_its_key() {
+    let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(143, 16, ParameterChanges::default(), options);
+    let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
+    cluster.network.organizer.revoke_targets(&targets).unwrap();
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host).chain([cluster.organizer_host]));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(6);
+    revoke_online(&mut cluster, key, "client2").unwrap();
+    cluster.simulation.heal_partitions();
+    cluster.wait_for_status(0, 30, |status| status.member_count == 16);
+    cluster.run_rounds(6);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)), "a revoked key has revoked client 2");
 }
