@@ -816,3 +816,34 @@ fn message_in_a_reused_row_is_read_although_a_later_restart_resets_the_mailboxes
     network.run_rounds(12.0);
     assert_eq!(network.list_texts(1), ["rolled back", "reused row"]);
 }
+
+/// Release 0.2.0 wrote no `threshold.bin`.
+#[test]
+#[should_panic(expected = "the client refuses the lowered threshold")]
+fn released_client_without_its_epoch_file_accepts_the_lowered_threshold() {
+    let mut network = Network::new(1);
+    network.run_rounds(2.0);
+    let serial = create_parameters().serial + 1;
+    let parameters = network.servers.lock().get_parameters();
+    let mut lowered = create_epoch(1, Parameters { serial, threshold_serial: serial, min_threshold: 1, ..parameters });
+    (lowered.threshold, lowered.input_lanes) = (1, 1);
+    lowered.holders.truncate(9);
+    network.servers.lock().epochs.push(lowered);
+    let wait_for_threshold = |network: &mut Network| {
+        (0..600).any(|_| {
+            network.run_rounds(0.01);
+            network.get_status(0).network.is_some_and(|status| status.privacy_threshold == Some(1))
+        })
+    };
+    assert!(wait_for_threshold(&mut network), "the setup failed");
+    let [has_threshold_with_file, has_threshold_without_file] = [&[EPOCH_FILE][..], &[EPOCH_FILE, "threshold.bin"]]
+        .map(|names| {
+            let host = network.clients[0].host;
+            network.simulation.crash_host(host);
+            names.iter().for_each(|name| network.simulation.get_disk(host).remove_file(name).unwrap());
+            network.simulation.restart_host(host);
+            wait_for_threshold(&mut network)
+        });
+    assert!(has_threshold_with_file, "the control failed");
+    assert!(has_threshold_without_file, "the client refuses the lowered threshold");
+}
