@@ -154,6 +154,8 @@ impl Outgoing {
         local_unix_millis: u64,
         sent_unix_millis: u64,
     ) {
+        // The recipient waits for the last tombstones, whose cells can expire long before those of this message.
+        self.requeue_tombstones(self.find_end_sequence());
         let seconds = self.last_id.map_or(0, |id| (id >> 32) + 1).max(local_unix_millis / 1000);
         let id = seconds << 32 | u64::from(nonce);
         let cells = vec![None; count_fragments(byte_count)];
@@ -161,6 +163,15 @@ impl Outgoing {
         let header = MessageHeader { sequence, id, previous_id, fragment_count: cells.len() as u8, sent_unix_millis };
         self.messages.insert(sequence, Message { outbox_id, header, cells, retention_resend_count: 0 });
         self.next_sequence += 1;
+    }
+
+    /// Queues the delivered tombstones from `start_sequence` on again.
+    fn requeue_tombstones(&mut self, start_sequence: u64) {
+        for (_, message) in self.messages.range_mut(start_sequence..) {
+            if message.is_tombstone() && message.get_stage() == Some(Stage::Delivered) {
+                message.cells.fill(None);
+            }
+        }
     }
 
     /// Queues every submitted cell again.
@@ -274,10 +285,7 @@ impl Outgoing {
     fn remove_resolved_erasures(&mut self) {
         let first_sequence = self.messages.iter().find(|(_, message)| !message.is_erased()).map(|(&key, _)| key);
         if first_sequence.is_none() {
-            let tombstones = self.messages.range_mut(self.skip_last_messages(Message::is_tombstone).0..);
-            for (_, tombstone) in tombstones.filter(|(_, message)| message.get_stage() == Some(Stage::Delivered)) {
-                tombstone.cells.fill(None);
-            }
+            self.requeue_tombstones(self.skip_last_messages(Message::is_tombstone).0);
         }
         let is_resolved = |_: &u64, message: &mut Message| {
             message.get_stage() == Some(Stage::Delivered) && (first_sequence.is_none() || !message.is_tombstone())

@@ -447,3 +447,37 @@ fn missing_count_omits_a_cancelled_message_whose_tombstone_has_expired_with_a_de
     bob.receive_cell(&alice, &alice.send_message(&bob, "next", 5), None);
     assert_eq!(run_call(bob.client.list_inbox(0))[0].missing_count, 2, "missing_count includes the cancelled message");
 }
+
+/// Delivers 2 cells of a long text that nobody reads, queues `successor_text`, and cancels both texts in that order.
+fn cancel_partial_message(sender: &Party, recipient: &Party, round: Round, successor_text: Option<&str>) {
+    sender.queue_message(recipient, &"x".repeat(20_000));
+    (round..round + 2).for_each(|round| drop(sender.submit_cell(round, CellResult::Delivered)));
+    successor_text.into_iter().for_each(|text| sender.queue_message(recipient, text));
+    for message in run_call(sender.client.list_outbox()).iter().filter(|message| message.state.is_unsent()) {
+        sender.update(|records| records.cancel_message(sender.contact.id, message.id));
+    }
+}
+
+#[test]
+fn message_does_not_wait_for_an_expired_tombstone_after_an_unsent_successor_is_cancelled() {
+    let (alice, bob) = create_answered_pair();
+    cancel_partial_message(&alice, &bob, 1, None);
+    cancel_partial_message(&alice, &bob, 3, Some("unsent"));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 5), None);
+    assert_inbox_has_no_gap(&bob, &["report".to_owned()]);
+}
+
+#[test]
+fn message_does_not_wait_for_an_expired_tombstone_that_followed_an_unconfirmed_text() {
+    let text_counts = [true, false].map(|has_receipt| {
+        let (alice, bob) = create_answered_pair();
+        bob.receive_cell(&alice, &alice.send_message(&bob, "first", 1), None);
+        [2, 4].into_iter().for_each(|round| cancel_partial_message(&alice, &bob, round, None));
+        if has_receipt {
+            alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 6), None);
+        }
+        bob.receive_cell(&alice, &alice.send_message(&bob, "report", 7), None);
+        run_call(bob.client.list_inbox(0)).iter().filter(|message| message.missing_count == 0).count()
+    });
+    assert_eq!(text_counts, [2, 2]);
+}

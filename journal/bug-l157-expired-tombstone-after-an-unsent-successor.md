@@ -1,0 +1,16 @@
+# L157: a message waited for an expired tombstone after an unsent text was cancelled
+
+**Found by** a model that tested the fix of [W132](bug-w132-cancelled-message-reported-as-missing.md) on processes. The code before that fix had the bug too.
+
+**How it showed.** A sender cancelled two long texts that had begun to leave, and then a short one that had not. It sent a report almost a retention period later, and went
+offline. With a retention of 30 rounds, the recipient showed the report after 49, with a `missing_count` of 1.
+
+**Cause.** As in [L150](bug-l150-message-waits-for-an-expired-tombstone.md), a delivered tombstone held the floor after its cell had expired. The unsent text had kept it in
+the chain, and cancelling that text did not queue it again. The model that fixed it found the same after an earlier text, whether or not its receipt arrived later.
+
+**Fix.** Queueing a message queues the delivered tombstones at the end of the chain again, whatever has left them there.
+
+**Tests.** `message_does_not_wait_for_an_expired_tombstone_after_an_unsent_successor_is_cancelled` and both cases of
+`message_does_not_wait_for_an_expired_tombstone_that_followed_an_unconfirmed_text` failed before. In the model's script, the report is now shown after 2 rounds, with a count of 0.
+
+**Cost.** As for W132.
