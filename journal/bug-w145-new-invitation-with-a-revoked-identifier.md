@@ -13,3 +13,4 @@ one wrong entry could use up the capacity.
 failed before.
 
 **Cost.** The skipped mailboxes stay unused, as they would have in the lost directory.
+The changed field was in no release. A tester showed that a directory does not open if a build between 358af0c and d4979a1 has imported a revocation into it.

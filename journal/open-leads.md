@@ -35,3 +35,13 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A server tracks a superseded restart of 0.2.0 only in memory, so a crash just after it has installed the snapshot may keep stale rows.
 - A restart does not repeat imported revocations of invitees that a restored directory lacks.
 - One random run of restarts ended split 8 to 8 before the fix of H151, and two of its logs lacked that bug's error.
+- A server that crashes between storing its restart's root and that ledger may refuse clients if the restart then fails (L154).
+- The first replacement of a lost key holder can evict a healthy member, which must join again (H153, seen in a run).
+- A first restart by 0.3.0 that discards rows can be mistaken for one of 0.2.0, so clients may poll their mail again.
+- `check_server_removal` checks neither the signer quorum nor the row holders. Five mass revocations showed no failure, but none followed a commit with one lane.
+- Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
+- After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
+- After a rollback across an upgrade from 0.1.0, `expired_cell_count` was 1 to 4 although all mail arrived (two runs).
+- On a full disk, a follower of the inbox may skip a message of a contact that is blocked and later unblocked.
+- For a few rounds after a direct upgrade, 0.1.0 still starts in a server's directory. When all servers did that unsupported downgrade, nothing committed after
+  the next upgrade for the 30 observed rounds (two runs).
