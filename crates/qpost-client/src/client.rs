@@ -145,7 +145,8 @@ impl Context {
             inbox_count: counters.inbox_count,
             outbox_count: counters.outbox_count,
             unsent_message_count,
-            undelivered_message_count: unsent_message_count + queue.saved_message_count,
+            undelivered_message_count: (unsent_message_count + queue.saved_message_count)
+                .max(queue.has_unresolved_erasure.into()),
             held_message_count: queue.held_message_count,
             queued_cell_count: queue.cell_count,
             cells_per_round,

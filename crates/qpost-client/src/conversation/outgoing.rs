@@ -155,7 +155,7 @@ impl Outgoing {
         sent_unix_millis: u64,
     ) {
         // The recipient waits for the last tombstones, whose cells can expire long before those of this message.
-        self.requeue_tombstones(self.find_end_sequence());
+        self.requeue_preceding_tombstones(self.next_sequence);
         let seconds = self.last_id.map_or(0, |id| (id >> 32) + 1).max(local_unix_millis / 1000);
         let id = seconds << 32 | u64::from(nonce);
         let cells = vec![None; count_fragments(byte_count)];
@@ -172,6 +172,13 @@ impl Outgoing {
                 message.cells.fill(None);
             }
         }
+    }
+
+    /// Queues the tombstones again that no text separates from `end_sequence`, whatever the outcome of their cells.
+    fn requeue_preceding_tombstones(&mut self, end_sequence: u64) {
+        let earlier = self.messages.range_mut(..end_sequence).rev().map(|(_, message)| message);
+        let replacements = earlier.take_while(|message| message.is_tombstone() || message.is_floor_update());
+        replacements.filter(|message| message.is_tombstone()).for_each(|message| message.cells.fill(None));
     }
 
     /// Queues every submitted cell again.
@@ -253,6 +260,11 @@ impl Outgoing {
         };
         let has_submission = self.messages.range(sequence..).any(|(_, message)| message.iter_rounds().next().is_some());
         let Some(mut message) = self.messages.remove(&sequence) else { return };
+        if message.get_stage() < Some(Stage::Saved)
+            && self.iter_queued_messages().any(|other| other.header.sequence > sequence)
+        {
+            self.requeue_preceding_tombstones(sequence);
+        }
         if !is_resending && !has_submission {
             return self.unlink_message(message.header);
         }

@@ -27,6 +27,8 @@ pub struct QueueSize {
     pub held_message_count: u64,
     /// With the erased messages that are being resent, or for whose outcome a later message waits.
     pub saved_message_count: u64,
+    /// Whether a peer that is not held waits for an erased message. Unlike the count, it includes tombstones.
+    pub has_unresolved_erasure: bool,
 }
 
 /// For each peer that a listing has met: whether its mail is held, and the progress by outbox identifier.
@@ -108,7 +110,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             let peer = self.get_peer(id)?;
             if !peer.is_held(directory)? {
                 size.saved_message_count +=
-                    peer.conversation.sealed.count_unresolved_erasures(&peer.conversation.outgoing);
+                    peer.conversation.sealed.count_unresolved_erasures(&peer.conversation.outgoing, false);
+                size.has_unresolved_erasure = true;
             }
         }
         Ok(size)

@@ -79,7 +79,7 @@ impl Peer {
             (Task::SendFragment, outgoing.find_queued_message().or(sealed.find_queued_message())),
             (Task::CheckRetention, outgoing.find_oldest_round()),
             (Task::CheckGaps, incoming.has_timeouts().then_some(0)),
-            (Task::ResolveErasures, (sealed.count_unresolved_erasures(outgoing) > 0).then_some(0)),
+            (Task::ResolveErasures, (sealed.count_unresolved_erasures(outgoing, true) > 0).then_some(0)),
         ];
         tasks
             .into_iter()

@@ -1608,7 +1608,7 @@ fn revoked_majority_stops_serving_although_it_has_committed_for_over_a_retention
         cluster.submit_order(order).unwrap();
     });
     cluster.run_rounds(10);
-    assert!((5..16).any(|server| !cluster.get_status(server).is_member), "the revoked majority continues its ledger");
+    assert!((5..16).all(|server| !cluster.get_status(server).is_member), "the revoked majority continues its ledger");
 }
 
 #[test]

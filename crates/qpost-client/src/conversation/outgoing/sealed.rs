@@ -113,8 +113,10 @@ impl SealedMessages {
     }
 
     /// Returns the number of erased messages that are being resent, or for whose outcome a successor in `outgoing` waits.
-    pub fn count_unresolved_erasures(&self, outgoing: &Outgoing) -> u64 {
+    /// Tombstones count only if `includes_tombstones`.
+    pub fn count_unresolved_erasures(&self, outgoing: &Outgoing, includes_tombstones: bool) -> u64 {
         let messages = self.iter_resends(outgoing).chain(outgoing.iter_unresolved_erasures());
+        let messages = messages.filter(|message| includes_tombstones || !message.is_tombstone());
         BTreeSet::from_iter(messages.map(|message| message.header.sequence)).len() as u64
     }
 
