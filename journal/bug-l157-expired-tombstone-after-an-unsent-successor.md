@@ -14,3 +14,14 @@ the chain, and cancelling that text did not queue it again. The model that fixed
 `message_does_not_wait_for_an_expired_tombstone_that_followed_an_unconfirmed_text` failed before. In the model's script, the report is now shown after 2 rounds, with a count of 0.
 
 **Cost.** As for W132.
+
+## Two further paths
+
+A model that tested this fix showed the same wait, of about 50 rounds, if the report was queued before its predecessor was cancelled, or while the tombstone's outcome was
+unknown. A cancellation now also queues the preceding tombstones again, and neither path requires that they were delivered.
+`message_does_not_wait_for_an_expired_tombstone_after_its_predecessor_is_cancelled` and `message_does_not_wait_for_an_expired_tombstone_whose_outcome_was_unknown`
+failed before.
+
+**Still open.** A full first fragment does not fit beside a tombstone, so a sender can stop between their cells
+(`message_does_not_wait_for_an_expired_tombstone_that_has_left_in_its_own_cell`). No fix was built. A floor that passes delivered tombstones would turn the wait into
+a wrong count, and would not help after an unconfirmed text.

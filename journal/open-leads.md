@@ -45,3 +45,5 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - On a full disk, a follower of the inbox may skip a message of a contact that is blocked and later unblocked.
 - For a few rounds after a direct upgrade, 0.1.0 still starts in a server's directory. When all servers did that unsupported downgrade, nothing committed after
   the next upgrade for the 30 observed rounds (two runs).
+- After a restart from old copies with `--discard-shares`, one or two clients counted an expired cell although all mail was read (6 of 9 runs). A known cell in a
+  rolled-back row counts by design, but nobody confirmed that cause.

@@ -1672,3 +1672,34 @@ fn returning_servers_do_not_repeat_an_order_that_follows_the_revocation_of_its_k
     let delivered = cluster.servers[0].log.lock().delivered.clone();
     assert!(delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)), "a revoked key has revoked client 2");
 }
+
+/// The second restart has a vote, so its ledger has a higher generation than that of the first, but a lower height.
+#[test]
+#[should_panic(expected = "the servers of the first restart refuse clients")]
+fn restarted_network_serves_clients_after_it_has_met_a_server_of_a_lost_second_restart() {
+    let mut cluster = Cluster::start_network(161, 16, ParameterChanges::default());
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(5);
+    cluster.crash_servers(0..5);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(18);
+    let (order, _) = sign_restart(&mut cluster, Some(2)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    cluster.crash_servers(5..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    (0..2).for_each(|client| cluster.start_client(client));
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(30);
+
+    cluster.restart_server(15);
+    cluster.run_rounds(25);
+    cluster.crash_servers(15..16);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(15);
+    assert_eq!(cluster.clients[1].1.lock().read_texts.len(), 2, "the servers of the first restart refuse clients");
+}
