@@ -47,3 +47,4 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
   the next upgrade for the 30 observed rounds (two runs).
 - After a restart from old copies with `--discard-shares`, one or two clients counted an expired cell although all mail was read (6 of 9 runs). A known cell in a
   rolled-back row counts by design, but nobody confirmed that cause.
+- In L60's split, a third restart did not merge the parts once a sixth server had joined the first (seen in a run).

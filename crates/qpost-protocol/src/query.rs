@@ -160,7 +160,7 @@ pub struct HealthReport {
     pub reply_quorum: usize,
     /// The rounds since the latest one whose polls the server answered in time.
     pub idle_poll_round_count: u64,
-    /// Whether it refuses the latest certified epoch, because a later one lacks its certificate.
+    /// Whether it refuses the latest certified epoch, because a later one lacks its certificate, or a restart has superseded it.
     pub is_certified_epoch_refused: bool,
     /// The round from which `commits` is complete, or `None` if the server has not caught up yet.
     pub first_observed_round: Option<Round>,

@@ -119,7 +119,10 @@ pub(super) fn find_client_outage(totals: &NetworkTotals) -> Option<(String, &'st
     let action = "ask a few volunteers for the output of `qpost server status`";
     if totals.is_certified_epoch_refused {
         let action = "if too many servers have lost their disks, see `qpost network restart`";
-        Some(("the current epoch has no certificate, so servers refuse every client".into(), action))
+        Some((
+            "the current epoch has no certificate or precedes a restart, so servers refuse every client".into(),
+            action,
+        ))
     } else if totals.lacks_row_holders {
         Some(("too few servers hold the recent dropbox rows, so clients read nothing".into(), action))
     } else {

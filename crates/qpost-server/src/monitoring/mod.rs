@@ -88,7 +88,8 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
         reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true),
         idle_poll_round_count: monitoring.count_idle_poll_rounds(),
-        is_certified_epoch_refused: Monitoring::is_certified_epoch_refused(state, monitoring.context.get_round()),
+        is_certified_epoch_refused: monitoring.chain_store.is_ledger_superseded()
+            || Monitoring::is_certified_epoch_refused(state, monitoring.context.get_round()),
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),
         is_caught_up: monitoring.context.ledger.is_caught_up(),
         member_count: state.members.len(),

@@ -1703,3 +1703,49 @@ fn restarted_network_serves_clients_after_it_has_met_a_server_of_a_lost_second_r
     cluster.run_rounds(15);
     assert_eq!(cluster.clients[1].1.lock().read_texts.len(), 2, "the servers of the first restart refuse clients");
 }
+
+/// Restarts the servers 0 to 4, revokes the other 11, and then runs only those.
+fn resume_revoked_majority(cluster: &mut Cluster) {
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.crash_servers(5..16);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(4);
+    let targets = RevocationTargets { servers: (5..16).map(ServerId).collect(), ..Default::default() };
+    let order = cluster.network.organizer.revoke_targets(&targets).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.crash_servers(0..5);
+    (5..16).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(10);
+}
+
+#[test]
+fn monitor_reports_an_outage_of_servers_whose_ledger_is_superseded() {
+    let mut cluster = Cluster::start_network(162, 16, ParameterChanges::default());
+    let credential = cluster.network.organizer.authorize_monitor(Duration::MAX);
+    resume_revoked_majority(&mut cluster);
+    let directory = tempfile::tempdir().unwrap();
+    let members_path = Some(directory.path().join("members.txt"));
+    query_health(&mut cluster, credential.clone(), members_path.clone()).unwrap();
+    (0..5).for_each(|server| cluster.restart_server(server));
+    (5..16).for_each(|server| _ = cluster.wait_for_status(server, 40, |status| !status.is_member));
+    cluster.crash_servers(0..5);
+    let health = query_health(&mut cluster, credential, members_path).unwrap();
+    assert_eq!(health.describe_verdict(), "The network is not delivering mail.");
+}
+
+#[test]
+#[should_panic(expected = "the revoked client submits")]
+fn online_revocation_that_a_revoked_majority_has_confirmed_reaches_the_restarted_network() {
+    let mut cluster = Cluster::start_network(163, 16, ParameterChanges::default());
+    let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
+    resume_revoked_majority(&mut cluster);
+    revoke_online(&mut cluster, key, "client1").unwrap();
+    (0..5).for_each(|server| cluster.restart_server(server));
+    (5..16).for_each(|server| _ = cluster.wait_for_status(server, 40, |status| !status.is_member));
+    cluster.start_client(1);
+    cluster.run_rounds(20);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(!delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(1)), "the revoked client submits");
+}
