@@ -48,3 +48,5 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - After a restart from old copies with `--discard-shares`, one or two clients counted an expired cell although all mail was read (6 of 9 runs). A known cell in a
   rolled-back row counts by design, but nobody confirmed that cause.
 - In L60's split, a third restart did not merge the parts once a sixth server had joined the first (seen in a run).
+- An expired floor update may withhold the next message, as a tombstone does (L157). A requeued tombstone keeps its count of resends, so it may time out after its successor.
+- Of 202 random conversations, 9 with deletions and expiry had a late message or a `missing_count` above 0. They looked like W132 and W160, but nobody traced each.

@@ -894,3 +894,26 @@ fn second_restore_gets_a_session_after_an_unanswered_request_and_a_deletion() {
     assert_eq!(restored.list_texts(), ["report"]);
     assert!(!can_decrypt(&restored, &alice, &cell));
 }
+
+#[test]
+#[should_panic(expected = "the restored sender ignores the receipt")]
+fn restored_sender_accepts_a_receipt_during_a_timeout_resend() {
+    let is_confirmed = |is_restored| {
+        let (mut alice, bob) = create_greeted_pair();
+        alice.queue_message(&bob, "report");
+        if is_restored {
+            alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
+        }
+        let read_round = (20..80).find(|&round| {
+            exchange_cells(&alice, &bob, round..round + 1);
+            bob.list_texts().len() == 2
+        });
+        assert!(read_round.is_some() && !alice.is_everything_read());
+        alice.apply_retention(100);
+        let receipt = (101..200).find_map(|round| bob.submit_cell(round, CellResult::Delivered));
+        alice.receive_cell(&bob, &receipt.unwrap(), None);
+        alice.is_everything_read()
+    };
+    assert!(is_confirmed(false));
+    assert!(is_confirmed(true), "the restored sender ignores the receipt");
+}
