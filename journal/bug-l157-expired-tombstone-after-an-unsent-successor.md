@@ -25,3 +25,5 @@ failed before.
 **Still open.** A full first fragment does not fit beside a tombstone, so a sender can stop between their cells
 (`message_does_not_wait_for_an_expired_tombstone_that_has_left_in_its_own_cell`). No fix was built. A floor that passes delivered tombstones would turn the wait into
 a wrong count, and would not help after an unconfirmed text.
+
+A tester showed the same wait if the predecessor is cancelled after its last cell, which also carries the report, has left (3 of 3 runs). That path has no test.

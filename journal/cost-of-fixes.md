@@ -45,3 +45,16 @@ Other tenants of the host disturbed most runs, so the times show no difference e
 | Deadline to commit, p50, s | 0.308 (0.254 to 0.318) | 0.310 (0.264 to 0.310) |
 
 Every run read all 143 messages.
+
+## The last fixes before 0.3.0
+
+The same method, from "List the feigned overload as a bug, not as a limit" to "Show H164 in a test that is expected to fail".
+
+| per round: median (range) | before | after |
+|---|---|---|
+| Busiest server, MB | 9.22 (9.17 to 9.23) | 9.22 (9.13 to 9.22) |
+| Client, bytes | 61,474 | 61,474 |
+| Median server's CPU, s | 0.278 (0.273 to 0.281) | 0.278 (0.276 to 0.287) |
+| Deadline to commit, p50, s | 0.256 (0.255 to 0.260) | 0.257 (0.256 to 0.263) |
+
+Every run read all 143 messages.
