@@ -1729,7 +1729,7 @@ fn monitor_reports_an_outage_of_servers_whose_ledger_is_superseded() {
     let members_path = Some(directory.path().join("members.txt"));
     query_health(&mut cluster, credential.clone(), members_path.clone()).unwrap();
     (0..5).for_each(|server| cluster.restart_server(server));
-    (5..16).for_each(|server| _ = cluster.wait_for_status(server, 40, |status| !status.is_member));
+    (5..16).for_each(|server| cluster.wait_for_status(server, 40, |status| !status.is_member));
     cluster.crash_servers(0..5);
     let health = query_health(&mut cluster, credential, members_path).unwrap();
     assert_eq!(health.describe_verdict(), "The network is not delivering mail.");
@@ -1743,7 +1743,7 @@ fn online_revocation_that_a_revoked_majority_has_confirmed_reaches_the_restarted
     resume_revoked_majority(&mut cluster);
     revoke_online(&mut cluster, key, "client1").unwrap();
     (0..5).for_each(|server| cluster.restart_server(server));
-    (5..16).for_each(|server| _ = cluster.wait_for_status(server, 40, |status| !status.is_member));
+    (5..16).for_each(|server| cluster.wait_for_status(server, 40, |status| !status.is_member));
     cluster.start_client(1);
     cluster.run_rounds(20);
     let delivered = cluster.servers[0].log.lock().delivered.clone();
