@@ -31,6 +31,8 @@ mod replies;
 mod resize;
 mod restart;
 mod stalls;
+mod stored_network;
+mod stored_releases;
 mod timeline;
 mod traffic;
 mod used_invitations;
