@@ -39,6 +39,9 @@ pub enum AdminError {
     /// A client's directory could not be initialized or read.
     #[error(transparent)]
     Client(#[from] qpost_client::ClientError),
+    /// A passphrase could not be read or used.
+    #[error(transparent)]
+    Keystore(#[from] qpost_client::KeystoreError),
 }
 
 /// Adds the failed operation to an I/O error.

@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
+use qpost_keystore::{IDENTITY_FILE, Identity, KeyRing, KeystoreError, Passphrase, Protected, read_protected_identity};
+use qpost_messaging::create_dummy_body;
 use qpost_protocol::codec::{DecodeError, decode, decode_record, encode, encode_record};
 use qpost_protocol::keys::Secret;
+use qpost_rounds::Rounds;
+use qpost_rounds::public_files::PUBLIC_FILES;
 use qpost_runtime::Environment;
+use qpost_store::{DATABASE_FILE, KEY_FILE};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::Passphrase;
-use crate::client::Context;
+use crate::Client;
+use crate::creation::{RESTORE_MARKER_FILE, refuse_existing_client};
 use crate::error::{ClientError, Result};
-use crate::identity::{IDENTITY_FILE, Identity, RESTORE_MARKER_FILE, read_protected_identity, refuse_existing_client};
-use crate::key_ring::KeyRing;
-use crate::passphrase::Protected;
-use crate::public_files::{PUBLIC_FILES, export_public_files};
-use crate::store::{DATABASE_FILE, ExportedRecord, KEY_FILE, SINGLE_KEY, Store, UNKNOWN_PROXY};
+use crate::store::{ExportedRecord, SINGLE_KEY, Store, UNKNOWN_PROXY};
 
 const BACKUP_VERSION: u8 = 1;
 
@@ -37,16 +38,16 @@ fn derive_backup_key(identity: &Identity) -> KeyRing {
 }
 
 /// Returns a backup of one snapshot of the store. It does not block the round loop.
-pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
-    let environment = &context.get_download_environment();
-    let mut records = context.store.read(|records| records.export_records())?;
-    records.extend(context.store.export_request_state()?);
-    let content = Content { public_files: export_public_files(context), records };
-    let (key, plaintext) = (derive_backup_key(&context.identity), Zeroizing::new(encode(&content)));
+pub(crate) fn create_backup(client: &Client) -> Result<Vec<u8>> {
+    let environment = &client.environment;
+    let mut records = client.store.read(|records| records.export_records())?;
+    records.extend(client.store.export_request_state(&client.rounds.request_file)?);
+    let content = Content { public_files: client.rounds.files.export_files(), records };
+    let (key, plaintext) = (derive_backup_key(&client.identity), Zeroizing::new(encode(&content)));
     drop(content);
     let ciphertext = key.encrypt_bytes(&[], &plaintext, &mut environment.entropy.create_rng());
     let identity = read_protected_identity(environment)?;
-    if !context.identity.is_current_file(&identity) {
+    if !client.identity.is_current_file(&identity) {
         let message = format!(
             "{IDENTITY_FILE} was replaced while the client was running, and may lack the backup's key; \
              run `qpost client passphrase`, and then repeat the backup before you stop the client"
@@ -63,27 +64,30 @@ pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
 pub fn restore_backup(
     environment: &Environment,
     bytes: &[u8],
-    get_passphrase: impl FnOnce() -> Result<Passphrase>,
+    get_passphrase: impl FnOnce() -> Result<Passphrase, KeystoreError>,
 ) -> Result<Vec<String>> {
     refuse_existing_client(environment)?;
-    let to_error = |cause| ClientError::Damaged { name: "the backup", cause };
-    let backup: Backup = decode_record(BACKUP_VERSION, bytes).map_err(to_error)?;
+    let backup: Backup = decode_record(BACKUP_VERSION, bytes).map_err(ClientError::DamagedBackup)?;
     let mut passphrase = None;
     let mut identity = Identity::decrypt(backup.identity, || Ok(passphrase.insert(get_passphrase()?).clone()))?;
     let plaintext =
         derive_backup_key(&identity).decrypt_bytes(&[], &backup.ciphertext).ok_or(DecodeError::ChecksumMismatch);
-    let Content { public_files, records } = plaintext.and_then(|plaintext| decode(&plaintext)).map_err(to_error)?;
+    let Content { public_files, records } =
+        plaintext.and_then(|plaintext| decode(&plaintext)).map_err(ClientError::DamagedBackup)?;
 
     identity.storage_key = Secret::generate(&mut environment.entropy.create_rng()).into();
     environment.disk.replace_file(RESTORE_MARKER_FILE, &[])?;
     // An interrupted restore may have left these.
     [DATABASE_FILE, KEY_FILE].iter().chain(&PUBLIC_FILES).try_for_each(|name| environment.disk.remove_file(name))?;
-    let incomplete_contacts = Store::open(environment, &identity.storage_key, Arc::new(()))?.update(|store| {
-        // The import sets this marker of the new store again if the backup has no proxy.
-        store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
-        store.import_records(records)?;
-        store.delete_conversations_without_texts(identity.get_id())
-    })?;
+    let identity = Arc::new(identity);
+    let rounds = Rounds::open(environment.clone(), identity.clone(), create_dummy_body)?;
+    let incomplete_contacts =
+        Store::open(environment, &identity.storage_key, &rounds, Arc::new(()))?.update(|store| {
+            // The import sets this marker of the new store again if the backup has no proxy.
+            store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
+            store.import_records(records)?;
+            store.delete_conversations_without_texts(identity.get_id())
+        })?;
     for (name, file) in PUBLIC_FILES.iter().zip(public_files) {
         file.map_or(Ok(()), |content| environment.disk.replace_file(name, &content))?;
     }

@@ -2,51 +2,22 @@
 
 use std::io;
 
+use qpost_keystore::KeystoreError;
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::DecodeError;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
+use qpost_rounds::RoundsError;
+use qpost_runtime::is_disk_full;
+use qpost_store::{StoreError, TransactionError};
 
 use crate::MessageState;
-
-/// The error number of a failed read from the device.
-const EIO: i32 = 5;
 
 /// The reason that a client operation fails.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The directory has no identity file.
-    #[error(
-        "the directory holds no client, because it has no identity.key: check --dir, or run `qpost client restore` or \
-         `qpost client init` with a new directory"
-    )]
-    NotInitialized,
     /// The directory already has an identity file.
     #[error("the directory already holds a client, whose keys and messages are never overwritten; use a new --dir")]
     AlreadyInitialized,
-    /// The client has a passphrase, and none was supplied.
-    #[error("the client is encrypted; run the command on a terminal, or set QPOST_PASSPHRASE or QPOST_PASSPHRASE_FILE")]
-    PassphraseRequired,
-    /// The passphrase does not decrypt the identity.
-    #[error("wrong passphrase")]
-    WrongPassphrase,
-    /// The source of the passphrase has failed.
-    #[error("{0}")]
-    PassphraseInput(String),
-    /// The passphrase has no characters.
-    #[error("the passphrase is empty")]
-    EmptyPassphrase,
-    /// The database is absent, although its key file shows that it had messages.
-    #[error(
-        "messages.redb is missing; copy messages.redb.mirror to it, restore a backup, or remove conversations.key to \
-         start with no messages"
-    )]
-    MissingDatabase,
-    /// A stored text is encrypted under a key that has been erased.
-    #[error(
-        "conversations.key no longer has the key of some texts in messages.redb, so the files are from different times \
-         or were damaged; restore a backup"
-    )]
-    MismatchedKeyFile,
     /// The store may have lost the proxy that the user has set.
     #[error(
         "this client was restored, has lost its store or was stopped during a start, so it cannot tell whether you \
@@ -54,15 +25,6 @@ pub enum ClientError {
          device's IP address"
     )]
     UnknownProxy,
-    /// A commit has failed after it may have become durable.
-    #[error("{0}; it is unknown whether the change was stored, so check that before you repeat it")]
-    UnknownOutcome(Box<ClientError>),
-    /// A commit is durable, but a key that it has replaced is still on the disk.
-    #[error("the change is stored, but the old key is not erased yet, which the next write or start does: {0}")]
-    IncompleteErasure(Box<ClientError>),
-    /// The identity file has been replaced, but the replacement or the erasure of the old file may not be durable.
-    #[error("{0}; the new passphrase may already be in effect, so keep both and repeat the command")]
-    IncompletePassphraseChange(Box<ClientError>),
     /// The organizer has revoked this client.
     #[error("nothing was queued, because this device is revoked; ask the organizer for a new invitation")]
     RevokedDevice,
@@ -72,9 +34,6 @@ pub enum ClientError {
     /// A signature of the invitation is invalid.
     #[error("the invitation is not signed by the organizer of its network")]
     InvalidInvitation,
-    /// The client's round loop is already running.
-    #[error("the client is already running in this directory")]
-    AlreadyRunning,
     /// The directory of clients has no authentic entry with this name.
     #[error(
         "unknown recipient {0:?}: the list of admitted clients has no such name; search it with `qpost contacts`, \
@@ -129,23 +88,77 @@ pub enum ClientError {
     /// The outbox has no message with this identifier.
     #[error("the outbox has no message with id {0}")]
     UnknownMessage(u64),
-    /// A file or database record cannot be decoded.
-    #[error("cannot read {name}: {cause}{}", crate::public_files::describe_remedy(name))]
-    Damaged {
-        /// The name of the file.
-        name: &'static str,
-        /// The decoder's error.
-        cause: DecodeError,
-    },
+    /// A backup cannot be decoded.
+    #[error("cannot read the backup: {0}")]
+    DamagedBackup(DecodeError),
+    /// The identity cannot be read or written.
+    #[error(transparent)]
+    Keystore(#[from] KeystoreError),
+    /// The store cannot be read or written.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The round loop cannot run, or one of its files cannot be read or written.
+    #[error(transparent)]
+    Rounds(#[from] RoundsError),
     /// The operating system reports an error.
     #[error("I/O error: {0}")]
     Io(io::Error),
-    /// The database reports an error.
-    #[error("cannot use messages.redb: {0}")]
-    Database(Box<redb::Error>),
-    /// The daemon refuses a request of the local API, or does not answer it.
-    #[error("{0}")]
-    Daemon(String),
+}
+
+/// What a caller can do about a [`ClientError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The message or the contact does not exist.
+    NotFound,
+    /// The caller must correct the text or the recipient.
+    InvalidInput,
+    /// The state of a contact, a draft or a message forbids the operation.
+    Conflict,
+    /// The operation needs a download that has not happened yet.
+    Unavailable,
+    /// The operation can succeed once the disk has space.
+    DiskFull,
+    /// A read or a write has failed, and may succeed later.
+    TransientStorage,
+    /// The error's message says what the user must do.
+    Other,
+}
+
+impl ClientError {
+    /// Returns the kind of the error.
+    pub fn get_kind(&self) -> ErrorKind {
+        match self {
+            Self::UnknownMessage(_) | Self::UnknownContact(_) => ErrorKind::NotFound,
+            Self::UnknownRecipient(_)
+            | Self::InexactRecipient { .. }
+            | Self::RevokedRecipient(_)
+            | Self::NoRecipient
+            | Self::EmptyText
+            | Self::TextTooLong => ErrorKind::InvalidInput,
+            Self::KeyChanged(_)
+            | Self::FingerprintMismatch(_)
+            | Self::BlockedRecipient(_)
+            | Self::RevokedDevice
+            | Self::DraftChanged
+            | Self::NotCancellable { .. } => ErrorKind::Conflict,
+            Self::EmptyDirectory => ErrorKind::Unavailable,
+            Self::Io(error) | Self::Keystore(KeystoreError::Io(error)) | Self::Rounds(RoundsError::Io(error)) => {
+                if is_disk_full(error) {
+                    ErrorKind::DiskFull
+                } else {
+                    ErrorKind::TransientStorage
+                }
+            }
+            Self::Store(error) if error.is_disk_full() => ErrorKind::DiskFull,
+            Self::Store(error) if error.is_transient() => ErrorKind::TransientStorage,
+            _ => ErrorKind::Other,
+        }
+    }
+
+    /// Returns whether a key or a record of the store is damaged.
+    pub(crate) fn is_store_damaged(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Damaged { .. }))
+    }
 }
 
 impl From<io::Error> for ClientError {
@@ -154,22 +167,12 @@ impl From<io::Error> for ClientError {
     }
 }
 
-pub(crate) fn is_disk_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-}
-
-impl ClientError {
-    /// Converts the `error` of a read of the file `name`. A bad sector is damage.
-    pub(crate) fn from_read(name: &'static str, error: io::Error) -> Self {
-        // The disk keeps only the kind, which EIO shares with a file system's own checksum errors.
-        match error.kind() == io::Error::from_raw_os_error(EIO).kind() {
-            true => Self::Damaged { name, cause: DecodeError::BadSector },
-            false => Self::Io(error),
+impl TransactionError for ClientError {
+    fn into_store_error(self) -> Result<StoreError> {
+        match self {
+            Self::Store(error) => Ok(error),
+            error => Err(error),
         }
-    }
-
-    pub(crate) fn from_database(error: impl Into<redb::Error>) -> Self {
-        Self::Database(Box::new(error.into()))
     }
 }
 

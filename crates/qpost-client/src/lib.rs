@@ -2,27 +2,16 @@
 #![cfg_attr(feature = "lab-package", doc = "The lab's build of this crate, which has no tests of its own.")]
 #![cfg(not(all(feature = "lab-package", any(test, doctest))))]
 
-mod advice;
 mod backup;
-mod cipher;
 mod client;
 mod contacts;
-mod conversation;
-mod directory;
-mod envelope;
+mod creation;
 mod error;
 mod escape;
-mod identity;
-mod key_ring;
 #[cfg(feature = "lab")]
 pub mod lab;
-pub mod local;
 mod mail;
-mod mailboxes;
-mod passphrase;
 mod polling;
-mod public_files;
-mod receipt_schedule;
 mod report;
 mod session;
 mod store;
@@ -31,19 +20,25 @@ mod testing;
 mod usage;
 
 pub use backup::restore_backup;
-pub use client::Client;
-pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust, compute_name_key};
-pub use directory::{DIRECTORY_FILE, encode_directory};
-pub use error::ClientError;
+pub use client::{Client, add_bootstrap_server};
+pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust};
+pub use creation::{init_client, init_protected_client};
+pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
-pub use identity::{
-    BOOTSTRAP_FILE, IDENTITY_FILE, Identity, add_bootstrap_server, change_passphrase, init_client,
-    init_protected_client,
-};
 pub use mail::{Draft, check_text_length};
-pub use passphrase::{Passphrase, PassphraseSource, Protected};
-pub use polling::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
+pub use qpost_keystore::{
+    IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,
+    change_passphrase, read_protected_identity,
+};
+pub use qpost_messaging::MessageState;
+pub use qpost_protocol::contact::compute_name_key;
+pub use qpost_rounds::public_files::BOOTSTRAP_FILE;
+pub use qpost_rounds::schedule::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
+pub use qpost_rounds::{DIRECTORY_FILE, NetworkStatus, RoundsError, enable_reserve, encode_directory};
+pub use qpost_store::StoreError;
+pub use qpost_store::mirror::{enable_mirrors, remove_empty_mirrors};
 pub use report::{
     ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
-    MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult,
+    MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult,
 };
+pub use store::StoredSession;

@@ -4,7 +4,6 @@ use qpost_protocol::ClientId;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::Serialize;
 
-use crate::client::Context;
 use crate::contacts::{Contacts, SearchQuery};
 use crate::error::{ClientError, Result};
 use crate::{Client, ConversationMessage, ConversationSummary, InboxMessage, OutboxMessage, SearchResult};
@@ -59,10 +58,10 @@ impl Client {
     ) -> Result<Vec<u64>> {
         check_text_length(text.len())?;
         let text = text.to_owned();
-        let queue_all = move |context: &Context| {
-            let contacts = Contacts::open(context)?;
+        let queue_all = move |client: &Client| {
+            let contacts = Contacts::open(client)?;
             let recipients = contacts.list_recipients(resolve_ids(&contacts)?)?;
-            context.store.update(|records| {
+            client.store.update(|records| {
                 if let Some(expected_draft) = expected_draft
                     && records.load_draft(recipients[0].id)? != expected_draft
                 {
@@ -71,26 +70,26 @@ impl Client {
                 records.queue_copies(recipients, &text)
             })
         };
-        self.context.run_blocking(queue_all).await
+        self.run_blocking(queue_all).await
     }
 
     /// Erases message `id`, which must be `queued` or `resending`. Returns whether it may arrive nevertheless,
     /// because a submission has already left the device.
     pub async fn cancel_message(&self, id: u64) -> Result<bool> {
-        let cancel_message = move |context: &Context| {
-            let peer = context
+        let cancel_message = move |client: &Client| {
+            let peer = client
                 .store
                 .read(|records| records.get_recipient_id(id).map(Some))?
                 .ok_or(ClientError::UnknownMessage(id))?;
-            context.update_with_withdrawal(peer, |records| records.cancel_message(context.identity.get_id(), id))
+            client.update_with_withdrawal(peer, |records| records.cancel_message(client.identity.get_id(), id))
         };
-        self.context.run_blocking(cancel_message).await
+        self.run_blocking(cancel_message).await
     }
 
     /// Returns the messages of the inbox from `start_index` on, in reading order, except those of blocked contacts.
     pub async fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        let list_inbox = move |context: &Context| {
-            let (messages, needs_record) = context.store.read(|records| {
+        let list_inbox = move |client: &Client| {
+            let (messages, needs_record) = client.store.read(|records| {
                 let messages = records.list_inbox(start_index)?;
                 records.is_listing_recorded(start_index, &messages).map(|is_recorded| (messages, !is_recorded))
             })?;
@@ -98,9 +97,9 @@ impl Client {
                 return Ok(messages);
             }
             // Reading must also work on a full or read-only disk.
-            Ok(context.store.update(|records| records.record_inbox_listing(start_index)).unwrap_or(messages))
+            Ok(client.store.update(|records| records.record_inbox_listing(start_index)).unwrap_or(messages))
         };
-        self.context.run_blocking(list_inbox).await
+        self.run_blocking(list_inbox).await
     }
 
     /// Returns the messages of the outbox, in send order.
@@ -115,19 +114,19 @@ impl Client {
 
     /// Returns the identifiers of the remaining copies of message `id` for other recipients.
     pub async fn list_copy_ids(&self, id: u64) -> Result<Vec<u64>> {
-        self.context.run_blocking(move |context| context.store.read(|records| records.list_copy_ids(id))).await
+        self.run_blocking(move |client| client.store.read(|records| records.list_copy_ids(id))).await
     }
 
     async fn list_outbox_range(&self, first_id: u64, last_id: u64) -> Result<Vec<OutboxMessage>> {
-        let list_outbox = move |context: &Context| {
-            context.store.read(|records| records.list_outbox(&context.open_directory()?, first_id..=last_id))
+        let list_outbox = move |client: &Client| {
+            client.store.read(|records| records.list_outbox(&client.open_directory()?, first_id..=last_id))
         };
-        self.context.run_blocking(list_outbox).await
+        self.run_blocking(list_outbox).await
     }
 
     /// Returns the conversations that have a message or a draft, the latest first.
     pub async fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
-        self.context.run_blocking(|context| context.store.read(|records| records.list_conversations())).await
+        self.run_blocking(|client| client.store.read(|records| records.list_conversations())).await
     }
 
     /// Returns the last `limit` messages with `peer` before `end_position`, the oldest first.
@@ -138,44 +137,44 @@ impl Client {
         end_position: u64,
         limit: usize,
     ) -> Result<Vec<ConversationMessage>> {
-        let list_messages = move |context: &Context| {
-            Contacts::open(context)?.get_contact(peer)?;
-            context.store.read(|records| records.list_messages(&context.open_directory()?, peer, end_position, limit))
+        let list_messages = move |client: &Client| {
+            Contacts::open(client)?.get_contact(peer)?;
+            client.store.read(|records| records.list_messages(&client.open_directory()?, peer, end_position, limit))
         };
-        self.context.run_blocking(list_messages).await
+        self.run_blocking(list_messages).await
     }
 
     /// Returns the latest `limit` messages that contain each word of `query`, ignoring case and diacritics, the
     /// latest first. It omits blocked contacts.
     pub async fn search_messages(&self, query: &str, limit: usize) -> Result<Vec<SearchResult>> {
         let query = SearchQuery::new(query);
-        let search_messages = move |context: &Context| {
-            context.store.read(|records| records.search_messages(&context.open_directory()?, &query, limit))
+        let search_messages = move |client: &Client| {
+            client.store.read(|records| records.search_messages(&client.open_directory()?, &query, limit))
         };
-        self.context.run_blocking(search_messages).await
+        self.run_blocking(search_messages).await
     }
 
     /// Marks the messages from `peer` before `end_position` as read. The peer does not learn of it.
     pub async fn mark_read(&self, peer: ClientId, end_position: u64) -> Result<()> {
-        let mark_read = move |context: &Context| {
-            Contacts::open(context)?.get_contact(peer)?;
-            context.store.update(|records| records.mark_read(peer, end_position))
+        let mark_read = move |client: &Client| {
+            Contacts::open(client)?.get_contact(peer)?;
+            client.store.update(|records| records.mark_read(peer, end_position))
         };
-        self.context.run_blocking(mark_read).await
+        self.run_blocking(mark_read).await
     }
 
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
     /// Those that are saved still arrive: until its receipt, each is kept in a form that only `peer` can decrypt.
     pub async fn delete_conversation(&self, peer: ClientId, end_position: u64) -> Result<u64> {
-        let delete_messages = move |context: &Context| {
-            Contacts::open(context)?.get_contact(peer)?;
-            context.update_with_withdrawal(peer, |records| {
-                records.seal_unconfirmed_messages(&context.identity, peer, end_position)?;
-                let message_count = records.delete_conversation(context.identity.get_id(), peer, end_position)?;
+        let delete_messages = move |client: &Client| {
+            Contacts::open(client)?.get_contact(peer)?;
+            client.update_with_withdrawal(peer, |records| {
+                records.seal_unconfirmed_messages(&client.identity, peer, end_position)?;
+                let message_count = records.delete_conversation(client.identity.get_id(), peer, end_position)?;
                 records.remove_unused_draft_recipients(peer).map(|()| message_count)
             })
         };
-        self.context.run_blocking(delete_messages).await
+        self.run_blocking(delete_messages).await
     }
 
     /// Returns the text of [`Client::load_draft`].
@@ -185,11 +184,11 @@ impl Client {
 
     /// Returns the draft for `peer`, which is empty if there is none.
     pub async fn load_draft(&self, peer: ClientId) -> Result<Draft> {
-        let load_draft = move |context: &Context| {
-            Contacts::open(context)?.get_contact(peer)?;
-            context.store.read(|records| records.load_draft(peer))
+        let load_draft = move |client: &Client| {
+            Contacts::open(client)?.get_contact(peer)?;
+            client.store.read(|records| records.load_draft(peer))
         };
-        self.context.run_blocking(load_draft).await
+        self.run_blocking(load_draft).await
     }
 
     /// Calls [`Client::replace_draft`] unconditionally, without further recipients.
@@ -200,11 +199,11 @@ impl Client {
     /// Durably replaces the draft for `peer`. An empty text removes it, as does queueing the draft's text. With an
     /// `expected_text`, the stored text must be that or the new one.
     pub async fn replace_draft(&self, peer: ClientId, draft: Draft, expected_text: Option<String>) -> Result<()> {
-        let replace_draft = move |context: &Context| {
-            let contacts = Contacts::open(context)?;
+        let replace_draft = move |client: &Client| {
+            let contacts = Contacts::open(client)?;
             let contact = contacts.get_contact(peer)?;
             let others = draft.also_to.iter().map(|&id| contacts.get_contact(id)).collect::<Result<Vec<_>>>()?;
-            context.store.update(|records| {
+            client.store.update(|records| {
                 if let Some(expected_text) = &expected_text
                     && ![expected_text, &draft.text].contains(&&records.get_draft(peer)?)
                 {
@@ -213,6 +212,6 @@ impl Client {
                 records.replace_draft(&contact, draft, &others)
             })
         };
-        self.context.run_blocking(replace_draft).await
+        self.run_blocking(replace_draft).await
     }
 }

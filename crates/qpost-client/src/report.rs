@@ -1,46 +1,14 @@
 //! What the client reports to its user: messages, status and events.
 
-use std::fmt;
 use std::time::Duration;
 
+use qpost_messaging::MessageState;
 use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_rounds::{NetworkStatus, ReadingProfile};
 use serde::{Deserialize, Serialize};
-
-use crate::ReadingProfile;
 
 /// The rounds from a submission to the mailbox reply that confirms its delivery.
 const DELIVERY_ROUNDS: u64 = 2;
-
-/// The progress of a sent message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum MessageState {
-    /// A cell is not saved yet.
-    Queued,
-    /// A cell is not saved yet, and an earlier submission failed or passed retention.
-    Resending,
-    /// Every cell has its threshold of acknowledgements.
-    Saved,
-    /// Every cell is in a committed round. The sender may go offline.
-    Delivered,
-    /// The recipient's client has sent a receipt.
-    Read,
-    /// Release 0.1.0 stopped resending the message for lack of a receipt. No message enters this state any more.
-    Expired,
-}
-
-impl MessageState {
-    /// Returns whether a cell of the message is not saved.
-    pub fn is_unsent(self) -> bool {
-        matches!(self, Self::Queued | Self::Resending)
-    }
-}
-
-impl fmt::Display for MessageState {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&format!("{self:?}").to_lowercase())
-    }
-}
 
 /// The stored part of an [`OutboxMessage`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -207,27 +175,8 @@ pub struct ReadingForecast {
     /// The waiting cells that the standard profile reads only through samples and sweeps.
     pub old_cell_count: u64,
     /// The waiting cells that may have expired, in addition to `expired_cell_count`. The search of an overflow decides that.
-    #[serde(default, deserialize_with = "crate::conversation::deserialize_appended_field")]
+    #[serde(default, deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
     pub possibly_expired_cell_count: u64,
-}
-
-/// The state of the round loop.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NetworkStatus {
-    /// The number of the accepted epoch.
-    pub epoch: Option<u64>,
-    /// The privacy threshold of the accepted epoch.
-    pub privacy_threshold: Option<usize>,
-    /// The local time of the next submission.
-    pub next_send_unix_millis: Option<u64>,
-    /// The latest round whose submission, real or dummy, was saved.
-    pub last_saved_round: Option<Round>,
-    /// The members of the entry committee that were connected at the latest submission.
-    pub connected_count: usize,
-    /// The servers' time minus the local time.
-    pub clock_offset_millis: i64,
-    /// The reason that the latest submission or epoch request failed.
-    pub problem: Option<String>,
 }
 
 /// The bytes that a client has sent and received, without TCP and IP headers.

@@ -1,40 +1,13 @@
-//! The bytes that the client has sent and received at its sockets.
+//! The log of the bytes that the client has sent and received at its sockets.
 
 use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
-use qpost_net::Traffic;
 use serde::{Deserialize, Serialize};
 
 use crate::DataUsage;
 
 const HOUR_MILLIS: u64 = 3_600_000;
 const DAY_HOURS: u64 = 24;
-
-/// The counters of every connection since the client was opened.
-#[derive(Default)]
-pub struct UsageMeter {
-    /// Each counter, and the part of its bytes that has been taken.
-    counters: Mutex<Vec<(Traffic, u64)>>,
-}
-
-impl UsageMeter {
-    pub fn create_counter(&self) -> Traffic {
-        let counter = Traffic::new();
-        self.counters.lock().push((counter.clone(), 0));
-        counter
-    }
-
-    /// Returns the bytes since the previous call.
-    pub fn take_bytes(&self) -> u64 {
-        let take_difference = |(counter, taken_bytes): &mut (Traffic, u64)| {
-            let totals = counter.get_totals();
-            let total_bytes = totals.bytes_sent + totals.bytes_received;
-            total_bytes - std::mem::replace(taken_bytes, total_bytes)
-        };
-        self.counters.lock().iter_mut().map(take_difference).sum()
-    }
-}
 
 /// The stored usage.
 #[derive(Default, Serialize, Deserialize)]

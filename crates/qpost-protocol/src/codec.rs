@@ -1,7 +1,7 @@
 //! Serialization of wire messages and stored records.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Digest;
 
@@ -72,6 +72,13 @@ pub fn decode_record<T: DeserializeOwned>(version: u8, record: &[u8]) -> Result<
 /// Hashes the encoding of `value`, separated from other uses by `domain`.
 pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Digest {
     blake3::hash(&encode(&(domain, value))).into()
+}
+
+/// Returns the default at the end of a record of release 0.1.0 or 0.2.0, which lacks the fields that were appended later.
+pub fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ pub mod chain;
 pub mod code;
 pub mod codec;
 pub mod confirmation;
+pub mod contact;
 pub mod delegation;
 pub mod epoch;
 #[cfg(test)]

@@ -8,9 +8,11 @@ mod entropy;
 mod rate_limiter;
 mod sockets;
 
+use std::cell::Cell;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::io::Errno;
 
@@ -50,9 +52,12 @@ impl Environment {
     /// Runs `function` on a thread that may block, or inline if the clock is virtual. A panic propagates.
     pub async fn run_blocking<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
         if self.clock.is_virtual() {
-            let output = function();
+            let (output, delay) = (function(), BLOCKING_DELAY.take());
             // Other tasks run during a real blocking call, so they must be able to interleave here too.
             tokio::task::yield_now().await;
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             return output;
         }
         match tokio::task::spawn_blocking(function).await.map_err(|error| error.try_into_panic()) {
@@ -71,6 +76,25 @@ impl Environment {
         }
         self.run_blocking(move || run_on_idle_thread(std::thread::Builder::new(), function)).await
     }
+}
+
+thread_local! {
+    static BLOCKING_DELAY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Adds `delay` to the virtual time that the current [`Environment::run_blocking`] takes. It models a slow device.
+pub fn add_blocking_delay(delay: Duration) {
+    BLOCKING_DELAY.set(BLOCKING_DELAY.get() + delay);
+}
+
+/// Returns whether `disk` has the file `name`, without creating or reading it.
+pub fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list_files(name)?.iter().any(|listed_name| listed_name == name))
+}
+
+/// Returns whether `error` states that the disk or the user's quota is full.
+pub fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Runs `function` on a new thread with the lowest priority, or on this one if the system refuses to create that.

@@ -86,7 +86,7 @@ impl StatusPage {
         };
         tokio::select! {
             biased;
-            () = qpost_client::local::serve_connections(listener, router, std::future::pending::<()>()) => Ok(()),
+            () = qpost_daemon::serve_connections(listener, router, std::future::pending::<()>()) => Ok(()),
             never = run_queries => never,
         }
     }

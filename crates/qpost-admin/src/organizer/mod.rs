@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU8;
 use std::time::Duration;
 
-use qpost_client::{ClientError, Passphrase, PassphraseSource};
+use qpost_client::{KeystoreError, Passphrase, PassphraseSource};
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invitation, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
@@ -65,7 +65,7 @@ impl Organizer {
     /// Generates the key of a new network. It refuses a directory that has any file of an existing one.
     pub fn create_protected(
         environment: &Environment,
-        choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>, ClientError>,
+        choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>, KeystoreError>,
     ) -> Result<Self, AdminError> {
         if let Some(name) = storage::find_existing_file(environment)? {
             return Err(AdminError::InvalidState(format!(

@@ -1,6 +1,6 @@
 //! The files of the organizer's directory, and their formats in 0.1.0.
 
-use qpost_client::{ClientError, Passphrase, Protected};
+use qpost_client::{KeystoreError, Passphrase, Protected};
 use qpost_protocol::admission::{Endpoint, Genesis};
 use qpost_protocol::codec::{DecodeError, decode, decode_record, encode_record};
 use qpost_protocol::keys::{Secret, Signed};
@@ -135,13 +135,13 @@ fn complete_key_replacement(environment: &Environment) -> Result<(), AdminError>
 
 pub(super) fn read_key(
     environment: &Environment,
-    get_passphrase: impl FnOnce() -> Result<Passphrase, ClientError>,
+    get_passphrase: impl FnOnce() -> Result<Passphrase, KeystoreError>,
 ) -> Result<Secret, AdminError> {
     complete_key_replacement(environment)?;
     let migrate_key = |seed: Secret| Protected::Plain(seed.expose_bytes().to_vec());
     let seed = read_record(environment, ORGANIZER_KEY_FILE, KEY_VERSION, migrate_key)?.decrypt(get_passphrase);
     let seed = seed.map_err(|error| match error {
-        ClientError::PassphraseRequired => AdminError::InvalidInput(format!(
+        KeystoreError::PassphraseRequired => AdminError::InvalidInput(format!(
             "{ORGANIZER_KEY_FILE} has a passphrase: use a terminal, or set QPOST_PASSPHRASE or QPOST_PASSPHRASE_FILE"
         )),
         error => error.into(),

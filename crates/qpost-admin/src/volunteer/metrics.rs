@@ -7,7 +7,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use qpost_client::local::serve_connections;
+use qpost_daemon::serve_connections;
 use qpost_server::ServerStatus;
 use tokio::net::TcpListener;
 use tokio::sync::watch;

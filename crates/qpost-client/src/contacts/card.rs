@@ -1,11 +1,9 @@
 //! What the user sees of a contact.
 
 use qpost_protocol::ClientId;
+use qpost_protocol::contact::{Contact, get_ledger_id};
 use qpost_protocol::keys::NetworkId;
 use serde::{Deserialize, Serialize};
-
-use super::get_ledger_id;
-use crate::directory::Contact;
 
 /// Eight groups of five digits have 132 bits.
 const GROUP_COUNT: usize = 8;

@@ -5,16 +5,11 @@
 //! earlier person with that identifier whom the store knows.
 
 use qpost_protocol::ClientId;
+use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_protocol::parameters::MAX_CLIENT_CAPACITY;
+use qpost_rounds::Directory;
 
-use super::compute_name_key;
-use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
-
-/// Returns the identifier that the contact with the local identifier `id` has on the ledger.
-pub(crate) fn get_ledger_id(id: ClientId) -> ClientId {
-    ClientId(id.0 % MAX_CLIENT_CAPACITY as u32)
-}
 
 /// The person for whom the store has used a local identifier.
 pub(crate) enum IdHolder {

@@ -2,7 +2,6 @@
 
 mod card;
 mod local_id;
-mod name;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -10,35 +9,33 @@ mod tests;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_protocol::ClientId;
-
+use card::compute_fingerprint;
 pub use card::{ContactCard, KeyApproval, Trust};
-pub(crate) use local_id::{IdHolder, get_ledger_id, list_id_holders};
-pub use name::compute_name_key;
+use local_id::resolve_local_id;
+pub(crate) use local_id::{IdHolder, list_id_holders};
+use qpost_protocol::ClientId;
+use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
+use qpost_rounds::Directory;
 pub use search::SearchQuery;
 
 use crate::Client;
-use crate::client::Context;
-use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
 use crate::store::Transaction;
-use card::compute_fingerprint;
-use local_id::resolve_local_id;
 
 /// The number of similar names that an error lists.
 const MAX_SUGGESTIONS: usize = 5;
 
 /// The contacts according to one version of the directory.
 pub(crate) struct Contacts<'a> {
-    context: &'a Context,
+    client: &'a Client,
     directory: Directory,
     /// The identifiers of the stored contacts by name key.
     stored_ids: OnceCell<BTreeMap<String, Vec<ClientId>>>,
 }
 
 impl<'a> Contacts<'a> {
-    pub fn open(context: &'a Context) -> Result<Self> {
-        Ok(Self { context, directory: context.open_directory()?, stored_ids: OnceCell::new() })
+    pub fn open(client: &'a Client) -> Result<Self> {
+        Ok(Self { client, directory: client.open_directory()?, stored_ids: OnceCell::new() })
     }
 
     /// Returns the identifier of the latest client named `name`. A partial match is an error, never a guess.
@@ -58,7 +55,7 @@ impl<'a> Contacts<'a> {
 
     /// Returns the distinct contacts of `ids`, in order, if there is one and messages may be sent to all.
     pub fn list_recipients(&self, ids: Vec<ClientId>) -> Result<Vec<Contact>> {
-        if self.context.is_revoked(&self.directory) {
+        if self.client.is_revoked(&self.directory) {
             return Err(ClientError::RevokedDevice);
         }
         if ids.is_empty() {
@@ -80,10 +77,10 @@ impl<'a> Contacts<'a> {
 
     /// Returns contact `id` with the key that is in use, which a later directory cannot replace.
     pub fn get_contact(&self, id: ClientId) -> Result<Contact> {
-        if id == self.context.identity.get_id() {
-            return Ok(self.context.identity.admission.clone().into());
+        if id == self.client.identity.get_id() {
+            return Ok(self.client.identity.admission.clone().into());
         }
-        if let Some(contact) = self.context.store.read(|records| records.find_contact(id))? {
+        if let Some(contact) = self.client.store.read(|records| records.find_contact(id))? {
             return Ok(contact);
         }
         let holders = list_id_holders(&self.directory, id, |id| self.find_id_holder(id))?;
@@ -91,7 +88,7 @@ impl<'a> Contacts<'a> {
     }
 
     fn find_id_holder(&self, id: ClientId) -> Result<Option<IdHolder>> {
-        self.context.store.read(|records| records.find_id_holder(id))
+        self.client.store.read(|records| records.find_id_holder(id))
     }
 
     fn resolve_local_id(&self, listed: &Contact) -> Result<ClientId> {
@@ -127,15 +124,15 @@ impl<'a> Contacts<'a> {
             return Ok(stored_ids);
         }
         let mut stored_ids = BTreeMap::<_, Vec<_>>::new();
-        for id in self.context.store.read(|records| records.list_known_contacts())? {
+        for id in self.client.store.read(|records| records.list_known_contacts())? {
             stored_ids.entry(compute_name_key(&self.get_contact(id)?.name)).or_default().push(id);
         }
         Ok(self.stored_ids.get_or_init(|| stored_ids))
     }
 
     fn create_card(&self, contact: &Contact) -> Result<ContactCard> {
-        let (id, store) = (contact.id, &self.context.store);
-        let fingerprint = compute_fingerprint(self.context.identity.network, contact);
+        let (id, store) = (contact.id, &self.client.store);
+        let fingerprint = compute_fingerprint(self.client.identity.network, contact);
         let other_ids = self.list_namesake_ids(contact)?;
         let mut has_known_namesake = false;
         for &other_id in &other_ids {
@@ -184,7 +181,7 @@ impl<'a> Contacts<'a> {
 
     fn list_notices(&self) -> Result<Vec<ContactCard>> {
         let mut cards = Vec::new();
-        for id in self.context.store.read(|records| records.list_known_contacts())? {
+        for id in self.client.store.read(|records| records.list_known_contacts())? {
             let card = self.get_card(id)?;
             cards.push(card.replacement_id.map_or(Ok(card), |id| self.get_card(id))?);
         }
@@ -200,7 +197,7 @@ impl<'a> Contacts<'a> {
         if !approval.matches_fingerprint(&card.fingerprint) {
             return Err(ClientError::FingerprintMismatch(contact.name));
         }
-        self.context.store.update(|records| {
+        self.client.store.update(|records| {
             records.record_approval(&contact, approval)?;
             update_card(records, card)
         })
@@ -276,8 +273,8 @@ impl Client {
                 update_card(records, card)
             };
             match is_blocked {
-                true => contacts.context.update_with_withdrawal(id, update_contacts),
-                false => contacts.context.store.update(update_contacts),
+                true => contacts.client.update_with_withdrawal(id, update_contacts),
+                false => contacts.client.store.update(update_contacts),
             }
         })
         .await
@@ -287,6 +284,6 @@ impl Client {
         &self,
         function: impl FnOnce(&Contacts) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.context.run_blocking(|context| function(&Contacts::open(context)?)).await
+        self.run_blocking(|client| function(&Contacts::open(client)?)).await
     }
 }

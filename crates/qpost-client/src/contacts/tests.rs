@@ -30,7 +30,7 @@ impl Fixture {
 
     fn write_directory(&self, length: usize, revoked_ids: &[u32]) {
         let revoked = revoked_ids.iter().map(|&id| ClientId(id)).collect();
-        Directory::replace(&self.client.context.environment, &self.admissions[..length], revoked).unwrap();
+        Directory::replace(&self.client.environment, &self.admissions[..length], revoked).unwrap();
     }
 
     async fn send_message(&self, name: &str) -> Result<ClientId> {
@@ -180,18 +180,18 @@ async fn further_recipient_of_a_draft_does_not_become_another_person() {
 #[tokio::test]
 async fn block_that_fails_on_a_damaged_directory_is_not_stored() {
     let fixture = Fixture::new(&["Ana", "Ben"]);
-    let (id, context) = (fixture.send_message("Ben").await.unwrap(), &fixture.client.context);
-    let file = context.environment.disk.open_file(crate::directory::DIRECTORY_FILE).unwrap();
+    let (id, client) = (fixture.send_message("Ben").await.unwrap(), &fixture.client);
+    let file = client.environment.disk.open_file(qpost_rounds::DIRECTORY_FILE).unwrap();
     file.write_at(file.get_length().unwrap() - 8, &[7; 8]).unwrap();
     let result = fixture.client.set_blocked(id, true).await;
-    let is_blocked = context.store.read(|records| records.get_peer_flags(id)).unwrap().is_blocked;
+    let is_blocked = client.store.read(|records| records.get_peer_flags(id)).unwrap().is_blocked;
     assert_eq!(is_blocked, result.is_ok());
 }
 
 #[tokio::test]
 async fn profile_change_that_fails_on_a_damaged_directory_is_not_stored() {
     let Fixture { client, .. } = Fixture::new(&["Ana"]);
-    client.context.environment.disk.replace_file(crate::directory::DIRECTORY_FILE, &[7]).unwrap();
+    client.environment.disk.replace_file(qpost_rounds::DIRECTORY_FILE, &[7]).unwrap();
     let result = client.set_reading_profile(crate::ReadingProfile::Long).await;
-    assert_eq!(*client.context.reading_profile.lock() == crate::ReadingProfile::Long, result.is_ok());
+    assert_eq!(*client.rounds.reading_profile.lock() == crate::ReadingProfile::Long, result.is_ok());
 }

@@ -112,7 +112,7 @@ pub struct Backlog {
     pub(super) extent: Extent,
     /// The expired cells that have been removed from `cells` and `gaps`.
     pub(super) removed_expired_count: u64,
-    #[serde(deserialize_with = "crate::conversation::deserialize_appended_field")]
+    #[serde(deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
     pub(super) forgotten_rows: ForgottenRows,
     /// The latest verified row counts. Each is the end of a commit.
     #[serde(skip)]

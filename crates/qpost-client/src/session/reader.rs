@@ -2,30 +2,30 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use qpost_field::Fp;
+use qpost_keystore::Identity;
+use qpost_messaging::MessageEvent;
+use qpost_messaging::conversation::{Arrival, Frame};
+use qpost_messaging::envelope::{MessageSecret, bind_receiving_mailbox};
+use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::index::{IndexEntry, STAMP_INDEX, TagKey, decode_stamp, find_tagged_rows};
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::reply::{PollReply, Polled};
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_rounds::{Fetch, FetchPlan, PublicFiles, View, count_ledger_admissions, read_released_generation};
 
-use super::builder::Fetch;
-use super::content::{FetchPlan, PollChoice};
-use super::restarted_directory::count_ledger_admissions;
-use super::sync::read_released_generation;
 use super::tag_keys::TagKeys;
-use super::view::View;
-use crate::client::Context;
-use crate::contacts::{get_ledger_id, list_id_holders};
-use crate::conversation::{Arrival, Frame};
-use crate::envelope::{MessageSecret, bind_receiving_mailbox};
+use crate::contacts::list_id_holders;
+use crate::creation::derive_message_secret;
 use crate::error::Result;
 use crate::polling::{Backlog, Extent, MailboxReading, Poll, REPLY_ROUNDS};
 use crate::report::ReadingForecast;
 use crate::store::{
-    ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, RESCAN_BACKLOG, SINGLE_KEY, Transaction,
+    ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, RESCAN_BACKLOG, SINGLE_KEY, Store, Transaction,
 };
 
 /// The rounds after which a complete directory must name the sender of a deferred cell.
@@ -41,6 +41,8 @@ enum CellVerdict {
 }
 
 pub struct Reader {
+    identity: Arc<Identity>,
+    files: Arc<PublicFiles>,
     secret: MessageSecret,
     /// The latest status of this process on which the entry committee agreed.
     status: Option<PublicStatus>,
@@ -56,11 +58,13 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn load(context: &Context) -> Result<Self> {
-        let backlog = context.store.read(|records| records.get_single(BACKLOG))?;
-        let rescan_backlog = context.store.read(|records| records.get_single(RESCAN_BACKLOG))?;
-        let (secret, tag_keys) = (context.identity.derive_message_secret(), TagKeys::default());
+    pub fn load(identity: Arc<Identity>, files: Arc<PublicFiles>, store: &Store) -> Result<Self> {
+        let backlog = store.read(|records| records.get_single(BACKLOG))?;
+        let rescan_backlog = store.read(|records| records.get_single(RESCAN_BACKLOG))?;
+        let (secret, tag_keys) = (derive_message_secret(&identity), TagKeys::default());
         Ok(Self {
+            identity,
+            files,
             secret,
             status: None,
             backlog,
@@ -69,6 +73,11 @@ impl Reader {
             forecast: None,
             tag_keys,
         })
+    }
+
+    #[cfg(feature = "lab")]
+    pub fn get_backlog(&self) -> &Backlog {
+        &self.backlog
     }
 
     pub fn store_state(&mut self, records: &mut Transaction) -> Result<()> {
@@ -107,19 +116,16 @@ impl Reader {
     /// Returns the polls of the fetch `id`.
     pub fn choose_polls(
         &mut self,
-        context: &Context,
         records: &mut Transaction,
         view: &View,
         id: SubmissionId,
         plan: FetchPlan,
-    ) -> Result<PollChoice> {
+    ) -> Result<[Option<Poll>; FETCH_CELLS]> {
         let (SubmissionId { round, client: mailbox }, header) = (id, plan.header);
-        #[cfg(feature = "lab")]
-        let header = context.weaken_header(header, &self.backlog);
 
         self.migrate_rows(records, view)?;
-        context.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
-        self.remove_refused_mailboxes(context)?;
+        self.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
+        self.remove_refused_mailboxes()?;
         self.expire_cells(view, round, plan);
         self.unanswered.retain(|other, _| other.round.abs_diff(round) <= 1);
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
@@ -132,20 +138,16 @@ impl Reader {
             *poll = poll.take().or(rescan_poll);
         }
         self.unanswered.insert(id, polls.clone());
-        Ok(PollChoice {
-            polls,
-            #[cfg(feature = "lab")]
-            weakened_header: header,
-        })
+        Ok(polls)
     }
 
     /// Stops waiting for the mailboxes that the complete directory lacks. Nobody can address them.
-    fn remove_refused_mailboxes(&mut self, context: &Context) -> Result<()> {
-        let mailboxes = Vec::from_iter(context.identity.iter_admissions().skip(1).map(|admission| admission.get_id()));
+    fn remove_refused_mailboxes(&mut self) -> Result<()> {
+        let mailboxes = Vec::from_iter(self.identity.iter_admissions().skip(1).map(|admission| admission.get_id()));
         if mailboxes.is_empty() || self.status.is_none() || !self.backlog.has_unread_mailbox() {
             return Ok(());
         }
-        let directory = context.open_directory()?;
+        let directory = self.files.open_directory()?;
         if directory.get_length() >= self.get_directory_length() {
             // The directory can have the identifier of a refused mailbox for another client.
             let admissions = directory.list_extra_mailboxes(self.secret.get_id())?;
@@ -175,34 +177,27 @@ impl Reader {
     }
 
     /// Retries the deferred cells if the directory is complete.
-    pub fn retry_deferred_cells(
-        &self,
-        context: &Context,
-        records: &mut Transaction,
-        view: &View,
-        round: Round,
-    ) -> Result<()> {
+    pub fn retry_deferred_cells(&self, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
         let cells = records.list_values(DEFERRED_CELLS, ALL_KEYS, MAX_DEFERRED_RETRIES)?;
         if cells.is_empty()
-            || count_ledger_admissions(context, &context.open_directory()?)? < self.get_directory_length()
+            || count_ledger_admissions(&self.files, &self.files.open_directory()?)? < self.get_directory_length()
         {
             return Ok(());
         }
         for cell in cells {
             let arrival = Arrival { round, row: cell.position.row };
-            let verdict = self.receive_cell(context, records, arrival, &cell.body, &[])?;
+            let verdict = self.receive_cell(records, arrival, &cell.body, &[])?;
             if verdict != CellVerdict::UnknownSender || round.abs_diff(cell.round) > DEFERRAL_ROUNDS {
                 records.remove(DEFERRED_CELLS, cell.get_key())?;
             }
         }
-        self.read_messages(context, records, view, round)
+        self.read_messages(records, view, round)
     }
 
     /// Applies the `reading` of the mailbox reply to `fetch`. It is `None` unless the reply is authentic, and
     /// `restarts` is then empty. Returns whether a new restart has lost rows.
     pub fn open_mailbox(
         &mut self,
-        context: &Context,
         records: &mut Transaction,
         Fetch { view, id, .. }: &Fetch,
         reading: Option<MailboxReading>,
@@ -212,7 +207,7 @@ impl Reader {
         self.migrate_rows(records, view)?;
         let (known_generation, superseded) = records.record_restarts(restarts)?;
         let is_unrecorded_restart_superseded = reading.as_ref().map_or(Ok(false), |reading| {
-            self.is_unrecorded_restart_superseded(context, id.client, reading, restarts, known_generation)
+            self.is_unrecorded_restart_superseded(id.client, reading, restarts, known_generation)
         })?;
         let first_restart = restarts.iter().find(|restart| restart.generation > 0);
         let has_released_rollback = reading.as_ref().zip(first_restart).is_some_and(|(reading, restart)| {
@@ -248,7 +243,7 @@ impl Reader {
         if is_changed || has_lost_rows || has_released_rollback {
             records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         }
-        self.read_messages(context, records, view, id.round)?;
+        self.read_messages(records, view, id.round)?;
         if has_reading {
             let watermark =
                 records.compute_watermark(&self.backlog, id.round, view.get_parameters().retention_rounds)?;
@@ -260,7 +255,6 @@ impl Reader {
     /// Returns whether `restarts` supersede a restart that this client has followed under 0.2.0, which stored no record of it.
     fn is_unrecorded_restart_superseded(
         &self,
-        context: &Context,
         mailbox: ClientId,
         reading: &MailboxReading,
         restarts: &[RestartRecord],
@@ -270,7 +264,7 @@ impl Reader {
         if restarts.iter().all(|restart| restart.generation < known_generation.max(1)) {
             return Ok(false);
         }
-        let released_generation = if known_generation == 0 { read_released_generation(context)? } else { 0 };
+        let released_generation = if known_generation == 0 { read_released_generation(&self.files)? } else { 0 };
         let is_omitted = restarts.iter().all(|restart| restart.generation != released_generation);
         // A reset is evidence even if the epoch file is lost, or 0.2.0 has followed both restarts.
         Ok((released_generation > 0 && is_omitted) || self.backlog.has_later_reset(mailbox, reading))
@@ -279,13 +273,13 @@ impl Reader {
     /// Applies a reply to the polls of `fetch`. `reply` is `None` if it has no cells.
     pub fn open_polls(
         &mut self,
-        context: &Context,
         records: &mut Transaction,
         fetch: &Fetch,
+        polls: &[Option<Poll>; FETCH_CELLS],
         reply: Option<PollReply>,
         is_repeated: bool,
     ) -> Result<()> {
-        let Fetch { view, id, secrets, polls, .. } = fetch;
+        let Fetch { view, id, secrets, .. } = fetch;
         self.unanswered.remove(id);
         let reply = reply.filter(|_| polls.iter().any(Option::is_some));
         let Some(results) = reply.and_then(|reply| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply))
@@ -310,7 +304,7 @@ impl Reader {
                     if self.backlog.is_pending(position) || self.rescan_backlog.is_pending(position) =>
                 {
                     let cell = DeferredCell { position, round: id.round, body: body.into() };
-                    self.store_cell(context, records, cell, &index_entries, is_repeated)?;
+                    self.store_cell(records, cell, &index_entries, is_repeated)?;
                 }
                 _ if is_repeated => {}
                 (Some(Poll::Cell(position)), _) => {
@@ -319,7 +313,7 @@ impl Reader {
                 (Some(Poll::Page { .. }), _) if !self.backlog.has_gaps() && !self.rescan_backlog.has_gaps() => {}
                 (Some(Poll::Page { column, rows }), result) => {
                     let entries = if let Some(Polled::IndexPage(entries)) = result { entries } else { Vec::new() };
-                    self.search_page(context, view, id.round, (column, rows), &entries)?;
+                    self.search_page(view, id.round, (column, rows), &entries)?;
                 }
             }
         }
@@ -327,7 +321,7 @@ impl Reader {
         if is_rescanning {
             records.insert(RESCAN_BACKLOG, SINGLE_KEY, &self.rescan_backlog)?;
         }
-        self.read_messages(context, records, view, id.round)
+        self.read_messages(records, view, id.round)
     }
 
     /// Applies the result of a poll to both backlogs, whichever has chosen it.
@@ -338,15 +332,14 @@ impl Reader {
     /// Searches an index page for the tags of every sender. The page stays unread while the directory lacks some.
     fn search_page(
         &mut self,
-        context: &Context,
         view: &View,
         round: Round,
         (column, rows): (usize, Range<u64>),
         entries: &[IndexEntry],
     ) -> Result<()> {
-        let directory = context.open_directory()?;
+        let directory = self.files.open_directory()?;
         let (keys, length) =
-            (self.tag_keys.derive_keys(&self.secret, &directory)?, count_ledger_admissions(context, &directory)?);
+            (self.tag_keys.derive_keys(&self.secret, &directory)?, count_ledger_admissions(&self.files, &directory)?);
         if self.status.is_some_and(|status| length >= status.directory_length as usize) {
             let oldest_round = round.saturating_sub(view.get_parameters().retention_rounds.saturating_mul(2));
             let find_rows = |mailbox, entries: &[_]| {
@@ -363,14 +356,13 @@ impl Reader {
 
     fn store_cell(
         &mut self,
-        context: &Context,
         records: &mut Transaction,
         cell: DeferredCell,
         index_entries: &[IndexEntry],
         is_repeated: bool,
     ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
-        match self.receive_cell(context, records, arrival, &cell.body, index_entries)? {
+        match self.receive_cell(records, arrival, &cell.body, index_entries)? {
             CellVerdict::Accepted => self.update_backlogs(|backlog| backlog.remove_cell(cell.position)),
             CellVerdict::Invalid if is_repeated => {}
             CellVerdict::Invalid => {
@@ -387,7 +379,6 @@ impl Reader {
     /// Decrypts and authenticates `body`, and passes its frame to the sender's conversation.
     fn receive_cell(
         &self,
-        context: &Context,
         records: &mut Transaction,
         arrival: Arrival,
         body: &[Fp],
@@ -400,18 +391,19 @@ impl Reader {
         }
         // After a restart, the sender can have a key or a name that the directory or the store has yet to replace.
         let senders =
-            list_id_holders(&context.open_directory()?, cell.claimed_sender, |id| records.find_id_holder(id))?;
+            list_id_holders(&self.files.open_directory()?, cell.claimed_sender, |id| records.find_id_holder(id))?;
         let sender = senders.into_iter().find(|sender| self.secret.is_cell_from(&cell, sender));
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         let row = match &frame {
             Frame::Message(message) => {
                 let run_round = message.order.run_round.into();
-                self.find_last_predecessor_row(context, sender.id, run_round, arrival, body, index_entries)?
+                self.find_last_predecessor_row(sender.id, run_round, arrival, body, index_entries)?
             }
             _ => arrival.row,
         };
-        records.record_frame(&self.secret, &sender, frame, Arrival { row, ..arrival })?;
+        let event = MessageEvent::CellRead { sender: &sender, frame, arrival: Arrival { row, ..arrival } };
+        records.handle_event(&self.secret, &self.files, event)?;
         Ok(CellVerdict::Accepted)
     }
 
@@ -421,7 +413,6 @@ impl Reader {
     /// `sender`, or one from before a restore in `run_round`. A later stamp in `index_entries` bounds the commit.
     fn find_last_predecessor_row(
         &self,
-        context: &Context,
         sender: ClientId,
         run_round: Round,
         Arrival { round, row }: Arrival,
@@ -429,7 +420,7 @@ impl Reader {
         index_entries: &[IndexEntry],
     ) -> Result<u64> {
         let rounds = body.get(STAMP_INDEX).and_then(|&stamp| decode_stamp(stamp, &(0..=round + REPLY_ROUNDS)));
-        let (Some(rounds), directory) = (rounds, context.open_directory()?) else { return Ok(row) };
+        let (Some(rounds), directory) = (rounds, self.files.open_directory()?) else { return Ok(row) };
         if rounds.start() == rounds.end()
             && *rounds.start() >= run_round
             && directory.list_extra_mailboxes(sender)?.is_empty()
@@ -446,8 +437,8 @@ impl Reader {
         Ok(self.backlog.find_highest_row(row..end_row).unwrap_or(row))
     }
 
-    fn read_messages(&self, context: &Context, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
-        let is_revoked = |id| Ok(context.open_directory()?.get_revoked().contains(get_ledger_id(id)));
+    fn read_messages(&self, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
+        let is_revoked = |id| Ok(self.files.open_directory()?.get_revoked().contains(get_ledger_id(id)));
         let watermark = records.compute_watermark(&self.backlog, round, view.get_parameters().retention_rounds)?;
         records.decrypt_cells(&self.secret, watermark)?;
         records.read_messages(watermark, is_revoked)

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use qpost_messaging::envelope::MessageSecret;
 use qpost_protocol::Digest;
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::contact::Contact;
 use qpost_protocol::index::TagKey;
+use qpost_rounds::Directory;
+use qpost_rounds::mailboxes::find_claimed_owner;
 
-use crate::directory::{Contact, Directory};
-use crate::envelope::MessageSecret;
 use crate::error::Result;
-use crate::mailboxes::find_claimed_owner;
 
 /// One key for each admission of the directory, derived on first use.
 #[derive(Default)]

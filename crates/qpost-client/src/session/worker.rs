@@ -3,43 +3,31 @@
 //! A job may take any time or fail, because no request waits for it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use qpost_field::Fp;
+use qpost_keystore::Identity;
+use qpost_messaging::envelope::MessageSecret;
+use qpost_messaging::receipt_schedule::ReceiptSchedule;
+use qpost_messaging::{CellOutcome, MessageEvent};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Outcome};
+use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::reply::{MailboxFormat, PollReply};
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
-use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use qpost_rounds::{Cell, CellOffer, Directory, Fetch, FetchPlan, Private, Rounds, SlotWriter, View};
+use qpost_runtime::Entropy;
 
-use super::builder::Fetch;
-use super::content::{FetchPlan, Mail, PollChoice};
-use super::prepared_rounds::PreparedRounds;
+use super::cell_requests::{CellRequest, Mail};
+use super::pin_check::PinCheck;
 use super::reader::Reader;
-use super::restarted_directory::PinCheck;
-use super::view::View;
-use crate::client::Context;
-use crate::conversation::CellResult;
-use crate::directory::Directory;
-use crate::envelope::MessageSecret;
+use crate::creation::derive_message_secret;
 use crate::error::Result;
-use crate::polling::MailboxReading;
-use crate::receipt_schedule::ReceiptSchedule;
-use crate::store::{ALL_KEYS, DEFERRED_CELLS, ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE};
+use crate::polling::{MailboxReading, Poll};
+use crate::store::{ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE};
 
-/// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
-#[derive(Default, Serialize, Deserialize)]
-pub struct WireState {
-    pub is_admitted: bool,
-    pub clock_offset_millis: i64,
-    pub(super) prepared_rounds: PreparedRounds,
-    /// The submissions without an outcome. A dummy has no payload.
-    pub(super) unresolved: BTreeMap<Round, Option<SubmittedPayload>>,
-    /// The cell identifier of each of those with a payload, unless a release up to 0.2.0 has made it. It has its own record.
-    #[serde(skip)]
-    pub cell_ids: BTreeMap<Round, Fp>,
-}
+/// The polls of one fetch, by column. It stays empty if they miss the deadline, and the fetch then has only dummies.
+pub type SharedPolls = Arc<OnceLock<[Option<Poll>; FETCH_CELLS]>>;
 
 #[allow(clippy::large_enum_variant, reason = "a round has few jobs")]
 pub enum Job {
@@ -47,16 +35,12 @@ pub enum Job {
         view: Arc<View>,
         id: SubmissionId,
         plan: FetchPlan,
-        response: oneshot::Sender<Box<PollChoice>>,
+        slot: SlotWriter,
+        polls: SharedPolls,
     },
-    /// The response is `None` for a dummy.
     TakeCell {
-        view: Arc<View>,
-        id: SubmissionId,
-        cell_id: Fp,
-        /// The cell is a dummy if this is `None`, or if the directory has fewer admissions or revocations.
-        min_directory_counts: Option<(usize, usize)>,
-        response: oneshot::Sender<Option<Box<Mail>>>,
+        offer: CellOffer,
+        request: Arc<CellRequest>,
     },
     /// States whether the mail of the preceding `TakeCell`, if it had any, was submitted.
     FinishCell {
@@ -84,6 +68,7 @@ pub enum Job {
     },
     OpenPolls {
         fetch: Arc<Fetch>,
+        polls: SharedPolls,
         /// `None` if it has no cells.
         reply: Option<PollReply>,
         /// Whether an earlier reply had cells. Two gateways can alter theirs in the same way, so this one confirms nothing.
@@ -92,13 +77,19 @@ pub enum Job {
     Flush,
 }
 
-/// The response to a `TakeCell` whose transaction is durable, and its channel.
-type CellResponse = (oneshot::Sender<Option<Box<Mail>>>, Option<Box<Mail>>);
+impl Job {
+    pub fn has_reply(&self) -> bool {
+        matches!(self, Self::OpenMailbox { .. } | Self::OpenPolls { .. })
+    }
+}
+
+/// A request and its mail, which must not be written before the transaction of its `TakeCell` is durable.
+type CellResponse = (Arc<CellRequest>, Option<Mail>);
 
 /// The submissions of one mailbox.
 #[derive(Default)]
 struct Submissions {
-    wire: WireState,
+    pending: PendingSubmissions,
     /// The round of the mail between its `TakeCell` and its `FinishCell`. No confirmation counts for it yet.
     taken_round: Option<Round>,
     /// Whether the latest submission of this session was saved, real or dummy.
@@ -106,6 +97,9 @@ struct Submissions {
 }
 
 pub struct Worker {
+    identity: Arc<Identity>,
+    rounds: Arc<Rounds>,
+    entropy: Entropy,
     secret: MessageSecret,
     mailboxes: BTreeMap<ClientId, Submissions>,
     /// The rounds of the payloads that an earlier session has left. A result names a fragment by its round, so no further
@@ -116,45 +110,44 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Runs `job` in one transaction. After a failure, the next job reloads the stored state.
-    pub(super) fn run_job(context: &Context, job: Job) -> Result<Option<CellResponse>> {
-        let mut slot = context.worker.lock();
-        let mut worker = slot.take().map_or_else(|| Self::load(context), Ok)?;
-        let response = context.store.update(|records| worker.apply_job(context, records, job))?;
-        *slot = Some(worker);
-        Ok(response)
-    }
-
-    fn apply_job(&mut self, context: &Context, records: &mut Transaction, job: Job) -> Result<Option<CellResponse>> {
+    /// Runs `job` in the transaction `records`. If that fails, the worker must be loaded again.
+    pub(super) fn apply_job(&mut self, records: &mut Transaction, job: Job) -> Result<Option<CellResponse>> {
         match job {
-            Job::ChoosePolls { view, id, plan, response } => {
+            Job::ChoosePolls { view, id, plan, slot, polls } => {
+                #[cfg(feature = "lab")]
+                let plan = {
+                    let header = crate::lab::weaken_header(&self.rounds, plan.header, self.reader.get_backlog());
+                    slot.write_weakened_header(header);
+                    FetchPlan { header, ..plan }
+                };
+                let chosen_polls = self.reader.choose_polls(records, &view, id, plan)?;
                 // Polls that miss the deadline stay in the backlog.
-                let _ = response.send(Box::new(self.reader.choose_polls(context, records, &view, id, plan)?));
+                if slot
+                    .write_polls(Private::new(chosen_polls.each_ref().map(|poll| poll.as_ref().map(Poll::to_target))))
+                {
+                    polls.get_or_init(|| chosen_polls);
+                }
             }
-            Job::TakeCell { view, id, cell_id, min_directory_counts, response } => {
-                let mail = self.take_cell(
-                    context,
-                    records,
-                    &view,
-                    id,
-                    min_directory_counts.filter(|_| !response.is_closed()),
-                )?;
+            Job::TakeCell { offer: CellOffer { view, id, cell_id, min_directory_counts }, request } => {
+                let mail = self.take_cell(records, &view, id, min_directory_counts.filter(|_| !request.is_closed()))?;
                 let mailbox = self.get_mailbox(id);
                 mailbox.taken_round = mail.is_some().then_some(id.round);
-                mailbox.wire.cell_ids.extend(mail.is_some().then_some((id.round, cell_id)));
-                self.store_state(context, records)?;
-                return Ok(Some((response, mail)));
+                mailbox.pending.cell_ids.extend(mail.is_some().then_some((id.round, cell_id)));
+                self.store_state(records)?;
+                // The directory can name a mailbox before the client has the epoch whose capacity admits it.
+                let is_addressable = |mailbox: ClientId| (mailbox.0 as usize) < view.get_parameters().client_capacity;
+                return Ok(Some((request, mail.filter(|mail| mail.cell.mailbox.is_none_or(is_addressable)))));
             }
             Job::FinishCell { id, is_submitted } => {
                 if self.get_mailbox(id).taken_round.take() == Some(id.round) && !is_submitted {
-                    self.resolve_submission(records, id, CellResult::Failed)?;
+                    self.resolve_submission(records, id, CellOutcome::Failed)?;
                 }
             }
-            Job::RecordSaved { id } => self.record_result(records, id, CellResult::Saved)?,
+            Job::RecordSaved { id } => self.record_outcome(records, id, CellOutcome::Saved)?,
             Job::RecordAcknowledgements { view, id, is_saved, status } => {
                 self.get_mailbox(id).was_saved = Some(is_saved);
                 if !is_saved {
-                    self.resolve_submission(records, id, CellResult::Failed)?;
+                    self.resolve_submission(records, id, CellOutcome::Failed)?;
                 }
                 let Some(status) = status else { return Ok(None) };
                 self.reader.record_status(status);
@@ -162,58 +155,74 @@ impl Worker {
                 let id =
                     SubmissionId { round: id.round.min(view.get_parameters().get_round_at(status.unix_millis)), ..id };
                 if id.client == self.secret.get_id() {
-                    records.apply_timeouts(context, id.round + 1, self.reader.get_retention_rounds(&view))?;
+                    records.apply_timeouts(
+                        &self.identity,
+                        &self.rounds.files,
+                        id.round + 1,
+                        self.reader.get_retention_rounds(&view),
+                    )?;
                 }
                 // The retry drops an old cell whose sender's key is confirmed but not pinned yet.
                 if !records.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.is_empty() {
-                    self.replace_pinned_keys(context, records, &context.open_directory()?, id.round)?;
+                    self.replace_pinned_keys(records, &self.rounds.files.open_directory()?, id.round)?;
                 }
-                self.reader.retry_deferred_cells(context, records, &view, id.round)?;
+                self.reader.retry_deferred_cells(records, &view, id.round)?;
             }
-            Job::RecordConflict(id) => self.resolve_submission(records, id, CellResult::Failed)?,
+            Job::RecordConflict(id) => self.resolve_submission(records, id, CellOutcome::Failed)?,
             Job::RecordStatus(status) => self.reader.record_status(status),
             Job::OpenMailbox { fetch, format, sums } => {
                 let first_row = if format.confirmation.is_admitted_after_reset() { 0 } else { format.first_row };
                 let reading = sums.map(|sums| MailboxReading { sums, rows: first_row..format.version });
                 let is_authentic = reading.is_some();
                 let restarts = if is_authentic { &format.restarts[..] } else { &[] };
-                let has_lost_rows = self.reader.open_mailbox(context, records, &fetch, reading, restarts)?;
+                let has_lost_rows = self.reader.open_mailbox(records, &fetch, reading, restarts)?;
                 if is_authentic {
                     self.apply_confirmation(records, fetch.id, format)?;
                 }
                 if has_lost_rows {
                     self.fail_unresolved_submissions(records)?;
-                    records.resend_delivered_messages(context)?;
+                    // A sender does not know the rows of its cells.
+                    self.handle_event(records, MessageEvent::Rollback { first_lost_row: 0 })?;
                 }
             }
-            Job::OpenPolls { fetch, reply, is_repeated } => {
-                self.reader.open_polls(context, records, &fetch, reply, is_repeated)?
+            Job::OpenPolls { fetch, polls, reply, is_repeated } => {
+                let polls = polls.get().cloned().unwrap_or_default();
+                self.reader.open_polls(records, &fetch, &polls, reply, is_repeated)?
             }
-            Job::Flush => self.store_state(context, records)?,
+            Job::Flush => self.store_state(records)?,
         }
         Ok(None)
     }
 
     /// Loads the stored state, and requeues each submitted fragment that is not saved. A dummy may have replaced it before
     /// a crash or a failed `FinishCell`, and that dummy's results must not count for it.
-    fn load(context: &Context) -> Result<Self> {
-        let (secret, reader) = (context.identity.derive_message_secret(), Reader::load(context)?);
+    pub(super) fn load(
+        identity: &Arc<Identity>,
+        rounds: &Arc<Rounds>,
+        entropy: &Entropy,
+        store: &Store,
+    ) -> Result<Self> {
+        let (secret, reader) =
+            (derive_message_secret(identity), Reader::load(identity.clone(), rounds.files.clone(), store)?);
         let mut worker = Self {
+            identity: identity.clone(),
+            rounds: rounds.clone(),
+            entropy: entropy.clone(),
             secret,
             mailboxes: BTreeMap::new(),
             closed_rounds: BTreeSet::new(),
             reader,
             pin_check: PinCheck::default(),
         };
-        context.store.update(|records| {
-            for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
-                let (wire, client) = (records.load_wire_state(index)?, admission.get_id());
+        store.update(|records| {
+            for (index, admission) in (0..).zip(identity.iter_admissions()) {
+                let (pending, client) = (records.load_pending_submissions(index)?, admission.get_id());
                 let rounds = Vec::from_iter(
-                    wire.unresolved.iter().filter_map(|(&round, payload)| payload.as_ref().and(Some(round))),
+                    pending.unresolved.iter().filter_map(|(&round, payload)| payload.as_ref().and(Some(round))),
                 );
-                worker.mailboxes.insert(client, Submissions { wire, ..Submissions::default() });
+                worker.mailboxes.insert(client, Submissions { pending, ..Submissions::default() });
                 for round in rounds {
-                    worker.record_result(records, SubmissionId { round, client }, CellResult::Closed)?;
+                    worker.record_outcome(records, SubmissionId { round, client }, CellOutcome::Closed)?;
                     worker.closed_rounds.insert(round);
                 }
             }
@@ -226,12 +235,13 @@ impl Worker {
         self.mailboxes.entry(id.client).or_default()
     }
 
-    fn store_state(&mut self, context: &Context, records: &mut Transaction) -> Result<()> {
+    fn store_state(&mut self, records: &mut Transaction) -> Result<()> {
         let mut usage = records.get_single(USAGE)?;
-        usage.add_bytes(context.store.get_corrected_clock().get_unix_millis(), context.usage_meter.take_bytes());
+        usage
+            .add_bytes(self.rounds.clock.get_corrected_clock().get_unix_millis(), self.rounds.usage_meter.take_bytes());
         records.insert(USAGE, SINGLE_KEY, &usage)?;
-        for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
-            records.store_wire_state(index, &self.mailboxes[&admission.get_id()].wire)?;
+        for (index, admission) in (0..).zip(self.identity.iter_admissions()) {
+            records.store_pending_submissions(index, &self.mailboxes[&admission.get_id()].pending)?;
         }
         self.reader.store_state(records)
     }
@@ -239,39 +249,39 @@ impl Worker {
     /// Returns the mail of the submission `id`, or `None` for a dummy, and records either as submitted.
     fn take_cell(
         &mut self,
-        context: &Context,
         records: &mut Transaction,
         view: &View,
         id: SubmissionId,
         min_directory_counts: Option<(usize, usize)>,
-    ) -> Result<Option<Box<Mail>>> {
+    ) -> Result<Option<Mail>> {
         let (SubmissionId { round, client }, parameters) = (id, view.get_parameters());
-        let unresolved_rounds = Vec::from_iter(self.get_mailbox(id).wire.unresolved.keys().copied());
+        let unresolved_rounds = Vec::from_iter(self.get_mailbox(id).pending.unresolved.keys().copied());
         if unresolved_rounds.len() >= CONFIRMED_SUBMISSION_COUNT {
-            self.resolve_submission(records, SubmissionId { round: unresolved_rounds[0], client }, CellResult::Failed)?;
+            self.resolve_submission(
+                records,
+                SubmissionId { round: unresolved_rounds[0], client },
+                CellOutcome::Failed,
+            )?;
         }
         // If the client stopped before its latest acknowledgement set, possibly no server has that submission. Its
         // outcome would then stay `Pending` until it is overdue.
         if let Some(&round) = unresolved_rounds.last() {
-            self.record_result(records, SubmissionId { round, client }, CellResult::Closed)?;
+            self.record_outcome(records, SubmissionId { round, client }, CellOutcome::Closed)?;
         }
         // The clock was set back, or an earlier session ended before it had reserved the round.
         if unresolved_rounds.contains(&round) {
             self.closed_rounds.insert(round);
-            return self.record_result(records, id, CellResult::Closed).map(|()| None);
+            return self.record_outcome(records, id, CellOutcome::Closed).map(|()| None);
         }
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
-        let directory = context.open_directory()?;
-        self.replace_pinned_keys(context, records, &directory, round)?;
+        let directory = self.rounds.files.open_directory()?;
+        self.replace_pinned_keys(records, &directory, round)?;
         let client_count = directory.get_length().max(self.reader.get_directory_length());
         // Only the first mailbox sends cells without a text, so that receipts stay sparse.
         let contacts = if client == self.secret.get_id() { records.load_slot_owners()? } else { Vec::new() };
-        let schedule = ReceiptSchedule {
-            seed: &context.identity.seed,
-            retention_rounds: parameters.retention_rounds,
-            client_count,
-        };
+        let schedule =
+            ReceiptSchedule { seed: &self.identity.seed, retention_rounds: parameters.retention_rounds, client_count };
         let slot_owner = match !contacts.is_empty() && schedule.is_shared_slot(round, contacts.len()) {
             true => records.find_request_recipient(&directory, round)?,
             false => schedule.find_slot_owner(round, &contacts),
@@ -284,42 +294,42 @@ impl Worker {
             && self.mailboxes.values().any(|mailbox| mailbox.was_saved == Some(true));
         let may_send_mail = is_directory_complete && !is_bypassed && !self.closed_rounds.contains(&round);
         let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, slot_owner)? } else { None };
-        let unresolved = &mut self.get_mailbox(id).wire.unresolved;
+        let unresolved = &mut self.get_mailbox(id).pending.unresolved;
         let Some((recipient, frame, submitted_payload)) = mail else {
             unresolved.insert(round, None);
             return Ok(None);
         };
         unresolved.insert(round, Some(submitted_payload));
-        let mailbox = directory.choose_mailbox(recipient.id, &mut context.environment.entropy.create_rng())?;
-        Ok(Some(Box::new(Mail { recipient, mailbox, frame })))
+        let mut rng = self.entropy.create_rng();
+        let mailbox = directory.choose_mailbox(recipient.id, &mut rng)?;
+        let body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
+        Ok(Some(Mail { recipient: recipient.id, cell: Cell { body, mailbox: Some(mailbox) } }))
     }
 
-    fn replace_pinned_keys(
-        &mut self,
-        context: &Context,
-        records: &mut Transaction,
-        directory: &Directory,
-        round: Round,
-    ) -> Result<()> {
-        for (id, message_key) in self.pin_check.list_replaced_keys(context, records, directory, round)? {
+    fn handle_event(&self, records: &mut Transaction, event: MessageEvent) -> Result<()> {
+        records.handle_event(&self.secret, &self.rounds.files, event)
+    }
+
+    fn replace_pinned_keys(&mut self, records: &mut Transaction, directory: &Directory, round: Round) -> Result<()> {
+        for (id, message_key) in self.pin_check.list_replaced_keys(&self.rounds.files, records, directory, round)? {
             records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
             self.fail_unresolved_submissions(records)?;
         }
         Ok(())
     }
 
-    fn record_result(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {
-        let own_id = self.secret.get_id();
-        let Some(Some(submitted_payload)) = self.get_mailbox(id).wire.unresolved.get(&id.round) else { return Ok(()) };
-        records.record_result(own_id, id, submitted_payload, result)
+    fn record_outcome(&mut self, records: &mut Transaction, id: SubmissionId, outcome: CellOutcome) -> Result<()> {
+        let payload = self.mailboxes.get(&id.client).and_then(|mailbox| mailbox.pending.unresolved.get(&id.round));
+        let Some(Some(payload)) = payload else { return Ok(()) };
+        self.handle_event(records, MessageEvent::CellResolved { submission: id, payload, outcome })
     }
 
-    /// Records the final `result` of `id`.
-    fn resolve_submission(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {
-        self.record_result(records, id, result)?;
-        let wire = &mut self.get_mailbox(id).wire;
-        wire.unresolved.remove(&id.round);
-        wire.cell_ids.remove(&id.round);
+    /// Records the final `outcome` of `id`.
+    fn resolve_submission(&mut self, records: &mut Transaction, id: SubmissionId, outcome: CellOutcome) -> Result<()> {
+        self.record_outcome(records, id, outcome)?;
+        let pending = &mut self.get_mailbox(id).pending;
+        pending.unresolved.remove(&id.round);
+        pending.cell_ids.remove(&id.round);
         Ok(())
     }
 
@@ -327,11 +337,11 @@ impl Worker {
     /// discarded.
     fn fail_unresolved_submissions(&mut self, records: &mut Transaction) -> Result<()> {
         let mut ids = Vec::new();
-        for (&client, Submissions { wire, taken_round, .. }) in &self.mailboxes {
-            let rounds = wire.unresolved.keys().copied().filter(|&round| *taken_round != Some(round));
+        for (&client, Submissions { pending, taken_round, .. }) in &self.mailboxes {
+            let rounds = pending.unresolved.keys().copied().filter(|&round| *taken_round != Some(round));
             ids.extend(rounds.map(|round| SubmissionId { round, client }));
         }
-        ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellResult::Failed))
+        ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellOutcome::Failed))
     }
 
     /// Resolves submissions by the verified reply to `fetch_id`, which more than t servers authenticate. The entry
@@ -342,18 +352,20 @@ impl Worker {
         fetch_id: SubmissionId,
         format: MailboxFormat,
     ) -> Result<()> {
-        for round in Vec::from_iter(self.get_mailbox(fetch_id).wire.unresolved.keys().copied()) {
+        for round in Vec::from_iter(self.get_mailbox(fetch_id).pending.unresolved.keys().copied()) {
             let id = SubmissionId { round, ..fetch_id };
-            if self.get_mailbox(id).wire.unresolved[&round].is_some() {
+            if self.get_mailbox(id).pending.unresolved[&round].is_some() {
                 // A later restart is recognized as a rollback of this delivery by the stored row count.
                 self.reader.store_state(records)?;
             }
-            let cell_id = self.get_mailbox(id).wire.cell_ids.get(&round).copied();
+            let cell_id = self.get_mailbox(id).pending.cell_ids.get(&round).copied();
             match format.confirmation.get_cell_outcome(format.commit_round, round, cell_id) {
                 _ if self.get_mailbox(id).taken_round == Some(round) => {}
                 Outcome::Pending => {}
-                Outcome::Delivered => self.resolve_submission(records, id, CellResult::Delivered)?,
-                Outcome::Lost => self.resolve_submission(records, id, CellResult::Failed)?,
+                Outcome::Delivered => {
+                    self.resolve_submission(records, id, CellOutcome::Delivered { row_count: format.version })?
+                }
+                Outcome::Lost => self.resolve_submission(records, id, CellOutcome::Failed)?,
             }
         }
         Ok(())

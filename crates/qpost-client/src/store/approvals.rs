@@ -1,14 +1,13 @@
 //! The keys that this client has used, and those that its user has approved or blocked.
 
 use qpost_protocol::ClientId;
-use redb::ReadableTable;
+use qpost_protocol::contact::Contact;
 
 use super::task_index::PeerState;
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, INBOX, PEER_STATES, PEERS, RATCHETS, RawKey, Records, TIMELINE, Table, Transaction};
+use super::{ALL_KEYS, INBOX, PEER_STATES, PEERS, RATCHETS, Readable, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
 use crate::contacts::IdHolder;
-use crate::directory::Contact;
 use crate::error::{ClientError, Result};
 
 /// By peer. Each has a record in [`PEERS`], which pins the approved key.
@@ -29,7 +28,7 @@ pub struct PeerFlags {
     pub has_unreadable_mail: bool,
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     /// Returns the contact of an existing conversation.
     pub fn find_contact(&self, id: ClientId) -> Result<Option<Contact>> {
         Ok(self.get(PEERS, (id.0.into(), 0, 0))?.map(|peer| peer.contact))

@@ -1,16 +1,14 @@
 //! The ratchets of a restored backup, which decrypt the waiting mail even after a deletion has erased the snapshots.
 
+use qpost_messaging::conversation::{Ratchet, RatchetMessage, Watermark};
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
-use redb::ReadableTable;
+use qpost_store::{Erasable, KeyKind};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::erasure::Erasable;
-use super::key_file::KeyKind;
 use super::ratchets::RESTORED_RATCHETS;
-use super::{BACKLOG, RawKey, Records, SINGLE_KEY, Table, Transaction};
-use crate::conversation::{Ratchet, RatchetMessage, Watermark};
+use super::{BACKLOG, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
 use crate::polling::Backlog;
 
@@ -30,7 +28,7 @@ struct BackupRatchetExpiry {
     end_row: Option<u64>,
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     pub(super) fn load_backup_ratchets(&self, peer: ClientId) -> Result<Vec<Ratchet>> {
         Ok(self.get_unless_damaged(BACKUP_RATCHETS, (peer.0.into(), 0, 0))?.unwrap_or_default())
     }

@@ -1,16 +1,15 @@
 //! The erasure of messages: a conversation, or one message that waits to be sent.
 
+use qpost_messaging::conversation::{MessageId, Outgoing, Payload};
 use qpost_protocol::ClientId;
+use qpost_store::{Erasable, KeyKind};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::erasure::Erasable;
-use super::key_file::KeyKind;
 use super::ratchets::RATCHET_SNAPSHOTS;
 use super::sending::REQUEUED_MESSAGES;
 use super::timeline::{MessageReference, TimelineEntry};
 use super::{DRAFTS, FRAGMENTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
-use crate::conversation::{MessageId, Outgoing, Payload};
 use crate::error::{ClientError, Result};
 use crate::{MessageState, OutboxRecord};
 

@@ -3,12 +3,11 @@
 use std::ops::RangeInclusive;
 
 use qpost_protocol::ClientId;
+use qpost_protocol::contact::Contact;
 use rand::RngExt;
-use redb::ReadableTable;
 
-use super::{DRAFTS, OUTBOX, RawKey, Records, Table, Transaction};
+use super::{DRAFTS, OUTBOX, Readable, Records, Table, Transaction};
 use crate::Draft;
-use crate::directory::Contact;
 use crate::error::Result;
 
 /// By peer, while it has a draft.
@@ -16,7 +15,7 @@ const DRAFT_RECIPIENTS: Table<Vec<ClientId>> = Table::new(25);
 /// By outbox identifier: the identifiers of all copies of its text, if there are several.
 const COPY_RANGES: Table<RangeInclusive<u64>> = Table::new(26);
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     pub fn load_draft(&self, peer: ClientId) -> Result<Draft> {
         let also_to = self.get(DRAFT_RECIPIENTS, (peer.0.into(), 0, 0))?.unwrap_or_default();
         Ok(Draft { text: self.get_draft(peer)?, also_to })
@@ -50,7 +49,7 @@ impl Transaction<'_> {
     pub fn queue_copies(&mut self, recipients: Vec<Contact>, text: &str) -> Result<Vec<u64>> {
         let mut ids = Vec::new();
         for recipient in recipients {
-            let (peer, nonce) = (recipient.id, self.rng.random());
+            let (peer, nonce) = (recipient.id, self.tables.rng.random());
             ids.push(self.queue_message(recipient, text.to_owned(), nonce)?);
             self.remove_unused_draft_recipients(peer)?;
         }

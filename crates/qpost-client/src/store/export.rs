@@ -1,34 +1,29 @@
 //! The records of a backup: all but the erasable keys. Ratchets become snapshots and backup ratchets, which only decrypt.
 
+use qpost_messaging::conversation::{Ratchet, push_bounded};
 use qpost_protocol::ClientId;
-use qpost_protocol::codec::encode_record;
-use redb::ReadableTable;
+use qpost_rounds::RequestFile;
+use qpost_store::{Erasable, KeyKind, LOCAL_TABLES, RawKey, StoreError, decode_value, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::backup_ratchets::BACKUP_RATCHETS;
 use super::deletion::RESTORED_OUTBOX_END;
-use super::erasure::{Erasable, TEXT_TABLES};
-use super::key_file::KeyKind;
 use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES};
 use super::receiving::PENDING_INDEX_RAISE;
 use super::sealed_texts::{EPHEMERAL_KEYS, SEALED_TEXTS};
+use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
 use super::{
-    COUNTERS, DUE_REQUESTS, INBOX, KEY_SLOTS, LAST_COMMIT_ID, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RECORD_VERSION,
-    RESTORED_REQUEST_STATE, RawKey, Records, SINGLE_KEY, SLOT_COUNT, Store, Table, Transaction, UNKNOWN_PROXY,
-    decode_value,
+    COUNTERS, DUE_REQUESTS, INBOX, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RESTORED_REQUEST_STATE, Readable, Records,
+    SINGLE_KEY, Store, Table, Transaction, UNKNOWN_PROXY,
 };
-use crate::conversation::{Ratchet, push_bounded};
-use crate::error::{ClientError, Result};
+use crate::error::Result;
 
 const OMITTED_TABLES: &[u8] = &[
     RESTORED_REQUEST_STATE.0,
     RATCHETS.0,
     DUE_REQUESTS.0,
-    KEY_SLOTS.0,
-    SLOT_COUNT.0,
-    LAST_COMMIT_ID.0,
     SENT_FRAMES.0,
     RESTORED_RATCHETS.0,
     SEALED_TEXTS.0,
@@ -46,23 +41,22 @@ pub struct ExportedRecord {
     record: Vec<u8>,
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     pub fn export_records(&self) -> Result<Vec<ExportedRecord>> {
         let mut exported = Vec::new();
-        for entry in self.raw.iter().map_err(ClientError::from_database)? {
-            let (key, record) = entry.map_err(ClientError::from_database)?;
-            let (key, record) = (key.value(), record.value());
+        for entry in self.tables.iter_records()? {
+            let (key, record) = entry?;
             if TEXT_TABLES.contains(&key.0) {
-                let erasable: Erasable<()> = decode_value(record)?;
-                let record = self.decrypt_record(&erasable)?.ok_or(ClientError::MismatchedKeyFile)?;
+                let erasable: Erasable<()> = decode_value(&record)?;
+                let record = self.tables.decrypt_record(&erasable)?.ok_or(StoreError::MismatchedKeyFile)?;
                 exported.push(ExportedRecord { key, peer: Some(erasable.peer), record: record.to_vec() });
-            } else if !OMITTED_TABLES.contains(&key.0) {
-                exported.push(ExportedRecord { key, peer: None, record: record.to_vec() });
+            } else if !OMITTED_TABLES.contains(&key.0) && !LOCAL_TABLES.contains(&key.0) {
+                exported.push(ExportedRecord { key, peer: None, record });
             }
         }
         for peer in self.list_known_contacts()? {
             let (ratchet, key) = (self.load_ratchet(peer)?, FAILED_SESSIONS.to_raw_key((peer.0.into(), 0, 0)));
-            let record = encode_record(RECORD_VERSION, &(peer, ratchet.get_failed_ids()));
+            let record = encode_value(&(peer, ratchet.get_failed_ids()));
             exported.extend(ratchet.has_request().then_some(ExportedRecord { key, peer: None, record }));
             let mut snapshots = self.load_snapshots(peer)?;
             // A deletion erases the snapshot whose restore prekey the pending request has.
@@ -77,7 +71,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
                 if ratchet.has_session() {
                     push_bounded(&mut ratchets, ratchet.clone(), MAX_RATCHET_SNAPSHOTS);
                 }
-                let (key, record) = (table.to_raw_key((peer.0.into(), 0, 0)), encode_record(RECORD_VERSION, &ratchets));
+                let (key, record) = (table.to_raw_key((peer.0.into(), 0, 0)), encode_value(&ratchets));
                 exported.extend((!ratchets.is_empty()).then_some(ExportedRecord { key, peer: Some(peer), record }));
             }
         }
@@ -86,9 +80,9 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Store {
-    pub fn export_request_state(&self) -> Result<Option<ExportedRecord>> {
+    pub fn export_request_state(&self, request_file: &RequestFile) -> Result<Option<ExportedRecord>> {
         let key = RESTORED_REQUEST_STATE.to_raw_key(SINGLE_KEY);
-        let record = self.load_request_state()?.map(|state| encode_record(RECORD_VERSION, &state));
+        let record = self.load_request_state(request_file)?.map(|state| encode_value(&state));
         Ok(record.map(|record| ExportedRecord { key, peer: None, record }))
     }
 }
@@ -96,8 +90,8 @@ impl Store {
 impl Transaction<'_> {
     pub fn import_records(&mut self, exported: Vec<ExportedRecord>) -> Result<()> {
         exported.into_iter().try_for_each(|ExportedRecord { key, peer, record }| {
-            let Some(peer) = peer else { return self.insert_record(key, &record) };
-            let erasable: Erasable<()> = self.encrypt_record(peer, KeyKind::Text, &record)?;
+            let Some(peer) = peer else { return Ok(self.tables.insert_record(key, &record)?) };
+            let erasable: Erasable<()> = self.tables.encrypt_record(peer, KeyKind::Text, &record)?;
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
         })?;
         self.import_backup_ratchets()?;

@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
+use qpost_messaging::conversation::{Progress, count_fragments};
 use qpost_protocol::ClientId;
-use redb::ReadableTable;
+use qpost_rounds::Directory;
 
 use super::sealed_texts::SEALED_TEXTS;
 use super::sending::REQUEUED_MESSAGES;
 use super::task_index::Task;
-use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES, SINGLE_KEY, Table, Transaction};
-use crate::conversation::{Progress, count_fragments};
-use crate::directory::Directory;
+use super::{ALL_KEYS, OUTBOX, Readable, Records, SAVED_MESSAGES, SINGLE_KEY, Table, Transaction};
 use crate::error::{ClientError, Result};
 use crate::{Delivery, MessageState, OutboxMessage, OutboxRecord};
 
@@ -43,7 +42,7 @@ impl<'a> ProgressCache<'a> {
     }
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     pub fn list_outbox(&self, directory: &Directory, ids: RangeInclusive<u64>) -> Result<Vec<OutboxMessage>> {
         let mut cache = ProgressCache::new(directory);
         let create_message =

@@ -1,21 +1,23 @@
 //! The sessions of open pages, which a later storage key cannot derive.
 
+use qpost_messaging::conversation::push_bounded;
 use qpost_protocol::Digest;
 use qpost_protocol::keys::{ExchangeKey, Secret};
 use serde::{Deserialize, Serialize};
 
 use super::{SINGLE_KEY, Store, Table};
-use crate::conversation::push_bounded;
 use crate::error::Result;
 
 const MAX_STORED_SESSIONS: usize = 64;
 /// The oldest first.
 pub(super) const PAGE_SESSIONS: Table<Vec<StoredSession>> = Table::new(120);
 
+/// The session of an open page.
 #[derive(Serialize, Deserialize)]
 pub struct StoredSession {
     /// The hash of the session's identifier, which includes its expiry.
     pub id_digest: Digest,
+    /// The key that the page has.
     pub key: Secret,
     /// Only the page has the private key.
     pub public_key: ExchangeKey,

@@ -1,23 +1,23 @@
 //! The stored ratchets, and the cells that wait to be decrypted in their sender's order.
 
+use qpost_messaging::UnreadCells;
+use qpost_messaging::conversation::{
+    Arrival, FragmentIndex, Frame, Payload, Ratchet, RatchetMessage, SessionId, Watermark, push_bounded,
+};
+use qpost_messaging::envelope::MessageSecret;
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::contact::Contact;
 use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Digest, Round};
-use redb::ReadableTable;
+use qpost_rounds::Directory;
+use qpost_store::{Erasable, KeyKind};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::erasure::Erasable;
-use super::key_file::KeyKind;
-use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Table, Transaction, WAITING_CELLS};
+use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, Readable, Records, SEEN_FRAMES, Table, Transaction, WAITING_CELLS};
 use crate::Event;
-use crate::conversation::{
-    Arrival, FragmentIndex, Frame, Payload, Ratchet, RatchetMessage, SessionId, Watermark, push_bounded,
-};
-use crate::directory::{Contact, Directory};
-use crate::envelope::MessageSecret;
-use crate::error::{ClientError, Result};
+use crate::error::Result;
 
 /// By peer and first fragment, under the peer's text key, until the frame is delivered.
 pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
@@ -69,7 +69,7 @@ impl WaitingCell {
     ///
     /// A new run that repeats no serial follows a restore only rarely, so it waits only for the polls that are about to
     /// be sent.
-    fn is_released(&self, ratchet: &Ratchet, watermark: Watermark) -> bool {
+    fn is_decryptable(&self, ratchet: &Ratchet, watermark: Watermark) -> bool {
         let (order, expected) = (self.message.order, ratchet.get_expected_order());
         let lowest_row = match order.serial.checked_sub(expected.serial) {
             _ if order.to_sort_key() <= expected.to_sort_key() => None,
@@ -83,7 +83,7 @@ impl WaitingCell {
     }
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     /// A ratchet whose key is erased or damaged starts again, as after a restore.
     pub(super) fn load_ratchet(&self, peer: ClientId) -> Result<Ratchet> {
         Ok(self.get_unless_damaged(RATCHETS, (peer.0.into(), 0, 0))?.unwrap_or_default())
@@ -100,7 +100,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         key: Key,
     ) -> Result<Option<Value>> {
         match self.get_erasable(table, key) {
-            Err(ClientError::Damaged { .. }) => Ok(None),
+            Err(error) if error.is_store_damaged() => Ok(None),
             result => result,
         }
     }
@@ -109,7 +109,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 impl Transaction<'_> {
     /// Stores `ratchet`, and erases its previous state and those of the backup ratchets.
     pub(super) fn store_ratchet(&mut self, peer: ClientId, ratchet: &mut Ratchet) -> Result<()> {
-        ratchet.create_restore_prekey(&mut self.rng);
+        ratchet.create_restore_prekey(&mut self.tables.rng);
         let backup_ratchets = self.load_backup_ratchets(peer)?;
         // The old key stays readable until the commit.
         self.remove(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
@@ -137,7 +137,8 @@ impl Transaction<'_> {
             Some(frame) => frame.message,
             None => {
                 ratchet.record_run(self.run_id, round);
-                let message = ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.rng);
+                let message =
+                    ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.tables.rng);
                 self.store_ratchet(recipient.id, &mut ratchet)?;
                 message
             }
@@ -154,9 +155,7 @@ impl Transaction<'_> {
 
     /// Removes the frames to `peer` whose first fragment precedes `end_sequence`.
     pub(super) fn remove_sent_frames(&mut self, peer: ClientId, end_sequence: u64) -> Result<()> {
-        let [start, end] = [0, end_sequence].map(|sequence| SENT_FRAMES.to_raw_key((peer.0.into(), sequence, 0)));
-        self.is_modified = true;
-        self.raw.retain_in(start..end, |_, _| false).map_err(ClientError::from_database)
+        Ok(self.tables.remove_range(SENT_FRAMES, (peer.0.into(), 0, 0)..(peer.0.into(), end_sequence, 0))?)
     }
 
     /// Schedules the session request for `peer`, if it is accepted and its ratchet has one.
@@ -172,10 +171,10 @@ impl Transaction<'_> {
         for peer in self.list_known_contacts()? {
             let (key, is_accepted) = ((peer.0.into(), 0, 0), self.get_peer(peer)?.is_accepted());
             let snapshot = self.load_snapshots(peer)?.pop().filter(|_| is_accepted);
-            let ratchet = snapshot.and_then(|state| state.create_restored_ratchet(&mut self.rng));
+            let ratchet = snapshot.and_then(|state| state.create_restored_ratchet(&mut self.tables.rng));
             if let Some((_, failed_ids)) = self.get(FAILED_SESSIONS, key)? {
                 let mut ratchet = ratchet.unwrap_or_default();
-                failed_ids.into_iter().for_each(|id| _ = ratchet.record_failure(id, &mut self.rng));
+                failed_ids.into_iter().for_each(|id| _ = ratchet.record_failure(id, &mut self.tables.rng));
                 self.store_ratchet(peer, &mut ratchet)?;
                 self.schedule_request(peer, 0)?;
                 self.remove(FAILED_SESSIONS, key)?;
@@ -190,7 +189,7 @@ impl Transaction<'_> {
     pub(super) fn create_restore_prekeys(&mut self) -> Result<()> {
         for peer in self.list_known_contacts()? {
             let mut ratchet = self.load_ratchet(peer)?;
-            if ratchet.has_session() && ratchet.create_restored_ratchet(&mut self.rng).is_none() {
+            if ratchet.has_session() && ratchet.create_restored_ratchet(&mut self.tables.rng).is_none() {
                 self.store_ratchet(peer, &mut ratchet)?;
             }
         }
@@ -259,7 +258,7 @@ impl Transaction<'_> {
             }
             Frame::SessionRequest(request) => {
                 let mut ratchet = self.load_ratchet(sender.id)?;
-                if !ratchet.answer_request(&request, &secret.derive_outgoing_key(sender), &mut self.rng) {
+                if !ratchet.answer_request(&request, &secret.derive_outgoing_key(sender), &mut self.tables.rng) {
                     return Ok(());
                 }
                 self.store_ratchet(sender.id, &mut ratchet)?;
@@ -270,12 +269,12 @@ impl Transaction<'_> {
         }
     }
 
-    /// Decrypts every waiting cell that is released.
-    pub fn decrypt_cells(&mut self, secret: &MessageSecret, watermark: Watermark) -> Result<()> {
+    /// Decrypts every waiting cell that is decryptable.
+    pub fn decrypt_cells(&mut self, secret: &MessageSecret, unread_cells: impl UnreadCells) -> Result<()> {
         let mut start_key = *ALL_KEYS.start();
         while let Some(cell) = self.list_values(WAITING_CELLS, start_key..=*ALL_KEYS.end(), 1)?.pop() {
             if let Some(sender) = self.find_contact(cell.sender)? {
-                self.decrypt_cells_from(secret, &sender, watermark)?;
+                self.decrypt_cells_from(secret, &sender, unread_cells.get_watermark(sender.id))?;
             }
             start_key = (u64::from(cell.sender.0) + 1, 0, 0);
         }
@@ -318,7 +317,7 @@ impl Transaction<'_> {
         let mut snapshot = snapshot.filter(|_| plaintext.is_some());
         let backup_plaintext = self.advance_backup_ratchets(cell.sender, message, pair_key)?;
         if plaintext.is_none() {
-            let due_round = ratchet.record_failure(message.session_id, &mut self.rng);
+            let due_round = ratchet.record_failure(message.session_id, &mut self.tables.rng);
             self.schedule_request(cell.sender, due_round)?;
             plaintext = backup_plaintext.or_else(|| {
                 snapshots.iter().rev().find_map(|snapshot| snapshot.clone().decrypt_message(message, pair_key))
@@ -346,6 +345,6 @@ impl Transaction<'_> {
 
     fn find_next_cell(&self, sender: ClientId, ratchet: &Ratchet, watermark: Watermark) -> Result<Option<WaitingCell>> {
         let keys = (sender.0.into(), 0, 0)..=(sender.0.into(), u64::MAX, u64::MAX);
-        Ok(self.list_values(WAITING_CELLS, keys, 1)?.pop().filter(|cell| cell.is_released(ratchet, watermark)))
+        Ok(self.list_values(WAITING_CELLS, keys, 1)?.pop().filter(|cell| cell.is_decryptable(ratchet, watermark)))
     }
 }

@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Elements;
+use qpost_messaging::UnreadCells;
+use qpost_messaging::conversation::{Arrival, MessageHeader, Payload, Step, Watermark, count_fragments};
+use qpost_protocol::contact::Contact;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, Round};
-use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::approvals::FIRST_HIDDEN_INDICES;
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
 use super::{
-    ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, SINGLE_KEY, Table, Transaction,
+    ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, Readable, Records, SINGLE_KEY, Table, Transaction,
 };
-use crate::conversation::{Arrival, MessageHeader, Payload, Step, Watermark, count_fragments};
-use crate::directory::Contact;
 use crate::error::Result;
 use crate::polling::Backlog;
 use crate::{Event, InboxMessage};
@@ -43,7 +43,7 @@ impl DeferredCell {
     }
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     /// Returns the messages from `start_index` on, except those of blocked contacts.
     pub fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
         let mut messages = self.list_erasable(INBOX, (start_index, 0, 0)..=*ALL_KEYS.end())?;
@@ -170,8 +170,13 @@ impl Transaction<'_> {
     }
 
     /// Moves every message that is complete, and whose predecessor is read or unavailable, to the inbox.
-    pub fn read_messages(&mut self, watermark: Watermark, is_revoked: impl Fn(ClientId) -> Result<bool>) -> Result<()> {
+    pub fn read_messages(
+        &mut self,
+        unread_cells: impl UnreadCells,
+        is_revoked: impl Fn(ClientId) -> Result<bool>,
+    ) -> Result<()> {
         for id in self.list_due_peers(Task::CheckGaps, u64::MAX)? {
+            let watermark = unread_cells.get_watermark(id);
             self.update_peer(id, |records, Peer { contact, conversation, .. }| {
                 let find_in_history = |records: &Self, message_id| records.get(HISTORY, (id.0.into(), message_id, 0));
                 while let Some(step) = conversation.incoming.take_step(watermark, |id| find_in_history(records, id))? {

@@ -2,18 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qpost_keystore::Identity;
+use qpost_messaging::conversation::{SealedMessages, SealedText};
 use qpost_protocol::ClientId;
-use redb::ReadableTable;
+use qpost_protocol::contact::Contact;
+use qpost_store::{Erasable, StoreError};
 
-use super::erasure::Erasable;
 use super::ratchets::RATCHET_SNAPSHOTS;
 use super::sending::REQUEUED_MESSAGES;
 use super::timeline::MessageReference;
-use super::{OUTBOX_TEXTS, RawKey, Records, Table, Transaction};
-use crate::conversation::{SealedMessages, SealedText};
-use crate::directory::Contact;
+use super::{OUTBOX_TEXTS, Readable, Records, Table, Transaction};
 use crate::error::{ClientError, Result};
-use crate::identity::Identity;
 
 /// By peer and outbox identifier: the recipient's message key, and the ciphertext. A backup omits them.
 pub(super) const SEALED_TEXTS: Table<([u8; 32], Vec<u8>)> = Table::new(103);
@@ -23,7 +22,7 @@ pub(super) const EPHEMERAL_KEYS: Table<Erasable<EphemeralKeys>> = Table::new(104
 /// By outbox identifier.
 type EphemeralKeys = BTreeMap<u64, [u8; 32]>;
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     /// Returns the text of `outbox_id`, unless it is missing or damaged, or `recipient` has another key by now.
     pub(super) fn find_sealed_text(&self, recipient: &Contact, outbox_id: u64) -> Result<Option<SealedText>> {
         let text = self.get(SEALED_TEXTS, (recipient.id.0.into(), outbox_id, 0))?;
@@ -62,9 +61,17 @@ impl Transaction<'_> {
                     continue;
                 }
                 let text = match records.get_erasable(OUTBOX_TEXTS, (outbox_id, 0, 0)) {
-                    Ok(Some(text)) => SealedText::encrypt_text(identity, &peer.contact, text, &mut records.rng),
+                    Ok(Some(text)) => SealedText::encrypt_text(
+                        identity.network,
+                        identity.get_id(),
+                        &peer.contact,
+                        text,
+                        &mut records.tables.rng,
+                    ),
                     // A deletion must succeed without the text key.
-                    Ok(None) | Err(ClientError::Damaged { .. } | ClientError::MismatchedKeyFile) => continue,
+                    Ok(None) | Err(ClientError::Store(StoreError::Damaged { .. } | StoreError::MismatchedKeyFile)) => {
+                        continue;
+                    }
                     Err(error) => return Err(error),
                 };
                 keys.insert(outbox_id, text.ephemeral_key);
@@ -97,7 +104,7 @@ impl Transaction<'_> {
         self.store_ephemeral_keys(peer, &keys)?;
         match self.rotate_text_key(peer) {
             // No text is readable under a damaged key.
-            Err(ClientError::Damaged { .. }) => Ok(()),
+            Err(error) if error.is_store_damaged() => Ok(()),
             Ok(()) if !snapshots.is_empty() => {
                 self.insert_text(RATCHET_SNAPSHOTS, (peer.0.into(), 0, 0), peer, &snapshots)
             }

@@ -2,8 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use qpost_keystore::Identity;
+use qpost_messaging::SubmittedPayload;
+use qpost_messaging::conversation::{
+    CellResult, Conversation, ERASED_OUTBOX_ID, FragmentIndex, Frame, ResendTimeouts, Transition,
+};
+use qpost_messaging::envelope::MessageSecret;
+use qpost_protocol::contact::Contact;
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_rounds::{Directory, PublicFiles};
 use serde::{Deserialize, Serialize};
 
 use super::task_index::{Peer, Task};
@@ -12,14 +20,7 @@ use super::{
     ALL_KEYS, COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, PEERS, SAVED_MESSAGES,
     SINGLE_KEY, Table, Transaction,
 };
-use crate::client::Context;
-use crate::conversation::{
-    CellResult, Conversation, ERASED_OUTBOX_ID, FragmentIndex, Frame, ResendTimeouts, Transition,
-};
-use crate::directory::{Contact, Directory};
-use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
-use crate::identity::Identity;
 use crate::{Event, MessageState, OutboxRecord};
 
 /// By outbox identifier, for each message that was queued again or has timed out after it had been saved.
@@ -58,16 +59,6 @@ pub(super) struct ResendRecord {
     pub resend_count: u64,
     /// Whether a timeout has ended while the message was delivered.
     pub has_timed_out: bool,
-}
-
-/// What a real submission carries.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct SubmittedPayload {
-    peer: ClientId,
-    /// Empty if the cell has only receipts or a session request. Release 0.1.0 stores an `Option`, which has the
-    /// encoding of a list of at most one.
-    fragments: Vec<FragmentIndex>,
-    is_request: bool,
 }
 
 impl Transaction<'_> {
@@ -148,7 +139,7 @@ impl Transaction<'_> {
             }
         }
         if recipient.is_none() {
-            recipient = self.take_turn(directory, round)?;
+            recipient = self.select_next_peer(directory, round)?;
         }
         let Some(id) = recipient else { return Ok(None) };
         self.update_peer(id, |records, peer| {
@@ -181,7 +172,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the peer with a queued fragment whose previous cell is the oldest, and moves it behind the others.
-    fn take_turn(&mut self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
+    fn select_next_peer(&mut self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
         let mut candidates = Vec::new();
         for id in self.list_due_peers(Task::SendFragment, u64::MAX)? {
             candidates.push((id, self.get_peer_state(id)?));
@@ -236,23 +227,29 @@ impl Transaction<'_> {
 
     /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`. Those of a held
     /// peer are only marked as overdue, because it may have them, and they would be shown as not sent.
-    pub fn apply_timeouts(&mut self, context: &Context, round: Round, retention_rounds: u64) -> Result<()> {
+    pub fn apply_timeouts(
+        &mut self,
+        identity: &Identity,
+        files: &PublicFiles,
+        round: Round,
+        retention_rounds: u64,
+    ) -> Result<()> {
         if self.complete_saved_index()? {
             self.create_restore_prekeys()?;
         }
-        self.apply_pending_resends(context)?;
+        self.apply_pending_resends(identity.get_id(), files)?;
         let due_ids = self.take_timeout_peers(round, retention_rounds)?;
-        let ids = self.remove_held_peers(context, due_ids.clone())?;
+        let ids = self.remove_held_peers(files, due_ids.clone())?;
         let mut held_peers = Vec::from_iter(due_ids.into_iter().filter(|id| !ids.contains(id)).map(|id| (id, round)));
         if self.get_single(BACKOFF_SCAN_ROUND)? == round {
             // A peer with a queued fragment is never due, so each scan covers the timeouts that end before the next.
             let queued_ids = self.list_due_peers(Task::SendFragment, u64::MAX)?;
-            let other_ids = BTreeSet::from_iter(self.remove_held_peers(context, queued_ids.clone())?);
+            let other_ids = BTreeSet::from_iter(self.remove_held_peers(files, queued_ids.clone())?);
             let last_round = round.saturating_add((retention_rounds / BACKOFF_SCANS_PER_RETENTION).saturating_sub(1));
             held_peers.extend(queued_ids.into_iter().filter(|id| !other_ids.contains(id)).map(|id| (id, last_round)));
         }
         for (id, round) in held_peers {
-            let timeouts = ResendTimeouts::derive_for_peer(&context.identity.seed, id, retention_rounds);
+            let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
             let outbox_ids = self.update_peer(id, |_, peer| {
                 // Whoever has a revoked device can decrypt the texts that are sealed for it.
                 peer.conversation.sealed = Default::default();
@@ -260,7 +257,7 @@ impl Transaction<'_> {
             })?;
             self.mark_overdue_messages(outbox_ids.unwrap_or_default())?;
         }
-        self.apply_peer_timeouts(&context.identity, ids, round, retention_rounds)
+        self.apply_peer_timeouts(identity, ids, round, retention_rounds)
     }
 
     /// The same for all peers.
@@ -323,11 +320,11 @@ impl Transaction<'_> {
         self.insert(REQUEUED_MESSAGES, (outbox_id, 0, 0), &record)
     }
 
-    fn remove_held_peers(&self, context: &Context, ids: Vec<ClientId>) -> Result<Vec<ClientId>> {
+    fn remove_held_peers(&self, files: &PublicFiles, ids: Vec<ClientId>) -> Result<Vec<ClientId>> {
         if ids.is_empty() {
             return Ok(ids);
         }
-        let (directory, mut other_ids) = (context.open_directory()?, Vec::new());
+        let (directory, mut other_ids) = (files.open_directory()?, Vec::new());
         for id in ids {
             other_ids.extend((!self.get_peer(id)?.is_held(&directory)?).then_some(id));
         }
@@ -352,23 +349,23 @@ impl Transaction<'_> {
 
     /// Resends the delivered cells that have no receipt, because a restart has lost rows. A sender does not know the
     /// rows of its cells.
-    pub fn resend_delivered_messages(&mut self, context: &Context) -> Result<()> {
+    pub fn resend_delivered_messages(&mut self, own_id: ClientId, files: &PublicFiles) -> Result<()> {
         for Peer { contact, conversation, .. } in self.list_values(PEERS, ALL_KEYS, usize::MAX)? {
             if conversation.outgoing.has_messages() || conversation.sealed.has_messages() {
                 self.insert(PENDING_RESENDS, (contact.id.0.into(), 0, 0), &contact.id)?;
             }
         }
-        self.apply_pending_resends(context)
+        self.apply_pending_resends(own_id, files)
     }
 
-    fn apply_pending_resends(&mut self, context: &Context) -> Result<()> {
-        for id in self.remove_held_peers(context, self.list_values(PENDING_RESENDS, ALL_KEYS, usize::MAX)?)? {
+    fn apply_pending_resends(&mut self, own_id: ClientId, files: &PublicFiles) -> Result<()> {
+        for id in self.remove_held_peers(files, self.list_values(PENDING_RESENDS, ALL_KEYS, usize::MAX)?)? {
             self.remove(PENDING_RESENDS, (id.0.into(), 0, 0))?;
             let transitions = self.update_peer(id, |_, peer| {
                 peer.conversation.sealed.requeue_messages();
                 Ok(peer.conversation.outgoing.requeue_delivered_messages())
             })?;
-            self.apply_transitions(context.identity.get_id(), transitions.unwrap_or_default())?;
+            self.apply_transitions(own_id, transitions.unwrap_or_default())?;
         }
         Ok(())
     }

@@ -1,12 +1,12 @@
 //! The stored conversations, and an index of their due tasks, so that no round visits all of them.
 
+use qpost_messaging::conversation::Conversation;
 use qpost_protocol::ClientId;
-use redb::ReadableTable;
+use qpost_protocol::contact::Contact;
+use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, PEER_STATES, PEERS, RawKey, Records, SINGLE_KEY, SLOT_OWNERS, TASK_INDEX, Transaction};
-use crate::conversation::Conversation;
-use crate::directory::{Contact, Directory};
+use super::{Key, PEER_STATES, PEERS, Readable, Records, SINGLE_KEY, SLOT_OWNERS, TASK_INDEX, Transaction};
 use crate::error::{ClientError, Result};
 
 /// A verified contact and the conversation with it.
@@ -50,7 +50,7 @@ pub enum Task {
 }
 
 /// The task under which release 0.1.0 indexed due receipts.
-const RELEASED_RECEIPT_TASK: u64 = 1;
+const V1_RECEIPT_TASK: u64 = 1;
 
 impl Peer {
     /// Returns whether the user allows receipts and session requests to the peer.
@@ -89,7 +89,7 @@ impl Peer {
     }
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     /// Returns the peers whose `task` has a due value of at most `max_due`.
     pub(super) fn list_due_peers(&self, task: Task, max_due: u64) -> Result<Vec<ClientId>> {
         self.list_values(TASK_INDEX, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), usize::MAX)
@@ -163,7 +163,7 @@ impl Transaction<'_> {
             let peer = self.get_peer(id)?;
             owners.extend(peer.is_accepted().then_some(id));
             if let Some(due_round) = peer.conversation.incoming.get_receipt_due_round() {
-                self.remove(TASK_INDEX, (RELEASED_RECEIPT_TASK, due_round, id.0.into()))?;
+                self.remove(TASK_INDEX, (V1_RECEIPT_TASK, due_round, id.0.into()))?;
             }
         }
         self.insert(SLOT_OWNERS, SINGLE_KEY, &owners)?;

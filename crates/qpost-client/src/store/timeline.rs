@@ -4,14 +4,14 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use qpost_protocol::ClientId;
-use redb::ReadableTable;
+use qpost_protocol::contact::Contact;
+use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
 
 use super::outbox::ProgressCache;
-use super::{ALL_KEYS, DRAFTS, INBOX, OUTBOX_TEXTS, RawKey, Records, SUMMARIES, TIMELINE, Transaction, decode_value};
+use super::{ALL_KEYS, DRAFTS, INBOX, OUTBOX_TEXTS, Readable, Records, SUMMARIES, TIMELINE, Transaction};
 use crate::contacts::SearchQuery;
-use crate::directory::{Contact, Directory};
-use crate::error::{ClientError, Result};
+use crate::error::Result;
 use crate::{ConversationMessage, ConversationSummary, Direction, InboxMessage, SearchResult};
 
 const PREVIEW_CHARACTERS: usize = 100;
@@ -42,7 +42,7 @@ pub struct StoredSummary {
     first_unread_position: u64,
 }
 
-impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+impl<Raw: Readable> Records<Raw> {
     /// Returns the conversations that have a message or a draft, the latest first.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
         let mut summaries = Vec::new();
@@ -126,10 +126,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         positions: Range<u64>,
         limit: usize,
     ) -> Result<Vec<TimelineEntry>> {
-        let [start, end] =
-            [positions.start, positions.end].map(|position| TIMELINE.to_raw_key((peer.0.into(), position, 0)));
-        let entries = self.raw.range(start..end).map_err(ClientError::from_database)?.rev().take(limit);
-        entries.map(|entry| decode_value(entry.map_err(ClientError::from_database)?.1.value())).collect()
+        let keys = (peer.0.into(), positions.start, 0)..(peer.0.into(), positions.end, 0);
+        Ok(self.tables.iter_values(TIMELINE, keys)?.rev().take(limit).collect::<Result<_, _>>()?)
     }
 
     /// Returns a message's text, and the time at which it was written. A sender cannot claim a time after the arrival.

@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use qpost_admin::load_token;
-use qpost_client::local::{
-    DaemonOptions, change_directory_passphrase, record_pending_proxy, run_daemon, unlock_and_pad_identity,
-    unlock_identity,
-};
 use qpost_client::{
     ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client, restore_backup,
+};
+use qpost_daemon::{
+    DaemonOptions, change_directory_passphrase, record_pending_proxy, run_daemon, unlock_and_pad_identity,
+    unlock_identity,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{Endpoint, Invitation};

@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::{env, fs};
 
-use qpost_client::local::LocalClient;
-use qpost_client::{ClientError, Passphrase};
+use qpost_client::{KeystoreError, Passphrase};
+use qpost_daemon::LocalClient;
 use zeroize::Zeroizing;
 
 /// Holds the passphrase. With the suffix `_FILE`, it names a file whose first line does.
@@ -19,16 +19,16 @@ pub fn open_client(directory: &Path) -> LocalClient {
 }
 
 /// Returns the passphrase of an existing client.
-pub fn read_passphrase() -> Result<Passphrase, ClientError> {
+pub fn read_passphrase() -> Result<Passphrase, KeystoreError> {
     match read_variable(PASSPHRASE_VARIABLE, false)? {
         Some(text) => Passphrase::new(&text),
         None if io::stderr().is_terminal() => Passphrase::new(&prompt_text("Passphrase: ")?),
-        None => Err(ClientError::PassphraseRequired),
+        None => Err(KeystoreError::PassphraseRequired),
     }
 }
 
 /// Returns a new passphrase from `variable`, or from two prompts, or `None` if there is no terminal either.
-pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, ClientError> {
+pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, KeystoreError> {
     if let Some(text) = read_variable(variable, true)? {
         return Passphrase::new(&text).map(Some);
     }
@@ -39,7 +39,7 @@ pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, ClientErr
     let passphrase = Passphrase::new(&text)?;
     match prompt_text("Repeat it: ")? == text {
         true => Ok(Some(passphrase)),
-        false => Err(ClientError::PassphraseInput("the two passphrases differ".to_owned())),
+        false => Err(KeystoreError::PassphraseInput("the two passphrases differ".to_owned())),
     }
 }
 
@@ -58,18 +58,19 @@ fn prompt_text(prompt: &str) -> io::Result<Zeroizing<String>> {
 }
 
 /// Unless the passphrase `is_new`, further lines of a file are ignored, as they were when releases up to 0.2.0 set it.
-fn read_variable(variable: &str, is_new: bool) -> Result<Option<Zeroizing<String>>, ClientError> {
+fn read_variable(variable: &str, is_new: bool) -> Result<Option<Zeroizing<String>>, KeystoreError> {
     if let Some(value) = env::var_os(variable) {
-        let text = value.into_string().map_err(|_| ClientError::PassphraseInput(format!("{variable} is not UTF-8")))?;
+        let text =
+            value.into_string().map_err(|_| KeystoreError::PassphraseInput(format!("{variable} is not UTF-8")))?;
         return Ok(Some(Zeroizing::new(text)));
     }
     let Some(path) = env::var_os(format!("{variable}_FILE")) else { return Ok(None) };
     let content = fs::read_to_string(&path).map(Zeroizing::new).map_err(|error| {
-        ClientError::PassphraseInput(format!("cannot read the passphrase from {}: {error}", path.display()))
+        KeystoreError::PassphraseInput(format!("cannot read the passphrase from {}: {error}", path.display()))
     })?;
     if is_new && content.lines().skip(1).any(|line| !line.trim().is_empty()) {
         let message = format!("{} has several lines; put the whole passphrase on one line", path.display());
-        return Err(ClientError::PassphraseInput(message));
+        return Err(KeystoreError::PassphraseInput(message));
     }
     let line = content.lines().next().unwrap_or_default();
     // Nobody would type these invisible characters at the prompt.
@@ -80,7 +81,7 @@ fn read_variable(variable: &str, is_new: bool) -> Result<Option<Zeroizing<String
             "the passphrase in {} has a carriage return, or starts or ends with a space; remove that",
             path.display()
         );
-        return Err(ClientError::PassphraseInput(message));
+        return Err(KeystoreError::PassphraseInput(message));
     }
     Ok(Some(Zeroizing::new(line.to_owned())))
 }

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
+use qpost_messaging::conversation::{CellResult, Conversation, ResendTimeouts};
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::{IdentitySeed, Secret};
 
 use super::model::{DAY_ROUNDS, Model, RETENTION_ROUNDS, ROWS_PER_ROUND};
-use crate::conversation::{CellResult, Conversation, ResendTimeouts};
 
 const SENDER_COUNT: usize = 1000;
 

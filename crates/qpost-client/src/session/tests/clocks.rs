@@ -32,7 +32,7 @@ fn running_client_resumes_although_its_stale_offset_precedes_the_first_round() {
     network.run_rounds(4.0);
     // The offset that remains after the device's clock has been set back by 50 minutes.
     let client = network.clients[0].client.lock().clone().unwrap();
-    client.context.store.clock_offset_millis.store(-3_000_000, Ordering::Relaxed);
+    client.rounds.clock.set_offset_millis(-3_000_000);
     network.queue_message(0, 1, "text");
     network.run_rounds(8.0);
     assert_eq!(network.list_texts(1), ["text"]);

@@ -2,11 +2,10 @@
 
 use std::io;
 
-use qpost_runtime::{Disk, File};
+use qpost_runtime::{Disk, File, add_blocking_delay};
 
 use super::servers::Observation;
 use super::*;
-use crate::testing::BLOCKING_DELAY;
 
 /// A disk or a file on which each write of file `slow_name` takes `delay`.
 struct SlowStorage<Inner: ?Sized> {
@@ -31,7 +30,7 @@ impl Disk for SlowStorage<dyn Disk> {
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
         if name == self.slow_name {
-            BLOCKING_DELAY.set(BLOCKING_DELAY.get() + *self.delay.lock());
+            add_blocking_delay(*self.delay.lock());
         }
         self.inner.replace_file(name, content)
     }
@@ -55,7 +54,7 @@ impl File for SlowStorage<dyn File> {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        BLOCKING_DELAY.set(BLOCKING_DELAY.get() + *self.delay.lock());
+        add_blocking_delay(*self.delay.lock());
         self.inner.write_at(offset, data)
     }
 
@@ -157,7 +156,7 @@ fn stalled_worker_is_reported_and_no_dummy_confirms_its_cell_after_a_crash() {
     network.queue_message(1, 0, "text");
     *delay.lock() = Duration::from_secs(3600);
     network.run_rounds(4.0);
-    assert_eq!(network.get_status(1).network.unwrap().problem.unwrap(), crate::advice::SLOW_DEVICE);
+    assert_eq!(network.get_status(1).network.unwrap().problem.unwrap(), dispatcher::SLOW_DEVICE);
     *delay.lock() = Duration::ZERO;
     network.add_faults(&Vec::from_iter((7..11).map(|round| (round, Fault::Refuse(Refusal::Backlog)))));
     network.simulation.restart_host(network.clients[1].host);
@@ -222,7 +221,7 @@ fn compare_traffic_after_a_restart_on_a_full_disk(offline_count: usize) {
         parameters.client_capacity += 3 * offline_count;
         let mut network = create_network_with_parameters("conversations.key", parameters).0;
         let disk = network.simulation.get_disk(network.clients[1].host);
-        crate::store::enable_reserve(&disk).unwrap();
+        crate::enable_reserve(&disk).unwrap();
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(2.0);
         disk.set_capacity(is_full.then(|| disk.get_used_bytes()));
@@ -301,7 +300,7 @@ fn traffic_on_a_full_disk_is_unchanged_after_a_rise_of_the_client_capacity() {
     let [idle, full] = [false, true].map(|is_full| {
         let mut network = create_network().0;
         let disk = network.simulation.get_disk(network.clients[1].host);
-        crate::store::enable_reserve(&disk).unwrap();
+        crate::enable_reserve(&disk).unwrap();
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(2.0);
         disk.set_capacity(is_full.then(|| disk.get_used_bytes()));

@@ -142,7 +142,7 @@ fn fetches_without_replies_are_reported() {
     let mut network = Network::new(1);
     network.add_faults(&Vec::from_iter((0..6).map(|round| (round, Fault::DropPollReplies))));
     network.run_rounds(6.0);
-    assert_eq!(get_problem(&network, 0), crate::advice::UNANSWERED_FETCHES);
+    assert_eq!(get_problem(&network, 0), qpost_rounds::advice::UNANSWERED_FETCHES);
     network.run_rounds(3.0);
     assert_eq!(get_problem(&network, 0), "");
 }
@@ -163,7 +163,7 @@ fn a_second_copy_says_so_and_keeps_its_mail_until_the_first_stops() {
     network.queue_message(0, 1, "original");
     network.queue_message(2, 1, "copy");
     network.run_rounds(8.0);
-    assert_eq!(get_problem(&network, 2), crate::advice::OTHER_COPY);
+    assert_eq!(get_problem(&network, 2), qpost_rounds::advice::OTHER_COPY);
     assert_eq!(network.list_states(2), [MessageState::Resending]);
     network.simulation.crash_host(network.clients[0].host);
     network.run_rounds(18.0);

@@ -2,13 +2,13 @@
 
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
+use qpost_rounds::Directory;
+use qpost_rounds::mailboxes::derive_mailbox_keys;
 use qpost_runtime::Rng;
 use rand::SeedableRng;
 
 use super::*;
-use crate::directory::Directory;
 use crate::init_client;
-use crate::mailboxes::derive_mailbox_keys;
 use crate::testing::{create_invitation, get_network};
 
 /// Creates client 1, whose further mailboxes are 2 to 4, and returns all four admissions.

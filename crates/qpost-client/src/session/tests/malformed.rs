@@ -1,11 +1,11 @@
 //! Mutated responses, files and backups. A panic on any host fails the simulation.
 
+use qpost_messaging::conversation::{Arrival, Conversation, Payload, Watermark};
+use qpost_rounds::public_files::EPOCH_FILE;
 use qpost_runtime::{Disk, Environment, MemoryDisk};
 use qpost_simulation::{TrackingAllocator, mutate_bytes};
 
 use super::*;
-use crate::conversation::{Arrival, Conversation, Payload, Watermark};
-use crate::identity::EPOCH_FILE;
 use crate::{BOOTSTRAP_FILE, Passphrase, restore_backup};
 
 #[global_allocator]
@@ -82,8 +82,8 @@ fn mutated_payloads_of_a_peer_cause_no_panic() {
         sender.outgoing.queue_message(round, round as u32, 4, 0, 0);
         recipient.outgoing.queue_message(round, round as u32, 4, 0, 0);
         let mut payload = sender.take_payload(round, |_| Ok::<_, ()>("text".to_owned())).unwrap();
-        payload.receipts[0] = Some(crate::conversation::Receipt { id: round, first_sequence: 0 });
-        sender.record_result(&payload.list_fragment_indices(), round, crate::conversation::CellResult::Saved);
+        payload.receipts[0] = Some(qpost_messaging::conversation::Receipt { id: round, first_sequence: 0 });
+        sender.record_result(&payload.list_fragment_indices(), round, qpost_messaging::conversation::CellResult::Saved);
         sender.outgoing.remove_message(round, false, false);
         let mut bytes = qpost_protocol::codec::encode(&payload);
         mutate_bytes(&mut rng, &mut bytes);

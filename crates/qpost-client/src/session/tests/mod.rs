@@ -15,22 +15,24 @@ mod revocations;
 mod servers;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use qpost_keystore::Identity;
 use qpost_protocol::chain::{ChainError, ChainVerifier};
 use qpost_protocol::confirmation::Outcome;
 use qpost_protocol::parameters::{MAX_TEXT_BYTES, Parameters};
 use qpost_protocol::wire::{PublicStatus, Refusal};
 use qpost_protocol::{ClientId, Round};
+use qpost_rounds::{EpochError, verify_proof};
+use qpost_runtime::Environment;
 use qpost_simulation::{HostId, Options, Simulation};
+use servers::{Fault, Servers, create_epoch, get_endpoint, prove_epoch, run_servers};
 
-use super::view::{EpochError, verify_proof};
 use super::*;
-use crate::identity::Identity;
 use crate::testing::{create_client, create_clients, create_parameters};
 use crate::{Client, ClientStatus, DIRECTORY_FILE, Event, MessageState, add_bootstrap_server, encode_directory};
-use servers::{Fault, Servers, create_epoch, get_endpoint, prove_epoch, run_servers};
 
 struct ClientHost {
     host: HostId,

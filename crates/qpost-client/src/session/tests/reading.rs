@@ -123,8 +123,8 @@ fn idle_client_fills_no_mailbox_and_its_own_keys_recognize_none_of_its_dummies()
     network.run_rounds(1.5);
     let (secret, contact) = network
         .call_client(0, async |client| {
-            let contact = client.context.open_directory()?.find_by_id(ClientId(0))?;
-            Ok((client.context.identity.derive_message_secret(), contact.unwrap()))
+            let contact = client.open_directory()?.find_by_id(ClientId(0))?;
+            Ok((crate::creation::derive_message_secret(&client.identity), contact.unwrap()))
         })
         .unwrap();
     let (servers, tag_key) = (network.servers.lock(), secret.derive_incoming_tag_key(&contact, contact.id));

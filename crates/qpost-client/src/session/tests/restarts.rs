@@ -7,12 +7,12 @@ use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::revocation::Target;
+use qpost_rounds::public_files::{EPOCH_FILE, read_record_file, write_record_file};
 use qpost_runtime::Disk;
 
 use super::mailboxes::create_editor;
 use super::*;
 use crate::MailboxHealth;
-use crate::identity::{EPOCH_FILE, read_record_file, write_record_file};
 use crate::testing::{get_network, get_organizer_key};
 
 /// Delivers a message that its online recipient cannot poll, lets `lose_rows` lose the rows from 4 on, and checks that
@@ -415,7 +415,7 @@ fn discarded_revocation_does_not_outlast_a_damaged_directory() {
     network.servers.lock().revoked = Default::default();
     discard_join(&mut network);
     let environment = network.simulation.get_environment(network.clients[0].host);
-    crate::directory::Directory::discard_admissions(&environment, get_network()).unwrap();
+    qpost_rounds::Directory::discard_admissions(&environment, get_network()).unwrap();
     network.run_rounds(2.0);
     start_new_device(&mut network, "other");
     assert!(!network.call_client(0, async |client| client.resolve_contact("other").await).unwrap().is_revoked);
@@ -778,9 +778,8 @@ fn rescan_continues_after_a_crash() {
 fn rescan_neither_delays_new_mail_nor_repeats() {
     let mut network = Network::new(2);
     let is_rescanning = |network: &Network| {
-        let load_backlog = async |client: &Client| {
-            client.context.store.read(|records| records.get_single(crate::store::RESCAN_BACKLOG))
-        };
+        let load_backlog =
+            async |client: &Client| client.store.read(|records| records.get_single(crate::store::RESCAN_BACKLOG));
         !network.call_client(1, load_backlog).unwrap().is_empty()
     };
     network.run_rounds(2.0);

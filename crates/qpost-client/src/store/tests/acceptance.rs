@@ -1,7 +1,10 @@
 //! Whom a client answers, and what becomes of a message to a recipient that does not.
 
+use qpost_messaging::SubmittedPayload;
+use qpost_messaging::conversation::Payload;
+
 use super::*;
-use crate::conversation::Payload;
+use crate::creation::NEW_CLIENT_FILE;
 
 /// Ends `count` retention periods at `sender`, and passes its resends to `recipient` if there is one.
 fn pass_retention_periods(sender: &Party, recipient: Option<&Party>, count: u64) {
@@ -120,7 +123,7 @@ fn revoked_peer_gets_no_fragment_resend_receipt_or_session_request() {
     alice.queue_message(&carol, "to another");
 
     let revoked = [bob.contact.id].into_iter().collect();
-    crate::directory::Directory::replace(&alice.client.context.environment, &[], revoked).unwrap();
+    qpost_rounds::Directory::replace(&alice.client.environment, &[], revoked).unwrap();
     assert_eq!(exchange_cells(&alice, &carol, 5..100), 1);
     assert_eq!(carol.list_texts(), ["to another"]);
     let status = run_call(alice.client.get_status());
@@ -164,8 +167,8 @@ fn delivered_message_to_a_revoked_peer_stays_delivered() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);
     let revoked = [bob.contact.id].into_iter().collect();
-    crate::directory::Directory::replace(&alice.client.context.environment, &[], revoked).unwrap();
-    alice.update(|records| records.apply_timeouts(&alice.client.context, 100, 10));
+    qpost_rounds::Directory::replace(&alice.client.environment, &[], revoked).unwrap();
+    alice.update(|records| records.apply_timeouts(&alice.client.identity, &alice.client.rounds.files, 100, 10));
     assert_eq!(alice.list_states(), [MessageState::Delivered]);
 }
 
@@ -209,7 +212,7 @@ fn follower_gets_the_first_message_after_the_store_is_removed() {
     let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
     bob.receive_cell(&alice, &alice.send_message(&bob, "old", 0), None);
     let (start_index, disk) = (run_call(bob.client.list_inbox(0))[0].index + 1, bob.disk.copy_contents());
-    [DATABASE_FILE, crate::store::key_file::KEY_FILE]
+    [DATABASE_FILE, qpost_store::KEY_FILE]
         .iter()
         .for_each(|name| qpost_runtime::Disk::remove_file(&disk, name).unwrap());
     let bob = Party::open(disk, 7);

@@ -37,8 +37,8 @@ fn block_covers_the_earlier_keys_of_a_name() {
     run_call(alice.client.set_blocked(bob.contact.id, true));
     let invitation = create_invitation(ClientId(2), bob.contact.name.clone());
     let replacement = init_client(&create_environment(&MemoryDisk::new(), 2), &invitation).unwrap();
-    let directory = encode_directory(&[bob.client.context.identity.admission.clone(), replacement]);
-    alice.client.context.environment.disk.replace_file(DIRECTORY_FILE, &directory).unwrap();
+    let directory = encode_directory(&[bob.client.identity.admission.clone(), replacement]);
+    alice.client.environment.disk.replace_file(DIRECTORY_FILE, &directory).unwrap();
     for (is_blocked, expected_count) in [(false, 1), (true, 0), (false, 1)] {
         run_call(alice.client.set_blocked(ClientId(2), is_blocked));
         assert_eq!(run_call(alice.client.list_inbox(0)).len(), expected_count);

@@ -4,7 +4,9 @@ use qpost_runtime::Disk;
 
 use super::*;
 use crate::testing::create_proptest_config;
-use crate::{Direction, IDENTITY_FILE, Identity, Passphrase, change_passphrase, restore_backup};
+use crate::{
+    Direction, IDENTITY_FILE, Identity, KeystoreError, Passphrase, StoreError, change_passphrase, restore_backup,
+};
 
 fn create_conversation() -> (Party, Party) {
     let (alice, bob) = (Party::create(0), Party::create(1));
@@ -15,8 +17,8 @@ fn create_conversation() -> (Party, Party) {
 }
 
 fn set_passphrase(party: &Party, text: &str) {
-    let context = &party.client.context;
-    change_passphrase(&context.environment, &context.identity, Some(&Passphrase::new(text).unwrap())).unwrap();
+    let client = &party.client;
+    change_passphrase(&client.environment, &client.identity, Some(&Passphrase::new(text).unwrap())).unwrap();
 }
 
 fn assert_hidden(bytes: &[u8]) {
@@ -59,7 +61,7 @@ fn deletion_erases_the_key_of_old_records_and_keeps_everything_else() {
     let disk = alice.disk.copy_contents();
     disk.lose_random_unsynced_writes(&mut Rng::seed_from_u64(0));
     let alice = Party::open(disk, 7);
-    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
+    assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
     let status = run_call(alice.client.get_status());
     assert_eq!((status.inbox_count, status.outbox_count, status.unsent_message_count), (1, 0, 0));
     alice.receive_cell(&bob, &bob.submit_cell(11, CellResult::Delivered).unwrap(), None);
@@ -77,8 +79,11 @@ fn a_passphrase_hides_names_and_texts_and_can_be_changed() {
     disk.list_files("").unwrap().iter().for_each(|name| assert_hidden(&disk.read_file(name).unwrap().unwrap()));
 
     let environment = create_environment(&disk, 7);
-    assert!(matches!(Client::open(environment.clone(), Arc::new(())), Err(ClientError::PassphraseRequired)));
-    assert!(matches!(Identity::unlock(&environment, || Passphrase::new("old")), Err(ClientError::WrongPassphrase)));
+    assert!(matches!(
+        Client::open(environment.clone(), Arc::new(())),
+        Err(ClientError::Keystore(KeystoreError::PassphraseRequired))
+    ));
+    assert!(matches!(Identity::unlock(&environment, || Passphrase::new("old")), Err(KeystoreError::WrongPassphrase)));
     let identity = Identity::unlock(&environment, || Passphrase::new("cafe\u{301}")).unwrap();
     let client = Client::open_unlocked(environment, Arc::new(identity), Arc::new(())).unwrap();
     assert_eq!(Party::from_client(client, disk).list_texts(), ["secret answer"]);
@@ -93,8 +98,8 @@ fn a_restored_backup_has_no_ratchet_and_recovers_the_cells_in_transit() {
     let (disk, get_passphrase) = (MemoryDisk::new(), || Passphrase::new("words"));
     let environment = create_environment(&disk, 7);
     let restore = |bytes, passphrase| restore_backup(&environment, bytes, || Passphrase::new(passphrase));
-    assert!(matches!(restore(&backup, "wrong"), Err(ClientError::WrongPassphrase)));
-    assert!(matches!(restore(&backup[1..], "words"), Err(ClientError::Damaged { .. })));
+    assert!(matches!(restore(&backup, "wrong"), Err(ClientError::Keystore(KeystoreError::WrongPassphrase))));
+    assert!(matches!(restore(&backup[1..], "words"), Err(ClientError::DamagedBackup(_))));
     restore(&backup, "words").unwrap();
     assert!(matches!(restore(&backup, "words"), Err(ClientError::AlreadyInitialized)));
 
@@ -113,7 +118,10 @@ fn a_restored_backup_has_no_ratchet_and_recovers_the_cells_in_transit() {
 fn a_missing_database_does_not_overwrite_the_keys() {
     let disk = create_conversation().0.disk;
     disk.remove_file(DATABASE_FILE).unwrap();
-    assert!(matches!(Client::open(create_environment(&disk, 7), Arc::new(())), Err(ClientError::MissingDatabase)));
+    assert!(matches!(
+        Client::open(create_environment(&disk, 7), Arc::new(())),
+        Err(ClientError::Store(StoreError::MissingDatabase))
+    ));
 }
 
 proptest! {
@@ -132,8 +140,8 @@ proptest! {
         disk.replace_file(name, &damaged).unwrap();
         let count_messages = || {
             let client = Client::open(create_environment(&disk, 7), Arc::new(()))?;
-            let directory = client.context.open_directory()?;
-            client.context.store.read(|records| records.list_messages(&directory, ClientId(1), u64::MAX, 9)).map(|page| page.len())
+            let directory = client.open_directory()?;
+            client.store.read(|records| records.list_messages(&directory, ClientId(1), u64::MAX, 9)).map(|page| page.len())
         };
         match count_messages() {
             Ok(count) => prop_assert!(count == 2),
@@ -149,7 +157,7 @@ fn store_without_its_identity_gets_no_new_one() {
     let (environments, _) = crate::testing::create_clients(1);
     let environment = &environments[0];
     drop(Client::open(environment.clone(), std::sync::Arc::new(())).unwrap());
-    environment.disk.remove_file(crate::identity::IDENTITY_FILE).unwrap();
+    environment.disk.remove_file(qpost_keystore::IDENTITY_FILE).unwrap();
     let result = crate::init_client(environment, &crate::testing::create_invitation(ClientId(1), "other".into()));
     assert!(matches!(result, Err(crate::ClientError::AlreadyInitialized)));
 }
@@ -157,7 +165,7 @@ fn store_without_its_identity_gets_no_new_one() {
 #[test]
 fn backup_is_refused_while_the_identity_file_lacks_the_newest_key() {
     let (alice, _) = create_conversation();
-    let environment = &alice.client.context.environment;
+    let environment = &alice.client.environment;
     let older_file = alice.disk.read_file(IDENTITY_FILE).unwrap().unwrap();
     let change_passphrase_in_other_process = || {
         let identity = Identity::unlock(environment, Passphrase::refuse_request).unwrap();
@@ -173,7 +181,7 @@ fn backup_is_refused_while_the_identity_file_lacks_the_newest_key() {
 
     alice.disk.replace_file(IDENTITY_FILE, &older_file).unwrap();
     for _ in 0..2 {
-        let error = crate::backup::create_backup(&alice.client.context).expect_err("the backup is not restorable");
+        let error = crate::backup::create_backup(&alice.client).expect_err("the backup is not restorable");
         assert!(error.to_string().contains("qpost client passphrase"), "{error}");
         run_call(alice.client.reload_identity(None));
     }

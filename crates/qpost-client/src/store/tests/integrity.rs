@@ -3,10 +3,15 @@
 use std::io;
 
 use parking_lot::Mutex;
+use qpost_keystore::{Identity, KeyRing};
+use qpost_messaging::create_dummy_body;
+use qpost_rounds::{RequestState, Rounds};
 use qpost_runtime::{Disk, File};
+use qpost_store::database::{Access, DatabaseHandle};
+use qpost_store::{RawKey, mirror};
 
 use super::*;
-use crate::{DIRECTORY_FILE, Passphrase, encode_directory, restore_backup};
+use crate::{DIRECTORY_FILE, Passphrase, enable_reserve, encode_directory, restore_backup};
 
 /// Returns Alice, who has the inbox message "kept" and the queued outbox message 0, and Bob.
 fn create_conversation() -> (Party, Party) {
@@ -33,7 +38,7 @@ fn restore_party(backup: &[u8]) -> Party {
 #[test]
 fn snapshot_keeps_its_texts_during_a_cancellation() {
     let (alice, _) = create_conversation();
-    let store = &alice.client.context.store;
+    let store = &alice.client.store;
     let expected_record_count = store.read(|records| records.export_records()).unwrap().len();
     let counts = store.read(|records| {
         std::thread::scope(|scope| scope.spawn(|| cancel_message(store)).join().unwrap())?;
@@ -46,12 +51,12 @@ fn snapshot_keeps_its_texts_during_a_cancellation() {
 fn database_that_is_older_than_its_key_file_is_reported() {
     let (alice, _) = create_conversation();
     let old_database = alice.disk.read_file(DATABASE_FILE).unwrap().unwrap();
-    cancel_message(&alice.client.context.store).unwrap();
+    cancel_message(&alice.client.store).unwrap();
     let disk = alice.disk.copy_contents();
     disk.replace_file(DATABASE_FILE, &old_database).unwrap();
     let client = open_client(&disk).unwrap();
-    let inbox = client.context.store.read(|records| records.list_inbox(0).map(drop));
-    for result in [inbox, crate::backup::create_backup(&client.context).map(drop)] {
+    let inbox = client.store.read(|records| records.list_inbox(0).map(drop));
+    for result in [inbox, crate::backup::create_backup(&client).map(drop)] {
         assert!(result.unwrap_err().to_string().contains(KEY_FILE));
     }
 }
@@ -71,7 +76,7 @@ fn cancellation_reports_a_damaged_key_file_and_does_not_write_it() {
     for damaged in [Vec::new(), vec![7; 8192]] {
         let disk = create_conversation().0.disk.copy_contents();
         disk.replace_file(KEY_FILE, &damaged).unwrap();
-        let result = open_client(&disk).and_then(|client| cancel_message(&client.context.store));
+        let result = open_client(&disk).and_then(|client| cancel_message(&client.store));
         assert!(result.unwrap_err().to_string().contains(KEY_FILE));
         assert!(disk.read_file(KEY_FILE).unwrap().unwrap() == damaged);
     }
@@ -89,7 +94,7 @@ fn complete_deletion_replaces_a_damaged_key() {
 #[test]
 fn backup_omits_a_damaged_directory() {
     let (alice, _) = create_conversation();
-    let mut directory = encode_directory(std::slice::from_ref(&alice.client.context.identity.admission));
+    let mut directory = encode_directory(std::slice::from_ref(&alice.client.identity.admission));
     directory[10] ^= 1;
     alice.disk.replace_file(DIRECTORY_FILE, &directory).unwrap();
     let restored = restore_party(&run_call(alice.client.create_backup()));
@@ -120,11 +125,11 @@ fn opening_completes_an_interrupted_erasure() {
     let (alice, _) = create_conversation();
     let old_key_file = alice.disk.read_file(KEY_FILE).unwrap().unwrap();
     let old_record = alice.update(|records| records.get(OUTBOX_TEXTS, SINGLE_KEY)).unwrap();
-    cancel_message(&alice.client.context.store).unwrap();
+    cancel_message(&alice.client.store).unwrap();
     let disk = alice.disk.copy_contents();
     disk.replace_file(KEY_FILE, &old_key_file).unwrap();
     let alice = Party::open(disk, 7);
-    assert!(alice.client.context.store.read(|records| records.decrypt_record(&old_record)).unwrap().is_none());
+    assert!(alice.client.store.read(|records| Ok(records.tables.decrypt_record(&old_record)?)).unwrap().is_none());
     assert_eq!(alice.list_texts(), ["kept"]);
 }
 
@@ -177,13 +182,22 @@ impl File for FaultyFile {
     }
 }
 
+/// Opens the store on `disk` without its client.
+pub fn open_store(disk: &MemoryDisk, key: &KeyRing) -> Store {
+    let (environment, other_environment) = (create_environment(disk, 7), create_environment(&MemoryDisk::new(), 0));
+    create_client(&other_environment, 0);
+    let identity = Identity::unlock(&other_environment, Passphrase::refuse_request).unwrap();
+    let rounds = Rounds::open(other_environment, Arc::new(identity), create_dummy_body).unwrap();
+    Store::open(&environment, key, &rounds, Arc::new(())).unwrap()
+}
+
 /// Returns a copy of the store of `party`, and its database file.
 fn open_faulty_store(party: &Party) -> (Store, Arc<FaultyFile>) {
-    let (key, file) =
-        (&party.client.context.identity.storage_key, FaultyFile::open_database(&party.disk.copy_contents()));
+    let (key, file) = (&party.client.identity.storage_key, FaultyFile::open_database(&party.disk.copy_contents()));
     let database = DatabaseHandle::open(file.clone(), key.derive_keys("pages"), Entropy::from_seed(1)).unwrap();
-    let store = Store::open(&create_environment(&party.disk.copy_contents(), 7), key, Arc::new(())).unwrap();
-    (Store { database, ..store }, file)
+    let mut store = open_store(&party.disk.copy_contents(), key);
+    store.encrypted.database = database;
+    (store, file)
 }
 
 #[test]
@@ -198,7 +212,10 @@ fn result_of_an_update_is_true_after_any_failed_sync() {
         let is_cancelled = store.update(|records| records.get(OUTBOX, SINGLE_KEY)).unwrap().is_none();
         let is_unknown = count > 1 && result.as_ref().is_err_and(|error| error.contains("unknown"));
         assert!(is_unknown || result.is_ok() == is_cancelled, "{count} syncs from {first_index} fail: {result:?}");
-        assert_eq!(store.read(|records| records.decrypt_record(&old_record)).unwrap().is_none(), is_cancelled);
+        assert_eq!(
+            store.read(|records| Ok(records.tables.decrypt_record(&old_record)?)).unwrap().is_none(),
+            is_cancelled
+        );
     }
 }
 
@@ -214,7 +231,7 @@ fn read_succeeds_although_a_concurrent_write_fails() {
         start_writer.call_once(|| {
             file.fail_syncs(0, 1);
             let commit_transaction = |database: &redb::Database| Ok(database.begin_write().unwrap().commit());
-            assert!(store.database.run_operation(Access::Write, commit_transaction).unwrap().is_err());
+            assert!(store.encrypted.database.run_operation(Access::Write, commit_transaction).unwrap().is_err());
         });
         records.export_records()
     });
@@ -271,7 +288,7 @@ fn outdated_mirror_never_replaces_a_page() {
         let disk = alice.disk.copy_contents();
         disk.replace_file(&mirror_name, &old_mirror).unwrap();
         disk.open_file(DATABASE_FILE).unwrap().write_at(offset, b"damage").unwrap();
-        match open_client(&disk).and_then(|client| client.context.store.read(|records| records.get_single(COUNTERS))) {
+        match open_client(&disk).and_then(|client| client.store.read(|records| records.get_single(COUNTERS))) {
             Ok(counters) => assert_eq!(counters.outbox_count, 4),
             Err(error) => assert!(error.to_string().contains(DATABASE_FILE), "{error}"),
         }
@@ -282,7 +299,7 @@ fn outdated_mirror_never_replaces_a_page() {
 fn opening_erases_an_old_key_of_the_mirror() {
     let (alice, mirror_name) = (create_mirrored_party(), format!("{KEY_FILE}.mirror"));
     let old_mirror = alice.disk.read_file(&mirror_name).unwrap().unwrap();
-    cancel_message(&alice.client.context.store).unwrap();
+    cancel_message(&alice.client.store).unwrap();
     let interrupted_disk = alice.disk.copy_contents();
     interrupted_disk.replace_file(&mirror_name, &old_mirror).unwrap();
     open_client(&interrupted_disk).unwrap();
@@ -295,13 +312,15 @@ fn opening_erases_an_old_key_of_the_mirror() {
 fn removal_of_the_store_clears_its_mirrors_and_keeps_the_used_rounds() {
     let (alice, mut state) = (create_mirrored_party(), RequestState::default());
     state.get_mailbox(alice.contact.id).reserve_round(7);
-    alice.client.context.store.request_file.write_state(&state).unwrap();
+    alice.client.rounds.request_file.write_state(&state).unwrap();
     let disk = alice.disk.copy_contents();
     [DATABASE_FILE, KEY_FILE].into_iter().for_each(|name| disk.remove_file(name).unwrap());
     let alice = Party::open(disk, 7);
     assert!(alice.list_texts().is_empty());
     assert!(alice.disk.read_file(&format!("{KEY_FILE}.mirror")).unwrap().unwrap().is_empty());
-    assert!(!RequestState::load(&alice.client.context).unwrap().get_mailbox(alice.contact.id).reserve_round(7));
+    let Client { store, rounds, identity, .. } = &alice.client;
+    let mut state = store.load_initial_request_state(&rounds.request_file, identity).unwrap();
+    assert!(!state.get_mailbox(alice.contact.id).reserve_round(7));
 }
 
 #[test]
@@ -345,7 +364,7 @@ fn key_file_without_its_ratchet_keys_is_repaired_or_reported() {
         open_client(&party.disk.copy_contents())
     };
     assert!(truncate_and_open(create_conversation().0).is_err_and(|error| error.to_string().contains(KEY_FILE)));
-    let store = &truncate_and_open(create_mirrored_party()).unwrap().context.store;
+    let store = &truncate_and_open(create_mirrored_party()).unwrap().store;
     assert!(store.read(|records| records.get_erasable(RATCHETS, (1, 0, 0))).unwrap().is_some());
 }
 
@@ -404,7 +423,7 @@ fn damaged_database_accepts_no_write_that_its_mirror_lacks() {
     let old_mirror = alice.disk.read_file(&mirror_name).unwrap().unwrap();
     // A power loss during this commit leaves it only in the primary.
     alice.queue_message(&Party::create(1), "unconfirmed");
-    let key = alice.client.context.identity.storage_key.derive_keys("pages");
+    let key = alice.client.identity.storage_key.derive_keys("pages");
     for offset in (4096..old_mirror.len()).step_by(4136) {
         let disk = alice.disk.copy_contents();
         disk.replace_file(&mirror_name, &old_mirror).unwrap();
@@ -432,7 +451,7 @@ fn intact_mirror_is_not_rebuilt_from_a_database_that_cannot_commit() {
         drop(open_client(&disk));
         disk.replace_file(DATABASE_FILE, &disk.read_file(&mirror_name).unwrap().unwrap()).unwrap();
         let store_setting =
-            |client: Client| client.context.store.update(|records| records.insert(ROUND_MILLIS, SINGLE_KEY, &7));
+            |client: Client| client.store.update(|records| records.insert(ROUND_MILLIS, SINGLE_KEY, &7));
         assert!(open_client(&disk).and_then(store_setting).is_ok(), "the remedy does not help, offset is {offset}");
     }
 }
@@ -440,7 +459,7 @@ fn intact_mirror_is_not_rebuilt_from_a_database_that_cannot_commit() {
 #[test]
 fn transient_read_error_of_both_headers_allows_no_write_that_the_mirror_lacks() {
     let (alice, mirror_name) = (create_mirrored_party(), format!("{DATABASE_FILE}.mirror"));
-    let (disk, key) = (alice.disk.copy_contents(), alice.client.context.identity.storage_key.derive_keys("pages"));
+    let (disk, key) = (alice.disk.copy_contents(), alice.client.identity.storage_key.derive_keys("pages"));
     let set_unreadable_offsets =
         |offset| [DATABASE_FILE, &mirror_name].into_iter().for_each(|name| disk.set_unreadable_offset(name, offset));
     set_unreadable_offsets(0);

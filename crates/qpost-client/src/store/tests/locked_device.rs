@@ -1,10 +1,13 @@
 //! What the files of a client with a passphrase reveal.
 
+use qpost_protocol::codec::encode_record;
+use qpost_rounds::directory::{Directory, FILE_NAMES};
+use qpost_rounds::{REQUEST_FILE, RequestFile};
 use qpost_runtime::Disk;
+use qpost_store::key_file::KeyFile;
+use qpost_store::pages;
 
-use super::request_file::REQUEST_FILE;
 use super::*;
-use crate::directory::{Directory, FILE_NAMES};
 use crate::testing::{create_clients, create_invitation, get_network};
 use crate::{IDENTITY_FILE, Identity, Passphrase, change_passphrase, init_protected_client};
 
@@ -44,8 +47,8 @@ fn file_lengths_do_not_depend_on_the_name_or_the_mailbox_count() {
 #[test]
 fn identity_from_before_a_passphrase_change_opens_no_later_mail() {
     let [alice, bob] = [0, 1].map(Party::create);
-    let (context, old_identity) = (&alice.client.context, alice.disk.read_file(IDENTITY_FILE).unwrap().unwrap());
-    change_passphrase(&context.environment, &context.identity, Some(&Passphrase::new("words").unwrap())).unwrap();
+    let (client, old_identity) = (&alice.client, alice.disk.read_file(IDENTITY_FILE).unwrap().unwrap());
+    change_passphrase(&client.environment, &client.identity, Some(&Passphrase::new("words").unwrap())).unwrap();
     alice.queue_message(&bob, "later");
     let environment = create_environment(&alice.disk.copy_contents(), 7);
     environment.disk.replace_file(IDENTITY_FILE, &old_identity).unwrap();
@@ -68,34 +71,34 @@ fn opening_erases_a_temporary_copy_of_the_identity() {
 fn old_identity_opens_no_key_of_a_text_and_the_new_one_opens_all_mail() {
     let [alice, bob] = [0, 1].map(Party::create);
     alice.queue_message(&bob, "earlier");
-    let context = &alice.client.context;
+    let client = &alice.client;
     let [old_identity, other_process] =
-        [(); 2].map(|()| Identity::unlock(&context.environment, Passphrase::refuse_request).unwrap());
+        [(); 2].map(|()| Identity::unlock(&client.environment, Passphrase::refuse_request).unwrap());
     let count_readable_keys = || {
         let key_file =
             KeyFile::new(alice.disk.open_file(KEY_FILE).unwrap(), old_identity.storage_key.derive_keys("key file"));
-        let slots = context.store.read(|records| records.list_key_generations()).unwrap();
+        let slots = client.store.read(|records| Ok(records.tables.list_key_generations()?)).unwrap();
         slots.into_iter().filter(|&(slot, _)| key_file.read_key(slot).is_ok()).count()
     };
     assert!(count_readable_keys() > 0);
     for _ in 0..2 {
-        change_passphrase(&context.environment, &other_process, None).unwrap();
+        change_passphrase(&client.environment, &other_process, None).unwrap();
         alice.queue_message(&bob, "before the reload");
         run_call(alice.client.reload_identity(None));
         assert_eq!(count_readable_keys(), 0);
         alice.queue_message(&bob, "later");
     }
     // This would drop the keys of the store.
-    assert!(change_passphrase(&context.environment, &old_identity, None).is_err());
+    assert!(change_passphrase(&client.environment, &old_identity, None).is_err());
     assert_eq!(run_call(Party::open(alice.disk.copy_contents(), 7).client.list_outbox()).len(), 5);
 }
 
 #[test]
 fn identity_that_was_unlocked_before_a_passphrase_change_reports_no_damage() {
     let alice = Party::create(0);
-    let context = &alice.client.context;
-    let old_identity = Identity::unlock(&context.environment, Passphrase::refuse_request).unwrap();
-    change_passphrase(&context.environment, &context.identity, None).unwrap();
+    let client = &alice.client;
+    let old_identity = Identity::unlock(&client.environment, Passphrase::refuse_request).unwrap();
+    change_passphrase(&client.environment, &client.identity, None).unwrap();
     alice.queue_message(&Party::create(1), "later");
     let environment = create_environment(&alice.disk.copy_contents(), 7);
     let error = Client::open_unlocked(environment, Arc::new(old_identity), Arc::new(())).err().unwrap().to_string();
@@ -121,7 +124,7 @@ fn create_party_with_changed_passphrase() -> (Party, Identity) {
     enable_mirrors(&disk).unwrap();
     let alice = Party::open(disk, 6);
     (0..10).for_each(|_| alice.queue_message(&Party::create(1), &"x".repeat(60_000)));
-    let environment = &alice.client.context.environment;
+    let environment = &alice.client.environment;
     let [old_identity, other_process] =
         [(); 2].map(|()| Identity::unlock(environment, Passphrase::refuse_request).unwrap());
     change_passphrase(environment, &other_process, None).unwrap();

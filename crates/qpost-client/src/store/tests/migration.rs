@@ -7,14 +7,14 @@ use crate::MailboxHealth;
 
 /// The exported tables 0 and 1 of a client with 16 columns. Its first 40 rows overflowed the mailbox, and
 /// 35 later cells are unread. It has planned, unanswered and repeated polls.
-const RELEASED_RECORDS: &[u8] = include_bytes!("polling-0.1.0.bin");
+const V1_RECORDS: &[u8] = include_bytes!("polling-0.1.0.bin");
 
 #[test]
 fn released_positions_and_rows_keep_their_linear_indices() {
     let (sender, recipient) = (Party::create(0), Party::create(1));
     let (_, frame) = sender.send_message(&recipient, "text", 0);
     recipient.update(|records| {
-        records.import_records(decode(RELEASED_RECORDS).unwrap())?;
+        records.import_records(decode(V1_RECORDS).unwrap())?;
         records.record_frame(
             &recipient.secret,
             &sender.contact,
@@ -23,7 +23,7 @@ fn released_positions_and_rows_keep_their_linear_indices() {
         )?;
         let deferred = DeferredCell { position: Position { row: 44, column: 15 }, round: 5, body: Vec::new().into() };
         records.insert(DEFERRED_CELLS, deferred.get_key(), &deferred)?;
-        let wire_state = encode(&records.load_wire_state(0)?);
+        let wire_state = encode(&records.load_pending_submissions(0)?);
         let waiting_count = records.load_backlog_for_status()?.count_waiting_cells(u64::MAX);
 
         let backlog = records.migrate_rows(ClientId(1), 16)?.unwrap();
@@ -33,7 +33,10 @@ fn released_positions_and_rows_keep_their_linear_indices() {
         assert_eq!((backlog.get_health(), backlog.find_lowest_pending_row()), (MailboxHealth::Overflow, Some(0)));
         assert_eq!(records.list_values(WAITING_CELLS, ALL_KEYS, 2)?[0].arrival.row, 59);
         assert_eq!(records.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?[0].get_key(), (59, 11, 0));
-        assert!(records.load_wire_state(0)?.is_admitted && encode(&records.load_wire_state(0)?) == wire_state);
+        assert!(
+            records.load_pending_submissions(0)?.is_admitted
+                && encode(&records.load_pending_submissions(0)?) == wire_state
+        );
         assert!(records.migrate_rows(ClientId(1), 16)?.is_none());
         Ok(())
     });
@@ -47,6 +50,6 @@ fn saved_message_of_release_0_1_0_counts_as_undelivered() {
     // That release has no index of saved messages.
     sender.update(|records| records.remove(SAVED_MESSAGES, (0, 0, 0)));
     assert_eq!(run_call(sender.client.get_status()).undelivered_message_count, 1);
-    sender.update(|records| records.apply_timeouts(&sender.client.context, 1, 1000));
+    sender.update(|records| records.apply_timeouts(&sender.client.identity, &sender.client.rounds.files, 1, 1000));
     assert_eq!(run_call(sender.client.get_status()).undelivered_message_count, 1);
 }

@@ -14,18 +14,22 @@ mod resends;
 mod scale;
 mod sealed_texts;
 
+use std::sync::Arc;
+
 use futures::executor::block_on;
+use qpost_messaging::conversation::{Arrival, CellResult, Watermark};
+use qpost_messaging::envelope::MessageSecret;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::contact::Contact;
 use qpost_protocol::keys::Secret;
-use qpost_runtime::{Entropy, MemoryDisk};
-use rand::SeedableRng;
+use qpost_runtime::{Clock, Entropy, Environment, MemoryDisk, Rng};
+use qpost_store::{DATABASE_FILE, KEY_FILE};
+use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::conversation::{Arrival, CellResult, Watermark};
-use crate::directory::Contact;
-use crate::envelope::MessageSecret;
+use crate::error::{ClientError, Result};
 use crate::testing::create_client;
-use crate::{Client, MessageState};
+use crate::{Client, MessageState, enable_mirrors};
 
 /// A client without a network.
 struct Party {
@@ -54,20 +58,20 @@ impl Party {
     }
 
     fn from_client(client: Client, disk: MemoryDisk) -> Self {
-        let secret = client.context.identity.derive_message_secret();
-        let name = client.context.identity.admission.grant.value.name.clone();
+        let secret = crate::creation::derive_message_secret(&client.identity);
+        let name = client.identity.admission.grant.value.name.clone();
         let contact = Contact { id: secret.get_id(), name, message_key: secret.get_public_key() };
         Self { disk, client, secret, contact }
     }
 
     fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> T {
-        self.client.context.store.update(function).unwrap()
+        self.client.store.update(function).unwrap()
     }
 
     fn queue_message(&self, to: &Party, text: &str) {
         self.update(|records| {
             records.unix_millis = 0;
-            let nonce = records.rng.random();
+            let nonce = records.tables.rng.random();
             records.queue_message(to.contact.clone(), text.to_owned(), nonce)
         });
     }
@@ -79,7 +83,7 @@ impl Party {
 
     fn delete_conversation(&self, peer: &Party) {
         self.update(|records| {
-            records.seal_unconfirmed_messages(&self.client.context.identity, peer.contact.id, u64::MAX)?;
+            records.seal_unconfirmed_messages(&self.client.identity, peer.contact.id, u64::MAX)?;
             records.delete_conversation(self.contact.id, peer.contact.id, u64::MAX)
         });
     }
@@ -89,12 +93,12 @@ impl Party {
     }
 
     fn apply_retention(&self, last_expired_round: Round) {
-        self.update(|records| records.apply_retention(&self.client.context.identity, last_expired_round, 0));
+        self.update(|records| records.apply_retention(&self.client.identity, last_expired_round, 0));
     }
 
     /// Every round is a slot of one contact.
     fn submit_cell(&self, round: Round, result: CellResult) -> Option<Cell> {
-        let directory = self.client.context.open_directory().unwrap();
+        let directory = self.client.open_directory().unwrap();
         self.update(|records| {
             let owners = records.load_slot_owners()?;
             let slot_owner = owners.get(round as usize % owners.len().max(1)).copied();
@@ -134,7 +138,7 @@ impl Party {
     }
 
     fn list_texts(&self) -> Vec<String> {
-        let inbox = self.client.context.store.read(|records| records.list_erasable(INBOX, ALL_KEYS)).unwrap();
+        let inbox = self.client.store.read(|records| records.list_erasable(INBOX, ALL_KEYS)).unwrap();
         inbox.into_iter().map(|message| message.text).collect()
     }
 

@@ -41,8 +41,8 @@ fn cancelled_messages_are_erased_and_leave_no_gap() {
     ["queued", "kept", "last"].iter().for_each(|text| alice.queue_message(&bob, text));
     let old_record = alice.update(|records| records.get(OUTBOX_TEXTS, (2, 0, 0))).unwrap();
     assert_eq!([2, 1, 4].map(|id| run_call(alice.client.cancel_message(id))), [false; 3]);
-    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
-    let result = alice.client.context.store.update(|records| records.cancel_message(alice.contact.id, 0));
+    assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
+    let result = alice.client.store.update(|records| records.cancel_message(alice.contact.id, 0));
     assert!(matches!(result, Err(ClientError::NotCancellable { id: 0, state: MessageState::Delivered })));
 
     alice.queue_message(&bob, "new");
@@ -57,7 +57,7 @@ fn cancelled_messages_are_erased_and_leave_no_gap() {
 fn successor_that_has_arrived_does_not_wait_for_a_cancelled_message() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.queue_message(&bob, "lost");
-    let directory = alice.client.context.open_directory().unwrap();
+    let directory = alice.client.open_directory().unwrap();
     let (.., submitted_payload) =
         alice.update(|records| records.take_frame(&alice.secret, &directory, 0, None)).unwrap();
     bob.receive_cell(&alice, &alice.send_message(&bob, "second", 1), None);
@@ -122,7 +122,7 @@ fn draft_survives_a_backup_and_ends_when_it_is_sent_or_deleted() {
 
     let old_record = alice.update(|records| records.get(DRAFTS, (1, 0, 0))).unwrap();
     alice.delete_conversation(&bob);
-    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
+    assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
     assert!(run_call(alice.client.list_conversations()).is_empty());
 }
 
@@ -131,7 +131,7 @@ fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     let count_undelivered = || run_call(alice.client.get_status()).undelivered_message_count;
     alice.queue_message(&bob, "first");
-    let directory = alice.client.context.open_directory().unwrap();
+    let directory = alice.client.open_directory().unwrap();
     let (.., submitted_payload) =
         alice.update(|records| records.take_frame(&alice.secret, &directory, 0, None)).unwrap();
     let submission = qpost_protocol::SubmissionId { round: 0, client: alice.contact.id };
@@ -147,7 +147,7 @@ fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
 
 /// Returns the cell that `sender` submits in `round`, and a function that records its results.
 pub(super) fn try_take_cell(sender: &Party, round: Round) -> Option<(Cell, impl Fn(CellResult))> {
-    let directory = sender.client.context.open_directory().unwrap();
+    let directory = sender.client.open_directory().unwrap();
     let (_, frame, payload) = sender.update(|records| records.take_frame(&sender.secret, &directory, round, None))?;
     let id = qpost_protocol::SubmissionId { round, client: sender.contact.id };
     Some(((round, encode(&frame)), move |result| {

@@ -1,8 +1,8 @@
 use proptest::prelude::{any, prop_assert, proptest};
+use qpost_messaging::conversation::{Frame, Payload, RatchetMessage, SendOrder};
 use rand::seq::SliceRandom;
 
 use super::*;
-use crate::conversation::{Frame, Payload, RatchetMessage, SendOrder};
 use crate::polling::{Extent, MailboxReading};
 use crate::store::backup_ratchets::BACKUP_RATCHETS;
 use crate::store::ratchets::RATCHET_SNAPSHOTS;
@@ -48,9 +48,9 @@ fn old_ratchet_records_are_unreadable() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "first", 0);
     let old_record = alice.update(|records| records.get(RATCHETS, (1, 0, 0))).unwrap();
-    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_some());
+    assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_some());
     alice.send_message(&bob, "second", 1);
-    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
+    assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
                 bob.contact.id,
                 qpost_protocol::SubmissionId { round: 1, client: copy.contact.id },
                 &frame,
-                &mut records.rng,
+                &mut records.tables.rng,
             ))
         })
     });
@@ -198,7 +198,7 @@ fn a_seeded_exchange_repeats_exactly() {
             from.update(|records| {
                 // A message's identifier has the device's time.
                 (records.unix_millis, records.local_unix_millis) = (0, 0);
-                let nonce = records.rng.random();
+                let nonce = records.tables.rng.random();
                 records.queue_message(to.contact.clone(), "text".to_owned(), nonce)
             });
         }
@@ -474,7 +474,7 @@ fn no_snapshot_decrypts_the_resend_of_a_deleted_message() {
     for mut snapshot in bob.update(|records| records.load_snapshots(alice.contact.id)) {
         assert!(snapshot.decrypt_message(&message, &bob.secret.derive_incoming_key(&alice.contact)).is_none());
     }
-    assert!(bob.update(|records| records.decrypt_record(&old_record)).is_none());
+    assert!(bob.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
     assert_eq!(bob.list_texts(), ["kept", "later"]);
 }
 
@@ -729,16 +729,14 @@ fn backup_after_the_first_round_of_an_upgraded_store_requests_a_session() {
     bob.accept_contact(&alice);
     bob.update(|records| {
         let mut ratchet = Ratchet::default();
-        ratchet.encrypt_payload(Payload::default(), &bob.secret.derive_outgoing_key(&alice.contact), &mut records.rng);
-        records.insert_erasable(
-            RATCHETS,
-            (0, 0, 0),
-            alice.contact.id,
-            crate::store::key_file::KeyKind::Ratchet,
-            &ratchet,
-        )
+        ratchet.encrypt_payload(
+            Payload::default(),
+            &bob.secret.derive_outgoing_key(&alice.contact),
+            &mut records.tables.rng,
+        );
+        records.insert_erasable(RATCHETS, (0, 0, 0), alice.contact.id, qpost_store::KeyKind::Ratchet, &ratchet)
     });
-    bob.update(|records| records.apply_timeouts(&bob.client.context, 1, 1000));
+    bob.update(|records| records.apply_timeouts(&bob.client.identity, &bob.client.rounds.files, 1, 1000));
     let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
     let frame = bob.submit_cell(2, CellResult::Delivered).map(|cell| decode(&cell.1).unwrap());
     assert!(matches!(frame, Some(Frame::SessionRequest(_))), "the restored client sends no request");
@@ -769,7 +767,7 @@ fn backup_ratchets_keep_the_keys_of_waiting_cells_and_none_of_read_cells() {
         let cells = [2, 3, 4].map(|round| alice.send_message(&bob, &round.to_string(), round));
         let old_record = bob.update(|records| records.get(BACKUP_RATCHETS, (0, 0, 0))).unwrap();
         bob.receive_cell(&alice, &cells[0], None);
-        assert!(bob.update(|records| records.decrypt_record(&old_record)).is_none());
+        assert!(bob.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
         if has_second_restore {
             bob = restore_from_backup(&run_call(bob.client.create_backup()), 9);
         }
@@ -805,7 +803,7 @@ fn backup_ratchets_are_erased_once_a_cell_may_be_missed_and_the_waiting_mail_is_
         let old_record = bob.update(|records| records.get(BACKUP_RATCHETS, (0, 0, 0))).unwrap();
         expire_ratchets(first_row, Some(10), false);
         assert!(!can_decrypt(&bob, &alice, &missed_cell));
-        assert!(bob.update(|records| records.decrypt_record(&old_record)).is_none());
+        assert!(bob.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
         let frame = bob.submit_cell(11, CellResult::Delivered).map(|cell| decode(&cell.1).unwrap());
         assert!(matches!(frame, Some(Frame::SessionRequest(_))), "the restored client sends no request");
     }
@@ -833,7 +831,7 @@ fn follower_gets_the_first_message_after_each_restore_with_a_wrong_clock() {
             crate::restore_backup(&environment, &backup, crate::Passphrase::refuse_request).unwrap();
             let bob = Party::from_client(Client::open(environment, Arc::new(())).unwrap(), disk);
             // A client corrects its clock before it fetches.
-            bob.client.context.store.clock_offset_millis.store(-error_millis, Ordering::Relaxed);
+            bob.client.rounds.clock.set_offset_millis(-error_millis);
             let sender = Party::create(round as usize);
             bob.receive_cell(&sender, &sender.send_message(&bob, "report", round), None);
             assert_eq!(bob.list_texts(), ["report"]);

@@ -35,7 +35,9 @@ pub(super) const RETENTION_ROUNDS: u64 = 16;
 /// Runs the timeouts of `sender` in each of `rounds`, and returns the cells that it delivers.
 pub(super) fn run_timeouts(sender: &Party, rounds: std::ops::Range<Round>) -> Vec<Cell> {
     let run_round = |round| {
-        sender.update(|records| records.apply_timeouts(&sender.client.context, round, RETENTION_ROUNDS));
+        sender.update(|records| {
+            records.apply_timeouts(&sender.client.identity, &sender.client.rounds.files, round, RETENTION_ROUNDS)
+        });
         sender.submit_cell(round, CellResult::Delivered)
     };
     rounds.filter_map(run_round).collect()
@@ -87,7 +89,7 @@ fn resend_after_a_restart_follows_the_unblocking_of_its_recipient() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);
     run_call(alice.client.set_blocked(bob.contact.id, true));
-    alice.update(|records| records.resend_delivered_messages(&alice.client.context));
+    alice.update(|records| records.resend_delivered_messages(alice.contact.id, &alice.client.rounds.files));
     assert!(run_timeouts(&alice, 1..4).is_empty() && alice.list_states() == [MessageState::Delivered]);
     run_call(alice.client.set_blocked(bob.contact.id, false));
     assert_eq!(run_timeouts(&alice, 4..10).len(), 1);
@@ -98,7 +100,7 @@ fn deleted_message_is_resent_after_a_restart_discards_its_row() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);
     alice.delete_conversation(&bob);
-    alice.update(|records| records.resend_delivered_messages(&alice.client.context));
+    alice.update(|records| records.resend_delivered_messages(alice.contact.id, &alice.client.rounds.files));
     exchange_cells(&alice, &bob, 1..50);
     assert_eq!(bob.list_texts(), ["text"], "the delivered message is lost");
 }
@@ -107,7 +109,7 @@ fn deleted_message_is_resent_after_a_restart_discards_its_row() {
 #[test]
 fn tombstone_does_not_take_the_result_of_the_cancelled_cell_of_its_round() {
     let (alice, bob) = (Party::create(0), Party::create(1));
-    let directory = alice.client.context.open_directory().unwrap();
+    let directory = alice.client.open_directory().unwrap();
     let take_frame = || alice.update(|records| records.take_frame(&alice.secret, &directory, 1, None));
     alice.queue_message(&bob, &"x".repeat(qpost_protocol::parameters::CELL_TEXT_BYTES + 1));
     alice.queue_message(&bob, "successor");
@@ -155,7 +157,7 @@ fn receipt_of_a_revoked_recipient_becomes_overdue_although_a_later_message_is_he
     alice.send_message(&bob, "delivered", 0);
     alice.queue_message(&bob, "held");
     let revoked = [bob.contact.id].into_iter().collect();
-    crate::directory::Directory::replace(&alice.client.context.environment, &[], revoked).unwrap();
+    qpost_rounds::Directory::replace(&alice.client.environment, &[], revoked).unwrap();
     let list_marks = || [0, 1].map(|id| run_call(alice.client.get_outbox_message(id)).delivery.is_receipt_overdue);
     assert!(run_timeouts(&alice, 1..RETENTION_ROUNDS).is_empty() && list_marks() == [false, false]);
     assert!(run_timeouts(&alice, RETENTION_ROUNDS..RETENTION_ROUNDS + 1).is_empty() && list_marks() == [true, false]);

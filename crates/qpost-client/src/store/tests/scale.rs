@@ -1,5 +1,6 @@
+use qpost_messaging::conversation::{MessageHeader, Payload};
+
 use super::*;
-use crate::conversation::{MessageHeader, Payload};
 use crate::testing::create_invitation;
 use crate::{DIRECTORY_FILE, encode_directory, init_client};
 

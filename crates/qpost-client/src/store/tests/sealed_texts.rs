@@ -76,7 +76,10 @@ fn sender_cannot_decrypt_a_sealed_text_and_erases_it_at_the_receipt() {
     bob.accept_contact(&alice);
     bob.receive_cell(&alice, &cell, None);
     assert_eq!(exchange_cells(&alice, &bob, 1..50), 1);
-    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none() && count_sealed_texts(&alice) == 0);
+    assert!(
+        alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none()
+            && count_sealed_texts(&alice) == 0
+    );
 }
 
 #[test]
@@ -100,9 +103,7 @@ fn sealed_text_does_not_outlast_a_block_a_revocation_or_a_restore() {
             "block" => [true, false].into_iter().for_each(|is_blocked| {
                 run_call(alice.client.set_blocked(bob.contact.id, is_blocked));
             }),
-            "revocation" => {
-                crate::directory::Directory::replace(&alice.client.context.environment, &[], revoked).unwrap()
-            }
+            "revocation" => qpost_rounds::Directory::replace(&alice.client.environment, &[], revoked).unwrap(),
             _ => alice = restore_from_backup(&run_call(alice.client.create_backup()), 7),
         }
         run_timeouts(&alice, 1..2);
@@ -247,7 +248,7 @@ fn successor_of_a_tombstone_waits_for_the_rows_of_sealed_resends() {
 #[test]
 fn sealed_resend_counts_as_undelivered_mail() {
     let (alice, _) = create_pair_with_sealed_resends(&["a", "b"].map(|letter| letter.repeat(3000)));
-    let directory = alice.client.context.open_directory().unwrap();
+    let directory = alice.client.open_directory().unwrap();
     for (round, expected_count) in [(10, 2), (11, 1), (12, 0)] {
         assert_eq!(alice.update(|records| records.measure_queue(&directory, 1)).saved_message_count, expected_count);
         alice.submit_cell(round, CellResult::Delivered);
@@ -286,7 +287,7 @@ fn deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated() {
 #[test]
 fn estimate_of_the_queue_includes_sealed_resends() {
     let (alice, _) = create_pair_with_sealed_resends(&["a".repeat(20_000)]);
-    let directory = alice.client.context.open_directory().unwrap();
+    let directory = alice.client.open_directory().unwrap();
     let size = alice.update(|records| records.measure_queue(&directory, 1));
     assert!(size.cell_count >= 5, "cell_count omits the sealed resends");
 }
@@ -296,7 +297,7 @@ fn estimate_of_the_queue_has_the_rounds_of_sealed_resends_for_any_mailbox_count(
     let texts = [10, 10, 9000, 10, 3000, 3000].map(|length| "a".repeat(length));
     for mailbox_count in [1, 2, 4] {
         let (alice, _) = create_pair_with_sealed_resends(&texts);
-        let directory = alice.client.context.open_directory().unwrap();
+        let directory = alice.client.open_directory().unwrap();
         let cell_count = alice.update(|records| records.measure_queue(&directory, mailbox_count)).cell_count;
         let run_round = |&round: &u64| {
             let submissions = Vec::from_iter((0..mailbox_count).filter_map(|_| try_take_cell(&alice, round)));
@@ -431,7 +432,7 @@ fn consecutive_cancellations_are_not_reported_as_missing_after_their_cells_have_
         let id = run_call(alice.client.list_outbox()).last().unwrap().id;
         alice.update(|records| records.cancel_message(alice.contact.id, id));
     }
-    let directory = alice.client.context.open_directory().unwrap();
+    let directory = alice.client.open_directory().unwrap();
     let size = alice.update(|records| records.measure_queue(&directory, 1));
     assert_eq!((size.cell_count, size.saved_message_count, run_timeouts(&alice, 7..100).len()), (0, 0, 0));
     bob.receive_cell(&alice, &alice.send_message(&bob, "report", 100), None);

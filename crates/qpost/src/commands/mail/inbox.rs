@@ -9,8 +9,8 @@ use anyhow::Result;
 use clap::Args;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use qpost_client::local::LocalClient;
 use qpost_client::{Direction, InboxMessage, SearchQuery, SearchResult, Trust};
+use qpost_daemon::LocalClient;
 use serde::Serialize;
 
 use super::{escape_line, wait_until};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use qpost_client::escape_line;
-use qpost_client::local::LocalClient;
+use qpost_daemon::LocalClient;
 
 pub use inbox::{InboxArgs, SearchArgs, run_inbox, run_search};
 pub use outbox::{CancelArgs, OutboxArgs, describe_queue, run_cancel, run_outbox};

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use qpost_client::local::LocalClient;
 use qpost_client::{ClientError, MessageState, OutboxMessage};
+use qpost_daemon::LocalClient;
 use qpost_protocol::admission::MAX_NAME_BYTES;
 
 use super::outbox::describe_delivery;

@@ -1,0 +1,69 @@
+//! The creation of a client from an invitation.
+
+use qpost_keystore::{IDENTITY_FILE, Identity, KeystoreError, Passphrase};
+use qpost_messaging::envelope::MessageSecret;
+use qpost_protocol::ClientId;
+use qpost_protocol::admission::{ClientAdmission, ClientKeys, Invitation};
+use qpost_protocol::keys::{IdentitySeed, Secret};
+use qpost_rounds::mailboxes::derive_mailbox_keys;
+use qpost_runtime::{Environment, has_file};
+use qpost_store::DATABASE_FILE;
+
+use crate::error::{ClientError, Result};
+
+/// An empty file that exists from the creation of an identity until that of its first database.
+pub const NEW_CLIENT_FILE: &str = "new-client";
+/// An empty file that marks the store beside it as the incomplete output of a restore.
+pub const RESTORE_MARKER_FILE: &str = "incomplete-restore";
+
+/// Returns the private key of end-to-end encryption of `identity`.
+pub fn derive_message_secret(identity: &Identity) -> MessageSecret {
+    MessageSecret::derive(&identity.seed, identity.network, identity.get_id())
+}
+
+/// Calls [`init_protected_client`] without a passphrase. Whoever can read the files can read everything.
+pub fn init_client(environment: &Environment, invitation: &Invitation<ClientId>) -> Result<ClientAdmission> {
+    init_protected_client(environment, invitation, || Ok(None))
+}
+
+/// Refuses a directory with an identity, or with a complete store, which only its own identity can decrypt.
+pub fn refuse_existing_client(environment: &Environment) -> Result<()> {
+    let disk = &*environment.disk;
+    if has_file(disk, IDENTITY_FILE)? || (has_file(disk, DATABASE_FILE)? && !has_file(disk, RESTORE_MARKER_FILE)?) {
+        return Err(ClientError::AlreadyInitialized);
+    }
+    Ok(())
+}
+
+/// Generates a client's keys, binds them to `invitation`, and stores them under the passphrase that
+/// `choose_passphrase` returns.
+pub fn init_protected_client(
+    environment: &Environment,
+    invitation: &Invitation<ClientId>,
+    choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>, KeystoreError>,
+) -> Result<ClientAdmission> {
+    refuse_existing_client(environment)?;
+    if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
+        return Err(ClientError::AlreadyInitialized);
+    }
+    let network = invitation.network;
+    let mut rng = environment.entropy.create_rng();
+    let seed = IdentitySeed(Secret::generate(&mut rng));
+    let admission = invitation.admit_keys(ClientKeys {
+        transport_key: seed.get_transport_secret().get_public_key(),
+        link_key: seed.get_link_secret().get_public_key(),
+        message_key: MessageSecret::derive(&seed, network, invitation.grant.value.id).get_public_key(),
+    });
+    let mailbox = invitation.admit_keys(derive_mailbox_keys(&admission));
+    let extra_admissions = Vec::from_iter(
+        invitation.extra_grants.iter().map(|grant| ClientAdmission { grant: grant.clone(), ..mailbox.clone() }),
+    );
+    if !extra_admissions.iter().chain([&admission]).all(|admission| admission.is_authentic(network)) {
+        return Err(ClientError::InvalidInvitation);
+    }
+    let identity = Identity::new(invitation, seed, Secret::generate(&mut rng), admission, extra_admissions);
+    let passphrase = choose_passphrase()?;
+    environment.disk.replace_file(NEW_CLIENT_FILE, &[])?;
+    identity.write(environment, passphrase.as_ref())?;
+    Ok(identity.admission)
+}

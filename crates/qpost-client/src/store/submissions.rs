@@ -1,0 +1,55 @@
+//! The stored submissions, and the sources of the round loop's first request state.
+
+use std::collections::BTreeMap;
+
+use qpost_field::Fp;
+use qpost_keystore::Identity;
+use qpost_messaging::SubmittedPayload;
+use qpost_protocol::Round;
+use qpost_rounds::{PreparedRounds, RequestFile, RequestState};
+use serde::{Deserialize, Serialize};
+
+use super::{RESTORED_REQUEST_STATE, SINGLE_KEY, Store};
+use crate::error::Result;
+
+/// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PendingSubmissions {
+    pub is_admitted: bool,
+    pub clock_offset_millis: i64,
+    pub prepared_rounds: PreparedRounds,
+    /// The submissions without an outcome. A dummy has no payload.
+    pub unresolved: BTreeMap<Round, Option<SubmittedPayload>>,
+    /// The cell identifier of each of those with a payload, unless a release up to 0.2.0 has made it. It has its own record.
+    #[serde(skip)]
+    pub cell_ids: BTreeMap<Round, Fp>,
+}
+
+impl Store {
+    /// Returns the state of `request_file`, or else that of a restored backup.
+    pub(super) fn load_request_state(&self, request_file: &RequestFile) -> Result<Option<RequestState>> {
+        match request_file.read_state()? {
+            None => self.read(|records| records.get(RESTORED_REQUEST_STATE, SINGLE_KEY)),
+            state => Ok(state),
+        }
+    }
+
+    /// Returns the stored state, or else the one that release 0.1.0 has left in the database.
+    pub fn load_initial_request_state(&self, request_file: &RequestFile, identity: &Identity) -> Result<RequestState> {
+        if let Some(state) = self.load_request_state(request_file)? {
+            return Ok(state);
+        }
+        let mut state = RequestState::default();
+        for (index, admission) in (0..).zip(identity.iter_admissions()) {
+            let PendingSubmissions { is_admitted, clock_offset_millis, prepared_rounds, unresolved, .. } =
+                self.read(|records| records.load_pending_submissions(index))?;
+            if index == 0 {
+                state.clock_offset_millis = clock_offset_millis;
+            }
+            let mailbox = state.get_mailbox(admission.get_id());
+            (mailbox.is_admitted, mailbox.prepared_rounds) = (is_admitted, prepared_rounds);
+            mailbox.unresolved_rounds = unresolved.into_keys().collect();
+        }
+        Ok(state)
+    }
+}

@@ -1,0 +1,154 @@
+//! The HTTP routes of the local API.
+
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use qpost_client::{Client, ErrorKind, ReadingProfile};
+use qpost_protocol::keys::Secret;
+use qpost_protocol::parameters::MAX_TEXT_BYTES;
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Command, Output, execute_command};
+use crate::error::{DaemonError, Result};
+use crate::guard::{Guard, create_page_link, log_in, require_own_origin, require_token, resume_session};
+use crate::http::{escape_response, receive_body};
+use crate::{ApiEndpoint, conversations, page};
+
+/// JSON escapes a byte to at most 6.
+const MAX_BODY_BYTES: usize = 8 * MAX_TEXT_BYTES;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SendRequest {
+    pub to: String,
+    /// The names of further recipients.
+    #[serde(default)]
+    pub also_to: Vec<String>,
+    pub text: String,
+}
+
+impl From<SendRequest> for Command {
+    fn from(SendRequest { to, also_to, text }: SendRequest) -> Self {
+        Self::QueueMessages { names: [vec![to], also_to].concat(), text }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProfileRequest {
+    pub profile: ReadingProfile,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReloadRequest {
+    pub key: Option<Secret>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ErrorResponse {
+    pub error: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct InboxQuery {
+    #[serde(default)]
+    start_index: u64,
+}
+
+pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
+    let guard = Guard::new(endpoint, &client);
+    Router::new()
+        .route("/v1/status", get(get_status))
+        .route("/v1/backup", get(create_backup))
+        .route("/v1/identity/reload", post(reload_identity))
+        .route("/v1/reading-profile", post(set_reading_profile))
+        .route("/v1/inbox", get(list_inbox))
+        .route("/v1/outbox", get(list_outbox).post(queue_message))
+        .route("/v1/outbox/{id}", get(get_outbox_message))
+        .route("/v1/outbox/{id}/cancel", post(cancel_message))
+        .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
+        .merge(conversations::create_router())
+        .with_state(client)
+        .route_layer(from_fn_with_state(guard.clone(), require_token))
+        // The routes from here on need no token.
+        .route("/v1/login", post(log_in).with_state(guard.clone()))
+        .route("/v1/resume", post(resume_session).with_state(guard.clone()))
+        .merge(page::create_router())
+        .layer(from_fn(receive_body))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(map_response(convert_rejection))
+        .layer(map_response(escape_response))
+        .layer(from_fn_with_state(guard, require_own_origin))
+}
+
+pub fn create_error_response(status: StatusCode, error: impl ToString) -> Response {
+    (status, Json(ErrorResponse { error: error.to_string() })).into_response()
+}
+
+/// Gives the errors of axum's router and extractors the form of all others.
+async fn convert_rejection(response: Response) -> Response {
+    let status = response.status();
+    if status.is_success()
+        || response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "application/json")
+    {
+        return response;
+    }
+    match axum::body::to_bytes(response.into_body(), MAX_BODY_BYTES).await {
+        Ok(body) if !body.is_empty() => create_error_response(status, String::from_utf8_lossy(&body)),
+        _ => create_error_response(status, status),
+    }
+}
+
+impl IntoResponse for DaemonError {
+    fn into_response(self) -> Response {
+        let status = match self.get_kind() {
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::InvalidInput => StatusCode::BAD_REQUEST,
+            ErrorKind::Conflict => StatusCode::CONFLICT,
+            ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::DiskFull | ErrorKind::TransientStorage | ErrorKind::Other => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        create_error_response(status, self)
+    }
+}
+
+async fn get_status(State(client): State<Client>) -> Result<Output> {
+    execute_command(&client, Command::GetStatus).await
+}
+
+async fn create_backup(State(client): State<Client>) -> Result<Output> {
+    execute_command(&client, Command::CreateBackup).await
+}
+
+async fn reload_identity(State(client): State<Client>, Json(request): Json<ReloadRequest>) -> Result<Output> {
+    execute_command(&client, Command::ReloadIdentity { key: request.key }).await
+}
+
+async fn list_inbox(State(client): State<Client>, Query(query): Query<InboxQuery>) -> Result<Output> {
+    execute_command(&client, Command::ListInbox { start_index: query.start_index }).await
+}
+
+async fn list_outbox(State(client): State<Client>) -> Result<Output> {
+    execute_command(&client, Command::ListOutbox).await
+}
+
+async fn get_outbox_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Output> {
+    execute_command(&client, Command::GetOutboxMessage(id)).await
+}
+
+async fn queue_message(State(client): State<Client>, Json(request): Json<SendRequest>) -> Result<Output> {
+    execute_command(&client, request.into()).await
+}
+
+async fn set_reading_profile(State(client): State<Client>, Json(request): Json<ProfileRequest>) -> Result<Output> {
+    execute_command(&client, Command::SetReadingProfile(request.profile)).await
+}
+
+async fn cancel_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Output> {
+    execute_command(&client, Command::CancelMessage(id)).await
+}

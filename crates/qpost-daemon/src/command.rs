@@ -1,0 +1,158 @@
+//! The commands on a client. The API's routes, and a process that has opened the store itself, execute the same ones.
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use qpost_client::{Client, ContactCard, ConversationSummary, Draft, KeyApproval, OutboxMessage, ReadingProfile};
+use qpost_protocol::ClientId;
+use qpost_protocol::keys::Secret;
+use serde::{Deserialize, Serialize};
+
+use crate::error::Result;
+
+/// Each variant has the arguments of the method of [`Client`] with its name.
+pub enum Command {
+    GetStatus,
+    CreateBackup,
+    ReloadIdentity { key: Option<Secret> },
+    SetReadingProfile(ReadingProfile),
+    ListInbox { start_index: u64 },
+    ListOutbox,
+    GetOutboxMessage(u64),
+    QueueMessages { names: Vec<String>, text: String },
+    QueueMessagesById { ids: Vec<ClientId>, text: String },
+    QueueDraft { peer: ClientId, draft: Draft },
+    CancelMessage(u64),
+    SearchMessages { query: String, limit: usize },
+    ListConversations,
+    ListMessages { peer: ClientId, end_position: u64, limit: usize },
+    MarkRead { peer: ClientId, end_position: u64 },
+    DeleteConversation { peer: ClientId, end_position: u64 },
+    LoadDraft(ClientId),
+    ReplaceDraft { peer: ClientId, draft: Draft, expected_text: Option<String> },
+    SearchContacts { query: String, limit: usize },
+    ListContacts(Vec<ClientId>),
+    ResolveContact(String),
+    GetContact(ClientId),
+    ApproveKey { id: ClientId, approval: KeyApproval },
+    SetBlocked { id: ClientId, is_blocked: bool },
+    ListNotices,
+}
+
+/// The body of the response to a [`Command`].
+pub enum Output {
+    Empty,
+    Json(Vec<u8>),
+    Binary(Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SendResponse {
+    /// The message to the first recipient.
+    pub id: u64,
+    /// The messages to further recipients.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_ids: Vec<u64>,
+}
+
+impl SendResponse {
+    /// `ids` must not be empty.
+    pub fn from_ids(mut ids: Vec<u64>) -> Self {
+        Self { id: ids.remove(0), other_ids: ids }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CancelResponse {
+    pub may_arrive: bool,
+}
+
+#[derive(Serialize)]
+struct OutboxResponse {
+    #[serde(flatten)]
+    message: OutboxMessage,
+    copy_ids: Vec<u64>,
+}
+
+#[derive(Serialize)]
+struct Conversation {
+    contact: ContactCard,
+    #[serde(flatten)]
+    summary: ConversationSummary,
+}
+
+fn encode_json(value: impl Serialize) -> Result<Output> {
+    Ok(Output::Json(serde_json::to_vec(&value).map_err(std::io::Error::from)?))
+}
+
+/// Executes `command` on `client`.
+pub async fn execute_command(client: &Client, command: Command) -> Result<Output> {
+    match command {
+        Command::GetStatus => encode_json(client.get_status().await?),
+        Command::CreateBackup => Ok(Output::Binary(client.create_backup().await?)),
+        Command::ReloadIdentity { key } => client.reload_identity(key).await.map(encode_json)?,
+        Command::SetReadingProfile(profile) => encode_json(client.set_reading_profile(profile).await?),
+        Command::ListInbox { start_index } => encode_json(client.list_inbox(start_index).await?),
+        Command::ListOutbox => encode_json(client.list_outbox().await?),
+        Command::GetOutboxMessage(id) => encode_json(OutboxResponse {
+            message: client.get_outbox_message(id).await?,
+            copy_ids: client.list_copy_ids(id).await?,
+        }),
+        Command::QueueMessages { names, text } => {
+            encode_json(SendResponse::from_ids(client.queue_messages(names, &text).await?))
+        }
+        Command::QueueMessagesById { ids, text } => {
+            encode_json(SendResponse::from_ids(client.queue_messages_by_id(ids, &text).await?))
+        }
+        Command::QueueDraft { peer, draft } => {
+            encode_json(SendResponse::from_ids(client.queue_draft(peer, &draft).await?))
+        }
+        Command::CancelMessage(id) => encode_json(CancelResponse { may_arrive: client.cancel_message(id).await? }),
+        Command::SearchMessages { query, limit } => encode_json(client.search_messages(&query, limit).await?),
+        Command::ListConversations => encode_json(list_conversations(client).await?),
+        Command::ListMessages { peer, end_position, limit } => {
+            encode_json(client.list_messages(peer, end_position, limit).await?)
+        }
+        Command::MarkRead { peer, end_position } => {
+            Ok(client.mark_read(peer, end_position).await.map(|()| Output::Empty)?)
+        }
+        Command::DeleteConversation { peer, end_position } => {
+            Ok(client.delete_conversation(peer, end_position).await.map(|_| Output::Empty)?)
+        }
+        Command::LoadDraft(peer) => encode_json(client.load_draft(peer).await?),
+        Command::ReplaceDraft { peer, draft, expected_text } => {
+            Ok(client.replace_draft(peer, draft, expected_text).await.map(|()| Output::Empty)?)
+        }
+        Command::SearchContacts { query, limit } => encode_json(client.search_contacts(&query, limit).await?),
+        Command::ListContacts(ids) => encode_json(client.list_contacts(ids).await?),
+        Command::ResolveContact(name) => encode_json(client.resolve_contact(&name).await?),
+        Command::GetContact(id) => encode_json(client.get_contact(id).await?),
+        Command::ApproveKey { id, approval } => encode_json(client.approve_key(id, approval).await?),
+        Command::SetBlocked { id, is_blocked } => encode_json(client.set_blocked(id, is_blocked).await?),
+        Command::ListNotices => encode_json(client.list_notices().await?),
+    }
+}
+
+async fn list_conversations(client: &Client) -> Result<Vec<Conversation>> {
+    let summaries = client.list_conversations().await?;
+    let contacts = client.list_contacts(summaries.iter().map(|summary| summary.peer_id).collect()).await?;
+    Ok(summaries.into_iter().zip(contacts).map(|(summary, contact)| Conversation { contact, summary }).collect())
+}
+
+impl Output {
+    pub fn into_bytes(self) -> Vec<u8> {
+        match self {
+            Self::Empty => Vec::new(),
+            Self::Json(bytes) | Self::Binary(bytes) => bytes,
+        }
+    }
+}
+
+impl IntoResponse for Output {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Empty => StatusCode::NO_CONTENT.into_response(),
+            Self::Json(bytes) => ([(header::CONTENT_TYPE, "application/json")], bytes).into_response(),
+            Self::Binary(bytes) => bytes.into_response(),
+        }
+    }
+}

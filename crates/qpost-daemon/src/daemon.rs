@@ -1,0 +1,236 @@
+//! The process that runs a client's rounds and serves its local API.
+
+use std::fs::{File, Permissions};
+use std::future::ready;
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use axum::Router;
+use futures::FutureExt;
+use qpost_client::{
+    Client, ClientError, ErrorKind, IDENTITY_FILE, Identity, Passphrase, PassphraseSource, RoundsError, enable_mirrors,
+    enable_reserve, remove_empty_mirrors,
+};
+use qpost_protocol::keys::Secret;
+use qpost_runtime::{Environment, has_file};
+use tokio::net::TcpListener;
+use tokio::sync::oneshot;
+
+use crate::api::create_router;
+use crate::error::{DaemonError, Result};
+use crate::http::serve_connections;
+use crate::{
+    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, has_linked_identity, is_acquired,
+    open_environment, open_identity_environment, open_private_file,
+};
+
+/// The time that requests in progress get to finish at shutdown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An empty file that exists from the start of a run with a proxy until the store has that proxy.
+const PENDING_PROXY_FILE: &str = "pending-proxy";
+const TEMPORARY_API_FILE: &str = "api.tmp";
+
+/// The settings of [`run_daemon`].
+#[derive(Default)]
+pub struct DaemonOptions {
+    /// The loopback port of the local API, or 0 for that of the previous run, or else any.
+    pub port: u16,
+    /// The `host:port` of a SOCKS5 proxy that carries every connection, and resolves every name. It is stored.
+    pub socks5_address: Option<String>,
+    /// Whether to remove the stored proxy.
+    pub removes_proxy: bool,
+    /// The result of [`unlock_identity`]. A client without a passphrase does not need it.
+    pub identity: Option<Identity>,
+}
+
+/// Decrypts the identity of the client in `directory`. Blocks.
+pub fn unlock_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
+    Ok(Identity::unlock(&open_environment(directory)?, passphrase_source)?)
+}
+
+/// Like [`unlock_identity`], but also pads an encrypted identity that a release up to 0.2.0 wrote.
+pub fn unlock_and_pad_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
+    match open_identity_environment(directory) {
+        Ok(environment) => {
+            Ok(Identity::unlock_and_pad(&environment, has_linked_identity(directory)?, passphrase_source)?)
+        }
+        Err(_) => unlock_identity(directory, passphrase_source),
+    }
+}
+
+/// Records that a run with a proxy has started, so that the next one does not connect directly if this one ends before
+/// [`run_daemon`]. That function repeats the write, and reports its failure.
+pub fn record_pending_proxy(directory: &Path) {
+    // The identity file can be a link to a drive that is not mounted.
+    if directory.join(IDENTITY_FILE).symlink_metadata().is_ok() {
+        let _ = Environment::from_directory(directory)
+            .and_then(|environment| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
+    }
+}
+
+/// Runs the client in `directory` and serves its local API until `shutdown` completes.
+pub async fn run_daemon(
+    directory: &Path,
+    options: DaemonOptions,
+    shutdown: impl Future<Output = ()> + Send,
+) -> Result<()> {
+    let DaemonOptions { port, socks5_address, removes_proxy, identity } = options;
+    let environment = open_environment(directory)?;
+    let identity = identity.map_or_else(|| Identity::unlock(&environment, Passphrase::refuse_request), Ok)?;
+    let daemon_lock = open_private_file(&directory.join(DAEMON_LOCK_FILE))?;
+    if !is_acquired(daemon_lock.try_lock())? {
+        return Err(ClientError::Rounds(RoundsError::AlreadyRunning).into());
+    }
+    // An empty file needs no block. If even that fails, a start that is stopped before it has stored the proxy fails.
+    let marker_result =
+        socks5_address.as_ref().map_or(Ok(()), |_| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
+    let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
+    let (identity, mut shutdown) = (Arc::new(identity), Box::pin(shutdown));
+    let open_client = || {
+        enable_mirrors(&*environment.disk)?;
+        enable_reserve(&*environment.disk)?;
+        Client::open_unlocked(environment.clone(), identity.clone(), Arc::new(()))
+    };
+    // A failed attempt closes and unlocks the store, so that commands can read it while the disk is full.
+    let prepare_client = || async {
+        let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
+        let store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
+        let client = open_client().inspect_err(|_| _ = remove_empty_mirrors(&*environment.disk))?;
+        if socks5_address.is_some() || removes_proxy {
+            client.set_proxy_address(socks5_address.clone()).await?;
+        }
+        allocate_api_file(directory)?;
+        Ok((store_lock, client))
+    };
+    let Some((_store_lock, client)) = retry_while_disk_is_full(prepare_client, &mut shutdown).await? else {
+        return Ok(marker_result?);
+    };
+    if has_file(&*environment.disk, PENDING_PROXY_FILE)? {
+        if socks5_address.is_none() && !removes_proxy {
+            return Err(ClientError::UnknownProxy.into());
+        }
+        environment.disk.remove_file(PENDING_PROXY_FILE)?;
+    }
+    client.check_proxy_setting().await?;
+
+    let listener = bind_listener(directory, port)
+        .await
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on 127.0.0.1:{port}: {error}")))?;
+    let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
+    tracing::info!(address = %endpoint.address, "serving the local API");
+    let router = create_router(client.clone(), endpoint.clone());
+    let (stop_sender, server_thread) = spawn_api_server(listener, router)?;
+
+    let hold_api_file = async {
+        let publish =
+            || publish_endpoint(directory, &endpoint).map_err(|error| add_path(error, &directory.join(API_FILE)));
+        let _api_file =
+            retry_while_disk_is_full(|| ready(publish().map_err(DaemonError::from)), std::future::pending()).await?;
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        biased;
+        // This is first, so that the status shows a running client as soon as the file is published.
+        result = client.run(shutdown) => result.map_err(DaemonError::from),
+        result = hold_api_file => result,
+    };
+    drop(stop_sender);
+    environment
+        .run_blocking(move || server_thread.join())
+        .await
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    result
+}
+
+/// Returns `None` if `shutdown` completes between two attempts.
+async fn retry_while_disk_is_full<T, Attempt: Future<Output = Result<T>>>(
+    operation: impl Fn() -> Attempt,
+    mut shutdown: impl Future<Output = ()> + Unpin,
+) -> Result<Option<T>> {
+    let mut is_reported = false;
+    loop {
+        match operation().await {
+            Err(error) if error.get_kind() == ErrorKind::DiskFull => {
+                if !std::mem::replace(&mut is_reported, true) {
+                    tracing::warn!("{error}; the client keeps trying");
+                }
+            }
+            result => return result.map(Some),
+        }
+        if tokio::time::timeout(FULL_DISK_RETRY_DELAY, &mut shutdown).await.is_ok() {
+            return Ok(None);
+        }
+    }
+}
+
+/// Serves `router` until the returned sender is dropped. It has its own thread and runtime, because the work of a
+/// response depends on mail, and must not delay a request to the servers.
+fn spawn_api_server(listener: TcpListener, router: Router) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
+    let (stop_sender, stop_receiver) = oneshot::channel();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _guard = runtime.enter();
+        TcpListener::from_std(listener.into_std()?)?
+    };
+    let stop_signal = stop_receiver.shared();
+    let serve_requests = async move {
+        tokio::select! {
+            biased;
+            () = serve_connections(listener, router, stop_signal.clone()) => {}
+            () = stop_signal.then(|_| tokio::time::sleep(DRAIN_TIMEOUT)) => {}
+        }
+    };
+    let server_thread = std::thread::Builder::new().name("local-api".to_owned()).spawn(move || {
+        runtime.block_on(serve_requests);
+        runtime.shutdown_timeout(DRAIN_TIMEOUT);
+    })?;
+    Ok((stop_sender, server_thread))
+}
+
+/// A `port` of 0 prefers that of the previous run, on which an open page waits.
+async fn bind_listener(directory: &Path, port: u16) -> io::Result<TcpListener> {
+    if port == 0
+        && let Ok(bytes) = std::fs::read(directory.join(API_FILE))
+        && let Ok(ApiEndpoint { address, .. }) = serde_json::from_slice(&bytes)
+        && let Ok(listener) = TcpListener::bind((Ipv4Addr::LOCALHOST, address.port())).await
+    {
+        return Ok(listener);
+    }
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await
+}
+
+/// Allocates the block that [`publish_endpoint`] needs, unless the file of a previous run has one. Without an endpoint,
+/// commands can use neither the daemon nor the store that it locks.
+fn allocate_api_file(directory: &Path) -> io::Result<()> {
+    if std::fs::metadata(directory.join(API_FILE)).is_ok_and(|metadata| metadata.len() > 0) {
+        return Ok(());
+    }
+    let path = directory.join(TEMPORARY_API_FILE);
+    open_private_file(&path)?.write_all(b" ").map_err(|error| add_path(error, &path))
+}
+
+/// Writes [`API_FILE`], and returns it locked. The lock ends with the process, so that no
+/// command sends the token or a text to a port that another program has taken since.
+fn publish_endpoint(directory: &Path, endpoint: &ApiEndpoint) -> io::Result<File> {
+    let (path, content) = (directory.join(API_FILE), serde_json::to_vec(endpoint)?);
+    // A command reads the file only while it is locked.
+    let write_and_lock = |path: &Path| {
+        let mut file = open_private_file(path)?;
+        // A copied file may have another mode. FAT has none, and refuses this.
+        let _ = file.set_permissions(Permissions::from_mode(0o600));
+        file.write_all(&content)?;
+        file.set_len(content.len() as u64)?;
+        file.lock().map(|()| file)
+    };
+    let temporary_path = directory.join(TEMPORARY_API_FILE);
+    write_and_lock(&temporary_path)
+        .and_then(|file| std::fs::rename(&temporary_path, &path).map(|()| file))
+        // Overwriting the file of the previous run needs no free space.
+        .or_else(|_| write_and_lock(&path))
+}

@@ -1,0 +1,59 @@
+//! The errors of the daemon, and of the commands that use it.
+
+use std::io;
+
+use qpost_client::{ClientError, ErrorKind, KeystoreError};
+
+use crate::STORE_LOCK_FILE;
+use crate::access::ACCESS_TIMEOUT;
+
+/// The reason that the daemon or a command fails.
+#[derive(Debug, thiserror::Error)]
+pub enum DaemonError {
+    /// The client of this process has failed.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The daemon has answered a request with an error.
+    #[error("{message}")]
+    Refused {
+        /// The HTTP status code.
+        status: u16,
+        /// The daemon's description of the cause.
+        message: String,
+    },
+    /// The command needs a daemon, and none is running.
+    #[error("the client is not running; start it with `qpost client run`")]
+    NotRunning,
+    /// Another process has locked the store, and serves no API.
+    #[error("another process holds {STORE_LOCK_FILE}, and has not answered within {ACCESS_TIMEOUT:?}")]
+    LockTimeout,
+    /// A request that changes the store got no response.
+    #[error(
+        "the daemon did not answer ({0}), so the outcome is unknown; `qpost outbox` shows whether a message was queued"
+    )]
+    UnknownOutcome(Box<ureq::Error>),
+    /// A response cannot be parsed.
+    #[error("the running client is of another release ({0}); restart `qpost client run`")]
+    OtherRelease(serde_json::Error),
+}
+
+impl DaemonError {
+    /// Returns the kind of an error of this process's client.
+    pub(crate) fn get_kind(&self) -> ErrorKind {
+        if let Self::Client(error) = self { error.get_kind() } else { ErrorKind::Other }
+    }
+}
+
+impl From<KeystoreError> for DaemonError {
+    fn from(error: KeystoreError) -> Self {
+        Self::Client(error.into())
+    }
+}
+
+impl From<io::Error> for DaemonError {
+    fn from(error: io::Error) -> Self {
+        Self::Client(error.into())
+    }
+}
+
+pub(crate) type Result<T, E = DaemonError> = std::result::Result<T, E>;

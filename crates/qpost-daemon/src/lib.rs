@@ -1,0 +1,104 @@
+#![doc = include_str!("../README.md")]
+
+mod access;
+mod api;
+mod command;
+mod conversations;
+mod daemon;
+mod error;
+mod guard;
+mod http;
+mod page;
+mod page_session;
+#[cfg(test)]
+mod tests;
+mod write_timeout;
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+pub use access::LocalClient;
+pub use daemon::{DaemonOptions, record_pending_proxy, run_daemon, unlock_and_pad_identity, unlock_identity};
+pub use error::DaemonError;
+use error::Result;
+pub use http::serve_connections;
+use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
+use qpost_runtime::Environment;
+use serde::{Deserialize, Serialize};
+
+const DAEMON_LOCK_FILE: &str = "daemon.lock";
+const STORE_LOCK_FILE: &str = "store.lock";
+const API_FILE: &str = "api.json";
+
+/// The content of [`API_FILE`].
+#[derive(Clone, Serialize, Deserialize)]
+struct ApiEndpoint {
+    address: SocketAddr,
+    token: String,
+}
+
+/// Returns the environment of an existing client, without creating `directory`.
+fn open_environment(directory: &Path) -> Result<Environment> {
+    let path = directory.join(IDENTITY_FILE);
+    if !path.try_exists().map_err(|error| add_path(error, &path))? {
+        return Err(KeystoreError::NotInitialized.into());
+    }
+    Ok(Environment::from_directory(directory)?)
+}
+
+/// Returns the environment in which the identity of the client in `directory` is replaced. It follows a symbolic link,
+/// so that the keys stay on the drive that the user chose.
+fn open_identity_environment(directory: &Path) -> Result<Environment> {
+    let path = directory.join(IDENTITY_FILE);
+    let target_path = path.canonicalize().map_err(|error| add_path(error, &path))?;
+    match target_path.parent() {
+        Some(parent) if target_path.ends_with(IDENTITY_FILE) => open_environment(parent),
+        _ => Err(add_path(io::Error::other(format!("the link's target must be named {IDENTITY_FILE}")), &path).into()),
+    }
+}
+
+fn has_linked_identity(directory: &Path) -> io::Result<bool> {
+    let path = directory.join(IDENTITY_FILE);
+    Ok(path.metadata().map_err(|error| add_path(error, &path))?.nlink() > 1)
+}
+
+/// Calls [`change_passphrase`] for the client in `directory`. Returns whether the identity file had other hard
+/// links, which keep the old content.
+pub fn change_directory_passphrase(
+    directory: &Path,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+) -> Result<bool> {
+    let (environment, has_other_links) = (open_identity_environment(directory)?, has_linked_identity(directory)?);
+    let replace_identity = if has_other_links { change_linked_passphrase } else { change_passphrase };
+    replace_identity(&environment, identity, passphrase)?;
+    Ok(has_other_links)
+}
+
+/// Opens or creates a file that only its owner can read.
+fn open_private_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path)
+        .map_err(|error| add_path(error, path))
+}
+
+fn add_path(error: io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot access {}: {error}", path.display()))
+}
+
+/// Returns whether a `try_lock` call acquired the lock.
+fn is_acquired(result: Result<(), TryLockError>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}

@@ -1,0 +1,46 @@
+//! The files of the web page, which are built into the binary and hold no secret.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+macro_rules! include_asset {
+    ($name:literal, $media_type:expr) => {
+        (concat!("/", $name), $media_type, include_str!(concat!("../web/assets/", $name)))
+    };
+}
+
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+
+/// The path, media type and content of each file.
+pub const ASSETS: &[(&str, &str, &str)] = &[
+    ("/", "text/html; charset=utf-8", include_str!("../web/assets/index.html")),
+    include_asset!("style.css", "text/css; charset=utf-8"),
+    include_asset!("icon.svg", "image/svg+xml"),
+    include_asset!("api.js", JAVASCRIPT),
+    include_asset!("composer.js", JAVASCRIPT),
+    include_asset!("contact.js", JAVASCRIPT),
+    include_asset!("dom.js", JAVASCRIPT),
+    include_asset!("drafts.js", JAVASCRIPT),
+    include_asset!("list.js", JAVASCRIPT),
+    include_asset!("main.js", JAVASCRIPT),
+    include_asset!("message.js", JAVASCRIPT),
+    include_asset!("recipients.js", JAVASCRIPT),
+    include_asset!("session.js", JAVASCRIPT),
+    include_asset!("status.js", JAVASCRIPT),
+    include_asset!("thread.js", JAVASCRIPT),
+];
+
+pub fn create_router() -> Router {
+    ASSETS.iter().fold(Router::new(), |router, &(path, media_type, content)| {
+        router.route(path, get(move || async move { ([(header::CONTENT_TYPE, media_type)], content) }))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn page_states_what_the_long_profile_reveals() {
+        assert!(super::ASSETS[0].2.contains(qpost_client::ReadingProfile::DISCLOSURE));
+    }
+}

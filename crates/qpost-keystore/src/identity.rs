@@ -1,0 +1,266 @@
+//! The file of the client's keys.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_protocol::admission::{ClientAdmission, Endpoint, Invitation};
+use qpost_protocol::chain::Checkpoint;
+use qpost_protocol::codec::{decode_record, encode, encode_record, hash_value};
+use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
+use qpost_protocol::{ClientId, Digest};
+use qpost_runtime::{Environment, File};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::error::{KeystoreError, Result};
+use crate::key_ring::KeyRing;
+use crate::passphrase::{Passphrase, Protected};
+
+/// The file that holds the client's private keys and admission.
+pub const IDENTITY_FILE: &str = "identity.key";
+const FILE_VERSION: u8 = 2;
+/// Its lock guards the replacement of [`IDENTITY_FILE`], for which the store need not be open.
+const IDENTITY_LOCK_FILE: &str = "identity.lock";
+/// An encrypted identity is padded to a multiple of this, which exceeds 255 mailboxes with the longest name.
+const PADDED_IDENTITY_BYTES: usize = 128 << 10;
+
+/// The decrypted content of [`IDENTITY_FILE`].
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    /// The client's network.
+    pub network: NetworkId,
+    /// The root of its transport, link and message keys.
+    pub seed: IdentitySeed,
+    /// The root of the keys of the store and of backups. The added keys are encoded last.
+    pub storage_key: KeyRing,
+    /// The admission of its first mailbox.
+    pub admission: ClientAdmission,
+    /// The invitation's bound on the privacy threshold.
+    pub min_threshold: usize,
+    /// The link from which the client follows the chain of signer sets.
+    pub checkpoint: Option<Checkpoint>,
+    /// The invitation's servers.
+    pub bootstrap: Vec<Endpoint>,
+    /// The further mailboxes. They are encoded after the other fields.
+    #[serde(skip)]
+    extra_admissions: Vec<ClientAdmission>,
+    /// Identifies the content that this process has read or written, which has the newest storage key.
+    #[serde(skip)]
+    file_digest: Mutex<Digest>,
+}
+
+impl Identity {
+    /// Returns the identity of a new client, whose `admission` and `extra_admissions` bind its keys to `invitation`.
+    pub fn new(
+        invitation: &Invitation<ClientId>,
+        seed: IdentitySeed,
+        storage_key: Secret,
+        admission: ClientAdmission,
+        extra_admissions: Vec<ClientAdmission>,
+    ) -> Self {
+        Self {
+            network: invitation.network,
+            seed,
+            storage_key: storage_key.into(),
+            admission,
+            min_threshold: invitation.min_threshold,
+            checkpoint: invitation.checkpoint,
+            bootstrap: invitation.bootstrap.clone(),
+            extra_admissions,
+            file_digest: Mutex::default(),
+        }
+    }
+
+    /// Reads the identity, and calls `get_passphrase` if it is encrypted. Blocks.
+    pub fn unlock(environment: &Environment, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Self> {
+        Self::decrypt(read_protected_identity(environment)?, get_passphrase)
+    }
+
+    /// Like [`Self::unlock`], but also pads an encrypted identity that a release up to 0.2.0 wrote. The old file is
+    /// erased unless it `has_other_links`.
+    pub fn unlock_and_pad(
+        environment: &Environment,
+        has_other_links: bool,
+        get_passphrase: impl FnOnce() -> Result<Passphrase>,
+    ) -> Result<Self> {
+        let (content, mut passphrase) = (read_identity_bytes(environment)?, None);
+        let identity = Self::unlock(environment, || Ok(passphrase.insert(get_passphrase()?).clone()))?;
+        let rewrite_identity = || {
+            let _lock = lock_identity(environment)?;
+            // Another process may have changed the passphrase.
+            match read_identity_bytes(environment)? == content {
+                true if has_other_links => identity.write(environment, passphrase.as_ref()),
+                true => replace_and_erase_identity(environment, &identity, passphrase.as_ref(), None),
+                false => Ok(()),
+            }
+        };
+        if passphrase.is_some()
+            && content.len() < PADDED_IDENTITY_BYTES
+            && let Err(error) = rewrite_identity()
+        {
+            tracing::warn!("cannot pad {IDENTITY_FILE} before the next start: {error}");
+        }
+        Ok(identity)
+    }
+
+    /// Returns whether the identity in `environment` has a passphrase.
+    pub fn is_encrypted(environment: &Environment) -> Result<bool> {
+        Ok(matches!(read_protected_identity(environment)?, Protected::Encrypted { .. }))
+    }
+
+    /// Returns the identity in `protected`, and calls `get_passphrase` if that is encrypted.
+    pub fn decrypt(protected: Protected, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Self> {
+        let file_digest = compute_file_digest(&protected).into();
+        Ok(Self { file_digest, ..Self::decode_plaintext(&protected.decrypt(get_passphrase)?)? })
+    }
+
+    /// Fails if another process has rewritten the file, because the store may then be under a key that `self` lacks.
+    pub fn refuse_changed_file(&self, environment: &Environment) -> Result<()> {
+        if read_protected_identity(environment).is_ok_and(|file| !self.is_current_file(&file)) {
+            let message = format!("{IDENTITY_FILE} has changed meanwhile, as by a new passphrase; repeat the command");
+            return Err(io::Error::other(message).into());
+        }
+        Ok(())
+    }
+
+    /// Returns whether `file` is known to have the newest storage key.
+    pub fn is_current_file(&self, file: &Protected) -> bool {
+        compute_file_digest(file) == *self.file_digest.lock()
+    }
+
+    /// Adopts the storage keys that another process has added to the file, which `key` decrypts.
+    pub fn load_added_keys(&self, environment: &Environment, key: Option<Secret>) -> Result<()> {
+        let file = read_protected_identity(environment)?;
+        let file_digest = compute_file_digest(&file);
+        let stored = Self::decode_plaintext(&file.decrypt_with_key(key)?)?;
+        self.storage_key.add_keys(stored.storage_key.list_added_keys());
+        if stored.storage_key.derive_newest_key().expose_bytes() == self.storage_key.derive_newest_key().expose_bytes()
+        {
+            *self.file_digest.lock() = file_digest;
+        }
+        Ok(())
+    }
+
+    fn decode_plaintext(plaintext: &[u8]) -> Result<Self> {
+        let decode_identity = || {
+            let (identity, rest) = postcard::take_from_bytes::<Self>(plaintext)?;
+            // Releases up to 0.2.0 omit an empty list, and have no added keys. Padding may follow the lists.
+            let (extra_admissions, rest) = take_optional_list(rest)?;
+            identity.storage_key.add_keys(take_optional_list(rest)?.0);
+            postcard::Result::Ok(Self { extra_admissions, ..identity })
+        };
+        decode_identity().map_err(|error| KeystoreError::Damaged(error.into()))
+    }
+
+    /// Iterates over the admission of each mailbox. The first is the client's own.
+    pub fn iter_admissions(&self) -> impl Iterator<Item = &ClientAdmission> {
+        std::iter::once(&self.admission).chain(&self.extra_admissions)
+    }
+
+    /// Atomically replaces [`IDENTITY_FILE`], without erasing the old file.
+    pub fn write(&self, environment: &Environment, passphrase: Option<&Passphrase>) -> Result<()> {
+        self.write_with_key(environment, passphrase, None)
+    }
+
+    /// Also stores `new_key`, and then makes it the newest storage key.
+    fn write_with_key(
+        &self,
+        environment: &Environment,
+        passphrase: Option<&Passphrase>,
+        new_key: Option<Secret>,
+    ) -> Result<()> {
+        let added_keys = Vec::from_iter(self.storage_key.list_added_keys().into_iter().chain(new_key));
+        let mut plaintext = Zeroizing::new(encode(&(self, &self.extra_admissions, &added_keys)));
+        if passphrase.is_some() {
+            // The length would identify the client, because names and mailbox counts are public.
+            let padded_length = plaintext.len().next_multiple_of(PADDED_IDENTITY_BYTES);
+            plaintext.resize(padded_length, 0);
+        }
+        let protected = Protected::new(&plaintext, passphrase, &mut environment.entropy.create_rng())?;
+        environment.disk.replace_file(IDENTITY_FILE, &Zeroizing::new(encode_record(FILE_VERSION, &protected)))?;
+        *self.file_digest.lock() = compute_file_digest(&protected);
+        self.storage_key.add_keys(added_keys);
+        Ok(())
+    }
+
+    /// Returns the identifier of the first mailbox.
+    pub fn get_id(&self) -> ClientId {
+        self.admission.get_id()
+    }
+}
+
+fn take_optional_list<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(Vec<T>, &[u8])> {
+    if bytes.is_empty() { Ok((Vec::new(), bytes)) } else { postcard::take_from_bytes(bytes) }
+}
+
+fn compute_file_digest(protected: &Protected) -> Digest {
+    hash_value("identity file", protected)
+}
+
+/// Returns the content of [`IDENTITY_FILE`] without decrypting it.
+pub fn read_protected_identity(environment: &Environment) -> Result<Protected> {
+    decode_record(FILE_VERSION, &read_identity_bytes(environment)?).map_err(KeystoreError::Damaged)
+}
+
+/// Encrypts `identity` under `passphrase`, or removes the passphrase, and adds a storage key. It is atomic.
+///
+/// A daemon may be running, and uses the new key after [`Identity::load_added_keys`].
+pub fn change_passphrase(
+    environment: &Environment,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+) -> Result<()> {
+    let _lock = lock_identity(environment)?;
+    identity.refuse_changed_file(environment)?;
+    let new_key = Secret::generate(&mut environment.entropy.create_rng());
+    replace_and_erase_identity(environment, identity, passphrase, Some(new_key))
+}
+
+fn replace_and_erase_identity(
+    environment: &Environment,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+    new_key: Option<Secret>,
+) -> Result<()> {
+    let (old_file, old_content) = (environment.disk.open_file(IDENTITY_FILE)?, read_identity_bytes(environment)?);
+    // A file that cannot be erased fails before any change.
+    old_file.write_at(0, &[])?;
+    let result = identity.write_with_key(environment, passphrase, new_key).and_then(|()| {
+        old_file.write_at(0, &vec![0; old_content.len()])?;
+        Ok(old_file.sync()?)
+    });
+    result.map_err(|error| match read_identity_bytes(environment) {
+        Ok(content) if content == old_content => error,
+        _ => KeystoreError::IncompletePassphraseChange(error.into()),
+    })
+}
+
+/// Like [`change_passphrase`], but keeps the content of the old file, which has another name.
+pub fn change_linked_passphrase(
+    environment: &Environment,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+) -> Result<()> {
+    let lock = lock_identity(environment)?;
+    // The copy has no other name, so it may be erased.
+    environment.disk.replace_file(IDENTITY_FILE, &read_identity_bytes(environment)?)?;
+    drop(lock);
+    change_passphrase(environment, identity, passphrase)
+}
+
+fn read_identity_bytes(environment: &Environment) -> Result<Zeroizing<Vec<u8>>> {
+    environment.disk.read_file(IDENTITY_FILE)?.map(Zeroizing::new).ok_or(KeystoreError::NotInitialized)
+}
+
+fn lock_identity(environment: &Environment) -> io::Result<Arc<dyn File>> {
+    let file = environment.disk.open_file(IDENTITY_LOCK_FILE)?;
+    file.try_lock().map(|()| file)
+}
+
+/// Erases the copies, also of the identity, that a crash has left. The caller must have the store open.
+pub fn erase_temporary_files(environment: &Environment) -> io::Result<()> {
+    let _lock = lock_identity(environment)?;
+    environment.disk.erase_temporary_files()
+}

@@ -1,0 +1,36 @@
+//! The states of a message that its user sees.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The progress of a sent message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MessageState {
+    /// A cell is not saved yet.
+    Queued,
+    /// A cell is not saved yet, and an earlier submission failed or passed retention.
+    Resending,
+    /// Every cell has its threshold of acknowledgements.
+    Saved,
+    /// Every cell is in a committed round. The sender may go offline.
+    Delivered,
+    /// The recipient's client has sent a receipt.
+    Read,
+    /// Release 0.1.0 stopped resending the message for lack of a receipt. No message enters this state any more.
+    Expired,
+}
+
+impl MessageState {
+    /// Returns whether a cell of the message is not saved.
+    pub fn is_unsent(self) -> bool {
+        matches!(self, Self::Queued | Self::Resending)
+    }
+}
+
+impl fmt::Display for MessageState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}

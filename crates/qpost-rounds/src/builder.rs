@@ -1,0 +1,277 @@
+//! The construction of requests, and the part of each reply that shapes later ones.
+//!
+//! The round loop waits for these jobs. Each must therefore do the same work with and without mail, and must use neither
+//! the database nor any lock that the worker holds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qpost_protocol::codec::encode;
+use qpost_protocol::poll::{FetchHeader, FetchScheme, FetchSecrets, Nonce};
+use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply};
+use qpost_protocol::submission::EntryShare;
+use qpost_protocol::wire::{Request, ShareSource};
+use qpost_protocol::{ClientId, ServerId, SubmissionId};
+use tokio::sync::{oneshot, watch};
+
+use crate::Rounds;
+use crate::content::Content;
+use crate::events::{FetchPlan, RoundEvent};
+use crate::private::{Cell, PollTargets, Private};
+use crate::request_state::RequestState;
+use crate::schedule::{PublicInputs, REPLY_ROUNDS, Schedule};
+use crate::view::View;
+
+/// The two encodings of the `Submit` for one member.
+pub struct SubmitFrames {
+    pub member: ServerId,
+    pub relayed: Vec<u8>,
+    pub attached: Vec<u8>,
+}
+
+/// The encoded requests of one round.
+pub struct Requests {
+    pub submits: Vec<SubmitFrames>,
+    pub relay: Vec<u8>,
+    /// For the first and the second gateway.
+    pub fetch: [Vec<u8>; 2],
+    pub needs_other_committee: bool,
+}
+
+/// The public choices of one round. At most one exists for each `id`, and building the requests consumes it.
+pub struct Plan {
+    view: Arc<View>,
+    id: SubmissionId,
+    inputs: PublicInputs,
+    pub fetch: FetchPlan,
+    /// Whether the following rounds should use the next committee.
+    pub needs_other_committee: bool,
+    pub committed_revoked_count: u32,
+    /// See [`Builder::revocation_check_millis`].
+    pub revocation_check_millis: Option<u64>,
+}
+
+/// A fetch that has been built.
+pub struct Fetch {
+    /// Its epoch.
+    pub view: Arc<View>,
+    /// Its round and mailbox.
+    pub id: SubmissionId,
+    inputs: PublicInputs,
+    /// By the device's clock.
+    built_unix_millis: u64,
+    /// What opens its replies. Only the worker may open the polls.
+    pub secrets: FetchSecrets,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a round has few jobs")]
+pub enum BuilderJob {
+    /// There is no response if the client has already planned the submission `id`.
+    Plan {
+        view: Arc<View>,
+        id: SubmissionId,
+        response: oneshot::Sender<Box<Plan>>,
+    },
+    /// There is no response if the round's reservation has failed.
+    Build {
+        plan: Box<Plan>,
+        committee_index: u8,
+        nonce: Nonce,
+        content: Content,
+        response: oneshot::Sender<Requests>,
+    },
+    RecordSaved(SubmissionId),
+    RecordUnsaved(SubmissionId),
+    /// It only passes through the builder, so that the worker gets it before the gateway's replies.
+    RecordConflict(SubmissionId),
+    VerifyMailbox {
+        id: SubmissionId,
+        reply: MailboxReply,
+    },
+    VerifyPolls {
+        id: SubmissionId,
+        reply: PollReply,
+    },
+}
+
+#[derive(Default)]
+pub struct Builder {
+    pub(crate) state: RequestState,
+    /// The latest submission of each mailbox that is planned and not built, unless its reservation has failed.
+    reservations: BTreeMap<ClientId, SubmissionId>,
+    /// The revocations that the latest authentic mailbox reply counts. An entry committee cannot conceal these.
+    committed_revoked_count: u32,
+    /// The time of that reply's fetch, unless its commit was old. The next plan takes it.
+    revocation_check_millis: Option<u64>,
+    /// Each recent fetch, and whether a reply to it had cells.
+    fetches: BTreeMap<SubmissionId, (Arc<Fetch>, bool)>,
+}
+
+impl Builder {
+    pub(crate) fn new(state: RequestState) -> Self {
+        Self { state, ..Self::default() }
+    }
+
+    /// Runs `job`. If it has a reply, returns the event of that reply. `states` gets each state to store.
+    pub(crate) fn run_job(
+        &mut self,
+        rounds: &Rounds,
+        job: BuilderJob,
+        states: &watch::Sender<Option<Arc<RequestState>>>,
+    ) -> Option<RoundEvent> {
+        match job {
+            BuilderJob::Plan { view, id, response } => {
+                if let Some(plan) = self.plan_round(rounds, view, id) {
+                    self.reservations.insert(id.client, id);
+                    // The worker chooses the content during the write.
+                    states.send_replace(Some(Arc::new(self.state.copy_stored_fields())));
+                    let _ = response.send(Box::new(plan));
+                }
+            }
+            BuilderJob::Build { plan, committee_index, nonce, content, response } => {
+                if self.reservations.remove(&plan.id.client) == Some(plan.id) {
+                    let needs_other_committee = plan.needs_other_committee;
+                    let (submits, relay) = self.build_submission(rounds, &plan, committee_index, nonce, content.cell);
+                    let header = plan.fetch.header;
+                    #[cfg(feature = "lab")]
+                    let header = content.weakened_header.unwrap_or(header);
+                    let fetch = self.build_fetch(rounds, *plan, header, content.polls);
+                    // If the round loop has ended, the next session resends the cell.
+                    let _ = response.send(Requests { submits, relay, fetch, needs_other_committee });
+                }
+            }
+            BuilderJob::RecordSaved(id) => self.state.get_mailbox(id.client).is_admitted = true,
+            BuilderJob::RecordUnsaved(id) => self.remove_submission(id),
+            BuilderJob::RecordConflict(id) => return Some(RoundEvent::Conflict(id)),
+            BuilderJob::VerifyMailbox { id, reply } => return self.verify_mailbox(rounds, id, &reply),
+            BuilderJob::VerifyPolls { id, reply } => return self.verify_polls(rounds, id, reply),
+        }
+        None
+    }
+
+    /// Skips the rounds that are planned and not built.
+    pub(crate) fn cancel_reservations(&mut self) {
+        std::mem::take(&mut self.reservations).into_values().for_each(|id| self.remove_submission(id));
+    }
+
+    fn remove_submission(&mut self, id: SubmissionId) {
+        self.state.get_mailbox(id.client).unresolved_rounds.remove(&id.round);
+    }
+
+    fn plan_round(&mut self, rounds: &Rounds, view: Arc<View>, id: SubmissionId) -> Option<Plan> {
+        self.state.clock_offset_millis = rounds.clock.get_offset_millis();
+        let inputs = PublicInputs {
+            round: id.round,
+            mailbox: id.client,
+            profile: *rounds.reading_profile.lock(),
+            mailbox_count: self.state.mailboxes.len(),
+            client_capacity: view.get_parameters().client_capacity,
+            max_short_rows: FetchScheme::from_epoch(&view.epoch).get_max_short_rows(),
+        };
+        let mailbox = self.state.get_mailbox(id.client);
+        mailbox.reserve_round(id.round).then_some(())?;
+        let needs_other_committee = mailbox.take_committee_change(id.round);
+        let header = mailbox.schedule.choose_header(&inputs);
+        self.fetches.retain(|other, _| other.round.abs_diff(id.round) <= REPLY_ROUNDS);
+        let schedules = self.state.mailboxes.values().map(|mailbox| &mailbox.schedule);
+        let rows = schedules.clone().map(Schedule::get_rows).max_by_key(|rows| rows.end).unwrap_or_default();
+        let oldest_owed_row = schedules.map(Schedule::get_oldest_owed_row).min().unwrap_or(0);
+        Some(Plan {
+            view,
+            id,
+            inputs,
+            fetch: FetchPlan { header, rows, oldest_owed_row },
+            committed_revoked_count: self.committed_revoked_count,
+            revocation_check_millis: self.revocation_check_millis.take(),
+            needs_other_committee,
+        })
+    }
+
+    /// Returns each member's `Submit`, and the `Relay`. A dummy is encrypted and shared like a real cell.
+    fn build_submission(
+        &self,
+        rounds: &Rounds,
+        &Plan { ref view, id, .. }: &Plan,
+        committee_index: u8,
+        nonce: Nonce,
+        cell: Private<Option<Cell>>,
+    ) -> (Vec<SubmitFrames>, Vec<u8>) {
+        let (SubmissionId { round, client }, epoch) = (id, view.epoch.number);
+        let cell = cell.fill_with_dummy((rounds.create_dummy_body)(&mut rounds.environment.entropy.create_rng()));
+        #[cfg(feature = "lab")]
+        let Some(cell) = rounds.intercept_cell(id, cell, self.state.mailboxes[&client].is_admitted) else {
+            return (Vec::new(), encode(&Request::GetStatus { round }));
+        };
+        let committee = view.committees.get_committee(client, committee_index);
+        let upload = cell.split_submission(view, id, nonce);
+        let replica_digest = view.epoch.has_replicas().then(|| upload.compute_digest(epoch, id));
+        let encode_submit = |share| encode(&Request::Submit { epoch, round, choice: committee_index, share });
+        let encode_frames = |(&member, share): (&ServerId, EntryShare)| SubmitFrames {
+            member,
+            relayed: encode_submit(ShareSource::Relayed(
+                replica_digest.unwrap_or_else(|| share.compute_digest(epoch, id)),
+            )),
+            attached: encode_submit(ShareSource::Attached(share)),
+        };
+        let submits =
+            committee.iter().zip(upload.encode_shares(&view.epoch, id, &committee)).map(encode_frames).collect();
+        (submits, encode(&Request::Relay { epoch, round, choice: committee_index, upload }))
+    }
+
+    /// Returns the encoded fetch, for its first and second gateway.
+    fn build_fetch(
+        &mut self,
+        rounds: &Rounds,
+        plan: Plan,
+        header: FetchHeader,
+        polls: Private<PollTargets>,
+    ) -> [Vec<u8>; 2] {
+        let Plan { view, id, inputs, .. } = plan;
+        let (epoch, keys, mut rng) = (&view.epoch, &view.keys[&id.client], rounds.environment.entropy.create_rng());
+        let (upload, secrets) = polls.split_fetch(&view, id, header, &mut rng);
+        let second_upload = secrets.build_second_upload(epoch, keys, &upload);
+        let encode_fetch = |upload| encode(&Request::Fetch { epoch: epoch.number, round: id.round, upload });
+        let frames = [upload, second_upload].map(encode_fetch);
+        let built_unix_millis = rounds.environment.clock.get_unix_millis();
+        self.fetches.insert(id, (Arc::new(Fetch { view, id, inputs, built_unix_millis, secrets }), false));
+        frames
+    }
+
+    #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only the lab's hook uses `rounds`"))]
+    fn verify_mailbox(&mut self, rounds: &Rounds, id: SubmissionId, reply: &MailboxReply) -> Option<RoundEvent> {
+        let (fetch, format) = (self.fetches.get(&id)?.0.clone(), reply.format);
+        let sums = fetch.secrets.open_mailbox(&fetch.view.epoch, &fetch.view.keys[&id.client], reply);
+        if sums.is_some() {
+            self.state.apply_restarts(&format).then_some(())?;
+            self.committed_revoked_count = format.revoked_count;
+            let is_current = format.commit_round.saturating_add(1) >= id.round;
+            self.revocation_check_millis = is_current.then_some(fetch.built_unix_millis);
+            let mailbox = self.state.get_mailbox(id.client);
+            #[cfg(feature = "lab")]
+            mailbox.schedule.skip_rows_before(rounds.count_prefilled_rows());
+            mailbox.schedule.record_rows(&fetch.inputs, format.first_retained_row..format.version);
+            mailbox.apply_confirmation(format);
+        }
+        Some(RoundEvent::MailboxReply { fetch, format, sums })
+    }
+
+    #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only the lab's hook uses `rounds`"))]
+    fn verify_polls(&mut self, rounds: &Rounds, id: SubmissionId, reply: PollReply) -> Option<RoundEvent> {
+        let (fetch, is_answered) = self.fetches.get_mut(&id)?;
+        let (Fetch { view, inputs, secrets, .. }, is_repeated) = (&**fetch, *is_answered);
+        let schedule = &mut self.state.get_mailbox(id.client).schedule;
+        if reply.outcome != PollOutcome::Deferred {
+            let is_narrow = secrets.get_context().header.is_narrow;
+            schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch, is_narrow));
+        }
+        let has_cells = secrets.is_reply_well_formed(&view.epoch, &reply);
+        #[cfg(feature = "lab")]
+        let has_cells = has_cells
+            && !rounds.needs_content_retry(|| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply));
+        if has_cells {
+            schedule.record_answer(inputs);
+            *is_answered = true;
+        }
+        Some(RoundEvent::PollReply { fetch: fetch.clone(), reply: has_cells.then_some(reply), is_repeated })
+    }
+}

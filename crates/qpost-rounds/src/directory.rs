@@ -1,0 +1,371 @@
+//! The list of admitted clients, in a file that is searched without being loaded.
+//!
+//! The file has the length of its first record (4 bytes), that record (an [`Index`]), and then one
+//! record per admission. A large directory keeps its newest admissions in a second file of that format, so that
+//! each new client does not rewrite all others.
+
+use std::sync::Arc;
+
+use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
+use qpost_protocol::keys::NetworkId;
+use qpost_protocol::{ClientId, ClientSet};
+use qpost_runtime::{Environment, File, Rng};
+use rand::RngExt;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, RoundsError};
+use crate::mailboxes::{find_claimed_owner, is_mailbox_of};
+
+/// The file that holds the list of admitted clients. It is only ever replaced.
+pub const DIRECTORY_FILE: &str = "directory.bin";
+const RECENT_FILE: &str = "directory-recent.bin";
+/// Both files of the directory.
+pub const FILE_NAMES: [&str; 2] = [DIRECTORY_FILE, RECENT_FILE];
+/// The most admissions in [`RECENT_FILE`], and the most of a directory that does without it.
+const MAX_RECENT_ENTRIES: usize = 256;
+const FILE_VERSION: u8 = 1;
+const PREFIX_BYTES: u64 = 4;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Index {
+    entries: Vec<Entry>,
+    revoked: ClientSet,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    id: ClientId,
+    name_hash: [u8; 4],
+    /// Relative to the end of the index.
+    offset: u32,
+    length: u32,
+    #[serde(skip)]
+    is_recent: bool,
+}
+
+/// Returns the content of [`DIRECTORY_FILE`] for `admissions`, which are in ledger order.
+pub fn encode_directory(admissions: &[ClientAdmission]) -> Vec<u8> {
+    encode_file(admissions, ClientSet::default())
+}
+
+fn encode_file(admissions: &[ClientAdmission], revoked: ClientSet) -> Vec<u8> {
+    let (mut entries, mut records) = (Vec::new(), Vec::new());
+    for admission in admissions {
+        let record = encode_record(FILE_VERSION, admission);
+        let (id, name_hash) = (admission.get_id(), hash_name(&admission.grant.value.name));
+        entries.push(Entry {
+            id,
+            name_hash,
+            offset: records.len() as u32,
+            length: record.len() as u32,
+            is_recent: false,
+        });
+        records.extend(record);
+    }
+    let index = encode_record(FILE_VERSION, &Index { entries, revoked });
+    [&(index.len() as u32).to_le_bytes()[..], &index, &records].concat()
+}
+
+/// Returns how many of `length` admissions are in [`DIRECTORY_FILE`]. It must not depend on when the client joined,
+/// because the last name in that file would identify it.
+fn compute_split_index(length: usize) -> usize {
+    if length <= MAX_RECENT_ENTRIES { length } else { length - length % (MAX_RECENT_ENTRIES + 1) }
+}
+
+fn hash_name(name: &str) -> [u8; 4] {
+    let [first, second, third, fourth, ..] = *blake3::hash(compute_name_key(name).as_bytes()).as_bytes();
+    [first, second, third, fourth]
+}
+
+fn read_record<T: DeserializeOwned>(name: &'static str, file: &dyn File, offset: u64, length: u32) -> Result<T> {
+    let to_error = |cause| RoundsError::Damaged { name, cause };
+    if offset + u64::from(length) > file.get_length()? {
+        return Err(to_error(DecodeError::ChecksumMismatch));
+    }
+    let mut record = vec![0; length as usize];
+    file.read_at(offset, &mut record).map_err(|error| RoundsError::from_read(name, error))?;
+    decode_record(FILE_VERSION, &record).map_err(to_error)
+}
+
+/// One version of the directory's files.
+pub struct Directory {
+    /// Each with the offset of its first admission.
+    files: Vec<(Arc<dyn File>, u64)>,
+    network: NetworkId,
+    index: Index,
+}
+
+impl Directory {
+    /// Reads the indexes. An absent file is empty.
+    pub fn open(environment: &Environment, network: NetworkId) -> Result<Self> {
+        loop {
+            let mut directory = Self { files: Vec::new(), network, index: Index::default() };
+            directory.index = directory.open_next_file(environment)?;
+            if directory.get_length() > MAX_RECENT_ENTRIES {
+                let (ids, recent) = (directory.list_ids(), directory.open_next_file(environment)?.entries);
+                // If both files were replaced meanwhile, the entries between the two that are open would be missing.
+                if environment.disk.open_file(DIRECTORY_FILE)?.get_length()? != directory.files[0].0.get_length()? {
+                    continue;
+                }
+                // The file keeps the entries that were merged until it is next replaced.
+                let recent = recent.into_iter().filter(|entry| !ids.contains(entry.id));
+                directory.index.entries.extend(recent.map(|entry| Entry { is_recent: true, ..entry }));
+            }
+            return Ok(directory);
+        }
+    }
+
+    fn open_next_file(&mut self, environment: &Environment) -> Result<Index> {
+        let name = FILE_NAMES[self.files.len()];
+        let file = environment.disk.open_file(name)?;
+        match file.get_length()? {
+            0 => return Ok(Index::default()),
+            1..PREFIX_BYTES => return Err(RoundsError::Damaged { name, cause: DecodeError::ChecksumMismatch }),
+            _ => {}
+        }
+        let mut prefix = [0; PREFIX_BYTES as usize];
+        file.read_at(0, &mut prefix).map_err(|error| RoundsError::from_read(name, error))?;
+        let index_length = u32::from_le_bytes(prefix);
+        self.files.push((file.clone(), PREFIX_BYTES + u64::from(index_length)));
+        read_record(name, &*file, PREFIX_BYTES, index_length)
+    }
+
+    /// Atomically stores the directory with the new `admissions` at its end.
+    pub fn append_admissions(self, environment: &Environment, admissions: Vec<ClientAdmission>) -> Result<()> {
+        let recent = self.index.entries.iter().filter(|entry| entry.is_recent);
+        let recent = recent.map(|entry| self.read_admission(entry)).collect::<Result<Vec<_>>>()?;
+        if self.get_length() <= MAX_RECENT_ENTRIES
+            || compute_split_index(self.get_length() + admissions.len()) != self.get_length() - recent.len()
+        {
+            return Self::replace(environment, &[self.read_admissions()?, admissions].concat(), self.index.revoked);
+        }
+        Ok(environment.disk.replace_file(RECENT_FILE, &encode_directory(&[recent, admissions].concat()))?)
+    }
+
+    /// Returns whether the identifier of `contact` is listed with its name.
+    pub fn contains_contact(&self, contact: &Contact) -> Result<bool> {
+        let entry = self.index.entries.iter().find(|entry| entry.id == get_ledger_id(contact.id));
+        entry.map_or(Ok(false), |entry| Ok(self.read_admission(entry)?.grant.value.name == contact.name))
+    }
+
+    /// Returns the identifier of each admission.
+    pub fn list_ids(&self) -> ClientSet {
+        self.index.entries.iter().map(|entry| entry.id).collect()
+    }
+
+    /// Replaces both files. After a crash between the two, the directory has at least its earlier admissions.
+    pub fn replace(environment: &Environment, admissions: &[ClientAdmission], revoked: ClientSet) -> Result<()> {
+        let (older, recent) = admissions.split_at(compute_split_index(admissions.len()));
+        let mut files = vec![(DIRECTORY_FILE, encode_file(older, revoked))];
+        if admissions.len() > MAX_RECENT_ENTRIES {
+            // The file that gains entries from the other is first.
+            let is_shrinking = (files[0].1.len() as u64) < environment.disk.open_file(DIRECTORY_FILE)?.get_length()?;
+            files.insert(usize::from(!is_shrinking), (RECENT_FILE, encode_directory(recent)));
+        }
+        Ok(files.iter().try_for_each(|(name, content)| environment.disk.replace_file(name, content))?)
+    }
+
+    /// Rewrites files that a restore, or a release up to 0.2.0, has split at another index.
+    pub fn normalize_split(self, environment: &Environment) -> Result<()> {
+        if self.index.entries.iter().filter(|entry| !entry.is_recent).count() == compute_split_index(self.get_length())
+        {
+            return Ok(());
+        }
+        Self::replace(environment, &self.read_admissions()?, self.index.revoked)
+    }
+
+    /// Empties a damaged directory. It keeps the revocations if they are readable.
+    pub fn discard_admissions(environment: &Environment, network: NetworkId) -> Result<()> {
+        let index = Self { files: Vec::new(), network, index: Index::default() }.open_next_file(environment);
+        environment.disk.remove_file(RECENT_FILE)?;
+        Self::replace(environment, &[], index.unwrap_or_default().revoked)
+    }
+
+    /// Returns the content of a [`DIRECTORY_FILE`] that also has the recent admissions.
+    pub fn encode_single_file(&self) -> Result<Vec<u8>> {
+        Ok(encode_file(&self.read_admissions()?, self.index.revoked.clone()))
+    }
+
+    /// Returns the number of admissions.
+    pub fn get_length(&self) -> usize {
+        self.index.entries.len()
+    }
+
+    /// Returns the revoked identifiers.
+    pub fn get_revoked(&self) -> &ClientSet {
+        &self.index.revoked
+    }
+
+    /// Returns whether `contact` is revoked, or its identifier has joined with another key after a restart discarded it.
+    pub fn is_revoked(&self, contact: &Contact) -> Result<bool> {
+        let id = get_ledger_id(contact.id);
+        let entry = self.index.entries.iter().find(|entry| entry.id == id);
+        // The identifier can also have passed to a further mailbox, which is no contact.
+        let has_other_key = |admission: ClientAdmission| {
+            admission.keys.value.message_key != contact.message_key && admission.is_authentic(self.network)
+        };
+        Ok(self.index.revoked.contains(id)
+            || entry.map(|entry| self.read_admission(entry)).transpose()?.is_some_and(has_other_key))
+    }
+
+    /// Returns every admission, unverified.
+    pub fn read_admissions(&self) -> Result<Vec<ClientAdmission>> {
+        self.index.entries.iter().map(|entry| self.read_admission(entry)).collect()
+    }
+
+    /// Returns the client `id`, if its admission is authentic and no further mailbox.
+    pub fn find_by_id(&self, id: ClientId) -> Result<Option<Contact>> {
+        Ok(self.list_contacts(|entry| entry.id == id, |_| true)?.pop())
+    }
+
+    /// Returns the match with the highest identifier, so that a name can pass to a replacement device.
+    /// The organizer signs identifiers, but not the order of the file.
+    pub fn find_by_name(&self, name: &str) -> Result<Option<Contact>> {
+        Ok(self.list_by_name(name, None)?.into_iter().max_by_key(|contact| contact.id))
+    }
+
+    /// Returns the other clients that have had the name of `contact`.
+    pub fn list_namesakes(&self, contact: &Contact) -> Result<Vec<Contact>> {
+        self.list_by_name(&contact.name, Some(get_ledger_id(contact.id)))
+    }
+
+    /// Returns the client to which the name of `contact` has passed. That has a higher identifier, unless a restart has
+    /// discarded the join of `contact`.
+    pub fn find_replacement(&self, contact: &Contact) -> Result<Option<Contact>> {
+        let Some(other) = self.list_namesakes(contact)?.into_iter().max_by_key(|other| other.id) else {
+            return Ok(None);
+        };
+        Ok((other.id > get_ledger_id(contact.id) || !self.contains_contact(contact)?).then_some(other))
+    }
+
+    /// Returns the further mailboxes of the client `id`, unverified.
+    pub fn list_extra_mailboxes(&self, id: ClientId) -> Result<Vec<ClientAdmission>> {
+        let Some(owner) = self.index.entries.iter().find(|entry| entry.id == get_ledger_id(id)) else {
+            return Ok(Vec::new());
+        };
+        let entries = self
+            .index
+            .entries
+            .iter()
+            .filter(|entry| entry.name_hash == owner.name_hash && !self.index.revoked.contains(entry.id));
+        let (mut mailboxes, owner) =
+            (entries.map(|entry| self.read_admission(entry)).collect::<Result<Vec<_>>>()?, self.read_admission(owner)?);
+        mailboxes.retain(|mailbox| is_mailbox_of(mailbox, &owner));
+        Ok(mailboxes)
+    }
+
+    /// Returns a uniformly random mailbox of the client `id`.
+    pub fn choose_mailbox(&self, id: ClientId, rng: &mut Rng) -> Result<ClientId> {
+        let mailboxes = self.list_extra_mailboxes(id)?;
+        let mailbox = mailboxes.get(rng.random_range(0..=mailboxes.len()));
+        Ok(mailbox
+            .filter(|mailbox| mailbox.is_authentic(self.network))
+            .map_or(get_ledger_id(id), ClientAdmission::get_id))
+    }
+
+    fn list_by_name(&self, name: &str, excluded_id: Option<ClientId>) -> Result<Vec<Contact>> {
+        let (name_hash, name_key) = (hash_name(name), compute_name_key(name));
+        self.list_contacts(
+            |entry| entry.name_hash == name_hash && Some(entry.id) != excluded_id,
+            |admission| compute_name_key(&admission.grant.value.name) == name_key,
+        )
+    }
+
+    fn read_admission(&self, entry: &Entry) -> Result<ClientAdmission> {
+        let file_index = usize::from(entry.is_recent);
+        let (file, records_offset) = &self.files[file_index];
+        read_record(FILE_NAMES[file_index], &**file, records_offset + u64::from(entry.offset), entry.length)
+    }
+
+    /// Returns the authentic matches, without further mailboxes.
+    fn list_contacts(
+        &self,
+        is_candidate: impl Fn(&Entry) -> bool,
+        is_match: impl Fn(&ClientAdmission) -> bool,
+    ) -> Result<Vec<Contact>> {
+        let mut contacts = Vec::new();
+        for entry in self.index.entries.iter().filter(|entry| is_candidate(entry)) {
+            let admission = self.read_admission(entry)?;
+            if admission.get_id() == entry.id
+                && is_match(&admission)
+                && find_claimed_owner(&admission).is_none()
+                && admission.is_authentic(self.network)
+            {
+                contacts.push(admission.into());
+            }
+        }
+        Ok(contacts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use qpost_fixtures::{create_proptest_config, get_network};
+
+    use super::*;
+    use crate::testing::{create_admissions, create_environment};
+
+    #[test]
+    fn large_directory_is_rewritten_once_for_many_new_clients() {
+        let (environment, admissions) = (create_environment(), create_admissions(2 * MAX_RECENT_ENTRIES + 50));
+        let open_directory = || Directory::open(&environment, get_network()).unwrap();
+        let read_file = || environment.disk.read_file(DIRECTORY_FILE).unwrap();
+        let (mut length, mut rewritten_lengths) = (0, Vec::new());
+        for count in [200, 57, 1, 255, 1, 48] {
+            let previous_content = read_file();
+            open_directory().append_admissions(&environment, admissions[length..][..count].to_vec()).unwrap();
+            length += count;
+            rewritten_lengths.extend((read_file() != previous_content).then_some(length));
+            assert_eq!(open_directory().read_admissions().unwrap(), admissions[..length]);
+            assert!(open_directory().find_by_name(&format!("client{}", length - 1)).unwrap().is_some());
+        }
+        assert_eq!(rewritten_lengths, [200, 257, 514]);
+    }
+
+    #[test]
+    fn finds_only_authentic_admissions() {
+        let (environment, mut admissions) = (create_environment(), create_admissions(3));
+        admissions[2].keys.value.message_key[0] ^= 1;
+        Directory::replace(&environment, &admissions, ClientSet::default()).unwrap();
+        let directory = Directory::open(&environment, get_network()).unwrap();
+        assert_eq!(directory.find_by_name("client1").unwrap().unwrap().id, ClientId(1));
+        assert_eq!(directory.find_by_id(ClientId(0)).unwrap().unwrap().name, "client0");
+        assert!(directory.find_by_name("client2").unwrap().is_none());
+        assert!(directory.find_by_name("client3").unwrap().is_none());
+    }
+
+    #[test]
+    fn fuzz_index_gives_a_name_no_other_key() {
+        let (environment, admissions) = (create_environment(), create_admissions(2));
+        let file = encode_directory(&admissions);
+        let (prefix, rest) = file.split_first_chunk().unwrap();
+        let (index, records) = rest.split_at(u32::from_le_bytes(*prefix) as usize);
+        qpost_simulation::fuzz_values(&[decode_record::<Index>(FILE_VERSION, index).unwrap()], 500, |index| {
+            let index = encode_record(FILE_VERSION, &index);
+            let file = [&(index.len() as u32).to_le_bytes()[..], &index, records].concat();
+            environment.disk.replace_file(DIRECTORY_FILE, &file).unwrap();
+            let directory = Directory::open(&environment, get_network()).unwrap();
+            if let Ok(Some(contact)) = directory.find_by_name("client1") {
+                assert_eq!(contact.message_key, admissions[1].keys.value.message_key);
+            }
+            assert!(directory.list_extra_mailboxes(ClientId(1)).unwrap_or_default().is_empty());
+        });
+    }
+
+    proptest! {
+        #![proptest_config(create_proptest_config(64))]
+        #[test]
+        fn detects_any_changed_byte(index: prop::sample::Index, mask in 1..=u8::MAX) {
+            let (environment, admissions) = (create_environment(), create_admissions(2));
+            let mut bytes = encode_directory(&admissions);
+            *index.get_mut(&mut bytes) ^= mask;
+            environment.disk.replace_file(DIRECTORY_FILE, &bytes).unwrap();
+            let result = Directory::open(&environment, get_network()).and_then(|file| file.read_admissions());
+            prop_assert!(result.is_err());
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The connections over which one fetch is sent and answered. Every round has other gateways.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qpost_net::{Connection, FrameReceiver};
+use qpost_protocol::codec::decode;
+use qpost_protocol::poll::list_gateways;
+use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Response};
+use qpost_protocol::{ServerId, SubmissionId};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use crate::builder::BuilderJob;
+use crate::health::ConflictSource;
+use crate::session::Session;
+use crate::view::View;
+
+/// The fraction of a round after which the next candidate is tried beside those that have not connected.
+const CANDIDATE_DELAY: f64 = 0.125;
+/// One notice of a conflict, one reply for the polls, and up to two for the mailbox.
+const MAX_REPLIES: usize = 4;
+
+/// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
+/// Dropping it closes the connection.
+pub struct GatewayConnection {
+    epoch: u64,
+    /// It takes the fetch, and whether a second gateway gets it too.
+    frame_sender: Option<oneshot::Sender<([Vec<u8>; 2], bool)>>,
+    has_response: Arc<AtomicBool>,
+    task: JoinHandle<Option<()>>,
+}
+
+impl GatewayConnection {
+    pub fn start(
+        session: Arc<Session>,
+        view: Arc<View>,
+        id: SubmissionId,
+        jobs: mpsc::UnboundedSender<BuilderJob>,
+    ) -> Self {
+        let (frame_sender, frame) = oneshot::channel();
+        let epoch = view.epoch.number;
+        let exchange = Exchange { session, view, id, jobs, has_response: Arc::default() };
+        let has_response = exchange.has_response.clone();
+        Self { epoch, frame_sender: Some(frame_sender), has_response, task: tokio::spawn(exchange.send_fetch(frame)) }
+    }
+
+    /// Returns whether the fetch was queued, and no gateway has sent any response.
+    pub fn is_lost(&self) -> bool {
+        self.frame_sender.is_none() && !self.has_response.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a fetch of `view` can still be sent.
+    pub fn is_usable(&self, view: &View) -> bool {
+        self.epoch == view.epoch.number && self.frame_sender.as_ref().is_some_and(|sender| !sender.is_closed())
+    }
+
+    /// Queues the fetch, and returns false if every candidate has failed. If `is_duplicated`, the next candidate gets
+    /// the second of `frames`, and key holders answer through both.
+    pub fn send_fetch(&mut self, frames: [Vec<u8>; 2], is_duplicated: bool) -> bool {
+        self.frame_sender.take().is_some_and(|sender| sender.send((frames, is_duplicated)).is_ok())
+    }
+}
+
+impl Drop for GatewayConnection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Connects to `candidates` in order, and removes and returns the first that accepts.
+async fn connect_candidate(session: &Session, view: &View, candidates: &mut Vec<ServerId>) -> Option<Connection> {
+    let connect = |server| async move {
+        let result = session.connect(view.find_endpoint(server)?).await;
+        Some((server, result.inspect_err(|error| tracing::debug!(%server, %error, "cannot connect")).ok()?))
+    };
+    let delay = view.get_parameters().get_round_duration().mul_f64(CANDIDATE_DELAY);
+    let (mut untried, mut attempts) = (candidates.clone().into_iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(untried.next().map(connect));
+        if let Ok(attempt) = tokio::time::timeout(delay, attempts.next()).await
+            && let Some((server, connection)) = attempt?
+        {
+            candidates.retain(|&candidate| candidate != server);
+            return Some(connection);
+        }
+    }
+}
+
+struct Exchange {
+    session: Arc<Session>,
+    view: Arc<View>,
+    id: SubmissionId,
+    jobs: mpsc::UnboundedSender<BuilderJob>,
+    has_response: Arc<AtomicBool>,
+}
+
+impl Exchange {
+    async fn send_fetch(self, mut frame: oneshot::Receiver<([Vec<u8>; 2], bool)>) -> Option<()> {
+        let (session, view) = (&self.session, &self.view);
+        let mut candidates = list_gateways(&view.epoch, self.id);
+        let (mut sender, receiver, ([first_frame, second_frame], is_duplicated)) = loop {
+            let (sender, mut receiver) = connect_candidate(session, view, &mut candidates).await?.split();
+            tokio::select! {
+                biased;
+                // A gateway sends nothing before the fetch, so this is the end of the connection.
+                _ = receiver.receive_frame(MAX_RESPONSE_BYTES) => {}
+                frame = &mut frame => break (sender, receiver, frame.ok()?),
+            }
+        };
+        let use_first_gateway = async {
+            sender.send_frame(&first_frame).await.ok()?;
+            self.receive_replies(receiver).await
+        };
+        let use_second_gateway = async {
+            is_duplicated.then_some(())?;
+            let (mut sender, receiver) = connect_candidate(session, view, &mut candidates).await?.split();
+            sender.send_frame(&second_frame).await.ok()?;
+            self.receive_replies(receiver).await
+        };
+        futures::future::join(use_first_gateway, use_second_gateway).await.0
+    }
+
+    async fn receive_replies(&self, mut receiver: FrameReceiver) -> Option<()> {
+        let &Self { ref session, id, ref jobs, .. } = self;
+        let mut has_polls = false;
+        for _ in 0..MAX_REPLIES {
+            let Ok(Ok(response)) = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map(|frame| decode(&frame)) else {
+                break;
+            };
+            self.has_response.store(true, Ordering::Relaxed);
+            match response {
+                Response::Polls { round, reply } if round == id.round && !has_polls => {
+                    has_polls = true;
+                    session.health.lock().record_reply();
+                    jobs.send(BuilderJob::VerifyPolls { id, reply }).ok()?;
+                }
+                Response::Mailbox { round, reply } if round == id.round => {
+                    jobs.send(BuilderJob::VerifyMailbox { id, reply }).ok()?;
+                }
+                Response::Refused(Refusal::OverQuota) => {
+                    session.health.lock().record_conflict(id.round, ConflictSource::Gateway);
+                    jobs.send(BuilderJob::RecordConflict(id)).ok()?;
+                }
+                Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
+                _ => {}
+            }
+        }
+        // The round loop closes the connection at a public time. Closing it now would show how busy the replies keep the device.
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,64 @@
+//! What the recent rounds of one mailbox show about its link, and about other running copies of the client.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::Round;
+use qpost_protocol::schedule::ClientTimeline;
+
+use crate::advice;
+use crate::status::Problem;
+
+/// The rounds for which a conflict counts.
+const CONFLICT_ROUNDS: u64 = 10;
+/// The total weight of conflicts at which another copy is presumed to run. A restore causes one conflict.
+const COPY_WEIGHT: usize = 6;
+/// The consecutive fetches without a reply that are reported.
+const MAX_UNANSWERED_FETCHES: usize = 3;
+
+/// Who states that it already has another request of this mailbox and round. The value is the statement's weight.
+#[derive(Clone, Copy)]
+pub enum ConflictSource {
+    Gateway = 1,
+    Committee = 3,
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// The rounds from the latest upload to its first acknowledgement.
+    pub upload_duration: f64,
+    conflict_weights: BTreeMap<Round, usize>,
+    unanswered_fetch_count: usize,
+}
+
+impl Health {
+    pub fn record_conflict(&mut self, round: Round, source: ConflictSource) {
+        self.conflict_weights.retain(|other, _| other.abs_diff(round) <= CONFLICT_ROUNDS);
+        let weight = self.conflict_weights.entry(round).or_default();
+        *weight = (source as usize).max(*weight);
+    }
+
+    pub fn has_other_copy(&self, round: Round) -> bool {
+        let recent = self.conflict_weights.iter().filter(|(other, _)| other.abs_diff(round) <= CONFLICT_ROUNDS);
+        recent.map(|(_, weight)| weight).sum::<usize>() >= COPY_WEIGHT
+    }
+
+    pub fn record_fetch(&mut self) {
+        self.unanswered_fetch_count += 1;
+    }
+
+    pub fn record_reply(&mut self) {
+        self.unanswered_fetch_count = 0;
+    }
+
+    /// Returns the most important of `submission_problem` and the problems that only several rounds show.
+    pub fn choose_problem(&self, round: Round, submission_problem: Option<Problem>) -> Option<Problem> {
+        if self.has_other_copy(round) {
+            return Some(advice::OTHER_COPY.to_owned().into());
+        }
+        let is_slow = self.upload_duration > ClientTimeline::MAX_UPLOAD_DURATION;
+        // The latest fetch is not due yet.
+        let is_unanswered = self.unanswered_fetch_count > MAX_UNANSWERED_FETCHES;
+        let problem = is_slow.then_some(advice::SLOW_UPLINK).or(is_unanswered.then_some(advice::UNANSWERED_FETCHES));
+        submission_problem.or(problem.map(|description| description.to_owned().into()))
+    }
+}

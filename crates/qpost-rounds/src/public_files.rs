@@ -1,0 +1,169 @@
+//! The files that hold only what every client knows. A damaged one is discarded, and is never copied to a backup.
+
+use std::io;
+use std::sync::Arc;
+
+use qpost_keystore::Identity;
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_runtime::{Environment, WriteBackDisk};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+use crate::directory::{self, DIRECTORY_FILE, Directory};
+use crate::error::{Result, RoundsError};
+use crate::reserve::SpaceReserve;
+
+/// The file that holds the servers that the user has added, newest first.
+pub const BOOTSTRAP_FILE: &str = "bootstrap.bin";
+/// The file that holds the accepted epoch, and the latest verified signer set.
+pub const EPOCH_FILE: &str = "epoch.bin";
+const MAX_BOOTSTRAP_SERVERS: usize = 16;
+const FILE_VERSION: u8 = 2;
+/// In the order of a backup.
+pub const PUBLIC_FILES: [&str; 3] = [DIRECTORY_FILE, EPOCH_FILE, BOOTSTRAP_FILE];
+
+pub(crate) fn is_public_file(name: &str) -> bool {
+    PUBLIC_FILES.contains(&name) || directory::FILE_NAMES.contains(&name)
+}
+
+/// Returns the suffix of the error about damage to file `name`.
+pub(crate) fn describe_remedy(name: &str) -> &'static str {
+    if is_public_file(name) { "; it holds no mail, and `qpost client run` replaces it" } else { "" }
+}
+
+/// Adds a server that the client asks for the current epoch, and forgets all but the 16 that were added last.
+///
+/// The server needs no trust: the client verifies its answers from its own last signer set. A daemon may be running.
+pub fn add_bootstrap_server(environment: &Environment, endpoint: &Endpoint) -> Result<()> {
+    let mut endpoints: Vec<Endpoint> = read_record_file(environment, BOOTSTRAP_FILE)?.unwrap_or_default();
+    endpoints.retain(|known| known != endpoint);
+    endpoints.insert(0, endpoint.clone());
+    endpoints.truncate(MAX_BOOTSTRAP_SERVERS);
+    write_record_file(environment, BOOTSTRAP_FILE, &endpoints)
+}
+
+/// Returns the value of the file `name`, or `None` if that is absent.
+pub fn read_record_file<T: DeserializeOwned>(environment: &Environment, name: &'static str) -> Result<Option<T>> {
+    let bytes = environment.disk.read_file(name)?.map(Zeroizing::new);
+    bytes
+        .map(|bytes| decode_record(FILE_VERSION, &bytes))
+        .transpose()
+        .map_err(|cause| RoundsError::Damaged { name, cause })
+}
+
+/// Atomically replaces the file `name` with `value`.
+pub fn write_record_file<T: Serialize + ?Sized>(environment: &Environment, name: &str, value: &T) -> Result<()> {
+    Ok(environment.disk.replace_file(name, &Zeroizing::new(encode_record(FILE_VERSION, value)))?)
+}
+
+/// The downloaded files of one client. No request may show that the disk is slow or full, which depends on mail, so each stays
+/// in memory until it is stored.
+pub struct PublicFiles {
+    /// Its disk is `disk`.
+    pub(crate) environment: Environment,
+    pub(crate) identity: Arc<Identity>,
+    disk: Arc<WriteBackDisk>,
+    /// The space that the files can use on a full disk.
+    pub reserve: SpaceReserve,
+}
+
+impl PublicFiles {
+    pub(crate) fn open(environment: &Environment, identity: Arc<Identity>) -> io::Result<Self> {
+        let (disk, reserve) =
+            (Arc::new(WriteBackDisk::new(environment.disk.clone())), SpaceReserve::open(environment)?);
+        Ok(Self { environment: Environment { disk: disk.clone(), ..environment.clone() }, identity, disk, reserve })
+    }
+
+    /// Returns the current version of the directory.
+    pub fn open_directory(&self) -> Result<Directory> {
+        Directory::open(&self.environment, self.identity.network)
+    }
+
+    /// Discards damaged files, and rewrites a directory of an earlier release. No session may be running.
+    pub fn prepare_files(&self) -> Result<()> {
+        self.discard_damaged_files()?;
+        self.open_directory()?.normalize_split(&self.environment)
+    }
+
+    /// Stores the files that are only in memory, if necessary in reserved space.
+    pub fn flush_files(&self) -> io::Result<()> {
+        self.reserve.run_with_space(|| self.disk.flush_files())
+    }
+
+    pub(crate) async fn wait_for_replacement(&self) {
+        self.disk.wait_for_replacement().await;
+    }
+
+    /// Runs `function` where it may block.
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        function: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let files = self.clone();
+        self.environment.run_blocking(move || function(&files)).await
+    }
+
+    /// Returns the content of `name`, which is one of [`PUBLIC_FILES`], after verifying its checksums.
+    fn read_verified_file(&self, name: &'static str) -> Result<Option<Vec<u8>>> {
+        if name == DIRECTORY_FILE {
+            return self.open_directory()?.encode_single_file().map(Some);
+        }
+        let content = self.environment.disk.read_file(name).map_err(|error| RoundsError::from_read(name, error))?;
+        // The checksum is verified before the value's type matters.
+        if let Err(error @ RoundsError::Damaged { cause: DecodeError::ChecksumMismatch, .. }) =
+            read_record_file::<()>(&self.environment, name)
+        {
+            return Err(error);
+        }
+        Ok(content)
+    }
+
+    /// Returns the content of each of [`PUBLIC_FILES`], or `None` if it is absent or unreadable.
+    pub fn export_files(&self) -> [Option<Vec<u8>>; PUBLIC_FILES.len()] {
+        PUBLIC_FILES.map(|name| self.read_verified_file(name).ok().flatten())
+    }
+
+    /// Discards each damaged file, and returns whether there was one. No session may be running.
+    pub fn discard_damaged_files(&self) -> Result<bool> {
+        let mut has_damage = false;
+        for name in PUBLIC_FILES {
+            let Err(RoundsError::Damaged { cause, .. }) = self.read_verified_file(name) else { continue };
+            tracing::warn!("discarding {name}: {cause}");
+            has_damage = true;
+            if name == DIRECTORY_FILE {
+                Directory::discard_admissions(&self.environment, self.identity.network)?;
+            } else {
+                self.environment.disk.remove_file(name)?;
+            }
+        }
+        Ok(has_damage)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_runtime::{Disk, MemoryDisk};
+
+    use super::*;
+    use crate::encode_directory;
+    use crate::testing::create_identity;
+
+    #[test]
+    fn public_file_with_a_bad_sector_is_discarded() {
+        for (name, offset) in [(DIRECTORY_FILE, 0), (DIRECTORY_FILE, 100), (EPOCH_FILE, 100), (BOOTSTRAP_FILE, 100)] {
+            let disk = MemoryDisk::new();
+            let environment = Environment::from_disk(Arc::new(disk.clone()));
+            let files = PublicFiles::open(&environment, Arc::new(create_identity(0))).unwrap();
+            let content = encode_directory(std::slice::from_ref(&files.identity.admission));
+            let content = if name == DIRECTORY_FILE { content } else { encode_record(1, &content) };
+            disk.replace_file(name, &content).unwrap();
+            let discard_files = || files.discard_damaged_files().unwrap();
+            assert!(!discard_files(), "{name} is intact");
+            disk.set_unreadable_offset(name, offset);
+            assert!(discard_files(), "{name} is unreadable at {offset}");
+            assert!(!discard_files(), "{name} is discarded");
+        }
+    }
+}

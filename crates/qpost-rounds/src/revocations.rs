@@ -1,0 +1,147 @@
+//! The download of revocations.
+//!
+//! The organizer's signature proves an order. An online key's does not, because only the ledger knows whether the key was
+//! valid and within its limit. Such an order counts once enough key holders have sent it.
+//!
+//! An entry committee can conceal a revocation. Mail therefore needs a recent *check*: the count in an authentic mailbox
+//! reply, or else the answers of a random sample of key holders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::revocation::{Target, list_revoked_clients};
+use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Request, Response};
+use qpost_protocol::{ClientId, ClientSet};
+
+use crate::online_orders::store_online_orders;
+use crate::public_files::PublicFiles;
+use crate::query::ServerQuery;
+use crate::session::Session;
+use crate::view::View;
+
+/// The key holders that are asked for one page at most. A fifth of all are a majority of these with a probability
+/// below 4e-5.
+pub const SAMPLE_SIZE: usize = 32;
+/// The age in rounds of the latest check at which a sample is asked, and that at which mail is held.
+pub const RENEWED_CHECK_ROUNDS: u64 = 2;
+pub const MAX_CHECK_ROUNDS: u64 = 3;
+
+/// Returns whether the latest check is at most `max_rounds` old by the device's clock, which no committee sets.
+pub fn has_recent_check(session: &Session, view: &View, max_rounds: u64) -> bool {
+    let max_age_millis = max_rounds.saturating_mul(view.get_parameters().round_millis);
+    let check_millis = *session.shared.revocation_check_millis.lock();
+    check_millis.is_some_and(|check_millis| check_millis.abs_diff(session.get_local_time()) <= max_age_millis)
+}
+
+fn count_sample_majority(view: &View) -> usize {
+    view.epoch.holders.len().min(SAMPLE_SIZE) / 2 + 1
+}
+
+/// Returns the number of sampled key holders that includes an honest one.
+pub fn count_confirming_senders(view: &View) -> usize {
+    count_sample_majority(view).min(view.epoch.threshold + 1)
+}
+
+/// Asks a sample of key holders for the revocations after the first `known_count`, and returns the highest total that one
+/// of them claims. Returns `None` unless most of the sample answer within half a round.
+pub async fn query_revoked_count(session: &Session, view: &View, known_count: u32) -> Option<u32> {
+    let (request, majority_count) = (Request::GetRevocations { start_index: known_count }, count_sample_majority(view));
+    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
+    query.start_requests(majority_count);
+    let collect_answers = async {
+        let mut lengths = Vec::new();
+        while lengths.len() < majority_count {
+            if let Response::Revocations(orders) = query.receive_response().await?.response {
+                lengths.push(orders.len());
+            }
+        }
+        lengths.into_iter().max()
+    };
+    let length = tokio::time::timeout(view.get_parameters().get_round_duration() / 2, collect_answers).await.ok()??;
+    Some(known_count.saturating_add(length as u32))
+}
+
+/// The result of [`download_revocations`].
+#[derive(Default)]
+pub struct Revocations {
+    pub ids: ClientSet,
+    /// Whether the ledger also lists the orders for clients that it has not admitted, as it does after a restart.
+    pub is_restarted: bool,
+    /// The targets of those orders that enough key holders have sent.
+    pub listed_targets: BTreeSet<Target<ClientId>>,
+    /// The targets of those that the organizer has signed. The ledger's list may lack one, so they do not count as its entries.
+    pub signed_targets: BTreeSet<Target<ClientId>>,
+}
+
+impl Revocations {
+    /// Returns the number of the ledger's orders that these account for.
+    pub fn count_orders(&self) -> usize {
+        self.ids.len() + self.listed_targets.len()
+    }
+}
+
+/// Adds the ledger's orders to `revoked`, until it has `target_count`. It starts at the first page, since a server may have
+/// sent the known ones out of order.
+///
+/// Returns whether no revocation is missing. If most sampled servers answer and none has a further one, `target_count`
+/// is false, and must not stop all mail.
+pub async fn download_revocations(
+    session: &Session,
+    view: &View,
+    admissions: &[ClientAdmission],
+    revoked: &mut Revocations,
+    target_count: usize,
+) -> bool {
+    let admitted: Arc<BTreeSet<_>> = Arc::new(admissions.iter().map(|client| (&client.grant.value).into()).collect());
+    let majority_count = count_sample_majority(view);
+    let min_sender_count = count_confirming_senders(view);
+    for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
+        if revoked.count_orders() >= target_count {
+            break;
+        }
+        let request = Request::GetRevocations { start_index: start_index as u32 };
+        let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
+        let (mut page, mut sender_counts, mut answer_count) =
+            (Revocations::default(), BTreeMap::<ClientId, usize>::new(), 0);
+        let mut target_sender_counts = BTreeMap::<Target<ClientId>, usize>::new();
+        while page.count_orders() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
+            let Some(exchange) = query.receive_response().await else {
+                let is_known =
+                    |target| revoked.listed_targets.contains(target) || revoked.signed_targets.contains(target);
+                return answer_count >= majority_count
+                    && sender_counts.keys().all(|&id| revoked.ids.contains(id))
+                    && target_sender_counts.keys().all(is_known);
+            };
+            let Response::Revocations(orders) = exchange.response else { continue };
+            answer_count += 1;
+            let admitted = admitted.clone();
+            let verify_page =
+                move |files: &PublicFiles| (list_revoked_clients(files.identity.network, &admitted, &orders), orders);
+            let (clients, orders) = session.files.run_blocking(verify_page).await;
+            page.ids = page.ids.union(&clients.by_organizer);
+            for id in clients.by_online_keys.iter() {
+                let sender_count = sender_counts.entry(id).or_default();
+                *sender_count += 1;
+                if *sender_count >= min_sender_count || revoked.ids.contains(id) {
+                    page.ids.insert(id);
+                }
+            }
+            revoked.ids = revoked.ids.union(&page.ids);
+            store_online_orders(session, orders, &page.ids).await;
+            if !revoked.is_restarted {
+                continue;
+            }
+            for target in clients.unadmitted_by_organizer.union(&clients.unadmitted_by_online_keys) {
+                let sender_count = target_sender_counts.entry(target.clone()).or_default();
+                *sender_count += 1;
+                if *sender_count == min_sender_count {
+                    page.listed_targets.insert(target.clone());
+                    revoked.listed_targets.insert(target.clone());
+                }
+            }
+            revoked.signed_targets.extend(clients.unadmitted_by_organizer);
+        }
+    }
+    revoked.count_orders() >= target_count
+}

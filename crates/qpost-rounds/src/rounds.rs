@@ -1,0 +1,680 @@
+//! The round loop: one submission per committee member and one fetch, at a public time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use qpost_field::Fp;
+use qpost_net::TrafficTotals;
+use qpost_protocol::codec::encode;
+use qpost_protocol::confirmation::get_cell_id;
+use qpost_protocol::epoch::COMMITTEE_CHOICES;
+use qpost_protocol::parameters::{FETCH_CELLS, SEND_CELLS};
+use qpost_protocol::poll::Nonce;
+use qpost_protocol::schedule::ClientTimeline;
+use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+use crate::acknowledgements::AcknowledgementSet;
+use crate::advice::{describe_clock_error, describe_missing_acknowledgements};
+use crate::builder::{BuilderJob, Requests, SubmitFrames};
+use crate::connection::{ConnectionState, Delivery, MemberConnection};
+use crate::content::ContentSlot;
+use crate::events::{CellOffer, EventSender, RoundEvent};
+use crate::gateway::GatewayConnection;
+use crate::health::ConflictSource;
+use crate::private::Private;
+use crate::revocations::{MAX_CHECK_ROUNDS, has_recent_check};
+use crate::schedule::REPLY_ROUNDS;
+use crate::session::Session;
+use crate::view::View;
+
+/// The consecutive unanswered submissions after which a connection is presumed dead.
+const MAX_SILENT_ROUNDS: u8 = 2;
+const DELIVERY_QUEUE_LENGTH: usize = 64;
+/// The most rounds for which traffic is reported at once, after a pause or a clock correction.
+const MAX_TRAFFIC_REPORTS: usize = 64;
+/// The further gateways of a submission that is not saved in time, in an epoch with replicas.
+const SPARE_GATEWAY_COUNT: usize = 2;
+/// A smaller difference between the two clocks can be the scheduler's delay between their readings.
+const MIN_CLOCK_STEP_MILLIS: u64 = 1000;
+
+struct Member {
+    connection: MemberConnection,
+    last_used_round: Round,
+    silent_round_count: u8,
+}
+
+/// What has been sent in the round whose traffic is reported next.
+#[derive(Default)]
+struct TrafficMeter {
+    round: Round,
+    start_totals: TrafficTotals,
+    cells_sent: usize,
+    polls_sent: usize,
+}
+
+struct RoundLoop {
+    session: Arc<Session>,
+    view: Arc<View>,
+    views: watch::Receiver<Option<Arc<View>>>,
+    statuses: watch::Sender<Option<PublicStatus>>,
+    builder_jobs: mpsc::UnboundedSender<BuilderJob>,
+    events: EventSender,
+    delivery_sender: mpsc::Sender<Box<Delivery>>,
+    deliveries: mpsc::Receiver<Box<Delivery>>,
+    members: BTreeMap<ServerId, Member>,
+    committee_index: u8,
+    /// The nonce of this round's submission, real or dummy. The worker stores its cell identifier before the sharing exists.
+    nonce: Nonce,
+    /// The lower bound of a status's `revoked_count`.
+    committed_revoked_count: u32,
+    needs_other_committee: bool,
+    acknowledgements: Option<AcknowledgementSet>,
+    /// The latest submission's round, from the `save_count`-th acknowledgement until the worker is told.
+    unreported_saved_round: Option<Round>,
+    /// The answers to this round's `GetStatus`.
+    status_acknowledgements: Option<AcknowledgementSet>,
+    /// The latest agreed status in this session, and its round.
+    latest_status: Option<(Round, PublicStatus)>,
+    /// The servers' time minus the device's according to that status, if it is too large to be corrected.
+    clock_error_millis: Option<i64>,
+    /// One moment on the monotonic clock and on the device's.
+    clock_reading: (Instant, u64),
+    /// The time at which shares were last sent.
+    upload_start: Instant,
+    /// In an epoch with replicas, the latest submission's `Relay` and its further gateways.
+    spare_relay: Option<(Vec<u8>, Vec<ServerId>)>,
+    /// The connection of each recent fetch.
+    gateways: BTreeMap<Round, GatewayConnection>,
+    meter: TrafficMeter,
+}
+
+/// Waits for the first epoch, and then takes part in every round.
+pub async fn run_rounds(
+    session: Arc<Session>,
+    local_start_millis: u64,
+    mut views: watch::Receiver<Option<Arc<View>>>,
+    statuses: watch::Sender<Option<PublicStatus>>,
+    builder_jobs: mpsc::UnboundedSender<BuilderJob>,
+    events: EventSender,
+) {
+    let Some(view) = views.wait_for(Option::is_some).await.ok().and_then(|view| view.clone()) else { return };
+    let parameters = view.get_parameters();
+    tokio::time::sleep(parameters.get_round_duration().mul_f64(ClientTimeline::STARTUP_DELAY)).await;
+    // The stored offset can be stale, and is corrected by now.
+    let start_unix_millis = local_start_millis.saturating_add_signed(session.get_clock_offset());
+    let first_round = parameters.get_round_at(start_unix_millis.saturating_add(parameters.round_millis / 2));
+    let meter = TrafficMeter { round: first_round, ..TrafficMeter::default() };
+    let (delivery_sender, deliveries) = mpsc::channel(DELIVERY_QUEUE_LENGTH);
+    let (members, committee_index, acknowledgements, gateways) = Default::default();
+    let mut round_loop = RoundLoop {
+        clock_reading: (Instant::now(), session.get_local_time()),
+        session,
+        view,
+        views,
+        statuses,
+        builder_jobs,
+        events,
+        delivery_sender,
+        deliveries,
+        members,
+        committee_index,
+        nonce: Nonce::default(),
+        needs_other_committee: false,
+        committed_revoked_count: 0,
+        acknowledgements,
+        unreported_saved_round: None,
+        status_acknowledgements: None,
+        latest_status: None,
+        clock_error_millis: None,
+        upload_start: Instant::now(),
+        spare_relay: None,
+        gateways,
+        meter,
+    };
+    loop {
+        round_loop.correct_clock_step().await;
+        round_loop.run_round(round_loop.get_current_round()).await;
+    }
+}
+
+impl RoundLoop {
+    fn get_client_id(&self) -> ClientId {
+        self.session.admission.get_id()
+    }
+
+    fn get_current_round(&self) -> Round {
+        self.view.get_parameters().get_round_at(self.session.get_network_clock().get_unix_millis())
+    }
+
+    fn queue_builder_job(&self, job: BuilderJob) {
+        // If the builder has failed, its error ends the session.
+        let _ = self.builder_jobs.send(job);
+    }
+
+    fn offer_cell(&self, slot: &ContentSlot, may_send_mail: bool, is_early: bool) {
+        let offer = CellOffer {
+            view: self.view.clone(),
+            id: slot.id,
+            cell_id: get_cell_id(&self.nonce),
+            min_directory_counts: may_send_mail.then(|| *self.session.shared.directory_counts.lock()),
+        };
+        self.events.send_event(RoundEvent::CellOffered { offer, slot: slot.create_writer(), is_early });
+    }
+
+    /// Returns whether the device's clock has been set, or the device suspended, since [`Self::clock_reading`].
+    fn has_clock_step(&self) -> bool {
+        let (instant, unix_millis) = self.clock_reading;
+        let expected_millis = unix_millis.saturating_add(instant.elapsed().as_millis() as u64);
+        let tolerance_millis = (self.view.get_parameters().round_millis / 10).max(MIN_CLOCK_STEP_MILLIS);
+        expected_millis.abs_diff(self.session.get_local_time()) > tolerance_millis
+    }
+
+    /// After a step of the device's clock, asks the committee for the time before any round is derived from it.
+    async fn correct_clock_step(&mut self) {
+        let has_clock_step = self.has_clock_step();
+        self.clock_reading = (Instant::now(), self.session.get_local_time());
+        if !has_clock_step {
+            return;
+        }
+        self.close_acknowledgements();
+        self.latest_status = None;
+        self.request_status(self.get_current_round());
+        let timeout = self.view.get_parameters().get_round_duration().mul_f64(ClientTimeline::STATUS_TIMEOUT);
+        let deadline = Instant::now() + timeout;
+        while self.status_acknowledgements.is_some()
+            && let Ok(Some(delivery)) = tokio::time::timeout_at(deadline, self.deliveries.recv()).await
+        {
+            self.handle_delivery(*delivery);
+        }
+        self.close_status_acknowledgements();
+        // Its round is that of the uncorrected clock.
+        self.latest_status = None;
+    }
+
+    /// Returns `None` as soon as the clock has stepped, or is no longer in `round`.
+    async fn run_round(&mut self, round: Round) -> Option<()> {
+        let mut rng = self.session.environment.entropy.create_rng();
+        self.nonce = std::array::from_fn(|_| Fp::random(&mut rng));
+        self.report_saved_submission();
+        self.report_traffic(round);
+        self.gateways.retain(|fetch_round, _| fetch_round.abs_diff(round) <= REPLY_ROUNDS);
+        self.members.retain(|_, member| member.last_used_round.abs_diff(round) <= REPLY_ROUNDS);
+        self.connect_committee(round);
+        self.report_send_time(round);
+
+        self.wait_until(round, ClientTimeline::ACKNOWLEDGEMENT_DEADLINE).await?;
+        self.close_acknowledgements();
+        self.connect_committee(round);
+        self.connect_gateway(round);
+        let id = SubmissionId { round, client: self.get_client_id() };
+        let slot = ContentSlot::new(id, self.view.get_parameters().client_capacity, self.events.clone());
+        if self.may_send_mail(round) {
+            self.offer_cell(&slot, true, true);
+        }
+        let timeline = self.compute_timeline();
+        self.wait_until(round, timeline.committee_check_time).await?;
+        let sizes = self.view.epoch.get_committee_sizes();
+        if self.count_members(ConnectionState::Failed) > sizes.member_count - sizes.save_count {
+            self.committee_index = (self.committee_index + 1) % COMMITTEE_CHOICES;
+            self.connect_committee(round);
+        }
+        self.request_status(round);
+        let last_start_time = ClientTimeline::LAST_SEND_TIME - ClientTimeline::PREPARATION_DURATION;
+        let status_deadline = (self.get_round_fraction(round) + ClientTimeline::STATUS_TIMEOUT).min(last_start_time);
+        self.process_events(round, status_deadline, |state| state.status_acknowledgements.is_none()).await?;
+        self.wait_until(round, timeline.send_time - ClientTimeline::PREPARATION_DURATION).await?;
+        self.close_status_acknowledgements();
+        let attached_submits = self.submit_and_fetch(round, slot).await;
+        self.report_send_time(round + 1);
+        if let Some(timeout) = timeline.relay_timeout {
+            self.send_unrelayed_shares(round, timeout, attached_submits).await;
+        }
+        self.wait_until(round, 1.0).await
+    }
+
+    fn compute_timeline(&self) -> ClientTimeline {
+        ClientTimeline::from_upload_duration(self.get_client_id(), self.session.health.lock().upload_duration)
+    }
+
+    fn get_round_fraction(&self, round: Round) -> f64 {
+        let (parameters, unix_millis) =
+            (self.view.get_parameters(), self.session.get_network_clock().get_unix_millis());
+        unix_millis.saturating_sub(parameters.get_round_time(round, 0.0)) as f64 / parameters.round_millis as f64
+    }
+
+    async fn wait_until(&mut self, round: Round, fraction: f64) -> Option<()> {
+        self.process_events(round, fraction, |_| false).await
+    }
+
+    /// Processes responses and new epochs until `fraction` of `round`, or until `is_done`.
+    async fn process_events(&mut self, round: Round, fraction: f64, is_done: fn(&Self) -> bool) -> Option<()> {
+        while self.get_current_round() == round && !self.has_clock_step() {
+            let (clock, time) =
+                (self.session.get_network_clock(), self.view.get_parameters().get_round_time(round, fraction));
+            let remaining = Duration::from_millis(time.saturating_sub(clock.get_unix_millis()));
+            if remaining.is_zero() || is_done(self) {
+                return Some(());
+            }
+            let round_duration = self.view.get_parameters().get_round_duration();
+            tokio::select! {
+                biased;
+                Ok(()) = self.views.changed() => self.adopt_view(round),
+                // The timeout ends the sleep if the clock is set back.
+                _ = tokio::time::timeout(remaining.min(round_duration), clock.sleep_until(time)) => {
+                    if remaining > 2 * round_duration {
+                        // The clock precedes the first round, so no status corrects it. The synchronizer asks for the time.
+                        self.statuses.send_replace(None);
+                    }
+                }
+                Some(delivery) = self.deliveries.recv() => self.handle_delivery(*delivery),
+            }
+        }
+        None
+    }
+
+    fn adopt_view(&mut self, round: Round) {
+        let view = self.views.borrow_and_update().clone();
+        let Some(view) = view else { return };
+        if view.epoch.number == self.view.epoch.number {
+            self.view = view;
+        } else {
+            self.members
+                .retain(|&id, _| view.find_endpoint(id).is_none_or(|new| Some(new) == self.view.find_endpoint(id)));
+            (self.view, self.committee_index) = (view, 0);
+            self.connect_committee(round);
+        }
+    }
+
+    fn get_committee(&self) -> Vec<ServerId> {
+        self.view.committees.get_committee(self.get_client_id(), self.committee_index)
+    }
+
+    fn get_connection_state(&self, server: ServerId) -> Option<ConnectionState> {
+        self.members.get(&server).map(|member| member.connection.get_state())
+    }
+
+    fn count_members(&self, state: ConnectionState) -> usize {
+        self.get_committee().into_iter().filter(|&server| self.get_connection_state(server) == Some(state)).count()
+    }
+
+    fn connect_committee(&mut self, round: Round) {
+        let max_retry_delay = self.view.get_parameters().get_round_duration() / 2;
+        for server in self.get_committee() {
+            let Some(endpoint) = self.view.find_endpoint(server) else { continue };
+            let member = self.members.entry(server).or_insert_with(|| {
+                let connection = MemberConnection::start(
+                    self.session.clone(),
+                    server,
+                    endpoint.clone(),
+                    max_retry_delay,
+                    self.delivery_sender.clone(),
+                );
+                Member { connection, last_used_round: round, silent_round_count: 0 }
+            });
+            member.last_used_round = round;
+        }
+    }
+
+    /// Starts to connect to a gateway for the fetch of `round`, unless that is under way for the current epoch.
+    fn connect_gateway(&mut self, round: Round) {
+        if !self.view.is_expired(round)
+            && self.gateways.get(&round).is_none_or(|gateway| !gateway.is_usable(&self.view))
+        {
+            let id = SubmissionId { round, client: self.get_client_id() };
+            self.gateways.insert(
+                round,
+                GatewayConnection::start(self.session.clone(), self.view.clone(), id, self.builder_jobs.clone()),
+            );
+        }
+    }
+
+    fn find_recent_status(&self, round: Round) -> Option<PublicStatus> {
+        let (status_round, status) = self.latest_status?;
+        matches!(round.checked_sub(status_round), Some(0 | 1)).then_some(status)
+    }
+
+    /// Returns whether the cell of `round` may be real: the client knows of every revocation, its clock shows the servers'
+    /// round, and no other copy forks its conversations.
+    fn may_send_mail(&self, round: Round) -> bool {
+        let checked_count = self.session.shared.checked_revoked_count.load(Ordering::Relaxed);
+        self.find_recent_status(round)
+            .is_some_and(|status| status.revoked_count.max(self.committed_revoked_count) <= checked_count)
+            && has_recent_check(&self.session, &self.view, MAX_CHECK_ROUNDS)
+            && self.clock_error_millis.is_none()
+            && !self.session.health.lock().has_other_copy(round)
+    }
+
+    /// Returns whether `round` may be the servers' round. A reserved round cannot be used again, so a fast clock must not
+    /// reserve future ones.
+    fn may_reserve_round(&self, round: Round) -> bool {
+        let (parameters, sizes) = (self.view.get_parameters(), self.view.epoch.get_committee_sizes());
+        match self.find_recent_status(round).and(self.latest_status) {
+            Some((status_round, status)) => {
+                status_round <= parameters.get_round_at(status.unix_millis).saturating_add(1)
+            }
+            // A slow link can delay the status.
+            None => self.count_members(ConnectionState::Connected) >= sizes.reconstruct_count,
+        }
+    }
+
+    /// Requests the committee's status unless a recent one is known.
+    fn request_status(&mut self, round: Round) {
+        self.status_acknowledgements = None;
+        if self.find_recent_status(round).is_some() {
+            return;
+        }
+        let frame = encode(&Request::GetStatus { round });
+        let mut recipients = self.get_committee();
+        recipients.retain(|server| {
+            self.members.get(server).is_some_and(|member| member.connection.send_frame(frame.clone()))
+        });
+        let (sent_unix_millis, sizes) = (self.session.get_local_time(), self.view.epoch.get_committee_sizes());
+        self.status_acknowledgements = Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, &recipients));
+    }
+
+    /// Passes the status on which the answers to `GetStatus` agree to the worker, and ignores later answers.
+    fn close_status_acknowledgements(&mut self) {
+        let Some(acknowledgements) = self.status_acknowledgements.take() else { return };
+        if let Some(status) = self.adopt_status(&acknowledgements) {
+            self.statuses.send_replace(Some(status));
+            self.events.send_event(RoundEvent::Status(status));
+        }
+        if let Some(offset) = acknowledgements.find_clock_error() {
+            self.session.set_problem(Some(describe_clock_error(offset).into()));
+        }
+    }
+
+    /// Passes the committee's `status` to the synchronizer. Servers ignore a mailbox whose admission a restart has
+    /// discarded, so one without a status presents its admission again.
+    fn publish_status(&self, status: Option<PublicStatus>) {
+        if status.is_none() {
+            self.session.is_admitted.store(false, Ordering::Relaxed);
+        }
+        self.statuses.send_replace(status);
+    }
+
+    /// Corrects the clock by the answers in `acknowledgements`, and returns the status on which they agree.
+    fn adopt_status(&mut self, acknowledgements: &AcknowledgementSet) -> Option<PublicStatus> {
+        if let Some(offset) = acknowledgements.find_clock_offset(self.session.get_clock_offset()) {
+            self.session.set_clock_offset(offset);
+        }
+        let mut status = acknowledgements.find_status()?;
+        status.revoked_count = status.revoked_count.max(self.committed_revoked_count);
+        self.latest_status = Some((acknowledgements.round, status));
+        self.clock_error_millis = acknowledgements.find_clock_error();
+        Some(status)
+    }
+
+    /// Has the requests built, and sends them `PREPARATION_DURATION` later.
+    ///
+    /// Returns the `Submit` with the attached share of each member that depends on the gateway.
+    async fn submit_and_fetch(&mut self, round: Round, slot: ContentSlot) -> BTreeMap<ServerId, Vec<u8>> {
+        self.close_acknowledgements();
+        if self.view.is_expired(round) {
+            // Makes the synchronizer request the epoch again.
+            self.statuses.send_replace(None);
+            return BTreeMap::new();
+        }
+        self.connect_committee(round);
+        self.connect_gateway(round);
+        if self.get_round_fraction(round) + ClientTimeline::PREPARATION_DURATION > ClientTimeline::LAST_SEND_TIME {
+            return BTreeMap::new();
+        }
+        if !self.may_reserve_round(round) {
+            (self.committee_index, self.latest_status) = ((self.committee_index + 1) % COMMITTEE_CHOICES, None);
+            self.publish_status(None);
+            if self.clock_error_millis.take().is_none() {
+                let problem = describe_missing_acknowledgements(0, self.view.epoch.get_committee_sizes().save_count);
+                self.session.set_problem(Some(problem.into()));
+                let connected_count = self.count_members(ConnectionState::Connected);
+                self.session.rounds.status.update_status(|status| status.connected_count = connected_count);
+            }
+            return BTreeMap::new();
+        }
+        let send_time = Instant::now()
+            + self.view.get_parameters().get_round_duration().mul_f64(ClientTimeline::PREPARATION_DURATION);
+        let Some(requests) = self.prepare_requests(round, slot).await else { return BTreeMap::new() };
+        tokio::time::sleep_until(send_time).await;
+        self.send_requests(round, requests)
+    }
+
+    /// Returns the requests of `round`, with the content that `slot` has after `CONTENT_DURATION`. It always
+    /// waits that long, so that building starts at a public time. Returns `None` if the round cannot be reserved.
+    async fn prepare_requests(&mut self, round: Round, mut slot: ContentSlot) -> Option<Requests> {
+        let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
+        let content_duration = view.get_parameters().get_round_duration().mul_f64(ClientTimeline::CONTENT_DURATION);
+        let (response, plan) = oneshot::channel();
+        self.queue_builder_job(BuilderJob::Plan { view: view.clone(), id, response });
+        let plan = plan.await.ok()?;
+
+        self.events.send_event(RoundEvent::PollsOffered {
+            view,
+            id,
+            plan: plan.fetch.clone(),
+            slot: slot.create_writer(),
+        });
+        self.committed_revoked_count = plan.committed_revoked_count;
+        if plan.revocation_check_millis.is_some() {
+            *self.session.shared.revocation_check_millis.lock() = plan.revocation_check_millis;
+        }
+        // A committee that has lost a submission gets one more, which must not be the resend.
+        let may_send_mail = self.may_send_mail(round) && !plan.needs_other_committee;
+        self.offer_cell(&slot, may_send_mail, false);
+        tokio::time::sleep(content_duration).await;
+
+        let mut content = slot.take_content();
+        // An address that the early offer allowed can exceed a lower capacity.
+        let keeps_cell = may_send_mail && slot.client_capacity <= self.view.get_parameters().client_capacity;
+        if !keeps_cell {
+            content.cell = Private::default();
+        }
+        let (response, requests) = oneshot::channel();
+        self.queue_builder_job(BuilderJob::Build {
+            plan,
+            committee_index: self.committee_index,
+            nonce: self.nonce,
+            content,
+            response,
+        });
+        let requests = requests.await.ok()?;
+        slot.is_cell_shared = keeps_cell;
+        Some(requests)
+    }
+
+    /// Waits for `timeout` rounds, and sends its `Submit` in `attached_submits` to each member that has not answered.
+    async fn send_unrelayed_shares(
+        &mut self,
+        round: Round,
+        timeout: f64,
+        mut attached_submits: BTreeMap<ServerId, Vec<u8>>,
+    ) {
+        self.wait_until(round, (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME)).await;
+        // The acknowledgement of a share without its replica must not count toward saving.
+        if let Some((relay, gateways)) = self.spare_relay.take()
+            && self.acknowledgements.as_ref().is_some_and(|acknowledgements| !acknowledgements.is_saved())
+        {
+            for member in gateways.iter().filter_map(|server| self.members.get(server)) {
+                member.connection.send_frame(relay.clone());
+                self.upload_start = Instant::now();
+            }
+            return;
+        }
+        for (server, _) in self
+            .acknowledgements
+            .iter()
+            .flat_map(AcknowledgementSet::iter_members)
+            .filter(|&(_, has_answered)| !has_answered)
+        {
+            if let Some((member, frame)) = self.members.get(&server).zip(attached_submits.remove(&server)) {
+                member.connection.send_frame(frame);
+                self.upload_start = Instant::now();
+            }
+        }
+    }
+
+    fn send_requests(&mut self, round: Round, requests: Requests) -> BTreeMap<ServerId, Vec<u8>> {
+        let Requests { submits, relay, fetch, needs_other_committee } = requests;
+        self.needs_other_committee = needs_other_committee;
+        let sent_unix_millis = self.session.get_local_time();
+        self.upload_start = Instant::now();
+        // Failed gateways then rarely cost two rounds in a row. A slow link has no time for a second upload.
+        let is_duplicated =
+            self.compute_timeline().relay_timeout.is_some() && self.gateways.values().any(GatewayConnection::is_lost);
+        // The fetch is first, because only a submission is accepted after the end of its round.
+        let is_fetch_sent =
+            self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch, is_duplicated));
+        self.session.health.lock().record_fetch();
+        let send_frame =
+            |server, frame| self.members.get(&server).is_some_and(|member| member.connection.send_frame(frame));
+        let order = self.view.committees.get_gateway_order(self.get_client_id(), self.committee_index, round);
+        let find_member =
+            |state| order.iter().copied().find(|&server| self.get_connection_state(server) == Some(state));
+        let gateway = find_member(ConnectionState::Connected).or_else(|| find_member(ConnectionState::Connecting));
+        let spare_relay = self.view.epoch.has_replicas().then(|| {
+            let is_spare = |&server: &ServerId| {
+                Some(server) != gateway && self.get_connection_state(server) == Some(ConnectionState::Connected)
+            };
+            (relay.clone(), order.iter().copied().filter(is_spare).take(SPARE_GATEWAY_COUNT).collect())
+        });
+        let is_relayed = gateway.is_some_and(|gateway| send_frame(gateway, relay)) || spare_relay.is_some();
+        let (mut recipients, mut attached_submits) = (Vec::new(), BTreeMap::new());
+        for SubmitFrames { member, relayed, attached } in submits {
+            let (frame, fallback) = if is_relayed { (relayed, Some(attached)) } else { (attached, None) };
+            recipients.extend(send_frame(member, frame).then_some(member));
+            attached_submits.extend(fallback.map(|frame| (member, frame)));
+        }
+
+        self.spare_relay = spare_relay;
+        self.acknowledgements =
+            Some(AcknowledgementSet::new(round, sent_unix_millis, self.view.epoch.get_committee_sizes(), &recipients));
+        if self.meter.round == round {
+            self.meter.cells_sent += SEND_CELLS * usize::from(!recipients.is_empty());
+            self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent);
+        }
+        let connected_count = self.count_members(ConnectionState::Connected);
+        self.session.rounds.status.update_status(|status| status.connected_count = connected_count);
+        attached_submits
+    }
+
+    fn handle_delivery(&mut self, Delivery { server, response, received_unix_millis }: Delivery) {
+        let current_offset = self.session.get_clock_offset();
+        match response {
+            Response::Acknowledgement { round, result, status } => {
+                let Some(acknowledgements) =
+                    self.acknowledgements.as_mut().filter(|acknowledgements| acknowledgements.round == round)
+                else {
+                    return;
+                };
+                let answer = acknowledgements.build_answer(result, status, current_offset, received_unix_millis);
+                if result.is_ok() && acknowledgements.count_acknowledgements() == 0 {
+                    let round_duration = self.view.get_parameters().get_round_duration();
+                    self.session.health.lock().upload_duration =
+                        self.upload_start.elapsed().div_duration_f64(round_duration);
+                }
+                if acknowledgements.record_answer(server, answer) {
+                    self.unreported_saved_round = Some(round);
+                }
+                if acknowledgements.iter_members().all(|(_, has_answered)| has_answered) {
+                    self.close_acknowledgements();
+                } else if self.get_current_round() != round {
+                    self.report_saved_submission();
+                }
+            }
+            Response::Status { round, status } => {
+                let Some(acknowledgements) =
+                    self.status_acknowledgements.as_mut().filter(|acknowledgements| acknowledgements.round == round)
+                else {
+                    return;
+                };
+                let answer = acknowledgements.build_answer(Ok(()), status, current_offset, received_unix_millis);
+                acknowledgements.record_answer(server, answer);
+                if acknowledgements.is_saved() && !acknowledgements.is_clock_undecided(current_offset) {
+                    self.close_status_acknowledgements();
+                }
+            }
+            Response::Refused(refusal) => tracing::debug!(%server, %refusal, "request refused"),
+            _ => {}
+        }
+    }
+
+    /// Tells the worker of a saved submission. That waits until all members have answered or its round has ended: a user
+    /// who left earlier would keep the shares from the honest members that a Byzantine gateway has skipped.
+    fn report_saved_submission(&mut self) {
+        let Some(round) = self.unreported_saved_round.take() else { return };
+        let id = SubmissionId { round, client: self.get_client_id() };
+        self.queue_builder_job(BuilderJob::RecordSaved(id));
+        self.events.send_event(RoundEvent::Saved(id));
+        self.session.is_admitted.store(true, Ordering::Relaxed);
+        self.session.rounds.status.update_status(|status| status.last_saved_round = Some(round));
+    }
+
+    /// Acts on the acknowledgements of the latest submission, and ignores later ones.
+    fn close_acknowledgements(&mut self) {
+        self.report_saved_submission();
+        let Some(acknowledgements) = self.acknowledgements.take() else { return };
+        let has_connections = self.count_members(ConnectionState::Connected) > 0;
+        for (server, has_answered) in acknowledgements.iter_members() {
+            if let Some(member) = self.members.get_mut(&server) {
+                member.silent_round_count = if has_answered { 0 } else { member.silent_round_count + 1 };
+            }
+        }
+        self.members.retain(|_, member| member.silent_round_count < MAX_SILENT_ROUNDS);
+        if acknowledgements.is_committee_failing() || self.needs_other_committee {
+            self.committee_index = (self.committee_index + 1) % COMMITTEE_CHOICES;
+        }
+        let (status, round) = (self.adopt_status(&acknowledgements), acknowledgements.round);
+        let mut health = self.session.health.lock();
+        if acknowledgements.find_refusal() == Some(Refusal::OverQuota) {
+            health.record_conflict(round, ConflictSource::Committee);
+        }
+        if acknowledgements.count_answers() == 0 && has_connections {
+            // The upload may still be under way.
+            health.upload_duration = ClientTimeline::MAX_UPLOAD_DURATION;
+        }
+        self.session.set_problem(health.choose_problem(round, acknowledgements.find_problem()));
+        self.publish_status(status);
+        let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
+        if !acknowledgements.is_saved() {
+            self.queue_builder_job(BuilderJob::RecordUnsaved(id));
+        }
+        self.events.send_event(RoundEvent::Acknowledged { view, id, is_saved: acknowledgements.is_saved(), status });
+    }
+
+    fn report_send_time(&self, round: Round) {
+        let network_time = self.view.get_parameters().get_round_time(round, self.compute_timeline().send_time);
+        let local_time = network_time.saturating_add_signed(-self.session.get_clock_offset());
+        self.session.rounds.status.update_status(|status| status.next_send_unix_millis = Some(local_time));
+    }
+
+    /// Reports the traffic of the rounds before `current_round`.
+    fn report_traffic(&mut self, current_round: Round) {
+        let totals = self.session.traffic.get_totals();
+        // The clock may have stepped back since the requests of the meter's round.
+        let has_requests = self.meter.cells_sent + self.meter.polls_sent > 0;
+        let end_round =
+            if has_requests && self.meter.round > current_round + 1 { self.meter.round + 1 } else { current_round };
+        for round in (self.meter.round..end_round).take(MAX_TRAFFIC_REPORTS) {
+            let TrafficMeter { start_totals, cells_sent, polls_sent, .. } = self.meter;
+            let bytes_sent = totals.bytes_sent - start_totals.bytes_sent;
+            let bytes_received = totals.bytes_received - start_totals.bytes_received;
+            self.events.send_event(RoundEvent::Traffic {
+                round,
+                mailbox: self.get_client_id(),
+                cells_sent,
+                polls_sent,
+                bytes_sent,
+                bytes_received,
+            });
+            self.meter = TrafficMeter { round: current_round, start_totals: totals, ..TrafficMeter::default() };
+        }
+        // The meter starts one round ahead if the client started late in a round. More is a clock correction.
+        if self.meter.round > current_round + 1 {
+            self.meter = TrafficMeter { round: current_round, start_totals: totals, ..TrafficMeter::default() };
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! An accepted epoch, with the keys and committees that follow from it.
+
+use std::collections::BTreeMap;
+
+use qpost_keystore::Identity;
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::chain::{ChainError, ChainVerifier, EpochProof, EpochStatement};
+use qpost_protocol::epoch::{Committees, Epoch, KeyHolder, ThresholdBound};
+use qpost_protocol::keys::LinkKey;
+use qpost_protocol::parameters::{Parameters, get_product_quorum};
+use qpost_protocol::{ClientId, Round, ServerId};
+
+/// The reason that an epoch is not accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum EpochError {
+    /// The proof does not certify it.
+    #[error(transparent)]
+    Chain(#[from] ChainError),
+    /// The client has accepted a later one.
+    #[error("it is older than the accepted epoch, or has older parameters")]
+    Outdated,
+    /// No valid network has its sizes.
+    #[error("its sizes are out of range")]
+    InvalidSizes,
+}
+
+/// An accepted epoch, with the keys and committees that follow from it.
+pub struct View {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The latest statement that certifies `epoch`.
+    pub statement: EpochStatement,
+    /// For each mailbox of the client, parallel to `epoch.holders`.
+    pub keys: BTreeMap<ClientId, Vec<LinkKey>>,
+    /// The entry committees.
+    pub committees: Committees,
+}
+
+impl View {
+    /// Derives the link keys of `epoch`, except those that `previous` has for the same epoch key.
+    pub fn new(identity: &Identity, epoch: Epoch, statement: EpochStatement, previous: Option<&Self>) -> Self {
+        let secret = identity.seed.get_link_secret();
+        let derive_key = |mailbox: ClientId, holder: &KeyHolder| {
+            let known_key = previous.and_then(|previous| {
+                let index = previous.epoch.find_holder_index(holder.id)?;
+                (previous.epoch.holders[index].epoch_key == holder.epoch_key)
+                    .then(|| previous.keys[&mailbox][index].clone())
+            });
+            known_key.unwrap_or_else(|| LinkKey::derive_key(&secret, &holder.epoch_key, mailbox, holder.id))
+        };
+        let mailboxes = identity.iter_admissions().map(|admission| admission.get_id());
+        let keys = mailboxes
+            .map(|mailbox| (mailbox, epoch.holders.iter().map(|holder| derive_key(mailbox, holder)).collect()));
+        Self { keys: keys.collect(), committees: epoch.assign_committees(), epoch, statement }
+    }
+
+    /// Returns the epoch's parameters.
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.epoch.parameters.value
+    }
+
+    /// Returns whether the epoch's key holders may have been replaced by `round`, so that it is unsafe to submit.
+    pub fn is_expired(&self, round: Round) -> bool {
+        self.statement.is_expired(self.get_parameters(), round)
+    }
+
+    /// Returns the endpoint of `server`, if it is a key holder.
+    pub fn find_endpoint(&self, server: ServerId) -> Option<&Endpoint> {
+        self.epoch.find_holder_index(server).map(|index| &self.epoch.holders[index].endpoint)
+    }
+}
+
+/// Returns `verifier` after `proof`, whose epoch, if it has one, must be fit to replace `current`.
+pub fn verify_proof(
+    identity: &Identity,
+    verifier: &ChainVerifier,
+    current: Option<&Epoch>,
+    proof: &EpochProof,
+) -> Result<ChainVerifier, EpochError> {
+    // An invitation names no serial number, so no parameters lift its bound.
+    let invitation_bound = ThresholdBound { threshold: identity.min_threshold, serial: u32::MAX };
+    let verifier =
+        verifier.follow_proof(identity.network, proof, current.map_or(invitation_bound, ThresholdBound::from_epoch))?;
+    let Some(epoch) = &proof.epoch else { return Ok(verifier) };
+    let parameters = &epoch.parameters.value;
+    // Every restart has new parameters, and one of 0.2.0 can repeat epoch numbers.
+    if current.is_some_and(|old| (parameters.serial, epoch.number) < (old.parameters.value.serial, old.number)) {
+        return Err(EpochError::Outdated);
+    }
+    let has_valid_sizes = parameters.round_millis > 0
+        && epoch.holders.len() >= get_product_quorum(1, 1)
+        && epoch.holders.is_sorted_by(|left, right| left.id < right.id)
+        && epoch.input_lanes > 0
+        && epoch.threshold.saturating_add(epoch.input_lanes) <= epoch.holders.len();
+    if has_valid_sizes { Ok(verifier) } else { Err(EpochError::InvalidSizes) }
+}
