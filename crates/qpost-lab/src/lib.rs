@@ -10,6 +10,7 @@ mod node;
 pub mod poll_designs;
 pub mod process;
 pub mod record;
+pub mod recovery;
 pub mod report;
 pub mod simulate;
 mod text;

@@ -15,6 +15,7 @@ use qpost_lab::linking::{LinkingOptions, run_link_test};
 use qpost_lab::poll_designs::{PollOptions, measure_poll_design};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::{ExternalFault, Record};
+use qpost_lab::recovery::{RecoveryOptions, simulate_recovery_seeds};
 use qpost_lab::report::{Axis, Growth, MIN_SOAK_ROUNDS, Report, draw_cost_plot};
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
 use qpost_lab::view::{ViewOptions, run_view_test};
@@ -110,10 +111,12 @@ enum Command {
         workload: Option<PathBuf>,
         #[command(flatten)]
         options: SimulationOptions,
+        #[command(flatten)]
+        recovery: RecoveryOptions,
         /// Write the nodes' logs of a single seed to standard error, with a filter such as `debug`
         #[arg(long, value_name = "FILTER")]
         log: Option<String>,
-        /// Write each seed's workload, history and report to this directory
+        /// Write each seed's workload, history and report, or its events and trace, to this directory
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
     },
@@ -265,12 +268,21 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             if is_json { write_json(&mut io::stdout(), &verdict) } else { print_verdict(&verdict) }?;
             verdict.require_success()
         }
-        Command::Simulate { seeds, workload, options, log, output_directory } => {
+        Command::Simulate { seeds, workload, options, recovery, log, output_directory } => {
             if let Some(filter) = log {
                 ensure!(seeds.end - seeds.start == 1, "--log needs a single seed, but --seeds is {seeds:?}");
                 let filter = EnvFilter::try_new(filter).context("--log is not a valid filter")?;
                 qpost_lab::simulate::init_logging(filter);
             }
+            if options.scenario == Some(Scenario::OverlappingRestarts) {
+                let report = simulate_recovery_seeds(seeds, &options, &recovery, output_directory.as_deref())?;
+                if is_json { write_json(&mut io::stdout(), &report) } else { write!(io::stdout(), "{report}") }?;
+                return report.require_success();
+            }
+            ensure!(
+                recovery == RecoveryOptions::default(),
+                "--events and --minimize need --scenario overlapping-restarts"
+            );
             let base = workload.map(|path| read_file(&path, Workload::parse_bytes)).transpose()?;
             run_simulations(seeds, base.as_ref(), &options, output_directory.as_deref(), is_json)
         }

@@ -11,6 +11,8 @@ mod identity;
 mod inbound;
 mod init;
 mod inputs;
+#[cfg(feature = "lab")]
+pub mod lab;
 mod ledger;
 mod membership;
 mod migration;

@@ -172,6 +172,10 @@ pub trait Observer: Send + Sync {
     /// Receives the status at start-up, after each commit, and at the middle of each round.
     fn observe_status(&self, _status: &ServerStatus) {}
 
+    /// Sees the ledger's state and the stored rows, before each status.
+    #[cfg(feature = "lab")]
+    fn observe_ledger(&self, _ledger: &crate::lab::LedgerProbe) {}
+
     /// Sees each request of a client.
     #[cfg(feature = "lab")]
     fn observe_request(&self, _client: ClientId, _request: &Request) {}

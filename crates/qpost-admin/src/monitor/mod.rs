@@ -83,14 +83,20 @@ impl Monitor {
         Ok(health)
     }
 
-    fn store_files(&self) -> Result<(), AdminError> {
+    /// Returns the latest membership for the organizer, or `None` while its proof is incomplete.
+    pub fn build_members_file(&self) -> Option<MembersFile> {
         let membership = &self.credential.membership;
-        if let Some(path) = self.members_path.as_ref().filter(|_| membership.is_complete()) {
-            let file = MembersFile {
-                proof: membership.build_proof(),
-                admissions: self.admissions.clone(),
-                anchor: self.credential.anchor.clone(),
-            };
+        membership.is_complete().then(|| MembersFile {
+            proof: membership.build_proof(),
+            admissions: self.admissions.clone(),
+            anchor: self.credential.anchor.clone(),
+        })
+    }
+
+    fn store_files(&self) -> Result<(), AdminError> {
+        if let Some(path) = &self.members_path
+            && let Some(file) = self.build_members_file()
+        {
             OutputFile::create_replacement(path)?.commit_content(&format!("{}\n", encode_token(&file)))?;
         }
         self.history_path.as_ref().map_or(Ok(()), |path| self.history.store_file(path, self.credential.network))

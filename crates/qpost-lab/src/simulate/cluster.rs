@@ -76,7 +76,7 @@ pub(super) struct SimulatedCluster {
     observations: Arc<Mutex<Vec<TimedObservation>>>,
 }
 
-fn add_server_host(simulation: &mut Simulation, server: usize) -> (HostId, ServerHost) {
+pub(crate) fn add_server_host(simulation: &mut Simulation, server: usize) -> (HostId, ServerHost) {
     let name = format!("server{server}");
     let host = simulation.add_host(&name);
     (host, ServerHost { environment: simulation.get_environment(host), address: format!("{name}:{SERVER_PORT}") })

@@ -19,7 +19,7 @@ fn parse_percent(text: &str) -> Result<f64> {
 }
 
 /// The links of a simulation.
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
 pub struct LinkOptions {
     /// The time of every round trip [default: 20 to 60, drawn for each packet]
     #[arg(long, value_parser = clap::value_parser!(u64).range(20..))]

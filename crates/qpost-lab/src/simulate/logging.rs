@@ -12,7 +12,7 @@ thread_local! {
 }
 
 /// Sets the time, in rounds since genesis, of the simulation on this thread.
-pub(super) fn set_log_time(time: f64) {
+pub(crate) fn set_log_time(time: f64) {
     NETWORK_TIME.set(time);
 }
 

@@ -19,10 +19,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::cluster::SimulatedCluster;
+pub(crate) use self::cluster::add_server_host;
 pub use self::faults::Fault;
 pub use self::links::LinkOptions;
-pub(crate) use self::logging::create_server_log_dispatch;
 pub use self::logging::init_logging;
+pub(crate) use self::logging::{create_server_log_dispatch, set_log_time};
 pub use self::trace::{ReadTrace, TracedCell, TracedFetch, simulate_traced_workload};
 use crate::driver::{DriverOptions, replay_workload};
 use crate::node::instrumentation::Instrumentation;
@@ -35,7 +36,7 @@ const SATURATED_LOAD_PROBABILITY: f64 = 0.5;
 const THREAD_STACK_BYTES: usize = 16 << 20;
 
 /// The settings of a simulation.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, PartialEq, clap::Args)]
 pub struct SimulationOptions {
     /// The number of servers of a generated workload
     #[arg(long, default_value_t = Self::default().servers)]
@@ -83,6 +84,11 @@ impl Default for SimulationOptions {
 }
 
 impl SimulationOptions {
+    /// Returns the number of seeds that run concurrently.
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+
     fn get_faults(&self, base: Option<&Workload>) -> &[Fault] {
         self.faults.as_deref().unwrap_or(if base.is_some() || self.scenario.is_some() {
             &[]
@@ -166,23 +172,32 @@ pub fn simulate_seeds<T: Send>(
     options: &SimulationOptions,
     evaluate: impl Fn(u64, &Workload, Result<Record>) -> Result<T> + Sync,
 ) -> Vec<(u64, Result<T>)> {
-    let thread_count = options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
     let has_clock_skew = options.get_faults(base).contains(&Fault::ClockSkew);
-    let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
-    let simulate_remaining_seeds = || {
-        for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let result = build_workload(base, options, seed).and_then(|workload| {
-                evaluate(seed, &workload, simulate_workload(&workload, options, has_clock_skew, seed, Arc::default()))
-            });
-            results.lock().push((seed, result));
+    map_on_threads(seeds, options.get_thread_count(), |seed| {
+        let workload = build_workload(base, options, seed)?;
+        evaluate(seed, &workload, simulate_workload(&workload, options, has_clock_skew, seed, Arc::default()))
+    })
+}
+
+/// Calls `simulate` for each of `indices` on `thread_count` simulation threads, and returns the results in index order.
+pub fn map_on_threads<T: Send>(
+    indices: Range<u64>,
+    thread_count: usize,
+    simulate: impl Fn(u64) -> T + Sync,
+) -> Vec<(u64, T)> {
+    let (indices, results) = (Mutex::new(indices), Mutex::new(Vec::new()));
+    let simulate_remaining_indices = || {
+        for index in std::iter::from_fn(|| indices.lock().next()) {
+            let result = simulate(index);
+            results.lock().push((index, result));
         }
     };
     std::thread::scope(|scope| {
         for _ in 0..thread_count {
-            spawn_simulation_thread(scope, simulate_remaining_seeds);
+            spawn_simulation_thread(scope, simulate_remaining_indices);
         }
     });
     let mut results = results.into_inner();
-    results.sort_by_key(|(seed, _)| *seed);
+    results.sort_by_key(|(index, _)| *index);
     results
 }

@@ -1,6 +1,6 @@
 //! Named fault schedules on top of generated traffic.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use qpost_protocol::parameters::{CELL_TEXT_BYTES, COMMITTEE_SIZE};
 use qpost_server::Phase;
@@ -73,6 +73,8 @@ pub enum Scenario {
     LastingLoss,
     /// 40% of the servers are lost for good and the organizer restarts the network, while mail waits for an absent recipient.
     NetworkRestart,
+    /// Parts of the network are restarted, wiped and revoked independently. It has no workload, and needs `simulate`.
+    OverlappingRestarts,
 }
 
 impl Scenario {
@@ -161,6 +163,9 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
                     Action::ServerRestart { server, disk: DiskState::Keep },
                 );
             }
+        }
+        Scenario::OverlappingRestarts => {
+            bail!("--scenario overlapping-restarts has no workload: use `qpost-lab simulate`")
         }
         Scenario::Resize => {
             let end_time = add_resize_events(server_count, client_count, &mut add_event);

@@ -24,6 +24,8 @@ fn count_sent_bytes_by_step(monitoring: &Monitoring) -> BTreeMap<String, u64> {
 }
 
 pub fn report_status(monitoring: &Monitoring) {
+    #[cfg(feature = "lab")]
+    crate::lab::report_ledger(&monitoring.context, &monitoring.dropbox);
     monitoring.context.observer.observe_status(&build_status(monitoring));
 }
 
