@@ -18,6 +18,8 @@ pub const LATEST_POLL_START_TIME: f64 = 0.5;
 pub const LATEST_POLL_RETRY_TIME: f64 = 0.6;
 /// The same for a round's first poll attempt, so that one server cannot fail the polls after a late commit.
 pub const LATEST_FIRST_POLL_RETRY_TIME: f64 = 0.95;
+/// The fraction at which a slow first poll attempt is abandoned, so that its leader cannot outlast the time of the retry.
+pub const SLOW_POLL_ABORT_TIME: f64 = 0.85;
 /// The fraction of the next round at which a key holder pulls the batches of fetches that it lacks.
 pub const BATCH_PULL_TIME: f64 = 0.15;
 /// The fraction of the round after the next at which the scan of long windows is abandoned.

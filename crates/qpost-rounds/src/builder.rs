@@ -262,7 +262,7 @@ impl Builder {
         let schedule = &mut self.state.get_mailbox(id.client).schedule;
         if reply.outcome != PollOutcome::Deferred {
             let is_narrow = secrets.get_context().header.is_narrow;
-            schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch, is_narrow));
+            schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&secrets.get_context().scheme, is_narrow));
         }
         let has_cells = secrets.is_reply_well_formed(&view.epoch, &reply);
         #[cfg(feature = "lab")]

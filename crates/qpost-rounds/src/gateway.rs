@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use qpost_net::{Connection, FrameReceiver};
 use qpost_protocol::codec::decode;
 use qpost_protocol::poll::list_gateways;
+use qpost_protocol::reply::PollOutcome;
 use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Response};
 use qpost_protocol::{ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot};
@@ -20,8 +21,8 @@ use crate::view::View;
 
 /// The fraction of a round after which the next candidate is tried beside those that have not connected.
 const CANDIDATE_DELAY: f64 = 0.125;
-/// One notice of a conflict, one reply for the polls, and up to two for the mailbox.
-const MAX_REPLIES: usize = 4;
+/// One notice of a conflict, and up to two replies each for the polls and the mailbox.
+const MAX_REPLIES: usize = 5;
 
 /// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
 /// Dropping it closes the connection.
@@ -125,16 +126,19 @@ impl Exchange {
 
     async fn receive_replies(&self, mut receiver: FrameReceiver) -> Option<()> {
         let &Self { ref session, id, ref jobs, .. } = self;
-        let mut has_polls = false;
+        let (mut has_polls, mut has_cells) = (false, false);
         for _ in 0..MAX_REPLIES {
             let Ok(Ok(response)) = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map(|frame| decode(&frame)) else {
                 break;
             };
             self.has_response.store(true, Ordering::Relaxed);
             match response {
-                Response::Polls { round, reply } if round == id.round && !has_polls => {
-                    has_polls = true;
-                    session.health.lock().record_reply();
+                Response::Polls { round, reply } if round == id.round && !has_cells => {
+                    // A second attempt can answer a fetch whose first has failed.
+                    has_cells = matches!(reply.outcome, PollOutcome::Decoded { .. });
+                    if !std::mem::replace(&mut has_polls, true) {
+                        session.health.lock().record_reply();
+                    }
                     jobs.send(BuilderJob::VerifyPolls { id, reply }).ok()?;
                 }
                 Response::Mailbox { round, reply } if round == id.round => {

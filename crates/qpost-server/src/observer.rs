@@ -11,7 +11,9 @@ use {
     qpost_protocol::{
         ClientId, SubmissionId,
         code::Code,
-        poll::FetchShare,
+        keys::LinkKey,
+        poll::{FetchContext, FetchShare},
+        reply::PollFormat,
         wire::{Request, Response},
     },
 };
@@ -195,6 +197,11 @@ pub trait Observer: Send + Sync {
     /// Sees this server's secret share of each cell and fetch that it is about to deal. Fault injection overwrites it.
     #[cfg(feature = "lab")]
     fn intercept_input_share(&self, _share: &mut [Fp]) {}
+
+    /// Sees this server's padded share of the polled cells of each fetch, with the arguments of its pad. Fault injection
+    /// overwrites it.
+    #[cfg(feature = "lab")]
+    fn intercept_poll_share(&self, _key: &LinkKey, _context: &FetchContext, _format: PollFormat, _share: &mut [Fp]) {}
 
     /// Sees each payload for another server before it is sent, with the name of its protocol step.
     /// Fault injection overwrites it.

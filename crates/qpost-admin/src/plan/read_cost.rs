@@ -7,6 +7,7 @@ use qpost_protocol::parameters::{
     BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, get_dealer_quorum, get_degree,
 };
 use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, get_long_budget};
+use qpost_protocol::reply::PadSet;
 use qpost_protocol::window::{MAX_WINDOW_ROWS, Window};
 
 use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes};
@@ -90,7 +91,8 @@ pub(super) fn add_fetch_steps(steps: &mut StepBytes, scheme: FetchScheme, fetche
         server_count
     };
     let reply_bytes = count_dense_bytes(FETCH_CELLS * BODY_ELEMENTS);
-    let syndrome_bytes = count_dense_bytes(2 * server_count.saturating_sub(scheme.get_reply_quorum(true)));
+    let syndrome_bytes =
+        count_dense_bytes(2 * PadSet::ALL.len() * server_count.saturating_sub(scheme.get_reply_quorum(true)));
 
     // A quorum of shares with one element of their MAC, and t checksums with both.
     let mailbox_lanes = Lanes::choose(server_count, server_count, threshold).mailbox;

@@ -6,11 +6,11 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use qpost_field::Fp;
 use qpost_mpc::poll::{
-    FetchInputs, PlannedFetch, PollPlan, RowSource, endorse_selectors, scan_windows, share_selectors,
+    FetchInputs, PlannedFetch, PollPlan, Readiness, RowSource, endorse_selectors, scan_windows, share_selectors,
 };
 use qpost_protocol::codec::encode;
 use qpost_protocol::poll::{PollTarget, split_fetch};
-use qpost_protocol::reply::{PaddedShares, PollReply, Polled, pad_poll_share};
+use qpost_protocol::reply::{PaddedShares, PollFormat, PollReply, Polled, pad_poll_share};
 
 use super::network::{CodeShares, Network, run_servers};
 use super::traffic::Fetch;
@@ -65,7 +65,7 @@ pub(super) async fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> 
         let rows = ServerRows { shares: code_shares, server, row_elements: code.get_row_elements() };
         Ok(scan_windows(
             &plan,
-            &endorse_selectors(session, selectors).await?,
+            &endorse_selectors(session, selectors, Readiness::Ready).await?.0,
             |fetch| scanned.contains(&fetch.id),
             &rows,
         ))
@@ -76,10 +76,10 @@ pub(super) async fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> 
         let (epoch, mut padded_shares) = (&network.epoch, PaddedShares::new());
         for ((server, key), replies) in network.servers.iter().zip(&network.keys).zip(&mut replies) {
             let Some(mut share) = replies[index].take() else { continue };
-            pad_poll_share(key, secrets.get_context(), epoch.threshold, &mut share);
+            pad_poll_share(key, secrets.get_context(), PollFormat::from_threshold(epoch.threshold), &mut share);
             padded_shares.insert(server, share);
         }
-        let reply = PollReply::from_shares(epoch, upload, epoch.threshold, &padded_shares);
+        let reply = PollReply::from_shares(epoch, upload, PollFormat::from_threshold(epoch.threshold), &padded_shares);
         network.counters.add_reply_shares(&network.scheme);
         network.counters.reply_sizes.push(encode(&reply).len());
         if fetch.is_scanned {

@@ -4,13 +4,14 @@
 //! |---|---|---|
 //! | Decide which fetches are answered | [`PollPlan::new`] | public |
 //! | Reshare and check the selectors | [`share_selectors`] | c lanes at the polled columns, degree t + c - 1 |
-//! | Fix the round's one transcript | [`endorse_selectors`] | public |
+//! | Fix the one transcript of a set of pads | [`endorse_selectors`] | public |
 //! | Sum `x[a] x[b] row[a, b]` over the window | [`scan_windows`] | degree 2t + 2c + k - 3 |
 //!
 //! The gateway sees the syndromes of the replies. They reveal nothing only if all honest replies lie on one polynomial,
 //! so a server replies only with selector shares that it has verified, under the endorsed transcript.
 
 mod combinations;
+mod endorsement;
 mod expansion;
 mod layers;
 mod merging;
@@ -22,8 +23,9 @@ mod spreads;
 #[cfg(test)]
 mod tests;
 
+pub use endorsement::{Endorsements, Readiness, endorse_selectors};
 pub use expansion::get_expansion_lanes;
 pub use plan::{PlannedFetch, PollPlan};
 pub use rows::RowSource;
 pub use scan::scan_windows;
-pub use selectors::{FetchInputs, SelectorShares, UnendorsedSelectors, endorse_selectors, share_selectors};
+pub use selectors::{FetchInputs, SelectorShares, UnendorsedSelectors, share_selectors};

@@ -74,6 +74,11 @@ impl PollPlan {
         self.code
     }
 
+    /// Returns the rows outside of which all read as zeros.
+    pub fn get_rows(&self) -> &Range<u64> {
+        &self.rows
+    }
+
     /// Returns the fetches that are answered, in their original order.
     pub fn get_fetches(&self) -> &[PlannedFetch] {
         &self.fetches

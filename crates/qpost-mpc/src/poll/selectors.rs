@@ -11,8 +11,8 @@ use super::plan::{PlannedFetch, PollPlan};
 use super::spreads::{InputGroup, SelectorLayout};
 use crate::correction::ClientSharings;
 use crate::error::require_argument;
-use crate::layer::{ClientInputs, exchange_endorsements};
-use crate::{Channel, MpcError, Session, Step};
+use crate::layer::ClientInputs;
+use crate::{Channel, MpcError, Session};
 
 /// One server's shares of the clients' sharings.
 pub struct FetchInputs<'a> {
@@ -49,7 +49,7 @@ impl FetchInputs<'_> {
     }
 }
 
-/// One server's verified shares of the selectors, under the only transcript of their round that can be answered.
+/// One server's verified shares of the selectors, under the only transcript that can be answered with its pads.
 pub struct SelectorShares {
     /// For each fetch of the plan, the selector of each batch. It is empty if this server must not reply.
     pub(super) fetches: Vec<Vec<Vec<Fp>>>,
@@ -57,8 +57,13 @@ pub struct SelectorShares {
     pub holders: ServerSet,
 }
 
-/// Selector shares that must not be used before [`endorse_selectors`].
-pub struct UnendorsedSelectors(SelectorShares);
+/// Selector shares that must not be used before [`endorse_selectors`](super::endorse_selectors).
+pub struct UnendorsedSelectors {
+    pub(super) shares: SelectorShares,
+    /// The indices in the plan of the fetches whose selectors this server has not received, or whose header it lacks. A fetch
+    /// that only fails to decode is not among them, since that is its client's fault.
+    pub unreceived_fetches: BTreeSet<usize>,
+}
 
 /// Reshares the selectors of `plan`, and checks their degree and their syndromes.
 ///
@@ -77,7 +82,7 @@ pub async fn share_selectors<C: Channel>(
     let mut selectors =
         SelectorShares { fetches: vec![Vec::new(); plan.fetches.len()], holders: inputs.holders.clone() };
     if plan.fetches.is_empty() {
-        return Ok(UnendorsedSelectors(selectors));
+        return Ok(UnendorsedSelectors { shares: selectors, unreceived_fetches: BTreeSet::new() });
     }
 
     let layout = SelectorLayout::new(plan, &session.config);
@@ -89,19 +94,8 @@ pub async fn share_selectors<C: Channel>(
 
     let invalid = (layout.groups.iter().zip(&corrections))
         .flat_map(|(group, correction)| correction.invalid.iter().map(|&input| group.fetches[input]));
-    let missing = (0..plan.fetches.len()).filter(|&fetch| inputs.shares[fetch].is_none());
-    invalid.chain(missing).for_each(|fetch| selectors.fetches[fetch].clear());
-    Ok(UnendorsedSelectors(selectors))
-}
-
-/// Endorses the session's transcript, and waits until so many members have done so that no other transcript can follow.
-///
-/// A server must call this at most once per round, also across restarts. Replies under two transcripts would have the
-/// same pads, and their syndromes would show the difference of two sharings.
-pub async fn endorse_selectors<C: Channel>(
-    session: &mut Session<C>,
-    selectors: UnendorsedSelectors,
-) -> Result<SelectorShares, MpcError> {
-    exchange_endorsements(session, Step::PollEndorsement).await?;
-    Ok(selectors.0)
+    let is_unreceived = |&fetch: &usize| inputs.shares[fetch].is_none() || selectors.fetches[fetch].is_empty();
+    let unreceived_fetches = BTreeSet::from_iter((0..plan.fetches.len()).filter(is_unreceived));
+    invalid.chain(unreceived_fetches.iter().copied()).for_each(|fetch| selectors.fetches[fetch].clear());
+    Ok(UnendorsedSelectors { shares: selectors, unreceived_fetches })
 }

@@ -4,6 +4,7 @@
 //! interpolates the others. It passes the shares of a mailbox on, and the client decodes them.
 
 mod mailbox;
+mod outcome;
 mod polls;
 mod syndromes;
 #[cfg(test)]
@@ -14,7 +15,8 @@ use std::collections::BTreeMap;
 use qpost_field::{Fp, Prf, get_party_point};
 
 pub use self::mailbox::{MailboxFormat, MailboxReply, pad_mailbox_share};
-pub use self::polls::{PollOutcome, PollReply, Polled, pad_poll_share};
+pub use self::outcome::{FetchClass, PollOutcome};
+pub use self::polls::{PadSet, PollFormat, PollReply, Polled, pad_poll_share};
 pub(crate) use self::syndromes::PadSyndromes;
 pub use self::syndromes::{ChecksumSeed, Checksums};
 use crate::epoch::{Epoch, KeyHolder};

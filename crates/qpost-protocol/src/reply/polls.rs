@@ -4,7 +4,7 @@ use qpost_field::{Elements, Fp, Matrix, add_assign, add_scaled, compute_interpol
 use serde::{Deserialize, Serialize};
 
 use super::syndromes::{ChecksumKind, ChecksumSeed, Checksums};
-use super::{PaddedShares, decode_holders, encode_holders, find_keys, generate_pad, list_points};
+use super::{PaddedShares, PollOutcome, decode_holders, encode_holders, find_keys, generate_pad, list_points};
 use crate::ServerSet;
 use crate::code::Code;
 use crate::codec::encode;
@@ -14,61 +14,35 @@ use crate::keys::LinkKey;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS};
 use crate::poll::{FetchContext, FetchHeader, FetchScheme, FetchSecrets, FetchUpload, PollSecret, PollTarget};
 
-/// A gateway's report on a fetch. It depends on the servers' errors and on public headers, and never on a polled cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "[u8; 2]", into = "[u8; 2]")]
-pub enum PollOutcome {
-    /// The reply has the cells.
-    Decoded {
-        /// The shares that were not on the decoded codeword. It is below 2^15.
-        wrong_count: usize,
-    },
-    /// Too many shares were wrong.
-    Undecodable,
-    /// The servers did not scan the window, for example because the round's budget of long fetches was used up.
-    Deferred,
+/// One of the independent sets of pads, syndromes and checksum seeds of a fetch. Each answers at most one attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PadSet {
+    /// The set that an honest leader names, unless servers have used it.
+    #[default]
+    First,
+    /// The other set.
+    Second,
 }
 
-const UNDECODABLE_CODE: u16 = u16::MAX;
-const DEFERRED_CODE: u16 = u16::MAX - 1;
-
-impl From<PollOutcome> for [u8; 2] {
-    fn from(outcome: PollOutcome) -> Self {
-        u16::to_le_bytes(match outcome {
-            PollOutcome::Decoded { wrong_count } => wrong_count as u16,
-            PollOutcome::Undecodable => UNDECODABLE_CODE,
-            PollOutcome::Deferred => DEFERRED_CODE,
-        })
-    }
+impl PadSet {
+    /// All sets, in ascending order.
+    pub const ALL: [Self; 2] = [Self::First, Self::Second];
 }
 
-impl From<[u8; 2]> for PollOutcome {
-    fn from(bytes: [u8; 2]) -> Self {
-        match u16::from_le_bytes(bytes) {
-            UNDECODABLE_CODE => Self::Undecodable,
-            DEFERRED_CODE => Self::Deferred,
-            wrong_count => Self::Decoded { wrong_count: wrong_count.into() },
-        }
-    }
+/// The choices of an attempt on which its replies depend. Every value has other pads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PollFormat {
+    /// The servers' privacy threshold. After a change it differs from that of the client's epoch.
+    #[serde(with = "postcard::fixint::le")]
+    pub threshold: u16,
+    /// The set that the manifest names.
+    pub pad_set: PadSet,
 }
 
-impl PollOutcome {
-    /// Returns whether the errors suffice to spoil a fetch that is not narrow.
-    ///
-    /// t servers that move their shares to another codeword make some honest shares look wrong instead of their own.
-    /// Those are all honest shares but fewer than a reply quorum, so fewer wrong shares rule that out.
-    ///
-    /// The bound is halved if the fetch `is_narrow`. Its gateway replies before it has all shares, and so undercounts the
-    /// wrong ones, which would make the client alternate with wide fetches that fail.
-    pub fn needs_narrow_fetch(self, epoch: &Epoch, is_narrow: bool) -> bool {
-        let quorum = FetchScheme::from_epoch(epoch).get_reply_quorum(false);
-        let max_wrong_count =
-            epoch.holders.len().saturating_sub(epoch.threshold + quorum) / if is_narrow { 2 } else { 1 };
-        match self {
-            Self::Decoded { wrong_count } => wrong_count > max_wrong_count,
-            Self::Undecodable => true,
-            Self::Deferred => false,
-        }
+impl PollFormat {
+    /// Returns the format with `threshold` and the first set of pads.
+    pub fn from_threshold(threshold: usize) -> Self {
+        Self { threshold: threshold as u16, pad_set: PadSet::First }
     }
 }
 
@@ -77,9 +51,8 @@ impl PollOutcome {
 pub struct PollReply {
     /// The gateway's report.
     pub outcome: PollOutcome,
-    /// The servers' privacy threshold. After a change it differs from that of the client's epoch.
-    #[serde(with = "postcard::fixint::le")]
-    pub threshold: u16,
+    /// The format of the attempt that has answered.
+    pub format: PollFormat,
     /// One bit for each key holder, which is set if its share was interpolated.
     pub holder_bits: Vec<u8>,
     /// The padded cells in stored order, or zeros unless they were decoded.
@@ -96,16 +69,16 @@ pub enum Polled {
     IndexPage(Vec<IndexEntry>),
 }
 
-pub(super) fn encode_pad_label(context: &FetchContext, threshold: usize) -> Vec<u8> {
-    encode(&("poll pad", context, threshold))
+pub(super) fn encode_pad_label(context: &FetchContext, format: PollFormat) -> Vec<u8> {
+    encode(&("poll pad", context, format))
 }
 
-/// Adds this server's pad to its `share` of the polled cells, whose selectors were reshared with `threshold`.
+/// Adds this server's pad to its `share` of the polled cells.
 ///
 /// The pad depends only on the other arguments. All honest servers must therefore pad shares of the same polynomials,
 /// and only those: the gateway would see the difference from any other share.
-pub fn pad_poll_share(key: &LinkKey, context: &FetchContext, threshold: usize, share: &mut [Fp]) {
-    add_assign(share, &generate_pad(key, &encode_pad_label(context, threshold), share.len()));
+pub fn pad_poll_share(key: &LinkKey, context: &FetchContext, format: PollFormat, share: &mut [Fp]) {
+    add_assign(share, &generate_pad(key, &encode_pad_label(context, format), share.len()));
 }
 
 /// Returns the elements of a cell, including the unused lanes of its last codeword.
@@ -134,15 +107,20 @@ impl PollReply {
     /// Returns the reply without cells that reports `outcome`.
     pub fn from_outcome(epoch: &Epoch, outcome: PollOutcome) -> Self {
         let values = vec![Fp::ZERO; FETCH_CELLS * get_cell_length(epoch.get_code())].into();
-        Self { outcome, threshold: 0, holder_bits: encode_holders(epoch, &ServerSet::default()), values }
+        Self {
+            outcome,
+            format: PollFormat::default(),
+            holder_bits: encode_holders(epoch, &ServerSet::default()),
+            values,
+        }
     }
 
     /// Locates the wrong `shares` of the reply to `upload`, and interpolates a quorum of the others.
     ///
-    /// Under another `threshold` than the epoch's, the reply has another degree and other pads. The upload has no
+    /// Under another threshold than the epoch's, the reply has another degree and other pads. The upload has no
     /// syndromes of those, so all shares count as correct.
-    pub fn from_shares(epoch: &Epoch, upload: &FetchUpload, threshold: usize, shares: &PaddedShares) -> Self {
-        Self::decode_shares(epoch, upload, threshold, ChecksumKind::Secret, shares, Checksums::new())
+    pub fn from_shares(epoch: &Epoch, upload: &FetchUpload, format: PollFormat, shares: &PaddedShares) -> Self {
+        Self::decode_shares(epoch, upload, format, ChecksumKind::Secret(format.pad_set), shares, Checksums::new())
     }
 
     /// Like [`Self::from_shares`], with the `checksums` of further servers in place of their shares. All `shares` must have
@@ -150,27 +128,28 @@ impl PollReply {
     pub fn from_checksums(
         epoch: &Epoch,
         upload: &FetchUpload,
-        threshold: usize,
+        format: PollFormat,
         shares: &PaddedShares,
         checksums: &Checksums,
     ) -> Self {
-        Self::decode_shares(epoch, upload, threshold, ChecksumKind::Revealed, shares, checksums.clone())
+        Self::decode_shares(epoch, upload, format, ChecksumKind::Revealed(format.pad_set), shares, checksums.clone())
     }
 
     fn decode_shares(
         epoch: &Epoch,
         upload: &FetchUpload,
-        threshold: usize,
+        format: PollFormat,
         kind: ChecksumKind,
         shares: &PaddedShares,
         mut checksums: Checksums,
     ) -> Self {
         let (scheme, header, syndromes) = (FetchScheme::from_epoch(epoch), upload.get_header(), &upload.pad_syndromes);
-        let quorum = scheme.get_threshold_quorum(threshold, header.is_narrow);
+        let quorum = scheme.get_threshold_quorum(format.threshold.into(), header.is_narrow);
         let share_checksums =
             syndromes.compute_checksums(kind, scheme.get_reply_share_length(header.is_narrow), shares);
         checksums.extend(&share_checksums);
-        let correct = if threshold == epoch.threshold {
+        let has_syndromes = usize::from(format.threshold) == epoch.threshold;
+        let correct = if has_syndromes {
             syndromes.find_correct_servers(epoch, header.is_narrow, kind, &checksums).unwrap_or_default()
         } else {
             checksums.keys().copied().collect()
@@ -182,8 +161,11 @@ impl PollReply {
         }
         let selected = Vec::from_iter(servers.iter().map(|server| &shares[&server][..]));
         Self {
-            outcome: PollOutcome::Decoded { wrong_count: checksums.len() - correct.len() },
-            threshold: threshold as u16,
+            outcome: PollOutcome::Decoded {
+                agreeing_count: if has_syndromes { correct.len() } else { quorum },
+                wrong_count: checksums.len() - correct.len(),
+            },
+            format,
             holder_bits: encode_holders(epoch, &servers),
             values: interpolate_cells(&scheme, &header, &servers, &selected).into(),
         }
@@ -192,8 +174,8 @@ impl PollReply {
 
 impl FetchUpload {
     /// Returns the seed with which the gateway requests checksums of the polled cells.
-    pub fn get_checksum_seed(&self) -> ChecksumSeed {
-        self.pad_syndromes.get_seed(ChecksumKind::Revealed)
+    pub fn get_checksum_seed(&self, pad_set: PadSet) -> ChecksumSeed {
+        self.pad_syndromes.get_seed(ChecksumKind::Revealed(pad_set))
     }
 }
 
@@ -207,18 +189,36 @@ impl FetchSecrets {
         keys: &[LinkKey],
         reply: &PollReply,
     ) -> Option<[Option<Polled>; FETCH_CELLS]> {
-        let (FetchContext { scheme, header, .. }, threshold) = (&self.context, reply.threshold.into());
+        let cells = self.remove_pads(epoch, keys, reply)?;
+        Some(std::array::from_fn(|index| self.open_cell(self.polls[index].as_ref()?, &cells[index])))
+    }
+
+    /// Returns whether `reply` has a nonzero cell for the dummy at `poll_index`, or `None` if it does not open.
+    ///
+    /// That cell is the error that servers have added, whatever the other polls read. The result may thus shape later
+    /// requests, provided that `poll_index` was made a dummy without regard to any mail.
+    pub fn is_canary_altered(
+        &self,
+        epoch: &Epoch,
+        keys: &[LinkKey],
+        reply: &PollReply,
+        poll_index: usize,
+    ) -> Option<bool> {
+        Some(self.remove_pads(epoch, keys, reply)?[poll_index].iter().any(|&element| element != Fp::ZERO))
+    }
+
+    /// Returns the cell of each poll, still scaled by its secret factors. It reads no target.
+    fn remove_pads(&self, epoch: &Epoch, keys: &[LinkKey], reply: &PollReply) -> Option<[Vec<Fp>; FETCH_CELLS]> {
+        let (FetchContext { scheme, header, .. }, format) = (&self.context, reply.format);
         let (servers, cell_length) = (decode_holders(epoch, &reply.holder_bits)?, get_cell_length(scheme.code));
         let keys = find_keys(epoch, keys, &servers).filter(|_| self.is_reply_well_formed(epoch, reply))?;
         let (label, share_length) =
-            (encode_pad_label(&self.context, threshold), scheme.get_reply_share_length(header.is_narrow));
+            (encode_pad_label(&self.context, format), scheme.get_reply_share_length(header.is_narrow));
         let pads = Vec::from_iter(keys.into_iter().map(|key| generate_pad(key, &label, share_length)));
         let pads = interpolate_cells(scheme, header, &servers, &Vec::from_iter(pads.iter().map(Vec::as_slice)));
         let mut cells = reply.values.to_vec();
         add_scaled(&mut cells, -Fp::ONE, &pads);
-        Some(std::array::from_fn(|index| {
-            self.open_cell(self.polls[index].as_ref()?, &cells[index * cell_length..][..cell_length])
-        }))
+        Some(std::array::from_fn(|index| cells[index * cell_length..][..cell_length].to_vec()))
     }
 
     /// Returns whether [`Self::open_polls`] opens `reply`. It reads no secret.
@@ -226,7 +226,7 @@ impl FetchSecrets {
         let FetchContext { scheme, header, .. } = &self.context;
         matches!(reply.outcome, PollOutcome::Decoded { .. })
             && decode_holders(epoch, &reply.holder_bits).is_some_and(|servers| {
-                servers.len() == scheme.get_threshold_quorum(reply.threshold.into(), header.is_narrow)
+                servers.len() == scheme.get_threshold_quorum(reply.format.threshold.into(), header.is_narrow)
             })
             && reply.values.len() == FETCH_CELLS * get_cell_length(scheme.code)
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use qpost_field::{Elements, Fp, Prf, compute_interpolation_matrix, dot_product, locate_errors};
 use serde::{Deserialize, Serialize};
 
-use super::polls::encode_pad_label;
+use super::polls::{PadSet, PollFormat, encode_pad_label};
 use super::{PaddedShares, generate_pad, list_points};
 use crate::ServerId;
 use crate::codec::hash_value;
@@ -22,12 +22,12 @@ use crate::poll::{FetchContext, FetchScheme};
 pub type Checksums = BTreeMap<ServerId, Fp>;
 
 /// The independent checksums of a fetch.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 pub(crate) enum ChecksumKind {
     /// That of the polled cells whose seed only the gateway and the client know.
-    Secret,
+    Secret(PadSet),
     /// That of the polled cells which the gateway requests from the servers that have withheld their share.
-    Revealed,
+    Revealed(PadSet),
     /// That of the mailbox, whose seed only the gateway and the client know.
     Mailbox,
 }
@@ -56,13 +56,20 @@ impl ChecksumSeed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PadSyndromes {
     challenge_seed: [u8; 32],
-    /// For the secret checksum and then the revealed one: for each key holder after the first reply quorum, its pad's
-    /// checksum minus the interpolation of theirs. Zeros follow in each half, up to the number that a narrow fetch has.
+    /// For the secret and the revealed checksum of each set of pads: for each key holder after the first reply quorum, its
+    /// pad's checksum minus the interpolation of theirs. Zeros follow in each part, up to the number that a narrow fetch has.
     #[serde(with = "qpost_field::dense")]
     pub(super) values: Elements,
 }
 
-const POLL_CHECKSUM_KINDS: [ChecksumKind; 2] = [ChecksumKind::Secret, ChecksumKind::Revealed];
+fn list_poll_checksums(pad_set: PadSet) -> [ChecksumKind; 2] {
+    [ChecksumKind::Secret(pad_set), ChecksumKind::Revealed(pad_set)]
+}
+
+/// Iterates over the checksums that have syndromes, in the order of [`PadSyndromes::values`].
+fn iter_poll_checksums() -> impl Iterator<Item = ChecksumKind> {
+    PadSet::ALL.into_iter().flat_map(list_poll_checksums)
+}
 
 /// A further syndrome would be a linear function of the reply, from which the gateway could confirm a guess of the row.
 fn count_syndromes(scheme: &FetchScheme, is_narrow: bool) -> usize {
@@ -71,14 +78,12 @@ fn count_syndromes(scheme: &FetchScheme, is_narrow: bool) -> usize {
 
 impl PadSyndromes {
     pub fn new(epoch: &Epoch, context: &FetchContext, keys: &[LinkKey], challenge_seed: [u8; 32]) -> Self {
-        let (scheme, is_narrow, label) =
-            (&context.scheme, context.header.is_narrow, encode_pad_label(context, epoch.threshold));
+        let (scheme, is_narrow) = (&context.scheme, context.header.is_narrow);
         let (share_length, quorum) =
             (scheme.get_reply_share_length(is_narrow), keys.len() - count_syndromes(scheme, is_narrow));
-        let pads = Vec::from_iter(keys.iter().map(|key| generate_pad(key, &label, share_length)));
         let points = list_points(epoch.holders.iter().map(|holder| holder.id));
         let interpolation = compute_interpolation_matrix(&points[..quorum], &points[quorum..]);
-        let compute_syndromes = |kind| {
+        let compute_syndromes = |pads: &[Vec<Fp>], kind| {
             let coefficients = ChecksumSeed::new(&challenge_seed, kind).generate_coefficients(share_length);
             let checksums = Vec::from_iter(pads.iter().map(|pad| dot_product(&coefficients, pad)));
             let codeword = interpolation.multiply_vector(&checksums[..quorum]);
@@ -88,11 +93,17 @@ impl PadSyndromes {
             values.resize(count_syndromes(scheme, true), Fp::ZERO);
             values
         };
-        Self { challenge_seed, values: POLL_CHECKSUM_KINDS.map(compute_syndromes).concat().into() }
+        let values = PadSet::ALL.map(|pad_set| {
+            let label =
+                encode_pad_label(context, PollFormat { pad_set, ..PollFormat::from_threshold(epoch.threshold) });
+            let pads = Vec::from_iter(keys.iter().map(|key| generate_pad(key, &label, share_length)));
+            list_poll_checksums(pad_set).map(|kind| compute_syndromes(&pads, kind)).concat()
+        });
+        Self { challenge_seed, values: values.concat().into() }
     }
 
     pub fn is_well_formed(&self, scheme: &FetchScheme) -> bool {
-        self.values.len() == POLL_CHECKSUM_KINDS.len() * count_syndromes(scheme, true)
+        self.values.len() == iter_poll_checksums().count() * count_syndromes(scheme, true)
     }
 
     pub fn get_seed(&self, kind: ChecksumKind) -> ChecksumSeed {
@@ -115,9 +126,10 @@ impl PadSyndromes {
         kind: ChecksumKind,
         checksums: &Checksums,
     ) -> Option<Vec<ServerId>> {
-        let scheme = FetchScheme::from_epoch(epoch);
+        let (scheme, part_index) =
+            (FetchScheme::from_epoch(epoch), iter_poll_checksums().position(|each| each == kind)?);
         let (syndromes, quorum) =
-            (self.values.get(kind as usize * count_syndromes(&scheme, true)..)?, scheme.get_reply_quorum(is_narrow));
+            (self.values.get(part_index * count_syndromes(&scheme, true)..)?, scheme.get_reply_quorum(is_narrow));
         let subtract_syndrome = |(&server, &checksum): (&ServerId, &Fp)| {
             let syndrome_index = epoch.find_holder_index(server)?.checked_sub(quorum);
             Some((server, checksum - *syndrome_index.map_or(Some(&Fp::ZERO), |index| syndromes.get(index))?))

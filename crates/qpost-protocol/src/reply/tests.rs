@@ -27,6 +27,7 @@ struct Exchange {
     upload: FetchUpload,
     secrets: FetchSecrets,
     bodies: [Vec<Fp>; FETCH_CELLS],
+    format: PollFormat,
 }
 
 impl Exchange {
@@ -35,7 +36,7 @@ impl Exchange {
         let targets = [Some(PollTarget::Cell(header.window.start)); FETCH_CELLS];
         let (upload, secrets) = split_fetch(&fixture.epoch, ID, &fixture.keys, header, &targets, &mut fixture.rng);
         let bodies = std::array::from_fn(|_| generate_elements(&mut fixture.rng, BODY_ELEMENTS));
-        Self { fixture, upload, secrets, bodies }
+        Self { format: PollFormat::from_threshold(fixture.epoch.threshold), fixture, upload, secrets, bodies }
     }
 
     /// Returns every holder's shares of random polynomials of `degree` that have `secrets` from `first_lane`.
@@ -67,14 +68,35 @@ impl Exchange {
         shares
             .iter_mut()
             .zip(&self.fixture.keys)
-            .for_each(|(share, key)| pad_poll_share(key, &context, scheme.threshold, share));
+            .for_each(|(share, key)| pad_poll_share(key, &context, self.format, share));
         self.label_shares(shares)
+    }
+
+    /// Returns `replier_count` shares. The first `colluder_count` lie on another codeword, which has the cells of the first
+    /// `intact_count` polls and as many honest shares as it can.
+    fn share_altered_bodies(
+        &mut self,
+        replier_count: usize,
+        colluder_count: usize,
+        intact_count: usize,
+    ) -> PaddedShares {
+        let (crate::poll::FetchContext { scheme, header, .. }, points) =
+            (self.secrets.context, self.fixture.list_points());
+        let intact_lanes =
+            header.get_columns().take(intact_count).flat_map(|column| scheme.code.get_column_lanes(column));
+        let roots = intact_lanes.map(get_lane_point).chain(points[colluder_count..replier_count].iter().copied());
+        let roots = Vec::from_iter(roots.take(scheme.get_reply_quorum(header.is_narrow) - 1));
+        let mut shares = PaddedShares::from_iter(self.share_bodies().into_iter().take(replier_count));
+        for (share, &point) in shares.values_mut().zip(&points[..colluder_count]) {
+            share[0] += roots.iter().map(|&root| point - root).product();
+        }
+        shares
     }
 
     /// Returns the gateway's outcome, and whether the client reads all bodies.
     fn relay_polls(&self, shares: &PaddedShares) -> (PollOutcome, bool) {
         let Fixture { epoch, keys, .. } = &self.fixture;
-        let bytes = encode(&PollReply::from_shares(epoch, &self.upload, epoch.threshold, shares));
+        let bytes = encode(&PollReply::from_shares(epoch, &self.upload, self.format, shares));
         assert_eq!(bytes.len(), encode(&PollReply::from_outcome(epoch, PollOutcome::Deferred)).len());
         let reply: PollReply = decode(&bytes).unwrap();
         let expected = self.bodies.clone().map(|body| Some(Polled::Cell(body)));
@@ -110,11 +132,15 @@ fn gateway_corrects_up_to_half_of_the_surplus_shares() {
     {
         let mut exchange = Exchange::new(holder_count, is_narrow);
         let mut shares: PaddedShares = exchange.share_bodies().into_iter().skip(missing_count).collect();
-        assert_eq!(exchange.relay_polls(&shares), (PollOutcome::Decoded { wrong_count: 0 }, true));
+        let create_outcome = |wrong_count| PollOutcome::Decoded {
+            agreeing_count: holder_count - missing_count - wrong_count,
+            wrong_count,
+        };
+        assert_eq!(exchange.relay_polls(&shares), (create_outcome(0), true));
         for (index, share) in shares.values_mut().rev().step_by(2).take(max_wrong_count).enumerate() {
             share[index] += Fp::ONE;
         }
-        assert_eq!(exchange.relay_polls(&shares), (PollOutcome::Decoded { wrong_count: max_wrong_count }, true));
+        assert_eq!(exchange.relay_polls(&shares), (create_outcome(max_wrong_count), true));
         *shares.values_mut().next().unwrap().last_mut().unwrap() += Fp::ONE;
         assert_eq!(exchange.relay_polls(&shares), (PollOutcome::Undecodable, false));
     }
@@ -122,19 +148,45 @@ fn gateway_corrects_up_to_half_of_the_surplus_shares() {
 
 #[test]
 fn errors_that_decode_to_another_codeword_cause_a_narrow_fetch_which_corrects_them() {
-    for (is_narrow, expected_wrong_count) in [(false, 59), (true, 100)] {
+    for (is_narrow, replier_count, colluder_count, wrong_count) in
+        [(false, 500, 100, 59), (true, 500, 100, 100), (false, 450, 55, 54), (false, 450, 100, 9), (false, 400, 30, 29)]
+    {
         let mut exchange = Exchange::new(500, is_narrow);
-        let (mut shares, points) = (exchange.share_bodies(), exchange.fixture.list_points());
-        let roots = &points[100..][..exchange.secrets.context.scheme.get_reply_quorum(is_narrow) - 1];
-        for (share, &point) in shares.values_mut().zip(&points[..100]) {
-            share[0] += roots.iter().fold(Fp::ONE, |product, &root| product * (point - root));
-        }
+        let shares = exchange.share_altered_bodies(replier_count, colluder_count, 0);
         let (outcome, is_read) = exchange.relay_polls(&shares);
-        assert_eq!((outcome, is_read), (PollOutcome::Decoded { wrong_count: expected_wrong_count }, is_narrow));
-        let needs_narrow_fetch = |outcome: PollOutcome| outcome.needs_narrow_fetch(&exchange.fixture.epoch, is_narrow);
-        assert!(needs_narrow_fetch(outcome));
-        let votes = [29, 30, 58].map(|wrong_count| needs_narrow_fetch(PollOutcome::Decoded { wrong_count }));
-        assert_eq!(votes, [false, is_narrow, is_narrow]);
+        let expected_outcome = PollOutcome::Decoded { agreeing_count: replier_count - wrong_count, wrong_count };
+        assert_eq!((outcome, is_read), (expected_outcome, is_narrow));
+        assert!(outcome.needs_narrow_fetch(&exchange.secrets.context.scheme, is_narrow), "outcome is {outcome:?}");
+    }
+}
+
+#[test]
+fn canary_shows_exactly_the_altered_columns_whatever_the_other_polls_read() {
+    let mut exchange = Exchange::new(100, false);
+    let (bodies, zeros) = (exchange.bodies.clone(), vec![Fp::ZERO; BODY_ELEMENTS]);
+    for (poll_index, has_mail) in (0..FETCH_CELLS).flat_map(|index| [(index, false), (index, true)]) {
+        exchange.bodies =
+            std::array::from_fn(|index| if has_mail && index != poll_index { &bodies[index] } else { &zeros }.clone());
+        let shares = exchange.share_altered_bodies(75, 20, 4);
+        let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, format, .. } = &exchange;
+        let reply = PollReply::from_shares(epoch, upload, *format, &shares);
+        assert_eq!(reply.outcome, PollOutcome::Decoded { agreeing_count: 75, wrong_count: 0 });
+        assert_eq!(secrets.is_canary_altered(epoch, keys, &reply, poll_index), Some(poll_index >= 4));
+    }
+}
+
+#[test]
+fn errors_that_cancel_in_a_checksum_of_the_first_pads_are_located_under_the_second() {
+    let mut exchange = Exchange::new(20, false);
+    let coefficients = exchange.upload.get_checksum_seed(PadSet::First).generate_coefficients(2);
+    for (pad_set, wrong_count) in [(PadSet::First, 0), (PadSet::Second, 1)] {
+        exchange.format.pad_set = pad_set;
+        let mut shares = exchange.share_bodies();
+        assert_eq!(exchange.relay_polls(&shares), (PollOutcome::Decoded { agreeing_count: 20, wrong_count: 0 }, true));
+        qpost_field::add_assign(&mut shares.values_mut().next().unwrap()[..2], &[coefficients[1], -coefficients[0]]);
+        let Exchange { fixture, upload, format, .. } = &exchange;
+        let reply = PollReply::from_checksums(&fixture.epoch, upload, *format, &shares, &Checksums::new());
+        assert_eq!(reply.outcome, PollOutcome::Decoded { agreeing_count: 20 - wrong_count, wrong_count });
     }
 }
 
@@ -142,8 +194,8 @@ fn errors_that_decode_to_another_codeword_cause_a_narrow_fetch_which_corrects_th
 fn checksums_expose_shares_that_were_moved_to_another_codeword() {
     let mut exchange = Exchange::new(500, false);
     let (mut shares, points, seed) =
-        (exchange.share_bodies(), exchange.fixture.list_points(), exchange.upload.get_checksum_seed());
-    let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, bodies } = &exchange;
+        (exchange.share_bodies(), exchange.fixture.list_points(), exchange.upload.get_checksum_seed(PadSet::First));
+    let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, bodies, format } = &exchange;
     let withheld = shares.split_off(&epoch.holders[357].id);
     let mut checksums = Checksums::from_iter(withheld.iter().map(|(&id, share)| (id, seed.compute_checksum(share))));
 
@@ -152,18 +204,18 @@ fn checksums_expose_shares_that_were_moved_to_another_codeword() {
         share[0] += points[16..357].iter().map(|&root| point - root).product();
     }
     assert_eq!(
-        PollReply::from_shares(epoch, upload, 100, &moved_shares).outcome,
-        PollOutcome::Decoded { wrong_count: 0 }
+        PollReply::from_shares(epoch, upload, *format, &moved_shares).outcome,
+        PollOutcome::Decoded { agreeing_count: 357, wrong_count: 0 }
     );
     assert_eq!(
-        PollReply::from_checksums(epoch, upload, 100, &moved_shares, &checksums).outcome,
+        PollReply::from_checksums(epoch, upload, *format, &moved_shares, &checksums).outcome,
         PollOutcome::Undecodable
     );
 
     shares.values_mut().take(15).for_each(|share| share[3] += Fp::ONE);
     checksums.values_mut().take(64).for_each(|checksum| *checksum += Fp::ONE);
-    let reply = PollReply::from_checksums(epoch, upload, 100, &shares, &checksums);
-    assert_eq!(reply.outcome, PollOutcome::Decoded { wrong_count: 79 });
+    let reply = PollReply::from_checksums(epoch, upload, *format, &shares, &checksums);
+    assert_eq!(reply.outcome, PollOutcome::Decoded { agreeing_count: 421, wrong_count: 79 });
     assert!(secrets.open_polls(epoch, keys, &reply) == Some(bodies.clone().map(|body| Some(Polled::Cell(body)))));
 }
 
@@ -173,11 +225,13 @@ fn errors_that_cancel_in_the_checksums_of_one_gateway_are_located_through_the_ot
     let (mut shares, first_upload) = (exchange.share_bodies(), exchange.upload.clone());
     let Fixture { epoch, keys, .. } = &exchange.fixture;
     exchange.upload = exchange.secrets.build_second_upload(epoch, keys, &first_upload);
-    let coefficients = first_upload.pad_syndromes.get_seed(syndromes::ChecksumKind::Secret).generate_coefficients(2);
+    let coefficients =
+        first_upload.pad_syndromes.get_seed(syndromes::ChecksumKind::Secret(PadSet::First)).generate_coefficients(2);
     qpost_field::add_assign(&mut shares.values_mut().next().unwrap()[..2], &[coefficients[1], -coefficients[0]]);
     assert_eq!(
-        [&first_upload, &exchange.upload].map(|upload| PollReply::from_shares(epoch, upload, 4, &shares).outcome),
-        [0, 1].map(|wrong_count| PollOutcome::Decoded { wrong_count })
+        [&first_upload, &exchange.upload]
+            .map(|upload| PollReply::from_shares(epoch, upload, exchange.format, &shares).outcome),
+        [0, 1].map(|wrong_count| PollOutcome::Decoded { agreeing_count: 20 - wrong_count, wrong_count })
     );
     let (sums, reply) = exchange.relay_mailbox(4, 0);
     assert!(exchange.open_mailbox(&reply) == Some(sums));
@@ -188,7 +242,7 @@ fn client_sends_exactly_as_many_syndromes_as_the_code_has() {
     for (is_narrow, expected_count) in [(false, 158), (true, 206)] {
         let values = &Exchange::new(500, is_narrow).upload.pad_syndromes.values;
         let counts = values.chunks(206).map(|values| values.iter().filter(|&&value| value != Fp::ZERO).count());
-        assert_eq!(Vec::from_iter(counts), [expected_count; 2]);
+        assert_eq!(Vec::from_iter(counts), [expected_count; 4]);
     }
 }
 
@@ -254,7 +308,7 @@ fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
 fn fuzz_replies_cause_no_panic_and_no_wrong_mailbox() {
     let mut exchange = Exchange::new(20, false);
     let ((sums, mailbox), shares) = (exchange.relay_mailbox(0, 0), exchange.share_bodies());
-    let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, 4, &shares);
+    let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, exchange.format, &shares);
     let seeds: [Result<MailboxReply, PollReply>; 2] = [Ok(mailbox), Err(polls)];
     qpost_simulation::fuzz_values(&seeds, 2000, |reply| match reply {
         Ok(reply) => assert!(exchange.open_mailbox(&reply).is_none_or(|opened| opened == sums)),

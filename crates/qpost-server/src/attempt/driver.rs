@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use qpost_protocol::Round;
+use qpost_protocol::{Round, ServerId, ServerSet};
 
 use super::evidence::{wait_for_accusations, wait_if_excluded};
 use super::inbox::AttemptId;
@@ -22,6 +22,8 @@ const MAX_ATTEMPTS_PER_ROUND: u8 = 4;
 pub enum AttemptOutcome {
     /// The pipeline has no further attempt in this round.
     Finished,
+    /// The server starts no retry, but follows more than t of `participants` into one.
+    Standby { participants: ServerSet },
     /// The attempt may be retried.
     Failed,
 }
@@ -55,7 +57,7 @@ pub trait AttemptPipeline {
 /// Runs the attempts of `pipeline` for as long as this server's disk works.
 pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: &P) -> Result<Infallible, ServerError> {
     let (context, mut earliest, mut begun_round) = (&driver.context, AttemptId::from_round(0, 0), None);
-    let mut generation = 0;
+    let (mut generation, mut standby) = (0, None);
     loop {
         let (first, current_generation) = {
             let state = &context.wait_for_membership().await.state;
@@ -70,11 +72,17 @@ pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: 
             driver.wait_for_pause_end().await;
             pipeline.wait_for_start(earliest).await
         };
+        let awaited_retry: Option<(AttemptId, ServerSet)> = standby.take();
+        let wait_for_retry = async {
+            let (retry, participants) = awaited_retry?;
+            Some(wait_for_peer_attempt(driver, retry, |id| participants.contains(id)).await)
+        };
         let id = tokio::select! {
             biased;
             () = pipeline.wait_for_stage_end(earliest.stage) => continue,
             _ = context.ledger.wait_for_state(|state| state.chain.get_position().generation != generation) => continue,
             id = wait_for_due_attempt(driver, earliest, wait_for_start) => id,
+            Some(id) = wait_for_retry => id,
         };
         let round = Some((id.stage, id.round));
         let Some((view, quorum)) = pipeline.begin_attempt(id, begun_round != round).await else { continue };
@@ -83,13 +91,15 @@ pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: 
             continue;
         }
         earliest = AttemptId::from_round(id.stage, id.round + 1);
-        if let AttemptOutcome::Failed =
-            pipeline.run_attempt(Attempt::new(driver, &view.state, id, quorum), &view).await?
-        {
-            wait_for_accusations(driver).await;
-            let latest_time = if id.index == 0 { P::LATEST_FIRST_RETRY_TIME } else { P::LATEST_RETRY_TIME };
-            if !latest_time.is_some_and(|time| context.has_round_time_passed(id.round + 1, time)) {
-                earliest = id.get_successor();
+        match pipeline.run_attempt(Attempt::new(driver, &view.state, id, quorum), &view).await? {
+            AttemptOutcome::Finished => {}
+            AttemptOutcome::Standby { participants } => standby = Some((id.get_successor(), participants)),
+            AttemptOutcome::Failed => {
+                wait_for_accusations(driver).await;
+                let latest_time = if id.index == 0 { P::LATEST_FIRST_RETRY_TIME } else { P::LATEST_RETRY_TIME };
+                if !latest_time.is_some_and(|time| context.has_round_time_passed(id.round + 1, time)) {
+                    earliest = id.get_successor();
+                }
             }
         }
     }
@@ -111,13 +121,21 @@ impl AttemptId {
 
 /// Waits until more than t servers are in `earliest` or a later attempt of the same stage, and returns
 /// the latest attempt for which that holds. Honest servers can have wrong clocks, so attempts of future rounds do not count.
-pub async fn wait_for_peer_attempt(driver: &AttemptDriver, earliest: AttemptId) -> AttemptId {
+///
+/// Within the round of `earliest`, only the servers for which `is_counted` holds count.
+pub async fn wait_for_peer_attempt(
+    driver: &AttemptDriver,
+    earliest: AttemptId,
+    is_counted: impl Fn(ServerId) -> bool,
+) -> AttemptId {
     let threshold = driver.context.get_view().state.threshold;
     driver
         .inbox
         .wait_for_value(|state| {
             let excluded = driver.context.get_view().state.exclusions.get_excluded();
-            let attempts = state.peers.iter().filter(|&(&id, _)| !excluded.contains(id)).map(|(_, peer)| peer.attempt);
+            let peers = state.peers.iter().filter(|&(&id, _)| !excluded.contains(id));
+            let peers = peers.filter(|&(&id, peer)| is_counted(id) || peer.attempt.round > earliest.round);
+            let attempts = peers.map(|(_, peer)| peer.attempt);
             let latest_round = driver.context.get_latest_plausible_round();
             let attempts = attempts.filter(|id| id.round <= latest_round);
             let mut attempts: Vec<_> = attempts.filter(|id| id.stage == earliest.stage && *id >= earliest).collect();
@@ -135,7 +153,7 @@ pub async fn wait_for_due_attempt(
 ) -> AttemptId {
     let attempt = tokio::select! {
         biased;
-        attempt = wait_for_peer_attempt(driver, earliest) => attempt,
+        attempt = wait_for_peer_attempt(driver, earliest, |_| true) => attempt,
         () = start => earliest,
     };
     attempt.max(AttemptId::from_round(earliest.stage, driver.context.get_round().saturating_sub(1)))

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::inbox::{InboxState, MessageKind};
-use super::{Attempt, AttemptError};
+use super::{Attempt, AttemptError, AttemptId};
 use crate::inputs::ManifestFault;
 use crate::ledger::LedgerState;
+use crate::transport::Topic;
 
 /// The leaders that may leave or time out before a server gives up the attempt.
 const MAX_FAILED_LEADERS: usize = 4;
@@ -63,10 +64,18 @@ impl Attempt<'_> {
     ///
     /// Retries use the ledger's coin, so that no coalition can choose servers that lead all attempts of a round. First
     /// attempts do not: a leader can search for a coin, and would otherwise appoint its successor for good.
+    ///
+    /// Polls have pads for only two leaders, so the first t + 1 of each earlier ranking of their round come last.
     fn rank_leaders(&self) -> Vec<ServerId> {
-        let coin = if self.id.index == 0 { Digest::default() } else { self.state.coin };
-        let mut members = Vec::from_iter(self.state.members.keys().copied());
-        members.sort_by_cached_key(|id| hash_value("leader", &(coin, self.driver.topic as u8, self.id, id)));
+        let (mut members, mut demoted) = (Vec::from_iter(self.state.members.keys().copied()), ServerSet::default());
+        let topic = self.driver.topic;
+        let first_index = if topic == Topic::Poll { 0 } else { self.id.index };
+        for index in first_index..=self.id.index {
+            let coin = if index == 0 { Digest::default() } else { self.state.coin };
+            let hash_member = |id| hash_value("leader", &(coin, topic as u8, AttemptId { index, ..self.id }, id));
+            members.sort_by_cached_key(|&id| (demoted.contains(id), hash_member(id)));
+            demoted = demoted.union(&members.iter().copied().take(self.state.threshold + 1).collect());
+        }
         members
     }
 

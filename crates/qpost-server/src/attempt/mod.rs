@@ -126,6 +126,8 @@ pub struct Attempt<'a> {
     own_report: OnceLock<Vec<u8>>,
     /// The session's [transfer counter](qpost_mpc::Session::get_transfer_counter).
     transfer_millis: OnceLock<Arc<AtomicU64>>,
+    /// The participants of the session, once it has started.
+    participants: OnceLock<ServerSet>,
     trace: Mutex<AttemptTrace>,
 }
 
@@ -158,6 +160,7 @@ impl<'a> Attempt<'a> {
             quorum,
             own_report: OnceLock::new(),
             transfer_millis: OnceLock::new(),
+            participants: OnceLock::new(),
             trace: Mutex::new(trace),
         }
     }
@@ -177,12 +180,15 @@ impl<'a> Attempt<'a> {
                 () = self.wait_for_deadline(factor * self.timeouts.attempt) => Err(AttemptError::Timeout("the attempt")),
             }
         };
+        // Servers that a manifest of the polls omits enter the retry without knowing whether this attempt has failed.
+        let is_counted =
+            |id| self.driver.topic != Topic::Poll || self.participants.get().is_none_or(|servers| servers.contains(id));
         let result = tokio::select! {
             biased;
             never = self.announce_attempt() => match never {},
             result = run => result,
             never = self.answer_queries() => match never {},
-            next = driver::wait_for_peer_attempt(self.driver, self.id.get_successor()) => {
+            next = driver::wait_for_peer_attempt(self.driver, self.id.get_successor(), is_counted) => {
                 // The others have timed out first, so this server does not learn the cause. It may lead the next round.
                 if next.round == self.id.round && self.driver.topic == Topic::Poll && self.trace.lock().leader.is_some() {
                     self.driver.history.extend_allowance(self.context.get_round());
@@ -221,7 +227,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Returns the time that the session's bytes may need on the announced links.
-    fn get_transfer_time(&self) -> Duration {
+    pub fn get_transfer_time(&self) -> Duration {
         Duration::from_millis(self.transfer_millis.get().map_or(0, |millis| millis.load(Ordering::Relaxed)))
     }
 

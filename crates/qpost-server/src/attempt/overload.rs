@@ -9,7 +9,7 @@ use qpost_protocol::Round;
 use qpost_protocol::schedule::{LATEST_POLL_START_TIME, Timeouts};
 use tokio::time::{Instant, sleep_until};
 
-use super::AttemptDriver;
+use super::{Attempt, AttemptDriver};
 use crate::transport::Topic;
 
 /// How often failures can double the timeouts.
@@ -29,6 +29,18 @@ pub(super) struct Pause {
     pub first_poll_round: Round,
     /// Whether the announced links caused it. Unlike an overload, they slow the next session too.
     pub has_slow_links: bool,
+}
+
+impl Attempt<'_> {
+    /// Returns whether the servers can repeat the session's work within the round, without delaying any other.
+    pub fn has_spare_capacity(&self) -> bool {
+        !self.context.mesh.is_overloaded() && self.get_transfer_time() <= self.context.timeouts.step
+    }
+
+    /// Returns whether this server answered the polls of the previous round promptly.
+    pub fn follows_prompt_polls(&self) -> bool {
+        self.driver.history.prompt_poll_rounds.borrow().end == self.id.round
+    }
 }
 
 impl AttemptDriver {

@@ -36,6 +36,7 @@ impl Attempt<'_> {
         self.context.mesh.set_peer_rates(links.get_rates());
         self.context.progress.lock().light_servers = manifest.light_servers.clone();
         self.trace.lock().leader = Some(manifest.leader);
+        _ = self.participants.set(manifest.participants.clone());
         let latest = self.context.get_view();
         let verifying_keys =
             latest.state.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key)).collect();

@@ -18,7 +18,7 @@ const ROBUST_TIMEOUT_FACTOR: u32 = 4;
 
 impl Attempt<'_> {
     /// Returns the connected servers that the ledger's latest state does not exclude.
-    pub(super) fn get_candidates(&self) -> ServerSet {
+    pub fn get_candidates(&self) -> ServerSet {
         self.context.mesh.get_connected().difference(&self.context.get_view().state.exclusions.get_excluded())
     }
 

@@ -13,7 +13,9 @@ use qpost_admin::{
 use qpost_client::{Client, ClientError, Event};
 use qpost_field::Fp;
 use qpost_protocol::delegation::SlotInvitation;
-use qpost_protocol::reply::{PollOutcome, PollReply};
+use qpost_protocol::keys::LinkKey;
+use qpost_protocol::poll::FetchContext;
+use qpost_protocol::reply::{PollFormat, PollOutcome, PollReply};
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
@@ -96,7 +98,7 @@ impl Observer for LogObserver {
         if let &Response::Polls { round, reply: PollReply { outcome, .. } } = response {
             let mut log = self.0.lock();
             log.wrong_reply_count +=
-                usize::from(!matches!(outcome, PollOutcome::Decoded { wrong_count: 0 } | PollOutcome::Deferred));
+                usize::from(!matches!(outcome, PollOutcome::Decoded { wrong_count: 0, .. } | PollOutcome::Deferred));
             if matches!(outcome, PollOutcome::Decoded { .. }) {
                 let delay = log.fetch_times[&(round, client)][0].elapsed();
                 log.answered_polls.insert((round, client));
@@ -112,6 +114,10 @@ impl Observer for LogObserver {
         if self.0.lock().corrupts_input_shares {
             share.iter_mut().for_each(|element| *element *= *element);
         }
+    }
+
+    fn intercept_poll_share(&self, key: &LinkKey, context: &FetchContext, format: PollFormat, share: &mut [Fp]) {
+        self.1.lock().iter().for_each(|interceptor| interceptor.intercept_poll_share(key, context, format, share));
     }
 
     fn get_scan_delay(&self, tier: u32) -> Option<Duration> {

@@ -1,10 +1,11 @@
-//! A server endorses at most one poll transcript per round.
+//! A server endorses at most one poll transcript per round and set of pads.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
+use qpost_protocol::reply::PadSet;
 use qpost_protocol::{Round, ServerId};
 use qpost_server::Observer;
 
@@ -12,10 +13,14 @@ use crate::cluster::{Cluster, ROUND};
 
 /// The round whose first poll attempt loses its endorsements.
 const FAULTY_ROUND: Round = 3;
+/// The message kinds of a report and of a manifest.
+const REPORT_KIND: u8 = 1;
+pub const MANIFEST_KIND: u8 = 2;
 
 /// The round, the server and the attempt index of each endorsement.
 type Endorsements = Arc<Mutex<BTreeSet<(Round, usize, u8)>>>;
 
+/// Also makes the leader of each retry name the first set of pads again.
 struct EndorsementRecorder {
     server: usize,
     endorsements: Endorsements,
@@ -23,6 +28,12 @@ struct EndorsementRecorder {
 
 impl Observer for EndorsementRecorder {
     fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        // A report ends with the set of pads that its server has used.
+        if let ("manifest", Ok(((0, _, 1.., REPORT_KIND), [.., 1, 0]))) =
+            (step, postcard::take_from_bytes::<(u64, Round, u8, u8)>(payload))
+        {
+            *payload.last_mut().unwrap() = PadSet::Second as u8;
+        }
         if step == "poll_endorsement" {
             let ((_, round, attempt_index), _) = postcard::take_from_bytes::<(u64, Round, u8)>(payload).unwrap();
             self.endorsements.lock().insert((round, self.server, attempt_index));
@@ -34,7 +45,7 @@ impl Observer for EndorsementRecorder {
 }
 
 #[test]
-fn server_endorses_one_transcript_per_round_although_the_membership_changes_before_a_retry() {
+fn server_endorses_one_transcript_per_pad_set_although_the_membership_changes_before_a_retry() {
     let (mut cluster, endorsements) =
         (Cluster::start_network(1, 12, ParameterChanges::default()), Endorsements::default());
     for (index, server) in cluster.servers.iter().enumerate() {
@@ -60,7 +71,7 @@ fn server_endorses_one_transcript_per_round_although_the_membership_changes_befo
 }
 
 /// Discards the messages of polls for which the predicate holds, given their receiver and step.
-struct PollMessageEraser(fn(ServerId, &str) -> bool);
+pub struct PollMessageEraser(pub fn(ServerId, &str) -> bool);
 
 impl Observer for PollMessageEraser {
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
@@ -72,7 +83,7 @@ impl Observer for PollMessageEraser {
 }
 
 /// Records the latest round in which its server has dealt selectors.
-struct PollStartRecorder(Arc<Mutex<Round>>);
+pub struct PollStartRecorder(pub Arc<Mutex<Round>>);
 
 impl Observer for PollStartRecorder {
     fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
@@ -83,7 +94,7 @@ impl Observer for PollStartRecorder {
 }
 
 /// Returns those of `rounds` in which no gateway has decoded a reply to polls.
-fn list_unanswered_rounds(cluster: &Cluster, rounds: std::ops::Range<Round>) -> Vec<Round> {
+pub fn list_unanswered_rounds(cluster: &Cluster, rounds: std::ops::Range<Round>) -> Vec<Round> {
     let answered = cluster.servers.iter().flat_map(|server| server.log.lock().answered_polls.clone());
     let answered = BTreeSet::from_iter(answered.map(|(round, _)| round));
     rounds.filter(|round| !answered.contains(round)).collect()
@@ -130,9 +141,8 @@ fn polls_that_start_late_are_retried_after_a_failure() {
     assert_eq!(list_unanswered_rounds(&cluster, 3..7), [0; 0]);
 }
 
-/// A leader leaves two servers out, and it and its accomplice withhold their endorsements. The endorsers must join no retry.
+/// A leader leaves two servers out, and it and its accomplice withhold their endorsements.
 #[test]
-#[should_panic(expected = "nobody read in rounds")]
 fn polls_are_answered_although_their_leader_withholds_its_endorsement() {
     let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
     // The two servers without a decision are too few to start a retry before the others endorse.
@@ -147,7 +157,6 @@ fn polls_are_answered_although_their_leader_withholds_its_endorsement() {
 
 /// A leader ignores three servers, so that exactly a quorum takes part, and withholds its endorsement.
 #[test]
-#[should_panic(expected = "nobody read in rounds")]
 fn polls_are_answered_although_one_leader_admits_only_a_quorum() {
     let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
     *cluster.servers[0].interceptor.lock() = Some(Box::new(PollMessageEraser(|_, step| step == "poll_endorsement")));

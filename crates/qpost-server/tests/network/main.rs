@@ -30,6 +30,7 @@ mod publication;
 mod replies;
 mod resize;
 mod restart;
+mod second_attempt;
 mod stalls;
 mod stored_network;
 mod stored_releases;

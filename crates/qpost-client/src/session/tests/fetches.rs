@@ -7,7 +7,9 @@ use qpost_protocol::index::{STAMP_INDEX, TAG_INDEX, get_page_length};
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS};
 use qpost_protocol::poll::{FetchContext, FetchShare, FetchUpload};
-use qpost_protocol::reply::{MailboxFormat, MailboxReply, PaddedShares, PollReply, pad_mailbox_share, pad_poll_share};
+use qpost_protocol::reply::{
+    MailboxFormat, MailboxReply, PaddedShares, PollFormat, PollReply, pad_mailbox_share, pad_poll_share,
+};
 use qpost_protocol::window::get_entry_pair;
 use qpost_protocol::{ServerId, SubmissionId};
 
@@ -93,9 +95,9 @@ impl<'a> OpenedFetch<'a> {
             }
             cells.extend(cell);
         }
-        let shares =
-            self.pad_shares(&cells, |key, share| pad_poll_share(key, &self.context, self.epoch.threshold, share));
-        let mut reply = PollReply::from_shares(self.epoch, &self.upload, self.epoch.threshold, &shares);
+        let format = PollFormat::from_threshold(self.epoch.threshold);
+        let shares = self.pad_shares(&cells, |key, share| pad_poll_share(key, &self.context, format, share));
+        let mut reply = PollReply::from_shares(self.epoch, &self.upload, format, &shares);
         self.corrupt_values(&mut reply.values);
         reply
     }

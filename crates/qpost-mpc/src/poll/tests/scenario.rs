@@ -14,13 +14,15 @@ use qpost_protocol::parameters::{
     BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_input_lanes, get_threshold,
 };
 use qpost_protocol::poll::{FetchHeader, FetchSecrets, FetchShare, FetchUpload, PollTarget, split_fetch};
-use qpost_protocol::reply::{PaddedShares, PollOutcome, PollReply, Polled, pad_poll_share};
+use qpost_protocol::reply::{PaddedShares, PollFormat, PollOutcome, PollReply, Polled, pad_poll_share};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::memory::MemoryNetwork;
-use crate::poll::{FetchInputs, PlannedFetch, PollPlan, RowSource, endorse_selectors, scan_windows, share_selectors};
+use crate::poll::{
+    FetchInputs, PlannedFetch, PollPlan, Readiness, RowSource, endorse_selectors, scan_windows, share_selectors,
+};
 use crate::{MpcError, Step};
 
 /// They span the boundary of an index page in every code of these tests.
@@ -169,7 +171,7 @@ impl Scenario {
             let inputs =
                 FetchInputs { holders: participants.clone(), dealers: dealers.intersection(participants), shares };
             let selectors = share_selectors(session, &plan, inputs).await?;
-            let selectors = endorse_selectors(session, selectors).await?;
+            let (selectors, _) = endorse_selectors(session, selectors, Readiness::Ready).await?;
             Ok(clients.into_iter().zip(scan_windows(
                 &plan,
                 &selectors,
@@ -185,7 +187,7 @@ impl Scenario {
                 pad_poll_share(
                     &keys[usize::from(id.0)],
                     fetches[client].secrets.get_context(),
-                    epoch.threshold,
+                    PollFormat::from_threshold(epoch.threshold),
                     &mut reply,
                 );
                 fetches[client].replies.insert(id, reply);
@@ -197,9 +199,15 @@ impl Scenario {
     /// Asserts that the gateway of fetch `index` sees only zero syndromes, and that its client reads every target.
     pub fn assert_read(&self, index: usize) {
         let Fetch { epoch, upload, secrets, targets, replies, .. } = &self.fetches[index];
-        let (header, reply) =
-            (upload.get_header(), PollReply::from_shares(epoch, upload, self.epoch.threshold, replies));
-        assert_eq!(reply.outcome, PollOutcome::Decoded { wrong_count: 0 }, "fetch {index}");
+        let (header, reply) = (
+            upload.get_header(),
+            PollReply::from_shares(epoch, upload, PollFormat::from_threshold(self.epoch.threshold), replies),
+        );
+        assert!(
+            matches!(reply.outcome, PollOutcome::Decoded { wrong_count: 0, .. }),
+            "fetch {index}: {:?}",
+            reply.outcome
+        );
         let expected = targets.iter().zip(header.get_columns()).map(|(target, column)| {
             let get_body = |row| generate_cells(row)[column * BODY_ELEMENTS..][..BODY_ELEMENTS].to_vec();
             target.map(|target| match target {

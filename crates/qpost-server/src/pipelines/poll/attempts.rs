@@ -4,13 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
-use qpost_mpc::poll::{FetchInputs, PlannedFetch, PollPlan, UnendorsedSelectors, endorse_selectors, share_selectors};
+use qpost_mpc::poll::{
+    Endorsements, FetchInputs, PlannedFetch, PollPlan, UnendorsedSelectors, endorse_selectors, share_selectors,
+};
 use qpost_mpc::{Channel, Session};
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::{FetchScheme, get_long_budget};
-use qpost_protocol::schedule::{LATEST_FIRST_POLL_RETRY_TIME, LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME};
+use qpost_protocol::reply::PollFormat;
+use qpost_protocol::schedule::{
+    LATEST_FIRST_POLL_RETRY_TIME, LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME, SLOW_POLL_ABORT_TIME,
+};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::Polls;
 use super::endorsement::record_endorsement;
@@ -22,10 +28,32 @@ use super::manifest::{
 };
 use super::scans::{Scan, answer_short_windows, record_answered_round};
 use super::senders::SenderRank;
-use crate::attempt::{Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, wait_for_due_attempt};
+use super::sufficiency::{SufficiencyRule, assess_readiness};
+use crate::attempt::{
+    Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, AttemptSession, wait_for_due_attempt,
+};
 use crate::inputs::{ManifestFault, Selection};
 use crate::ledger::{LedgerState, LedgerView};
 use crate::{Phase, ServerError};
+
+/// An attempt is *slow* after this many overdue timeouts, which are a quarter of a round, plus the time of its transfers.
+const SLOW_ATTEMPT_TIMEOUT_COUNT: u32 = 5;
+
+/// An attempt whose transcript a quorum has endorsed.
+struct EndorsedAttempt<'a> {
+    scan: Scan,
+    session: AttemptSession<'a>,
+    endorsements: Endorsements,
+    /// Whether this server has endorsed an earlier attempt of the round, and so has no pads for a further one.
+    is_last: bool,
+}
+
+/// How far an attempt without an error has got.
+enum Progress<'a> {
+    Endorsed(Box<EndorsedAttempt<'a>>),
+    /// This server has nothing to answer.
+    Ended(AttemptOutcome),
+}
 
 /// Reshares the selectors of `inputs`. `fetches` has this server's version of each of its fetches.
 async fn compute_selectors<C: Channel>(
@@ -60,14 +88,15 @@ async fn compute_selectors<C: Channel>(
     Ok((plan, selectors))
 }
 
-/// Returns `None` if this server has nothing to answer.
-async fn prepare_scan(
+/// Agrees on a manifest, reshares its selectors, and endorses the transcript.
+async fn prepare_scan<'a>(
     polls: &Polls,
-    attempt: &Attempt<'_>,
+    attempt: &'a Attempt<'_>,
     opened: &Arc<OpenedFetches>,
-) -> Result<Option<Scan>, AttemptError> {
+) -> Result<Progress<'a>, AttemptError> {
     let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
-    let report = build_report(opened, quorums.holder_count, &attempt.state.codes);
+    let used_pad_set = polls.latest_endorsement.lock().filter(|latest| latest.0 == round).map(|(_, pad_set)| pad_set);
+    let report = build_report(opened, quorums.holder_count, &attempt.state.codes, used_pad_set);
     let select_inputs = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
         let quorum = attempt.get_input_quorum(quorums.holder_count);
@@ -100,24 +129,82 @@ async fn prepare_scan(
         compute_selectors(polls, &mut session, inputs, &report, opened, &fetches).await.map(Some)
     };
     let comparisons = vec![compare_fetches(selection, &report, quorums.holder_count)];
-    let Some((plan, selectors)) = attempt.run_with_comparison(manifest.leader, &report, comparisons, selectors).await?
-    else {
-        return Ok(None);
+    let selectors = attempt.run_with_comparison(manifest.leader, &report, comparisons, selectors).await?;
+    let end_attempt = |needs_retry| {
+        let standby = AttemptOutcome::Standby { participants: manifest.participants.clone() };
+        Ok(Progress::Ended(if needs_retry { AttemptOutcome::Failed } else { standby }))
     };
-    let disk = polls.context.environment.disk.clone();
-    if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round)).await? {
-        return Ok(None);
+    // An empty plan passes no layer, so its leader could make different servers endorse different pads.
+    let Some((plan, selectors)) = selectors.filter(|(plan, _)| !plan.get_fetches().is_empty()) else {
+        return end_attempt(attempt.id.index == 0 && !opened.fetches.is_empty());
+    };
+
+    let (disk, pad_set) = (polls.context.environment.disk.clone(), manifest.inputs.details.pad_set);
+    *polls.latest_endorsement.lock() = Some((round, pad_set));
+    if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round, pad_set)).await? {
+        return end_attempt(false);
     }
-    // An endorser joins no retry, whose quorum of a changed membership might overlap this one in Byzantine servers only.
-    let endorsed = endorse_selectors(&mut session, selectors).await;
-    let Ok(selectors) = endorsed.inspect_err(|error| polls.context.report_abort(round, Phase::Poll, error)) else {
-        return Ok(None);
+    let own_fetches = fetches.iter().flatten().map(|fetch| PlannedFetch::from_context(&fetch.share.context));
+    let own_fetches = own_fetches.filter(|fetch| Some(fetch.scheme.code.get_lanes()) == report.details.code_lanes);
+    let (store, ledger_rows) = (polls.dropbox.open_code(plan.get_code()), polls.context.get_view().state.rows.clone());
+    let readiness = assess_readiness((&plan, &selectors), own_fetches, &ledger_rows, |rows| store.has_rows(rows));
+    let (endorsed, is_last) = (endorse_selectors(&mut session, selectors, readiness).await, used_pad_set.is_some());
+    let Ok((selectors, endorsements)) =
+        endorsed.inspect_err(|error| polls.context.report_abort(round, Phase::Poll, error))
+    else {
+        return end_attempt(!is_last);
     };
-    let rank = SenderRank::new(polls.context.id, selectors.holders.clone(), &manifest.light_servers);
-    Ok(Some(Scan { opened: opened.clone(), plan, selectors, threshold: attempt.state.threshold, rank }))
+    // A gateway that has decoded the reply of the earlier attempt requests no share of this one.
+    let rank = if is_last {
+        SenderRank::create_unranked()
+    } else {
+        SenderRank::new(polls.context.id, selectors.holders.clone(), &manifest.light_servers)
+    };
+    let format = PollFormat { threshold: attempt.state.threshold as u16, pad_set };
+    let scan = Scan { opened: opened.clone(), plan, selectors, format, rank };
+    Ok(Progress::Endorsed(Box::new(EndorsedAttempt { scan, session, endorsements, is_last })))
 }
 
-/// Answers each round's polls at most once, since a second reply would reuse the pads.
+/// Completes if `attempt` is the first of its round and slow, just before a retry would be too late.
+///
+/// An overload also slows the neighboring rounds, and a retry would be no faster. Then this never completes.
+async fn wait_for_slow_leader(attempt: &Attempt<'_>) {
+    let (context, next_round, start) = (attempt.context, attempt.id.round + 1, Instant::now());
+    context.sleep_until_round_time(next_round, SLOW_POLL_ABORT_TIME).await;
+    let is_slow = start.elapsed() > SLOW_ATTEMPT_TIMEOUT_COUNT * attempt.timeouts.overdue + attempt.get_transfer_time();
+    let can_retry = attempt.id.index == 0 && !context.has_round_time_passed(next_round, LATEST_FIRST_POLL_RETRY_TIME);
+    if !(is_slow && can_retry && attempt.has_spare_capacity() && attempt.follows_prompt_polls()) {
+        std::future::pending().await
+    }
+}
+
+/// Waits for the endorsements beyond the quorum, and returns whether this server starts a second attempt.
+async fn decide_outcome(
+    attempt: &Attempt<'_>,
+    mut session: AttemptSession<'_>,
+    endorsements: Endorsements,
+) -> AttemptOutcome {
+    let (threshold, members) = (attempt.state.threshold, attempt.state.get_member_set());
+    let transcript_quorum = session.get_config().get_transcript_quorum();
+    let reply_quorum = FetchScheme::from_epoch(&attempt.state.epoch).get_threshold_quorum(threshold, false);
+    let are_sufficient = |endorsements: &Endorsements| {
+        let rule = SufficiencyRule {
+            threshold,
+            transcript_quorum,
+            reply_quorum,
+            has_spare_capacity: attempt.has_spare_capacity(),
+        };
+        rule.is_met_by(endorsements, &attempt.get_candidates().intersection(&members))
+    };
+    if endorsements.wait_until_sufficient(&mut session, are_sufficient).await {
+        return AttemptOutcome::Standby { participants: session.get_config().participants.clone() };
+    }
+    let leader = session.get_config().leader;
+    tracing::warn!(round = attempt.id.round, %leader, "too few endorsers are ready to reply: requesting a second poll attempt");
+    AttemptOutcome::Failed
+}
+
+/// Answers each round's polls at most once for each set of pads.
 pub struct PollPipeline<'a> {
     pub polls: &'a Polls,
     /// An earlier process may have answered the polls of the rounds before this one.
@@ -186,26 +273,46 @@ impl AttemptPipeline for PollPipeline<'_> {
 
     async fn run_attempt(&self, attempt: Attempt<'_>, view: &LedgerView) -> Result<AttemptOutcome, ServerError> {
         let round = attempt.id.round;
-        let work = async { prepare_scan(self.polls, &attempt, &self.update_fetches(&view.state, round)).await };
+        let mut has_quorum = false;
+        let work = async {
+            has_quorum = true;
+            let opened = self.update_fetches(&view.state, round);
+            let result = tokio::select! {
+                biased;
+                result = Box::pin(prepare_scan(self.polls, &attempt, &opened)) => result,
+                () = wait_for_slow_leader(&attempt) => Err(AttemptError::Timeout("the first attempt of the polls")),
+            };
+            if matches!(result, Err(AttemptError::LeftOut(_))) {
+                // Participants that have yet to get the manifest would follow this server into the retry.
+                let timeout = self.polls.context.sleep_until_round_time(round + 1, SLOW_POLL_ABORT_TIME);
+                _ = tokio::time::timeout(attempt.timeouts.leader, timeout).await;
+            }
+            result
+        };
         let result = attempt.run_work(work).await;
-        drop(attempt);
         // The status must not show whether clients are online.
         let has_no_fetch = self.opened_fetches.borrow().as_ref().is_some_and(|opened| opened.fetches.is_empty());
         if has_no_fetch && matches!(result, Ok(_) | Err(AttemptError::LeftOut(_))) {
             record_answered_round(self.polls, round);
         }
-        match result {
-            Ok(Some(scan)) => {
-                self.wait_for_commit(round).await;
-                answer_short_windows(self.polls, scan).await;
-            }
-            // A server that holds other fetches than the quorum has no part in this round.
-            Ok(None) | Err(AttemptError::LeftOut(_)) => {}
+        let EndorsedAttempt { scan, session, endorsements, is_last } = match result {
+            Ok(Progress::Endorsed(endorsed)) => *endorsed,
+            Ok(Progress::Ended(outcome)) => return Ok(outcome),
+            // An omitted server cannot tell whether the attempt succeeds. If it does, the retry gets no quorum.
+            Err(AttemptError::LeftOut(_)) => return Ok(AttemptOutcome::Failed),
+            Err(_) if attempt.id.index > 0 && !has_quorum => return Ok(AttemptOutcome::Failed),
             Err(error) => {
                 self.polls.context.report_abort(round, Phase::Poll, &error);
                 return Ok(AttemptOutcome::Failed);
             }
-        }
-        Ok(AttemptOutcome::Finished)
+        };
+        let answer_fetches = async {
+            self.wait_for_commit(round).await;
+            answer_short_windows(self.polls, scan).await;
+        };
+        let outcome = async {
+            if is_last { AttemptOutcome::Finished } else { decide_outcome(&attempt, session, endorsements).await }
+        };
+        Ok(futures::future::join(answer_fetches, outcome).await.1)
     }
 }

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use qpost_protocol::reply::PadSet;
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use tokio::time::Instant;
 
 use super::pending_reply::{Contribution, PendingReply, RelayedFetch};
 use super::replies::{ReplyKind, ReplyShares, ShareRequest};
 
-/// The kinds of reply that a gateway takes from one server for one round: polls, and two mailboxes.
-const MAX_KINDS_PER_SERVER: usize = 3;
+/// The kinds of reply that a gateway takes from one server for one round: polls under each set of pads, and two mailboxes.
+const MAX_KINDS_PER_SERVER: usize = PadSet::ALL.len() + 2;
 
 /// The fetches of one round, and the shares of their replies.
 #[derive(Default)]
@@ -67,6 +68,7 @@ impl RelayedRound {
             let (fetch, key) = (&self.fetches[&client], (client, kind));
             // The client has no key with a server outside its epoch, and could not remove that pad.
             if self.finished.contains(&key)
+                || fetch.is_answered(kind)
                 || fetch.epoch.find_holder_index(sender).is_none()
                 || fetch.get_share_length(kind).is_none()
             {
@@ -86,14 +88,13 @@ impl RelayedRound {
         self.pending.values().filter_map(|pending| pending.deadline).min()
     }
 
-    /// Removes and returns the unsent requests to each server.
-    pub fn take_requests(&mut self) -> BTreeMap<ServerId, Vec<ShareRequest>> {
+    /// Removes and returns the unsent requests to each server, for each set of pads.
+    pub fn take_requests(&mut self) -> BTreeMap<(ServerId, PadSet), Vec<ShareRequest>> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
-        for (&(client, _), pending) in &mut self.pending {
-            pending
-                .requests
-                .drain(..)
-                .for_each(|(server, seed)| requests.entry(server).or_default().push((client, seed)));
+        for (&(client, kind), pending) in &mut self.pending {
+            pending.requests.drain(..).for_each(|(server, seed)| {
+                requests.entry((server, kind.get_pad_set())).or_default().push((client, seed))
+            });
         }
         requests
     }
@@ -106,7 +107,7 @@ mod tests {
     use qpost_protocol::confirmation::Confirmation;
     use qpost_protocol::keys::{LinkKey, Secret};
     use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, FetchUpload};
-    use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PollOutcome, pad_poll_share};
+    use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PollFormat, PollOutcome, pad_poll_share};
     use qpost_protocol::wire::Response;
     use tokio::sync::mpsc;
 
@@ -120,7 +121,7 @@ mod tests {
         let scheme = FetchScheme::from_epoch(&epoch);
         let context = FetchContext { id, nonce: Default::default(), scheme, header: FetchHeader::default() };
         let upload = FetchUpload::new(&epoch, &context, keys, &[Fp::ZERO; 12], [1; 32]);
-        (context, Arc::new(RelayedFetch { id, epoch, upload, responses }))
+        (context, Arc::new(RelayedFetch::new(id, epoch, upload, responses)))
     }
 
     /// 10 servers send in turn: a correct share (c), a wrong one (w), one whose errors cancel in the revealed checksum (z),
@@ -136,16 +137,19 @@ mod tests {
         let (epoch, client, scheme) = (fetch.epoch.clone(), fetch.id.client, context.scheme);
         let servers = epoch.holders.iter().map(|holder| holder.id).collect();
         let (mut relayed, coefficients) =
-            (RelayedRound::default(), fetch.upload.get_checksum_seed().generate_coefficients(2));
+            (RelayedRound::default(), fetch.upload.get_checksum_seed(PadSet::First).generate_coefficients(2));
         relayed.fetches.insert(client, fetch);
         let create_message = |index: usize, behavior, seed: Option<ChecksumSeed>| {
             let mut share = vec![Fp::new((behavior == b'w').into()); scheme.get_reply_share_length(false)];
             if behavior == b'z' {
                 share[..2].copy_from_slice(&[coefficients[1], -coefficients[0]]);
             }
-            pad_poll_share(&keys[index], &context, 2, &mut share);
+            pad_poll_share(&keys[index], &context, PollFormat::from_threshold(2), &mut share);
             let share = seed.map_or_else(|| share.clone(), |seed| vec![seed.compute_checksum(&share)]);
-            let empty = ReplyShares { has_checksums: seed.is_some(), ..ReplyShares::new(1, ReplyKind::Polls(2)) };
+            let empty = ReplyShares {
+                has_checksums: seed.is_some(),
+                ..ReplyShares::new(1, ReplyKind::Polls(PollFormat::from_threshold(2)))
+            };
             match behavior {
                 b'a' => ReplyShares { unanswered: vec![client], ..empty },
                 b'l' | b'x' | b's' => ReplyShares { withheld: vec![client], ..empty },
@@ -167,7 +171,7 @@ mod tests {
                 relayed.take_requests()
             } && !requests.is_empty()
             {
-                for (server, requests) in requests {
+                for ((server, _), requests) in requests {
                     let (index, seed) = (usize::from(server.0), requests[0].1);
                     if index > step || !b"lxs".contains(&messages.as_bytes()[index]) {
                         continue;
@@ -199,34 +203,67 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reply_waits_for_t_correct_shares_beyond_the_quorum_or_for_a_timeout() {
-        let decoded = |wrong_count| PollOutcome::Decoded { wrong_count };
+        let decoded = |agreeing_count, wrong_count| PollOutcome::Decoded { agreeing_count, wrong_count };
         for (messages, expected) in [
-            ("cccccccccc", Some((decoded(0), 7, [0, 0], 0))),
-            ("wwcccccccc", Some((decoded(2), 9, [0, 0], 0))),
-            ("aacccccc", Some((decoded(0), 8, [0, 0], 1))),
-            ("ccccc", Some((decoded(0), 5, [0, 0], 3))),
+            ("cccccccccc", Some((decoded(7, 0), 7, [0, 0], 0))),
+            ("wwcccccccc", Some((decoded(7, 2), 9, [0, 0], 0))),
+            ("aacccccc", Some((decoded(6, 0), 8, [0, 0], 1))),
+            ("ccccc", Some((decoded(5, 0), 5, [0, 0], 3))),
             ("wwwccccccc", Some((PollOutcome::Undecodable, 10, [0, 0], 0))),
             ("aaaaaacccc", Some((PollOutcome::Deferred, 6, [0, 0], 0))),
-            ("llcccccccc", Some((decoded(0), 7, [2, 0], 0))),
-            ("xxccccclll", Some((decoded(2), 9, [2, 4], 0))),
-            ("xlccccclll", Some((decoded(1), 8, [3, 0], 0))),
-            ("llwwcccccc", Some((decoded(2), 9, [2, 2], 0))),
-            ("llllcccccc", Some((decoded(0), 9, [4, 0], 0))),
-            ("lllllccc", Some((decoded(0), 8, [2, 3], 1))),
-            ("lllcccc", Some((decoded(0), 7, [1, 2], 1))),
-            ("ssccccclll", Some((decoded(0), 9, [4, 0], 0))),
-            ("ssccccc", Some((decoded(0), 7, [2, 0], 3))),
+            ("llcccccccc", Some((decoded(7, 0), 7, [2, 0], 0))),
+            ("xxccccclll", Some((decoded(7, 2), 9, [2, 4], 0))),
+            ("xlccccclll", Some((decoded(7, 1), 8, [3, 0], 0))),
+            ("llwwcccccc", Some((decoded(7, 2), 9, [2, 2], 0))),
+            ("llllcccccc", Some((decoded(7, 0), 9, [4, 0], 0))),
+            ("lllllccc", Some((decoded(7, 0), 8, [2, 3], 1))),
+            ("lllcccc", Some((decoded(7, 0), 7, [1, 2], 1))),
+            ("ssccccclll", Some((decoded(7, 0), 9, [4, 0], 0))),
+            ("ssccccc", Some((decoded(5, 0), 7, [2, 0], 3))),
             ("sswcccczcc", Some((PollOutcome::Undecodable, 10, [2, 2], 3))),
-            ("wcccccrccc", Some((decoded(2), 9, [0, 0], 0))),
-            ("rrcccccccc", Some((decoded(0), 9, [0, 0], 0))),
+            ("wcccccrccc", Some((decoded(7, 2), 9, [0, 0], 0))),
+            ("rrcccccccc", Some((decoded(7, 0), 9, [0, 0], 0))),
             ("cccc", None),
         ] {
             assert_eq!(collect_shares(messages).await, expected, "messages is {messages}");
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn client_gets_the_first_decoded_reply_and_at_most_one_earlier_failure() {
+        let keys = Vec::from_iter((0..10).map(|index| LinkKey(Secret::from_bytes([index; 32]))));
+        let (cells, failure) = (PollOutcome::Decoded { agreeing_count: 7, wrong_count: 0 }, PollOutcome::Deferred);
+        for (outcomes, expected_count) in
+            [([failure, cells], 2), ([cells; 2], 1), ([cells, failure], 1), ([failure; 2], 1)]
+        {
+            let ((responses, mut receiver), mut relayed) = (mpsc::channel(2), RelayedRound::default());
+            let (context, fetch) = create_fetch(&keys, responses);
+            let (client, servers) = (context.id.client, ServerSet::from_iter((0..10).map(ServerId)));
+            relayed.fetches.insert(client, fetch);
+            for (pad_set, outcome) in PadSet::ALL.into_iter().zip(outcomes) {
+                let format = PollFormat { threshold: 2, pad_set };
+                for (server, key) in servers.iter().zip(&keys) {
+                    let mut share = vec![Fp::ZERO; context.scheme.get_reply_share_length(false)];
+                    pad_poll_share(key, &context, format, &mut share);
+                    let empty = ReplyShares::new(1, ReplyKind::Polls(format));
+                    let message = if outcome == cells {
+                        ReplyShares { clients: vec![(client, None)], shares: share.into(), ..empty }
+                    } else {
+                        ReplyShares { unanswered: vec![client], ..empty }
+                    };
+                    relayed.add_shares(server, &message, &servers, STRAGGLER_TIMEOUT);
+                }
+            }
+            let received = std::iter::from_fn(|| match receiver.try_recv() {
+                Ok(Response::Polls { reply, .. }) => Some(reply.outcome),
+                _ => None,
+            });
+            assert_eq!(Vec::from_iter(received), outcomes[..expected_count]);
+        }
+    }
+
     #[test]
-    fn server_that_varies_versions_and_confirmations_adds_three_pending_replies_per_client() {
+    fn server_that_varies_versions_and_confirmations_adds_four_pending_replies_per_client() {
         let (_, fetch) = create_fetch(&vec![LinkKey(Secret::from_bytes([0; 32])); 10], mpsc::channel(1).0);
         let (client, mut relayed) = (fetch.id.client, RelayedRound::default());
         relayed.fetches.insert(client, fetch);

@@ -1,14 +1,16 @@
-//! The durable record that keeps a server from endorsing two poll transcripts of one round.
+//! The durable record that keeps a server from endorsing two poll transcripts with the same pads.
 
 use std::ops::RangeInclusive;
 
 use qpost_protocol::Round;
+use qpost_protocol::reply::PadSet;
 use qpost_runtime::Disk;
 
 use crate::ServerError;
 use crate::storage::{read_record, write_record};
 
-const ENDORSEMENT_FILE: &str = "poll-endorsement";
+/// The record of each [`PadSet`].
+const ENDORSEMENT_FILES: [&str; PadSet::ALL.len()] = ["poll-endorsement", "second-poll-endorsement"];
 const ENDORSEMENT_VERSION: u8 = 2;
 /// The record of release 0.2.0 has only the latest round.
 const RELEASED_ENDORSEMENT_VERSION: u8 = 1;
@@ -17,18 +19,19 @@ const RANGE_MARGIN_ROUNDS: Round = 2;
 const MAX_RANGE_COUNT: usize = 16;
 
 /// Returns ascending, disjoint ranges that include every endorsed round. After a wrong clock, the last ones are in the future.
-fn read_endorsed_rounds(disk: &dyn Disk) -> Result<Vec<RangeInclusive<Round>>, ServerError> {
-    match read_record::<Round>(disk, ENDORSEMENT_FILE, RELEASED_ENDORSEMENT_VERSION) {
+fn read_endorsed_rounds(disk: &dyn Disk, file_name: &str) -> Result<Vec<RangeInclusive<Round>>, ServerError> {
+    match read_record::<Round>(disk, file_name, RELEASED_ENDORSEMENT_VERSION) {
         Ok(latest_round) => Ok(Vec::from_iter(latest_round.map(|round| round..=round))),
-        Err(_) => Ok(read_record(disk, ENDORSEMENT_FILE, ENDORSEMENT_VERSION)?.unwrap_or_default()),
+        Err(_) => Ok(read_record(disk, file_name, ENDORSEMENT_VERSION)?.unwrap_or_default()),
     }
 }
 
-/// Records that this server endorses a transcript of `round`. Returns `false` if it may already have endorsed one.
+/// Records that this server endorses a transcript of `round` and `pad_set`. Returns `false` if it may already have endorsed one.
 ///
 /// An unreadable record is replaced, at the cost of this round.
-pub fn record_endorsement(disk: &dyn Disk, round: Round) -> Result<bool, ServerError> {
-    let record = read_endorsed_rounds(disk);
+pub fn record_endorsement(disk: &dyn Disk, round: Round, pad_set: PadSet) -> Result<bool, ServerError> {
+    let file_name = ENDORSEMENT_FILES[pad_set as usize];
+    let record = read_endorsed_rounds(disk, file_name);
     let (is_readable, mut ranges) = (record.is_ok(), record.unwrap_or_default());
     let index = ranges.partition_point(|range| *range.end() < round);
     if ranges.get(index).is_some_and(|next| next.start().saturating_sub(round) <= RANGE_MARGIN_ROUNDS) {
@@ -45,7 +48,7 @@ pub fn record_endorsement(disk: &dyn Disk, round: Round) -> Result<bool, ServerE
         let later = ranges.remove(index);
         ranges[index - 1] = *ranges[index - 1].start()..=*later.end();
     }
-    write_record(disk, ENDORSEMENT_FILE, ENDORSEMENT_VERSION, &ranges)?;
+    write_record(disk, file_name, ENDORSEMENT_VERSION, &ranges)?;
     Ok(is_readable)
 }
 
@@ -58,16 +61,25 @@ mod tests {
     #[test]
     fn round_is_endorsed_at_most_once_even_if_the_record_is_damaged() {
         let disk = MemoryDisk::new();
-        let endorse_round = |round| record_endorsement(&disk, round).unwrap();
+        let endorse_round = |round| record_endorsement(&disk, round, PadSet::First).unwrap();
         assert_eq!([5, 5, 4, 6].map(endorse_round), [true, false, false, true]);
-        disk.replace_file(ENDORSEMENT_FILE, b"damaged").unwrap();
+        disk.replace_file(ENDORSEMENT_FILES[0], b"damaged").unwrap();
         assert_eq!([6, 6, 7].map(endorse_round), [false, false, true]);
+    }
+
+    #[test]
+    fn each_pad_set_of_a_round_is_endorsed_once_in_either_order() {
+        let disk = MemoryDisk::new();
+        for (round, [earlier, later]) in [(5, PadSet::ALL), (6, [PadSet::Second, PadSet::First])] {
+            let endorse_set = |pad_set| record_endorsement(&disk, round, pad_set).unwrap();
+            assert_eq!([earlier, earlier, later, later, earlier].map(endorse_set), [true, false, true, false, false]);
+        }
     }
 
     #[test]
     fn many_ranges_of_future_rounds_block_no_present_round() {
         let disk = MemoryDisk::new();
-        let endorse_round = |round| record_endorsement(&disk, round).unwrap();
+        let endorse_round = |round| record_endorsement(&disk, round, PadSet::First).unwrap();
         assert!(endorse_round(5) && (9000..9100).step_by(4).all(endorse_round));
         assert!((6..100).step_by(5).all(endorse_round) && !(9000..9100).step_by(4).any(endorse_round));
     }
@@ -75,13 +87,13 @@ mod tests {
     #[test]
     fn endorsements_of_future_rounds_block_only_those_rounds() {
         let disk = MemoryDisk::new();
-        write_record(&disk, ENDORSEMENT_FILE, RELEASED_ENDORSEMENT_VERSION, &(100 as Round)).unwrap();
-        let endorse_round = |round| record_endorsement(&disk, round).unwrap();
+        write_record(&disk, ENDORSEMENT_FILES[0], RELEASED_ENDORSEMENT_VERSION, &(100 as Round)).unwrap();
+        let endorse_round = |round| record_endorsement(&disk, round, PadSet::First).unwrap();
         assert_eq!(
             [100, 101, 7, 7, 8, 100, 101, 102].map(endorse_round),
             [false, true, true, false, true, false, false, true]
         );
         assert!((20..90).step_by(3).all(endorse_round) && !(20..90).step_by(3).any(endorse_round));
-        assert_eq!(read_endorsed_rounds(&disk).unwrap().len(), MAX_RANGE_COUNT);
+        assert_eq!(read_endorsed_rounds(&disk, ENDORSEMENT_FILES[0]).unwrap().len(), MAX_RANGE_COUNT);
     }
 }

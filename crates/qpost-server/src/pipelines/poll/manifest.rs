@@ -7,6 +7,7 @@ use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::poll::FetchScheme;
+use qpost_protocol::reply::PadSet;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,9 @@ pub struct FetchSummary {
     /// The hash of the fetches and their headers.
     pub digest: Digest,
     /// The stored code that the most of them name. The leader may have no key of their epoch, and so hold none.
-    code_lanes: Option<usize>,
+    pub code_lanes: Option<usize>,
+    /// The pads of the latest transcript of this round that the server has endorsed.
+    pub used_pad_set: Option<PadSet>,
 }
 
 /// Returns the stored code that is most frequent in `named_lanes`, if any occurs. They differ only after a change of the code.
@@ -49,9 +52,16 @@ pub struct PollDetails {
     pub rows: Range<u64>,
     /// The leader's choice, since servers learn of a change of the polled code at different times.
     pub code_lanes: usize,
+    /// The pads of the replies. An attempt that fails before its endorsements uses none.
+    pub pad_set: PadSet,
 }
 
-pub fn build_report(opened: &OpenedFetches, quorum: usize, codes: &DropboxCodes) -> PollReport {
+pub fn build_report(
+    opened: &OpenedFetches,
+    quorum: usize,
+    codes: &DropboxCodes,
+    used_pad_set: Option<PadSet>,
+) -> PollReport {
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
     let nonces = opened
         .fetches
@@ -61,7 +71,7 @@ pub fn build_report(opened: &OpenedFetches, quorum: usize, codes: &DropboxCodes)
     let holdings = Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default());
     let code_lanes =
         select_code(codes, opened.fetches.values().map(|fetch| fetch.share.context.scheme.code.get_lanes()));
-    let details = FetchSummary { digest: hash_value("fetches", &headers), code_lanes };
+    let details = FetchSummary { digest: hash_value("fetches", &headers), code_lanes, used_pad_set };
     PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details }
 }
 
@@ -131,7 +141,10 @@ pub fn select_poll_inputs(
     selection.dealers = select_dealers(selection.dealers.intersection(&matching), &selection.holders, quorum);
     let reported_lanes = reports.iter().filter_map(|(_, report)| report.details.code_lanes);
     let code_lanes = select_code(codes, reported_lanes).unwrap_or(codes.polled_lanes);
-    let details = PollDetails { source, header_digest: digest.unwrap_or_default(), rows, code_lanes };
+    let count_users =
+        |&pad_set: &PadSet| reports.iter().filter(|(_, report)| report.details.used_pad_set == Some(pad_set)).count();
+    let pad_set = PadSet::ALL.into_iter().min_by_key(count_users).unwrap_or_default();
+    let details = PollDetails { source, header_digest: digest.unwrap_or_default(), rows, code_lanes, pad_set };
     InputManifest { selections: [(FETCH_GROUP, selection)].into(), details }
 }
 
@@ -185,7 +198,11 @@ mod tests {
     /// Returns the manifest of 10 servers, given each one's clients and digest.
     fn create_manifest(describe_report: impl Fn(u16) -> (Range<u32>, u8)) -> (Selection, PollDetails) {
         let create_report = |(clients, digest): (Range<u32>, u8)| {
-            let details = FetchSummary { digest: [digest; 32], code_lanes: (!clients.is_empty()).then_some(2) };
+            let details = FetchSummary {
+                digest: [digest; 32],
+                code_lanes: (!clients.is_empty()).then_some(2),
+                used_pad_set: None,
+            };
             let inputs = clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect();
             let holdings = Holdings { inputs, is_supplied: true, ..Holdings::default() };
             PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details }

@@ -12,6 +12,7 @@ mod replies;
 mod row_reader;
 mod scans;
 mod senders;
+mod sufficiency;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -21,9 +22,10 @@ use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::poll::{FetchUpload, list_gateways};
+use qpost_protocol::reply::PadSet;
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{Round, ServerId, SubmissionId};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout_at;
 
 pub use self::attempts::PollPipeline;
@@ -52,13 +54,14 @@ pub struct Polls {
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
     shares_added: Notify,
     withheld_shares: Mutex<WithheldShares>,
-    next_long_scan: Mutex<Option<Arc<Scan>>>,
-    long_scan_added: Notify,
+    next_long_scan: watch::Sender<Option<Arc<Scan>>>,
+    /// The round and the pads of the latest endorsement of this process. Only the durable record prevents their reuse.
+    latest_endorsement: Mutex<Option<(Round, PadSet)>>,
 }
 
 impl Polls {
     pub fn new(context: Arc<Context>, epoch_keys: Arc<EpochKeys>, dropbox: Dropbox, driver: AttemptDriver) -> Self {
-        let (forwarded_fetches, rounds, shares_added, withheld_shares, next_long_scan, long_scan_added) =
+        let (forwarded_fetches, rounds, shares_added, withheld_shares, next_long_scan, latest_endorsement) =
             Default::default();
         Self {
             context,
@@ -70,7 +73,7 @@ impl Polls {
             shares_added,
             withheld_shares,
             next_long_scan,
-            long_scan_added,
+            latest_endorsement,
         }
     }
 
@@ -109,7 +112,7 @@ impl Polls {
         }
         relayed
             .fetches
-            .insert(id.client, Arc::new(RelayedFetch { id, epoch: Arc::clone(accepting_epoch), upload, responses }));
+            .insert(id.client, Arc::new(RelayedFetch::new(id, Arc::clone(accepting_epoch), upload, responses)));
         Ok(())
     }
 
@@ -117,7 +120,9 @@ impl Polls {
     pub fn deliver_reply_message(&self, from: ServerId, message: &[u8]) {
         let message = match decode(message) {
             Ok(ReplyMessage::Shares(shares)) => shares,
-            Ok(ReplyMessage::Requests(round, requests)) => return answer_requests(self, from, round, requests),
+            Ok(ReplyMessage::Requests(round, pad_set, requests)) => {
+                return answer_requests(self, from, round, pad_set, requests);
+            }
             Err(_) => return,
         };
         let excluded = self.context.get_view().state.exclusions.get_excluded();
@@ -140,8 +145,8 @@ impl Polls {
                 )
             };
             for (round, requests) in requests {
-                for (server, requests) in requests {
-                    let payload = encode(&ReplyMessage::Requests(round, requests));
+                for ((server, pad_set), requests) in requests {
+                    let payload = encode(&ReplyMessage::Requests(round, pad_set, requests));
                     self.context.send_payload(server, Topic::Reply, "share request", payload);
                 }
             }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
@@ -31,9 +32,42 @@ pub struct RelayedFetch {
     pub upload: FetchUpload,
     /// The connection on which the fetch arrived.
     pub responses: mpsc::Sender<Response>,
+    sent_polls: Mutex<SentPolls>,
+}
+
+/// The best reply to its polls that a client has been sent, in ascending order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SentPolls {
+    Nothing,
+    Failure,
+    Cells,
 }
 
 impl RelayedFetch {
+    pub fn new(id: SubmissionId, epoch: Arc<Epoch>, upload: FetchUpload, responses: mpsc::Sender<Response>) -> Self {
+        Self { id, epoch, upload, responses, sent_polls: Mutex::new(SentPolls::Nothing) }
+    }
+
+    /// Returns whether a reply of `kind` is useless, because another attempt has answered the polls.
+    pub fn is_answered(&self, kind: ReplyKind) -> bool {
+        matches!(kind, ReplyKind::Polls(_)) && *self.sent_polls.lock() == SentPolls::Cells
+    }
+
+    /// Sends `response`, unless it is a reply to the polls that is no better than an earlier one.
+    fn send_response(&self, response: Response) {
+        if let Response::Polls { reply, .. } = &response {
+            let has_cells = matches!(reply.outcome, PollOutcome::Decoded { .. });
+            let (mut best, sent) =
+                (self.sent_polls.lock(), if has_cells { SentPolls::Cells } else { SentPolls::Failure });
+            if sent <= *best {
+                return;
+            }
+            *best = sent;
+        }
+        // A client that has left, or does not read, covers the same rows in a later pass.
+        _ = self.responses.try_send(response);
+    }
+
     pub fn get_share_length(&self, kind: ReplyKind) -> Option<usize> {
         match kind {
             ReplyKind::Polls(_) => {
@@ -45,8 +79,8 @@ impl RelayedFetch {
 
     fn get_quorum(&self, kind: ReplyKind) -> usize {
         match kind {
-            ReplyKind::Polls(threshold) => FetchScheme::from_epoch(&self.epoch)
-                .get_threshold_quorum(threshold.into(), self.upload.get_header().is_narrow),
+            ReplyKind::Polls(format) => FetchScheme::from_epoch(&self.epoch)
+                .get_threshold_quorum(format.threshold.into(), self.upload.get_header().is_narrow),
             ReplyKind::Mailbox(format) => format.get_quorum(&self.epoch),
         }
     }
@@ -133,7 +167,7 @@ impl PendingReply {
     /// Adds the `contribution` of the key holder `sender`. Returns whether the reply is finished.
     pub fn add_contribution(&mut self, sender: ServerId, contribution: Contribution<'_>) -> bool {
         let (is_new_sender, has_revealed_seed) = (self.senders.insert(sender), self.requested == Requested::Checksums);
-        let get_seed = || self.fetch.upload.get_checksum_seed();
+        let get_seed = || self.fetch.upload.get_checksum_seed(self.kind.get_pad_set());
         match contribution {
             _ if self.shares.contains_key(&sender) || self.checksums.contains_key(&sender) => return false,
             Contribution::Share(share) if has_revealed_seed => {
@@ -193,8 +227,7 @@ impl PendingReply {
 
     /// Sends the reply if `is_final`, or if t servers cannot have altered it. Returns whether the reply is finished.
     fn try_reply(&mut self, is_final: bool) -> bool {
-        let (RelayedFetch { id: SubmissionId { round, .. }, epoch, upload, responses }, shares) =
-            (&*self.fetch, &self.shares);
+        let (RelayedFetch { id: SubmissionId { round, .. }, epoch, upload, .. }, shares) = (&*self.fetch, &self.shares);
         let count = shares.len() + self.checksums.len();
         if !is_final && count < self.sufficient_count {
             return false;
@@ -206,16 +239,14 @@ impl PendingReply {
             ReplyKind::Polls(_) if count < self.quorum => {
                 Some(Response::Polls { round: *round, reply: PollReply::from_outcome(epoch, PollOutcome::Deferred) })
             }
-            ReplyKind::Polls(threshold) => {
+            ReplyKind::Polls(format) => {
                 let reply = match self.requested {
-                    Requested::Checksums => {
-                        PollReply::from_checksums(epoch, upload, threshold.into(), shares, &self.checksums)
-                    }
-                    _ => PollReply::from_shares(epoch, upload, threshold.into(), shares),
+                    Requested::Checksums => PollReply::from_checksums(epoch, upload, format, shares, &self.checksums),
+                    _ => PollReply::from_shares(epoch, upload, format, shares),
                 };
                 // A codeword on which a quorum and t further servers agree is that of the honest servers.
                 let min_wrong_count = match reply.outcome {
-                    PollOutcome::Decoded { wrong_count } => wrong_count,
+                    PollOutcome::Decoded { wrong_count, .. } => wrong_count,
                     _ if self.requested == Requested::Checksums => return self.request_all_shares(),
                     _ => (count - self.quorum) / 2 + 1,
                 };
@@ -226,8 +257,7 @@ impl PendingReply {
                 Some(Response::Polls { round: *round, reply })
             }
         };
-        // A client that has left, or does not read, covers the same rows in a later pass.
-        response.into_iter().for_each(|response| _ = responses.try_send(response));
+        response.into_iter().for_each(|response| self.fetch.send_response(response));
         true
     }
 
@@ -272,7 +302,8 @@ impl PendingReply {
     }
 
     fn request_values(&mut self, requested: Requested, servers: Vec<ServerId>) {
-        let seed = (requested == Requested::Checksums).then(|| self.fetch.upload.get_checksum_seed());
+        let seed =
+            (requested == Requested::Checksums).then(|| self.fetch.upload.get_checksum_seed(self.kind.get_pad_set()));
         self.requests.extend(servers.iter().map(|&server| (server, seed)));
         self.awaited = self.awaited.union(&servers.into_iter().collect());
         (self.requested, self.deadline) = (requested, None);

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::encode;
 use qpost_protocol::confirmation::Confirmation;
-use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, pad_mailbox_share, pad_poll_share};
+use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PadSet, PollFormat, pad_mailbox_share, pad_poll_share};
 use qpost_protocol::{ClientId, Round, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -22,12 +22,19 @@ const MAX_UNCONDITIONAL_ELEMENTS: usize = 600;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a kind is a `Copy` key, and a round has few")]
 pub enum ReplyKind {
-    /// The polled cells, with the threshold of the attempt.
-    Polls(u16),
+    Polls(PollFormat),
     Mailbox(MailboxFormat),
 }
 
 impl ReplyKind {
+    /// Returns the pads of the polled cells. A mailbox has only one set.
+    pub fn get_pad_set(self) -> PadSet {
+        match self {
+            Self::Polls(format) => format.pad_set,
+            Self::Mailbox(_) => PadSet::First,
+        }
+    }
+
     /// Sets the only field of a mailbox's format that differs among clients.
     pub fn with_confirmation(self, confirmation: Option<Confirmation>) -> Self {
         match (self, confirmation) {
@@ -42,8 +49,8 @@ impl ReplyKind {
 #[allow(clippy::large_enum_variant, reason = "a message is never stored")]
 pub enum ReplyMessage {
     Shares(ReplyShares),
-    /// From a gateway, for shares of that round which the receiver has withheld.
-    Requests(Round, Vec<ShareRequest>),
+    /// From a gateway, for shares of that round and those pads which the receiver has withheld.
+    Requests(Round, PadSet, Vec<ShareRequest>),
 }
 
 /// A client, and a seed if the gateway needs only the checksum of the share.
@@ -92,8 +99,8 @@ pub struct WithheldShare {
     is_checksum_sent: bool,
 }
 
-/// By round, gateway and client.
-pub type WithheldShares = BTreeMap<(Round, ServerId, ClientId), WithheldShare>;
+/// By round, pads, gateway and client.
+pub type WithheldShares = BTreeMap<(Round, PadSet, ServerId, ClientId), WithheldShare>;
 
 fn send_message(polls: &Polls, gateway: ServerId, shares: ReplyShares) {
     let step = if matches!(shares.kind, ReplyKind::Polls(_)) { "poll return" } else { "mailbox return" };
@@ -129,7 +136,11 @@ pub fn send_reply_shares(
         };
         let (key, context) = (&fetch.link_key, &fetch.share.context);
         match kind.with_confirmation(confirmation) {
-            ReplyKind::Polls(threshold) => pad_poll_share(key, context, threshold.into(), &mut share),
+            ReplyKind::Polls(format) => {
+                pad_poll_share(key, context, format, &mut share);
+                #[cfg(feature = "lab")]
+                polls.context.observer.intercept_poll_share(key, context, format, &mut share);
+            }
             ReplyKind::Mailbox(format) => pad_mailbox_share(key, context, format, &mut share),
         }
         // A narrow fetch follows wrong shares, so its gateway would request all.
@@ -138,8 +149,10 @@ pub fn send_reply_shares(
         let sender_count = context.scheme.get_reply_quorum(false) + context.scheme.get_spare_share_count();
         if can_withhold && rank.is_some_and(|rank| !rank.is_sender(fetch.gateway, sender_count)) {
             message.withheld.push(client);
-            withheld
-                .insert((opened.round, fetch.gateway, client), WithheldShare { kind, share, is_checksum_sent: false });
+            withheld.insert(
+                (opened.round, kind.get_pad_set(), fetch.gateway, client),
+                WithheldShare { kind, share, is_checksum_sent: false },
+            );
             continue;
         }
         message.clients.push((client, confirmation));
@@ -154,10 +167,10 @@ pub fn send_reply_shares(
 }
 
 /// Sends `gateway` the checksum of each withheld share, and the share itself, at most once.
-pub fn answer_requests(polls: &Polls, gateway: ServerId, round: Round, requests: Vec<ShareRequest>) {
+pub fn answer_requests(polls: &Polls, gateway: ServerId, round: Round, pad_set: PadSet, requests: Vec<ShareRequest>) {
     let (mut messages, mut stored) = (BTreeMap::new(), polls.withheld_shares.lock());
     for (client, seed) in requests {
-        let Entry::Occupied(mut withheld) = stored.entry((round, gateway, client)) else { continue };
+        let Entry::Occupied(mut withheld) = stored.entry((round, pad_set, gateway, client)) else { continue };
         let (kind, has_checksums) = (withheld.get().kind, seed.is_some());
         let values = match seed {
             Some(_) if std::mem::replace(&mut withheld.get_mut().is_checksum_sent, true) => continue,

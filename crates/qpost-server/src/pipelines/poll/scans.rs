@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
 use qpost_protocol::Round;
+use qpost_protocol::reply::PollFormat;
 use qpost_protocol::schedule::LONG_SCAN_END_TIME;
 
 use super::fetches::OpenedFetches;
@@ -20,12 +21,12 @@ use super::{Polls, REPLY_ROUNDS};
 /// The ratio of the longest windows of consecutive tiers.
 const TIER_RATIO: u64 = 8;
 
-/// The endorsed selectors of one round.
+/// The endorsed selectors of one attempt.
 pub struct Scan {
     pub opened: Arc<OpenedFetches>,
     pub plan: PollPlan,
     pub selectors: SelectorShares,
-    pub threshold: usize,
+    pub format: PollFormat,
     pub rank: SenderRank,
 }
 
@@ -61,7 +62,7 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
     let shares = replies
         .map(|(fetch, share)| (fetch.id.client, None, share))
         .chain(deferred.map(|&client| (client, None, None)));
-    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.threshold as u16), Some(&scan.rank), shares);
+    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), shares);
     if has_share {
         record_answered_round(polls, scan.opened.round);
     }
@@ -73,15 +74,17 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
 pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
     let scan = Arc::new(scan);
     answer_tier(polls, &scan, 0).await;
-    *polls.next_long_scan.lock() = Some(scan);
-    polls.long_scan_added.notify_one();
+    polls.next_long_scan.send_replace(Some(scan));
 }
 
-/// Answers the long windows of one round at a time.
+/// Answers the long windows of one round at a time. The scan of a second attempt replaces that of the first.
 pub async fn run_long_scans(polls: &Polls) -> Infallible {
+    let mut next_scan = polls.next_long_scan.subscribe();
     loop {
-        polls.long_scan_added.notified().await;
-        let Some(scan) = polls.next_long_scan.lock().take() else { continue };
+        _ = next_scan.wait_for(Option::is_some).await;
+        let Some(scan) = polls.next_long_scan.send_replace(None) else { continue };
+        let is_replacement =
+            |next: &Option<Arc<Scan>>| next.as_ref().is_some_and(|next| next.opened.round == scan.opened.round);
         for tier in BTreeSet::from_iter(scan.plan.get_fetches().iter().map(get_tier)).split_off(&1) {
             tokio::select! {
                 biased;
@@ -89,6 +92,7 @@ pub async fn run_long_scans(polls: &Polls) -> Infallible {
                     tracing::warn!(round = scan.opened.round, tier, "abandoning a scan: the processor or the disk is too slow");
                     break;
                 }
+                _ = next_scan.wait_for(is_replacement) => break,
                 () = answer_tier(polls, &scan, tier) => {}
             }
         }

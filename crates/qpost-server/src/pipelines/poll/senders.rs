@@ -26,6 +26,11 @@ impl SenderRank {
         }
     }
 
+    /// Returns the rank of a server that sends no share unrequested.
+    pub fn create_unranked() -> Self {
+        Self { holders: Vec::new(), sender_count: 0, index: None, is_light: true }
+    }
+
     /// Returns whether the server is one of `count` that send to `gateway`. They are evenly spaced, because servers with
     /// adjacent identifiers tend to fail together, and rotate with the gateway, so that all send equally much.
     pub fn is_sender(&self, gateway: ServerId, count: usize) -> bool {

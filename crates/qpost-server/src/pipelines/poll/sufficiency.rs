@@ -1,0 +1,152 @@
+//! Whether an endorsed attempt will answer its fetches, or needs a second one. See journal/bug-h14-failed-polls.md.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use qpost_mpc::poll::{Endorsements, PlannedFetch, PollPlan, Readiness, UnendorsedSelectors};
+use qpost_protocol::ServerSet;
+
+/// A server is ready although it does not answer one of this many fetches.
+const TOLERATED_FETCH_DIVISOR: usize = 10;
+
+/// Returns what this server states in its endorsement of `plan`.
+///
+/// `own_fetches` are its versions of the selected fetches, `ledger_rows` are the rows that it would name as the leader,
+/// and `has_rows` returns whether it stores a range of rows.
+pub fn assess_readiness(
+    (plan, selectors): (&PollPlan, &UnendorsedSelectors),
+    own_fetches: impl Iterator<Item = PlannedFetch>,
+    ledger_rows: &Range<u64>,
+    has_rows: impl Fn(Range<u64>) -> bool,
+) -> Readiness {
+    let indices = BTreeMap::from_iter(plan.get_fetches().iter().enumerate().map(|(index, fetch)| (fetch.id, index)));
+    let assess_fetch = |PlannedFetch { id, scheme, header }| {
+        let has_window = |rows| has_rows(header.window.intersect_rows(rows));
+        match indices.get(&id) {
+            // The budget defers long fetches.
+            None => (!scheme.is_long(header.window)).then_some(Readiness::Obstructed),
+            Some(index) if selectors.unreceived_fetches.contains(index) => Some(Readiness::Obstructed),
+            Some(_) if has_window(plan.get_rows()) => Some(Readiness::Ready),
+            Some(_) if has_window(ledger_rows) => Some(Readiness::Obstructed),
+            Some(_) => Some(Readiness::LacksData),
+        }
+    };
+    let mut assessments = Vec::from_iter(own_fetches.filter_map(assess_fetch));
+    assessments.sort_unstable();
+    assessments.get(assessments.len() / TOLERATED_FETCH_DIVISOR).copied().unwrap_or(Readiness::LacksData)
+}
+
+/// The endorsements without which a server starts a second attempt.
+pub struct SufficiencyRule {
+    pub threshold: usize,
+    /// The endorsements without which no server replies.
+    pub transcript_quorum: usize,
+    /// The shares that determine the reply to a wide fetch.
+    pub reply_quorum: usize,
+    /// Whether the servers can afford a second attempt that may be needless.
+    pub has_spare_capacity: bool,
+}
+
+impl SufficiencyRule {
+    /// Returns whether both quorums are met although some endorsers are Byzantine, or no attempt of `live_members` could meet them.
+    pub fn is_met_by(&self, endorsements: &Endorsements, live_members: &ServerSet) -> bool {
+        let unobstructed = endorsements.list_endorsers(Readiness::LacksData);
+        // Another leader can add only these servers.
+        let missing_count = live_members.difference(&unobstructed).len();
+        let margin = match missing_count {
+            0 => 0,
+            _ if !self.has_spare_capacity => 0,
+            // An honest leader's attempt lacks as many stragglers.
+            count if count <= self.threshold / 10 => 1,
+            _ => (self.threshold / 4).max(1),
+        };
+        let is_met = |count, quorum| count >= quorum + margin || count + missing_count < quorum;
+        is_met(endorsements.count_endorsers(), self.transcript_quorum)
+            && is_met(endorsements.list_endorsers(Readiness::Ready).len(), self.reply_quorum)
+            // Servers that lack old rows still answer the windows without them.
+            && is_met(unobstructed.len(), self.reply_quorum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::ServerId;
+    use qpost_protocol::code::Code;
+    use qpost_protocol::parameters::get_threshold;
+    use qpost_protocol::poll::FetchScheme;
+
+    use super::*;
+
+    fn create_rule(server_count: usize, has_spare_capacity: bool) -> SufficiencyRule {
+        let threshold = get_threshold(server_count);
+        let scheme = FetchScheme::new(threshold, Code::from_membership(server_count, threshold), server_count);
+        let (transcript_quorum, reply_quorum) = ((server_count + threshold) / 2 + 1, scheme.get_reply_quorum(false));
+        SufficiencyRule { threshold, transcript_quorum, reply_quorum, has_spare_capacity }
+    }
+
+    /// `counts` has the endorsers that are ready, lack data, and are obstructed.
+    fn is_sufficient(rule: &SufficiencyRule, live_count: usize, counts: [usize; 3]) -> bool {
+        let statements = [Readiness::Ready, Readiness::LacksData, Readiness::Obstructed].into_iter().zip(counts);
+        let statements = statements.flat_map(|(readiness, count)| std::iter::repeat_n(Some(readiness), count));
+        let endorsements = Endorsements((0..).map(ServerId).zip(statements).collect());
+        rule.is_met_by(&endorsements, &(0..live_count as u16).map(ServerId).collect())
+    }
+
+    /// The leader leaves the honest servers one short of a quorum. The colluders claim to be ready, and never reply.
+    #[test]
+    fn colluders_cannot_make_an_unanswered_attempt_sufficient_at_any_size() {
+        for server_count in 5..=1000 {
+            let rule @ SufficiencyRule { threshold, transcript_quorum, reply_quorum, .. } =
+                create_rule(server_count, true);
+            let min_live_count = transcript_quorum.max(reply_quorum) + 1;
+            let max_colluder_count = (threshold / 4).max(1);
+            for (live_count, colluder_count) in [
+                (server_count, max_colluder_count),
+                (min_live_count.max(server_count - threshold), max_colluder_count),
+                (min_live_count, 1),
+            ] {
+                let [endorser_count, ready_count] =
+                    [transcript_quorum, reply_quorum].map(|quorum| quorum - 1 + colluder_count);
+                for counts in [[endorser_count, 0, 0], [ready_count, 0, 0], [ready_count, 0, live_count - ready_count]]
+                {
+                    assert!(
+                        !is_sufficient(&rule, live_count, counts),
+                        "server_count is {server_count}, live_count is {live_count}, and counts is {counts:?}"
+                    );
+                }
+            }
+            let counts = [reply_quorum, server_count - reply_quorum - 1, 1];
+            assert!(!is_sufficient(&rule, server_count, counts), "server_count is {server_count}");
+        }
+    }
+
+    #[test]
+    fn honest_attempt_is_sufficient_at_any_size_despite_dead_late_or_incomplete_servers() {
+        for server_count in 5..=1000 {
+            let rule @ SufficiencyRule { threshold, .. } = create_rule(server_count, true);
+            for (dead_count, late_count, incomplete_count) in [
+                (0, server_count / 10, server_count / 10),
+                (threshold, threshold / 10, 0),
+                (threshold, 0, server_count / 10),
+                (0, server_count / 10, 2 * server_count / 3),
+            ] {
+                let live_count = server_count - dead_count;
+                let counts = [live_count - late_count - incomplete_count, incomplete_count, 0];
+                assert!(
+                    is_sufficient(&rule, live_count, counts),
+                    "server_count is {server_count}, live_count is {live_count}, and counts is {counts:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn without_spare_capacity_only_an_attempt_below_a_quorum_is_repeated() {
+        for server_count in 5..=1000 {
+            let rule = create_rule(server_count, false);
+            let quorum = rule.transcript_quorum.max(rule.reply_quorum);
+            let verdicts = [quorum - 1, quorum].map(|count| is_sufficient(&rule, server_count, [count, 0, 0]));
+            assert_eq!(verdicts, [false, true], "server_count is {server_count}");
+        }
+    }
+}
