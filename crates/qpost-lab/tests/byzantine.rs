@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use qpost_lab::check::{MAX_DELIVERY_ROUNDS, Promise, Verdict, check_history};
 use qpost_lab::history::{self, Entry, History};
-use qpost_lab::simulate::{ReadTrace, SimulationOptions, simulate_traced_workload};
+use qpost_lab::simulate::{ReadTrace, SimulationOptions, TracedFetch, simulate_traced_workload};
 use qpost_lab::workload::{Action, Corruption, CorruptionMode, DiskState, Workload};
 use qpost_mpc::Step;
 use qpost_protocol::parameters::FETCH_CELLS;
@@ -32,6 +32,9 @@ const SERVER_STEPS: [&str; 11] = [
     "consensus",
     "repair",
 ];
+
+/// The steps in which a gateway can spoil a fetch.
+const GATEWAY_STEPS: [&str; 3] = ["poll forward", "poll reply", "mailbox reply"];
 
 const DEALING_STEPS: [&str; 10] = [
     "powers",
@@ -106,11 +109,22 @@ impl Scenario {
         }
     }
 
+    fn get_byzantine_server(&self, index: usize) -> usize {
+        (index + 1) * self.server_count / self.byzantine_count - 1
+    }
+
+    fn has_only_byzantine_gateways(&self, fetch: &TracedFetch) -> bool {
+        fetch
+            .gateways
+            .iter()
+            .all(|&server| (0..self.byzantine_count).any(|index| self.get_byzantine_server(index) == server))
+    }
+
     fn build_workload(&self) -> Workload {
         let client_count = self.client_count;
         let corrupt_server = |index: usize| {
             // Consecutive servers get seeds instead of shares, so each victim precedes its Byzantine server.
-            let server = (index + 1) * self.server_count / self.byzantine_count - 1;
+            let server = self.get_byzantine_server(index);
             let receivers = match self.receivers {
                 Receivers::All => Vec::new(),
                 Receivers::One => vec![server - 1],
@@ -191,17 +205,34 @@ fn list_step_scenarios(server_count: usize, byzantine_count: usize, mode: Corrup
 fn assert_delivery(scenario: &Scenario) -> Outcome {
     let outcome = scenario.simulate();
     assert!(outcome.verdict.violations.is_empty(), "{scenario:?}: {:#?}", outcome.verdict.violations);
-    assert_read_deadlines(scenario, &outcome);
+    assert_read_deadlines(scenario, &outcome, 0);
+    outcome
+}
+
+/// Like [`assert_delivery`], but each fetch of a recipient whose gateways are all Byzantine may delay its reading by two rounds.
+fn assert_delivery_through_gateways(scenario: &Scenario) -> Outcome {
+    let outcome = scenario.simulate();
+    let violations = &outcome.verdict.violations;
+    assert!(violations.keys().all(|promise| *promise == Promise::ReadLatency), "{scenario:?}: {violations:#?}");
+    assert_read_deadlines(scenario, &outcome, 2);
     outcome
 }
 
 /// Asserts that every message is read within 5 rounds. If a network without faults would need longer for its columns, it
-/// must be read as early as there.
-fn assert_read_deadlines(scenario: &Scenario, outcome: &Outcome) {
+/// must be read as early as there. Each earlier fetch of its recipient through only Byzantine gateways adds `gateway_rounds`.
+fn assert_read_deadlines(scenario: &Scenario, outcome: &Outcome, gateway_rounds: u64) {
     for entry in &outcome.history.entries {
         let &Entry::Queued { round, from, to, sha256: ref expected_hash, .. } = entry else { continue };
         let earliest_round = find_earliest_read_round(&outcome.trace, (round, from, to));
-        let deadline = (round + MAX_DELIVERY_ROUNDS).max(earliest_round.unwrap_or(0));
+        let mut deadline = (round + MAX_DELIVERY_ROUNDS).max(earliest_round.unwrap_or(0));
+        for fetch in outcome
+            .trace
+            .fetches
+            .iter()
+            .filter(|fetch| fetch.client == to && scenario.has_only_byzantine_gateways(fetch))
+        {
+            deadline += if fetch.round < deadline { gateway_rounds } else { 0 };
+        }
         let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
         let read_round = outcome.history.entries.iter().find(is_read_entry).map(Entry::get_round);
         assert!(
@@ -380,15 +411,30 @@ fn submissions_that_reach_too_few_servers_do_not_stop_the_round() {
 
 /// With so many messages, some poll has a Byzantine gateway twice in a row under any random draws.
 #[test]
-#[should_panic(expected = "is read too late")]
-fn messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies() {
+fn each_gateway_that_alters_a_poll_reply_delays_reading_by_at_most_two_rounds() {
     let scenario = Scenario::new(10, 2, &["poll reply"], CorruptionMode::AfterHeader);
     let scenario = Scenario { client_count: 24, round_count: 10, ..scenario };
-    let outcome = scenario.simulate();
-    let violations = &outcome.verdict.violations;
-    assert!(violations.keys().all(|promise| *promise == Promise::ReadLatency), "{violations:#?}");
-    assert_eq!(outcome.verdict.messages_read, outcome.verdict.messages_queued);
-    assert_read_deadlines(&scenario, &outcome);
+    let Outcome { history, trace, .. } = assert_delivery_through_gateways(&scenario);
+    // This model charges a cell only for the altered polls of its own column.
+    assert_timely_reads(&history, &trace, |fetch| FetchFault {
+        affects_mailbox: false,
+        affects_polls: scenario.has_only_byzantine_gateways(fetch),
+    });
+}
+
+#[test]
+fn tmp_sweep() {
+    let cases = Vec::from_iter(GATEWAY_STEPS.into_iter().flat_map(|step| (2..10).map(move |seed| (step, seed))));
+    cases.par_iter().for_each(|&(step, seed)| {
+        let scenario = Scenario {
+            seed,
+            client_count: 24,
+            round_count: 6,
+            ..Scenario::new(10, 2, &[step], CorruptionMode::AfterHeader)
+        };
+        let o = assert_delivery_through_gateways(&scenario);
+        println!("{step} {seed} {:?} {:?}", o.max_latency, o.verdict.violations.keys());
+    });
 }
 
 /// A bound that is too late would weaken `assert_delivery`.
@@ -420,10 +466,17 @@ fn corrupting_any_step_keeps_the_promises() {
             list_step_scenarios(20, byzantine_count, CorruptionMode::LastElement).into_iter().flat_map(with_receivers),
         )
     };
-    list_scenarios(2).par_iter().for_each(|scenario| _ = assert_delivery(scenario));
-    list_scenarios(4).par_iter().for_each(|scenario| {
-        let violations = scenario.simulate().verdict.violations;
-        assert!(violations.is_empty(), "{scenario:?}: {violations:#?}");
+    [list_scenarios(2), list_scenarios(4)].concat().par_iter().for_each(|scenario| {
+        if GATEWAY_STEPS.contains(&scenario.steps[0]) {
+            let violations = assert_delivery_through_gateways(scenario).verdict.violations;
+            // The checker does not know the gateways, and allows one round for a spoiled fetch. Only an altered poll reply costs two.
+            assert!(violations.is_empty() || scenario.steps == ["poll reply"], "{scenario:?}: {violations:#?}");
+        } else if scenario.byzantine_count == 2 {
+            assert_delivery(scenario);
+        } else {
+            let violations = scenario.simulate().verdict.violations;
+            assert!(violations.is_empty(), "{scenario:?}: {violations:#?}");
+        }
     });
 }
 

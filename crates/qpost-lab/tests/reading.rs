@@ -187,13 +187,13 @@ fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_
         // Servers 0 to 5 do not corrupt their own share as gateways, so they decode a wide fetch.
         let is_undecodable =
             |fetch: &TracedFetch| fetch.round >= 3 && !fetch.header.is_narrow && fetch.has_only_gateways(6..30);
-        let mut vote_counts = [0_u64; 3];
+        let mut scores = [0_u64; 3];
         for fetch in &trace.fetches {
-            // An excess of three undecodable replies makes every later fetch narrow.
-            let count = &mut vote_counts[fetch.client];
-            assert_eq!(fetch.header.is_narrow, *count == 3, "seed {seed}: {fetch:?}");
+            // An undecodable reply outweighs three decoded ones, and an excess of over two makes every later fetch narrow.
+            let score = &mut scores[fetch.client];
+            assert_eq!(fetch.header.is_narrow, *score > 6, "seed {seed}: {fetch:?}");
             if !fetch.header.is_narrow {
-                *count = if is_undecodable(fetch) { *count + 1 } else { count.saturating_sub(1) };
+                *score = if is_undecodable(fetch) { *score + 3 } else { score.saturating_sub(1) };
             }
         }
         assert_timely_reads(&history, &trace, |fetch| FetchFault {

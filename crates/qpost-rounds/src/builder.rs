@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use qpost_protocol::codec::encode;
 use qpost_protocol::poll::{FetchHeader, FetchScheme, FetchSecrets, Nonce};
-use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply};
+use qpost_protocol::reply::{MailboxReply, PollReply};
 use qpost_protocol::submission::EntryShare;
 use qpost_protocol::wire::{Request, ShareSource};
 use qpost_protocol::{ClientId, ServerId, SubmissionId};
@@ -60,6 +60,8 @@ pub struct Fetch {
     inputs: PublicInputs,
     /// By the device's clock.
     built_unix_millis: u64,
+    /// The poll that is a dummy whatever the worker has chosen.
+    canary_index: Option<usize>,
     /// What opens its replies. Only the worker may open the polls.
     pub secrets: FetchSecrets,
 }
@@ -171,7 +173,8 @@ impl Builder {
         let mailbox = self.state.get_mailbox(id.client);
         mailbox.reserve_round(id.round).then_some(())?;
         let needs_other_committee = mailbox.take_committee_change(id.round);
-        let header = mailbox.schedule.choose_header(&inputs);
+        let header =
+            FetchHeader { is_narrow: mailbox.width.choose_narrow(), ..mailbox.schedule.choose_header(&inputs) };
         self.fetches.retain(|other, _| other.round.abs_diff(id.round) <= REPLY_ROUNDS);
         let schedules = self.state.mailboxes.values().map(|mailbox| &mailbox.schedule);
         let rows = schedules.clone().map(Schedule::get_rows).max_by_key(|rows| rows.end).unwrap_or_default();
@@ -228,12 +231,15 @@ impl Builder {
     ) -> [Vec<u8>; 2] {
         let Plan { view, id, inputs, .. } = plan;
         let (epoch, keys, mut rng) = (&view.epoch, &view.keys[&id.client], rounds.environment.entropy.create_rng());
-        let (upload, secrets) = polls.split_fetch(&view, id, header, &mut rng);
+        let canary_index =
+            self.state.get_mailbox(id.client).width.choose_canary(&mut rng).filter(|_| !header.is_narrow);
+        let (upload, secrets) = polls.insert_canary(canary_index).split_fetch(&view, id, header, &mut rng);
         let second_upload = secrets.build_second_upload(epoch, keys, &upload);
         let encode_fetch = |upload| encode(&Request::Fetch { epoch: epoch.number, round: id.round, upload });
         let frames = [upload, second_upload].map(encode_fetch);
         let built_unix_millis = rounds.environment.clock.get_unix_millis();
-        self.fetches.insert(id, (Arc::new(Fetch { view, id, inputs, built_unix_millis, secrets }), false));
+        self.fetches
+            .insert(id, (Arc::new(Fetch { view, id, inputs, built_unix_millis, canary_index, secrets }), false));
         frames
     }
 
@@ -258,18 +264,17 @@ impl Builder {
     #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only the lab's hook uses `rounds`"))]
     fn verify_polls(&mut self, rounds: &Rounds, id: SubmissionId, reply: PollReply) -> Option<RoundEvent> {
         let (fetch, is_answered) = self.fetches.get_mut(&id)?;
-        let (Fetch { view, inputs, secrets, .. }, is_repeated) = (&**fetch, *is_answered);
-        let schedule = &mut self.state.get_mailbox(id.client).schedule;
-        if reply.outcome != PollOutcome::Deferred {
-            let is_narrow = secrets.get_context().header.is_narrow;
-            schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&secrets.get_context().scheme, is_narrow));
-        }
+        let (Fetch { view, inputs, canary_index, secrets, .. }, is_repeated) = (&**fetch, *is_answered);
+        let mailbox = self.state.get_mailbox(id.client);
+        let is_canary_altered = canary_index
+            .and_then(|index| secrets.is_canary_altered(&view.epoch, &view.keys[&id.client], &reply, index));
+        mailbox.width.record_reply(secrets.get_context(), reply.outcome, is_canary_altered);
         let has_cells = secrets.is_reply_well_formed(&view.epoch, &reply);
         #[cfg(feature = "lab")]
         let has_cells = has_cells
             && !rounds.needs_content_retry(|| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply));
         if has_cells {
-            schedule.record_answer(inputs);
+            mailbox.schedule.record_answer(inputs);
             *is_answered = true;
         }
         Some(RoundEvent::PollReply { fetch: fetch.clone(), reply: has_cells.then_some(reply), is_repeated })

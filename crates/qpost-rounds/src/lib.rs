@@ -35,6 +35,7 @@ mod sync;
 mod testing;
 mod usage;
 mod view;
+mod width;
 
 use std::io;
 use std::sync::{Arc, OnceLock};

@@ -52,6 +52,12 @@ impl Private<Cell> {
 }
 
 impl Private<PollTargets> {
+    /// Replaces the poll at `canary_index` with a dummy.
+    pub(crate) fn insert_canary(mut self, canary_index: Option<usize>) -> Self {
+        canary_index.inspect(|&index| self.0[index] = None);
+        self
+    }
+
     pub(crate) fn split_fetch(
         self,
         view: &View,

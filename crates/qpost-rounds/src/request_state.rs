@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::prepared_rounds::PreparedRounds;
 use crate::schedule::Schedule;
+use crate::width::WidthSelector;
 
 /// It is stored only once per submission and at shutdown. Storing it together with mail would let the requests after a
 /// crash reveal whether the last round had any.
@@ -54,6 +55,7 @@ pub struct MailboxState {
     pub prepared_rounds: PreparedRounds,
     /// The windows of its fetches.
     pub schedule: Schedule,
+    pub(crate) width: WidthSelector,
     /// The submissions without an outcome, real or dummy.
     pub unresolved_rounds: BTreeSet<Round>,
     /// The latest submission that was saved and then lost.

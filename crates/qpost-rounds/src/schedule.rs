@@ -1,4 +1,4 @@
-//! The public half of a fetch: its window, its columns and its lanes.
+//! The public half of a fetch: its window and its columns.
 //!
 //! This file must import nothing from its crate. Its inputs are rounds, row counts, the client's profile, and which
 //! replies arrived, all of which servers know. `journal/window-schedule.md` has the runs behind each constant.
@@ -41,8 +41,6 @@ const BACKOFF_FETCHES: u8 = 2;
 /// The same for a standard mailbox whose absence has had [`ORDINARY_PASSES`]. Few clients have mail left by then, so the
 /// budget of long fetches should go to first passes.
 const LATE_BACKOFF_FETCHES: u8 = 64;
-/// The excess of gateways that ask for narrow fetches over those that do not, from which fetches are narrow.
-const NARROW_VOTES: u8 = 3;
 /// The rounds after a fetch in which its reply counts.
 pub const REPLY_ROUNDS: u64 = 2;
 
@@ -149,11 +147,10 @@ pub struct Schedule {
     /// The long fetches that were answered since the latest absence.
     #[serde(skip)]
     answered_long_count: u64,
-    narrow_vote_count: u8,
 }
 
 impl Schedule {
-    /// Returns the header of the fetch of `inputs.round`.
+    /// Returns the header of a wide fetch of `inputs.round`.
     pub fn choose_header(&mut self, inputs: &PublicInputs) -> FetchHeader {
         let is_upper_half = self.choose_half(inputs.round);
         let is_sampled = self.version.saturating_sub(self.first_row) > SWEEP_ROWS;
@@ -169,7 +166,7 @@ impl Schedule {
             && start > self.first_row
             && (start < short_start || self.sample_backoff.try_fetch(BACKOFF_FETCHES));
         let window = Window { has_sample, ..limit_window(start, self.version, inputs.round) };
-        let header = FetchHeader { window, is_upper_half, is_narrow: self.narrow_vote_count >= NARROW_VOTES };
+        let header = FetchHeader { window, is_upper_half, is_narrow: false };
         self.unanswered.retain(|round, _| round.abs_diff(inputs.round) <= REPLY_ROUNDS);
         self.unanswered.insert(inputs.round, (start..self.version, header));
         self.latest_fetch = Some((inputs.round, is_upper_half));
@@ -290,13 +287,6 @@ impl Schedule {
                 *count = count.saturating_sub(1);
             }
         }
-    }
-
-    /// Records whether a gateway reported more wrong shares than a wide fetch corrects.
-    pub fn record_narrow_vote(&mut self, needs_narrow_fetch: bool) {
-        let count = self.narrow_vote_count;
-        self.narrow_vote_count =
-            if needs_narrow_fetch { count.min(2 * NARROW_VOTES - 1) + 1 } else { count.saturating_sub(1) };
     }
 }
 

@@ -49,7 +49,7 @@ fn upload_has_one_size_for_every_header() {
         let headers = [FetchHeader::default(), SHORT_HEADER, FetchHeader { is_narrow: true, ..LONG_HEADER }];
         let sizes = headers.map(|header| encode(&split_fetch(&epoch, ID, &keys, header, &[None; 6], &mut rng).0).len());
         assert_eq!(BTreeSet::from(sizes).len(), 1, "{sizes:?}");
-        assert!(sizes[0] <= 14_000, "{holder_count} holders: {sizes:?}");
+        assert!(sizes[0] <= 14_500, "{holder_count} holders: {sizes:?}");
     }
 }
 

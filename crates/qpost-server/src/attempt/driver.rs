@@ -91,7 +91,7 @@ pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: 
             continue;
         }
         earliest = AttemptId::from_round(id.stage, id.round + 1);
-        match pipeline.run_attempt(Attempt::new(driver, &view.state, id, quorum), &view).await? {
+        match Box::pin(pipeline.run_attempt(Attempt::new(driver, &view.state, id, quorum), &view)).await? {
             AttemptOutcome::Finished => {}
             AttemptOutcome::Standby { participants } => standby = Some((id.get_successor(), participants)),
             AttemptOutcome::Failed => {

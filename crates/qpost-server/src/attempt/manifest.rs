@@ -65,16 +65,15 @@ impl Attempt<'_> {
     /// Retries use the ledger's coin, so that no coalition can choose servers that lead all attempts of a round. First
     /// attempts do not: a leader can search for a coin, and would otherwise appoint its successor for good.
     ///
-    /// Polls have pads for only two leaders, so the first t + 1 of each earlier ranking of their round come last.
+    /// The first retry of the polls reverses the order of their first attempt, so that no server uses up both sets of pads.
     fn rank_leaders(&self) -> Vec<ServerId> {
-        let (mut members, mut demoted) = (Vec::from_iter(self.state.members.keys().copied()), ServerSet::default());
-        let topic = self.driver.topic;
-        let first_index = if topic == Topic::Poll { 0 } else { self.id.index };
-        for index in first_index..=self.id.index {
-            let coin = if index == 0 { Digest::default() } else { self.state.coin };
-            let hash_member = |id| hash_value("leader", &(coin, topic as u8, AttemptId { index, ..self.id }, id));
-            members.sort_by_cached_key(|&id| (demoted.contains(id), hash_member(id)));
-            demoted = demoted.union(&members.iter().copied().take(self.state.threshold + 1).collect());
+        let is_reversed = self.driver.topic == Topic::Poll && self.id.index == 1;
+        let attempt = if is_reversed { AttemptId { index: 0, ..self.id } } else { self.id };
+        let coin = if attempt.index == 0 { Digest::default() } else { self.state.coin };
+        let mut members = Vec::from_iter(self.state.members.keys().copied());
+        members.sort_by_cached_key(|id| hash_value("leader", &(coin, self.driver.topic as u8, attempt, id)));
+        if is_reversed {
+            members.reverse();
         }
         members
     }

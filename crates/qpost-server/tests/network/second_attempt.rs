@@ -97,24 +97,43 @@ fn slow_attempt_is_abandoned_in_time_for_a_retry_unless_the_previous_round_was_s
     assert_eq!(list_unanswered_rounds(&cluster, 3..8), [0; 0]);
 }
 
-/// The load and the limits are those of `rounds_commit_and_polls_are_answered_while_messages_queue_for_the_processor`.
+/// Two leaders fail their attempts, as in `polls_are_answered_although_their_leader_withholds_its_endorsement`.
 #[test]
-fn second_attempts_under_overload_cost_no_commit_and_no_polls() {
-    let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
-    let retried_rounds = record_retries(&cluster);
-    for server in &cluster.servers[..2] {
-        let eraser = PollMessageEraser(|to, step| step == "poll_endorsement" || (step == "decision" && to.0 >= 8));
-        *server.interceptor.lock() = Some(Box::new(eraser));
+fn byzantine_leaders_of_overloaded_servers_cost_no_commit_and_no_other_rounds_polls() {
+    struct FailingLeader(Arc<Mutex<BTreeSet<Round>>>);
+
+    impl Observer for FailingLeader {
+        fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+            if let ("decision", Ok(((0, round), _))) = (step, postcard::take_from_bytes::<(u64, Round)>(payload)) {
+                self.0.lock().insert(round);
+            }
+            PollMessageEraser(|to, step| step == "poll_endorsement" || (step == "decision" && to.0 >= 8))
+                .intercept_payload(to, step, payload);
+        }
     }
-    let time = ProcessingTime { per_message: Duration::from_millis(16), ..Default::default() };
-    cluster.servers.iter().for_each(|server| cluster.simulation.set_host_processing_time(server.host, time));
-    cluster.run_rounds(24);
-    let (retried_rounds, unanswered_rounds) = (retried_rounds.lock(), list_unanswered_rounds(&cluster, 3..24));
-    let commit_count = cluster.servers.iter().map(|server| server.log.lock().commits.len()).min().unwrap();
-    assert!(
-        !retried_rounds.is_empty() && unanswered_rounds.len() < 2 && commit_count >= 23,
-        "retried_rounds is {retried_rounds:?}, unanswered_rounds is {unanswered_rounds:?}, and commit_count is {commit_count}"
-    );
+
+    // At the higher load, first attempts end too late for a retry.
+    for (message_millis, min_retry_count) in [(8, 1), (16, 0)] {
+        let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
+        let (retried_rounds, led_rounds) = (record_retries(&cluster), Arc::<Mutex<_>>::default());
+        for server in &cluster.servers[..2] {
+            *server.interceptor.lock() = Some(Box::new(FailingLeader(led_rounds.clone())));
+        }
+        let time = ProcessingTime { per_message: Duration::from_millis(message_millis), ..Default::default() };
+        cluster.servers.iter().for_each(|server| cluster.simulation.set_host_processing_time(server.host, time));
+        cluster.run_rounds(24);
+        let unanswered_rounds = BTreeSet::from_iter(list_unanswered_rounds(&cluster, 3..24));
+        let commit_count = cluster.servers.iter().map(|server| server.log.lock().commits.len()).min().unwrap();
+        let (retried_rounds, led_rounds) = (retried_rounds.lock(), led_rounds.lock());
+        // The limits are those of `rounds_commit_and_polls_are_answered_while_messages_queue_for_the_processor`.
+        assert!(
+            retried_rounds.len() >= min_retry_count
+                && unanswered_rounds.difference(&led_rounds).count() < 2
+                && commit_count >= 23,
+            "at {message_millis} ms, led_rounds is {led_rounds:?}, retried_rounds is {retried_rounds:?}, unanswered_rounds is \
+             {unanswered_rounds:?}, and commit_count is {commit_count}"
+        );
+    }
 }
 
 /// The first element of each poll in every padded share, by fetch, server and set of pads. A gateway can request all of them.

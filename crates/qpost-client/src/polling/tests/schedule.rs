@@ -71,19 +71,6 @@ fn short_pass_follows_each_further_unanswered_long_fetch() {
 }
 
 #[test]
-fn fetches_are_narrow_only_while_most_gateways_ask_for_it() {
-    for (period, is_minority_vote_narrow, expected_count) in [(5, true, 0), (5, false, 96)] {
-        let mut schedule = Schedule::default();
-        let is_narrow_after_vote = |round: &u64| {
-            let is_narrow = schedule.choose_header(&create_inputs(*round, 0)).is_narrow;
-            schedule.record_narrow_vote(round.is_multiple_of(period) == is_minority_vote_narrow);
-            is_narrow
-        };
-        assert_eq!((0..100).filter(is_narrow_after_vote).count(), expected_count);
-    }
-}
-
-#[test]
 fn absence_with_more_rows_than_one_window_holds_is_read_in_parts() {
     let mut model = Model::start_online(1, 4 * ROWS_PER_ROUND, 3);
     model.publish_rounds(RETENTION_ROUNDS - 200, 30, 0);
