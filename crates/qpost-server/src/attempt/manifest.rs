@@ -65,17 +65,16 @@ impl Attempt<'_> {
     /// Retries use the ledger's coin, so that no coalition can choose servers that lead all attempts of a round. First
     /// attempts do not: a leader can search for a coin, and would otherwise appoint its successor for good.
     ///
-    /// The first retry of the polls reverses the order of their first attempt, so that no server uses up both sets of pads.
+    /// Polls have pads for only two leaders. Their first retry replaces each server of the first order with the one that is
+    /// half the membership away. So neither one server, nor a bloc that joined together, comes first in both.
     fn rank_leaders(&self) -> Vec<ServerId> {
-        let is_reversed = self.driver.topic == Topic::Poll && self.id.index == 1;
-        let attempt = if is_reversed { AttemptId { index: 0, ..self.id } } else { self.id };
+        let is_rotated = self.driver.topic == Topic::Poll && self.id.index == 1;
+        let attempt = if is_rotated { AttemptId { index: 0, ..self.id } } else { self.id };
         let coin = if attempt.index == 0 { Digest::default() } else { self.state.coin };
-        let mut members = Vec::from_iter(self.state.members.keys().copied());
-        members.sort_by_cached_key(|id| hash_value("leader", &(coin, self.driver.topic as u8, attempt, id)));
-        if is_reversed {
-            members.reverse();
-        }
-        members
+        let members = self.state.members.keys().copied();
+        let leaders = members.clone().cycle().skip(if is_rotated { members.len() / 2 } else { 0 });
+        let ranks = members.map(|id| hash_value("leader", &(coin, self.driver.topic as u8, attempt, id)));
+        BTreeMap::from_iter(ranks.zip(leaders)).into_values().collect()
     }
 
     /// Returns whether this server makes the attempt robust if it leads. Victims of wrong shares count too: they lack the
