@@ -209,20 +209,34 @@ fn assert_delivery(scenario: &Scenario) -> Outcome {
     outcome
 }
 
-/// Like [`assert_delivery`], but each fetch of a recipient whose gateways are all Byzantine may delay its reading by two rounds.
+/// Like [`assert_delivery`], but each fetch of a recipient whose gateways are all Byzantine may delay its reading by a round, or
+/// by two if its poll reply is altered. The checker does not know the gateways, and allows only one.
 fn assert_delivery_through_gateways(scenario: &Scenario) -> Outcome {
     let outcome = scenario.simulate();
     let violations = &outcome.verdict.violations;
-    assert!(violations.keys().all(|promise| *promise == Promise::ReadLatency), "{scenario:?}: {violations:#?}");
-    assert_read_deadlines(scenario, &outcome, 2);
+    let alters_polls = scenario.steps == ["poll reply"];
+    let is_excused = |promise: &Promise| alters_polls && *promise == Promise::ReadLatency;
+    assert!(violations.keys().all(is_excused), "{scenario:?}: {violations:#?}");
+    assert_read_deadlines(scenario, &outcome, if alters_polls { 2 } else { 1 });
     outcome
 }
 
 /// Asserts that every message is read within 5 rounds. If a network without faults would need longer for its columns, it
-/// must be read as early as there. Each earlier fetch of its recipient through only Byzantine gateways adds `gateway_rounds`.
+/// must be read as early as there.
+///
+/// Each fetch through only Byzantine gateways adds `gateway_rounds`, from the queuing of the recipient's oldest unread message on.
 fn assert_read_deadlines(scenario: &Scenario, outcome: &Outcome, gateway_rounds: u64) {
+    let read_rounds = BTreeMap::from_iter(outcome.history.entries.iter().filter_map(|entry| match entry {
+        Entry::Read { sha256, round, .. } => Some((sha256, *round)),
+        _ => None,
+    }));
+    // By recipient: the rounds from the queuing to the reading of each message so far.
+    let mut unread_periods = BTreeMap::<_, Vec<_>>::new();
     for entry in &outcome.history.entries {
-        let &Entry::Queued { round, from, to, sha256: ref expected_hash, .. } = entry else { continue };
+        let &Entry::Queued { round, from, to, ref sha256, .. } = entry else { continue };
+        let (read_round, periods) = (read_rounds.get(sha256).copied(), unread_periods.entry(to).or_default());
+        periods.push(round..read_round.unwrap_or(u64::MAX));
+        let first_round = periods.iter().find(|period| period.contains(&round)).map_or(round, |period| period.start);
         let earliest_round = find_earliest_read_round(&outcome.trace, (round, from, to));
         let mut deadline = (round + MAX_DELIVERY_ROUNDS).max(earliest_round.unwrap_or(0));
         for fetch in outcome
@@ -231,10 +245,8 @@ fn assert_read_deadlines(scenario: &Scenario, outcome: &Outcome, gateway_rounds:
             .iter()
             .filter(|fetch| fetch.client == to && scenario.has_only_byzantine_gateways(fetch))
         {
-            deadline += if fetch.round < deadline { gateway_rounds } else { 0 };
+            deadline += if (first_round..deadline).contains(&fetch.round) { gateway_rounds } else { 0 };
         }
-        let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
-        let read_round = outcome.history.entries.iter().find(is_read_entry).map(Entry::get_round);
         assert!(
             read_round.is_some_and(|round| round <= deadline),
             "{scenario:?}: {entry:?} is read too late: read_round is {read_round:?}, expected at most {deadline}"
@@ -424,7 +436,7 @@ fn each_gateway_that_alters_a_poll_reply_delays_reading_by_at_most_two_rounds() 
 
 #[test]
 fn tmp_sweep() {
-    let cases = Vec::from_iter(GATEWAY_STEPS.into_iter().flat_map(|step| (2..10).map(move |seed| (step, seed))));
+    let cases = Vec::from_iter(GATEWAY_STEPS.into_iter().flat_map(|step| (2..8).map(move |seed| (step, seed))));
     cases.par_iter().for_each(|&(step, seed)| {
         let scenario = Scenario {
             seed,
@@ -468,9 +480,7 @@ fn corrupting_any_step_keeps_the_promises() {
     };
     [list_scenarios(2), list_scenarios(4)].concat().par_iter().for_each(|scenario| {
         if GATEWAY_STEPS.contains(&scenario.steps[0]) {
-            let violations = assert_delivery_through_gateways(scenario).verdict.violations;
-            // The checker does not know the gateways, and allows one round for a spoiled fetch. Only an altered poll reply costs two.
-            assert!(violations.is_empty() || scenario.steps == ["poll reply"], "{scenario:?}: {violations:#?}");
+            assert_delivery_through_gateways(scenario);
         } else if scenario.byzantine_count == 2 {
             assert_delivery(scenario);
         } else {

@@ -65,16 +65,23 @@ impl Attempt<'_> {
     /// Retries use the ledger's coin, so that no coalition can choose servers that lead all attempts of a round. First
     /// attempts do not: a leader can search for a coin, and would otherwise appoint its successor for good.
     ///
-    /// Polls have pads for only two leaders. Their first retry replaces each server of the first order with the one that is
-    /// half the membership away. So neither one server, nor a bloc that joined together, comes first in both.
+    /// Polls have pads for only two leaders. Their first retry replaces each server of the first order with one that is at
+    /// least t members away. So neither one server, nor a bloc of t that joined together, comes first in both.
     fn rank_leaders(&self) -> Vec<ServerId> {
-        let is_rotated = self.driver.topic == Topic::Poll && self.id.index == 1;
-        let attempt = if is_rotated { AttemptId { index: 0, ..self.id } } else { self.id };
-        let coin = if attempt.index == 0 { Digest::default() } else { self.state.coin };
-        let members = self.state.members.keys().copied();
-        let leaders = members.clone().cycle().skip(if is_rotated { members.len() / 2 } else { 0 });
-        let ranks = members.map(|id| hash_value("leader", &(coin, self.driver.topic as u8, attempt, id)));
-        BTreeMap::from_iter(ranks.zip(leaders)).into_values().collect()
+        let (topic, members) = (self.driver.topic, self.state.members.keys().copied());
+        let (coin, attempt, offset) = match self.id.index {
+            0 => (Digest::default(), self.id, 0),
+            1 if topic == Topic::Poll => {
+                let (digest, min_offset) =
+                    (hash_value("leader offset", &(self.state.coin, self.id)), self.state.threshold.max(1));
+                let offset_count = members.len().saturating_sub(2 * min_offset) + 1;
+                let offset = min_offset + u32::from_le_bytes(digest.as_chunks().0[0]) as usize % offset_count;
+                (Digest::default(), AttemptId { index: 0, ..self.id }, offset)
+            }
+            _ => (self.state.coin, self.id, 0),
+        };
+        let ranks = members.clone().map(|id| hash_value("leader", &(coin, topic as u8, attempt, id)));
+        BTreeMap::from_iter(ranks.zip(members.cycle().skip(offset))).into_values().collect()
     }
 
     /// Returns whether this server makes the attempt robust if it leads. Victims of wrong shares count too: they lack the

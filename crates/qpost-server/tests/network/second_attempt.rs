@@ -97,6 +97,38 @@ fn slow_attempt_is_abandoned_in_time_for_a_retry_unless_the_previous_round_was_s
     assert_eq!(list_unanswered_rounds(&cluster, 3..8), [0; 0]);
 }
 
+#[test]
+fn two_attempts_that_use_up_their_pads_fail_only_their_round_and_lose_no_mail() {
+    const FAULTY_ROUND: Round = 5;
+
+    /// Has the effect of two successive Byzantine leaders, and records the indices of the endorsed attempts.
+    struct EndorsementEraser(Arc<Mutex<BTreeSet<u8>>>);
+
+    impl Observer for EndorsementEraser {
+        fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+            if let ("poll_endorsement", Ok(((_, FAULTY_ROUND, index), _))) =
+                (step, postcard::take_from_bytes::<(u64, Round, u8)>(payload))
+            {
+                self.0.lock().insert(index);
+                payload.clear();
+            }
+        }
+    }
+
+    let (mut cluster, indices) =
+        (Cluster::start_network(4, 10, ParameterChanges::default()), Arc::<Mutex<_>>::default());
+    cluster
+        .servers
+        .iter()
+        .for_each(|server| *server.interceptor.lock() = Some(Box::new(EndorsementEraser(indices.clone()))));
+    for _ in 0..7 {
+        cluster.send_text(0, 1);
+        cluster.run_rounds(1);
+    }
+    assert_eq!((list_unanswered_rounds(&cluster, 3..9), indices.lock().clone()), (vec![FAULTY_ROUND], [0, 1].into()));
+    cluster.assert_all_read(10);
+}
+
 /// Fails the attempts that it leads if an accomplice does the same, and records their rounds.
 struct FailingLeader(Arc<Mutex<BTreeSet<Round>>>);
 
@@ -110,35 +142,15 @@ impl Observer for FailingLeader {
     }
 }
 
-fn install_failing_leaders(cluster: &Cluster, servers: [usize; 2]) -> Arc<Mutex<BTreeSet<Round>>> {
-    let led_rounds = Arc::<Mutex<_>>::default();
-    for server in servers {
-        *cluster.servers[server].interceptor.lock() = Some(Box::new(FailingLeader(led_rounds.clone())));
-    }
-    led_rounds
-}
-
-/// Each of the two servers leads the retry of the other's attempt.
-#[test]
-fn two_successive_byzantine_leaders_fail_only_their_round_and_lose_no_mail() {
-    let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
-    let led_rounds = install_failing_leaders(&cluster, [0, 5]);
-    for _ in 0..12 {
-        cluster.send_text(0, 1);
-        cluster.run_rounds(1);
-    }
-    let unanswered_rounds = BTreeSet::from_iter(list_unanswered_rounds(&cluster, 3..13));
-    let is_expected = !unanswered_rounds.is_empty() && unanswered_rounds.is_subset(&led_rounds.lock());
-    assert!(is_expected, "unanswered_rounds is {unanswered_rounds:?}, and led_rounds is {led_rounds:?}");
-    cluster.assert_all_read(10);
-}
-
 #[test]
 fn byzantine_leaders_of_overloaded_servers_cost_no_commit_and_no_other_rounds_polls() {
     // At the higher load, first attempts end too late for a retry.
     for (message_millis, min_retry_count) in [(8, 1), (16, 0)] {
         let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
-        let (retried_rounds, led_rounds) = (record_retries(&cluster), install_failing_leaders(&cluster, [0, 1]));
+        let (retried_rounds, led_rounds) = (record_retries(&cluster), Arc::<Mutex<_>>::default());
+        for server in &cluster.servers[..2] {
+            *server.interceptor.lock() = Some(Box::new(FailingLeader(led_rounds.clone())));
+        }
         let time = ProcessingTime { per_message: Duration::from_millis(message_millis), ..Default::default() };
         cluster.servers.iter().for_each(|server| cluster.simulation.set_host_processing_time(server.host, time));
         cluster.run_rounds(24);
