@@ -1,4 +1,4 @@
-# T8: the test of corrupted steps fails its limit of 5 rounds (open)
+# T8: the test of corrupted steps fails its limit of 5 rounds
 
 **Found by** a model that ran the ignored `corrupting_any_step_keeps_the_promises`, which passed in 0.2.0.
 
@@ -9,7 +9,7 @@ limits, and the checker finds no broken promise in any of the 208, including its
 gateway in round 3 is Byzantine, and alters that cell. The client must not repeat the half, since that would reveal a real poll, so it reads
 the second cell in round 8. Without faults, the same cells take 4 rounds. No fix has slowed reading: other random draws avoided this gateway.
 
-**Test.** `messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies` is expected to fail. The original scenario fails under about
+**Test.** `messages_are_read_within_five_rounds_although_two_servers_alter_poll_replies` was an expected failure. The original scenario fails under about
 4% of the random draws, so this test has 240 messages, and gateways that alter every cell.
 
 ## A second gateway for every fetch failed
@@ -28,3 +28,18 @@ the 4,800 messages took 6 rounds, and 15 took 5. `assert_delivery` now allows th
 faults reads those columns. It excuses no fault. `every_message_is_read_in_its_earliest_round_without_faults` shows that this bound is exact.
 
 In that test's scenario, 6 of 240 messages also miss the checker's deadline for reading, by 1 to 4 rounds. All are read, and no other promise fails.
+
+## The flat limit cannot hold
+
+With second attempts, counted shares and canaries, that test still failed: a message that was due in round 7 was read in round 8. None of them
+constrains a gateway, which can forge the counts, and a canary in every fetch would take a sixth of the polls.
+
+Gateways are chosen without regard to mail, and any t of them can all be Byzantine and withhold their replies. A flat bound thus needs t + 1 gateways per
+fetch, or 101 times the replies with 500 servers. A second model checked this argument, and the threat model states the limit.
+
+`each_gateway_that_alters_a_poll_reply_delays_reading_by_at_most_two_rounds` replaces the test, with the same workload and seed. It adds two rounds to a
+deadline for each such fetch while the recipient has unread mail, and also applies the exact model of each column. A first version counted the
+fetches from round 0 on, which the reviewing model refused as too lenient. `corrupting_any_step_keeps_the_promises` uses the same deadline for altered poll
+replies, and one round for each spoiled forward or mailbox reply.
+
+Those deadlines also held in 6 further seeds for each of the three steps, with 144 messages each. The slowest message took 11 rounds.

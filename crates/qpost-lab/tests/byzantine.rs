@@ -434,21 +434,6 @@ fn each_gateway_that_alters_a_poll_reply_delays_reading_by_at_most_two_rounds() 
     });
 }
 
-#[test]
-fn tmp_sweep() {
-    let cases = Vec::from_iter(GATEWAY_STEPS.into_iter().flat_map(|step| (2..8).map(move |seed| (step, seed))));
-    cases.par_iter().for_each(|&(step, seed)| {
-        let scenario = Scenario {
-            seed,
-            client_count: 24,
-            round_count: 6,
-            ..Scenario::new(10, 2, &[step], CorruptionMode::AfterHeader)
-        };
-        let o = assert_delivery_through_gateways(&scenario);
-        println!("{step} {seed} {:?} {:?}", o.max_latency, o.verdict.violations.keys());
-    });
-}
-
 /// A bound that is too late would weaken `assert_delivery`.
 #[test]
 fn every_message_is_read_in_its_earliest_round_without_faults() {
