@@ -91,7 +91,7 @@ pub struct Survey {
 
 impl Token for Survey {
     const KIND: &'static str = "survey";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
     /// A survey of an earlier release may describe an outdated state, and must be taken again.
     fn decode_released(record: &[u8]) -> Result<Self, qpost_protocol::codec::DecodeError> {
@@ -386,11 +386,10 @@ impl Survey {
         let first_latest_row = ledger.rows.end.saturating_sub(ledger.latest_row_count).max(ledger.rows.start);
         let are_mailboxes_reset = is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares);
         let are_latest_rows_lost = are_mailboxes_reset && !find_lost_rows(first_latest_row..ledger.rows.end).is_empty();
-        // The first range leaves retention. The upgrade of a ledger of 0.1.0 renumbers its rows, so that has no other.
+        // The first range leaves retention.
         let mut lost_rows = find_lost_rows(ledger.rows.start..first_latest_row);
         lost_rows.insert(0, ledger.rows.start..ledger.rows.start);
-        let mut voided_rows =
-            merge_nearest_ranges(&lost_rows, 1 + if ledger.is_upgraded { MAX_VOIDED_RANGES } else { 0 });
+        let mut voided_rows = merge_nearest_ranges(&lost_rows, 1 + MAX_VOIDED_RANGES);
         Ok(RestartPlan {
             threshold,
             has_consensus_quorum: has_consensus_quorum(
@@ -427,7 +426,6 @@ mod tests {
             id: StateId { height: 9, digest: [0; 32] },
             stage: 5,
             round: 5,
-            is_upgraded: true,
             parameters: key.sign_value(network, Parameters::derive_defaults(500, 100, Duration::from_secs(60), 0)),
             threshold: 100,
             code_lanes: 72,

@@ -8,7 +8,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
 use serde::{Deserialize, Serialize};
 
-use crate::ReleasedCode;
+use crate::V1Code;
 
 /// The way in which cells map to codewords.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub enum Encoding {
     /// A code of this release.
     Striped(Code),
     /// A code of 0.1.0, which is only a source for re-encoding.
-    Released(ReleasedCode),
+    V1(V1Code),
 }
 
 impl Encoding {
@@ -24,7 +24,7 @@ impl Encoding {
     pub fn get_lanes(self) -> usize {
         match self {
             Self::Striped(code) => code.get_lanes(),
-            Self::Released(code) => code.lanes,
+            Self::V1(code) => code.lanes,
         }
     }
 
@@ -32,7 +32,7 @@ impl Encoding {
     pub(crate) fn get_stripe_lanes(self) -> usize {
         match self {
             Self::Striped(code) => code.get_stripe_lanes(),
-            Self::Released(_) => 1,
+            Self::V1(_) => 1,
         }
     }
 
@@ -40,7 +40,7 @@ impl Encoding {
     pub(crate) fn get_first_lane(self, group: u64) -> usize {
         match self {
             Self::Striped(_) => 0,
-            Self::Released(code) => code.get_first_lane(group),
+            Self::V1(code) => code.get_first_lane(group),
         }
     }
 

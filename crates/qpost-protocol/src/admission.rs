@@ -183,7 +183,8 @@ pub struct Genesis {
 }
 
 impl Signable for Genesis {
-    const DOMAIN: &'static str = "genesis";
+    /// Releases up to 0.3.0 signed "genesis", and such a network starts under their rules.
+    const DOMAIN: &'static str = "genesis 4";
 }
 
 /// An instruction of the organizer to a running network.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::Digest;
 
 /// The version of all wire messages. Peers compare it in the handshake.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 /// The reason that bytes are not an encoded value.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]

@@ -1,5 +1,7 @@
 //! A client's view of the membership, and the assignment of entry committees and gateways.
 
+mod encoding;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +45,7 @@ impl ThresholdBound {
 
 /// The membership and sharing parameters that clients use for a range of rounds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Epoch {
     /// Counts from 0.
     pub number: u64,
@@ -60,6 +63,10 @@ pub struct Epoch {
     pub holders: Vec<KeyHolder>,
     /// The joint coin that orders the key holders into committees.
     pub committee_coin: Digest,
+    /// Whether a release up to 0.3.0 started the epoch. It then has that release's encoding and hash, and its pending
+    /// submissions have that release's format. Servers accept no new request for it.
+    #[serde(skip)]
+    pub is_v3: bool,
 }
 
 impl Epoch {

@@ -52,8 +52,6 @@ pub struct LedgerSummary {
     pub stage: u64,
     /// The round of the last block.
     pub round: Round,
-    /// Whether the ledger has left the rules and the rows of 0.1.0.
-    pub is_upgraded: bool,
     /// The parameters that are in effect.
     pub parameters: Signed<Parameters>,
     /// t, the privacy threshold.

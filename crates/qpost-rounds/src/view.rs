@@ -59,9 +59,10 @@ impl View {
         &self.epoch.parameters.value
     }
 
-    /// Returns whether the epoch's key holders may have been replaced by `round`, so that it is unsafe to submit.
+    /// Returns whether it is unsafe to submit in `round`: the epoch's key holders may have been replaced, or it has the
+    /// formats of an earlier release.
     pub fn is_expired(&self, round: Round) -> bool {
-        self.statement.is_expired(self.get_parameters(), round)
+        self.epoch.is_v3 || self.statement.is_expired(self.get_parameters(), round)
     }
 
     /// Returns the endpoint of `server`, if it is a key holder.

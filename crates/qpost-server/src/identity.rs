@@ -10,6 +10,7 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
+use crate::ledger::ReplicatedState;
 use crate::storage::{read_record, write_record};
 
 /// The file with the assignment of an operator's slot. An [`IDENTITY_FILE`] of 0.2.0 lacks it.
@@ -91,13 +92,13 @@ pub fn install_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> 
     write_record(&*environment.disk, GENESIS_FILE, GENESIS_VERSION, genesis)
 }
 
-pub fn read_genesis(environment: &Environment) -> Result<Option<Genesis>, ServerError> {
+/// Returns the stored genesis, and the ledger's state at height 0.
+pub fn read_genesis(environment: &Environment) -> Result<Option<(Genesis, ReplicatedState)>, ServerError> {
     let Some(genesis) = read_record(&*environment.disk, GENESIS_FILE, GENESIS_VERSION)? else { return Ok(None) };
-    verify_genesis(environment, &genesis)?;
-    Ok(Some(genesis.value))
+    verify_genesis(environment, &genesis).map(|state| Some((genesis.value, state)))
 }
 
-fn verify_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), ServerError> {
+fn verify_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<ReplicatedState, ServerError> {
     let network = Identity::read_identity(environment)?.network;
-    genesis.is_signed_by(network, &network).then_some(()).ok_or(ServerError::ForeignGenesis)
+    ReplicatedState::from_genesis(network, genesis).ok_or(ServerError::ForeignGenesis)
 }

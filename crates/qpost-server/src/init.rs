@@ -97,7 +97,7 @@ pub fn read_admission(environment: &Environment) -> Result<ServerAdmission, Serv
 
 /// Stores this server's code shares of the rows that the genesis declares. `fill_rows` writes their elements in order.
 pub fn prefill_dropbox(environment: &Environment, mut fill_rows: impl FnMut(&mut [Fp])) -> Result<(), ServerError> {
-    let genesis = read_genesis(environment)?.ok_or(ServerError::NoGenesis)?;
+    let (genesis, _) = read_genesis(environment)?.ok_or(ServerError::NoGenesis)?;
     let parameters = &genesis.parameters.value;
     let code = Code::from_lanes(parameters.founding_code_lanes);
     let store = Dropbox::open(environment, parameters.founding_column_count)?.open_code(code);

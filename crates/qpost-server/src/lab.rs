@@ -71,8 +71,8 @@ impl LedgerProbe<'_> {
                 .map(|commit| CommitFacts { digest: commit.digest, delivered: commit.delivered.clone() }),
             rows: state.rows.clone(),
             code: Code::from_lanes(state.codes.polled_lanes),
-            revoked_servers: state.revoked_servers.clone(),
-            revoked_clients: state.revoked_clients.clone(),
+            revoked_servers: state.revocations.servers.clone(),
+            revoked_clients: state.revocations.clients.clone(),
             suspended_clients: ClientSet::default(),
         }
     }

@@ -37,7 +37,7 @@ use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
 use self::limits::{get_download_rate, get_link_download_rate};
 pub use self::responder::MAX_REPAIR_PAYLOAD_BYTES;
-use crate::{Dropbox, DropboxError, Encoding, ReleasedCode};
+use crate::{Dropbox, DropboxError, Encoding, V1Code};
 
 /// The number of rounds for which a server that sent wrong data is not asked again.
 const EXCLUSION_ROUNDS: u32 = 60;
@@ -58,7 +58,7 @@ pub struct RepairView {
     /// The codes in use.
     pub codes: DropboxCodes,
     /// The codes of 0.1.0 that servers keep until they have re-encoded its rows.
-    pub released_codes: Vec<ReleasedCode>,
+    pub v1_codes: Vec<V1Code>,
     /// The rows whose cells are lost. Every server replaces them with zeros.
     pub voided_rows: Vec<Range<u64>>,
 }
@@ -66,13 +66,13 @@ pub struct RepairView {
 impl RepairView {
     #[cfg(test)]
     fn new(rows: Range<u64>, members: ServerSet, threshold: usize, codes: DropboxCodes) -> Self {
-        Self { rows, members, threshold, codes, released_codes: Vec::new(), voided_rows: Vec::new() }
+        Self { rows, members, threshold, codes, v1_codes: Vec::new(), voided_rows: Vec::new() }
     }
 
     /// Returns the encodings in which servers keep rows.
     pub fn list_encodings(&self) -> Vec<Encoding> {
-        let released = self.released_codes.iter().copied().map(Encoding::Released);
-        self.codes.list_stored_codes().into_iter().map(Encoding::Striped).chain(released).collect()
+        let v1_encodings = self.v1_codes.iter().copied().map(Encoding::V1);
+        self.codes.list_stored_codes().into_iter().map(Encoding::Striped).chain(v1_encodings).collect()
     }
 }
 

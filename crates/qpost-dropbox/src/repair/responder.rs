@@ -108,7 +108,7 @@ async fn compute_response(
         (Query::StoredShare(span), _) => {
             environment.run_blocking(move || dropbox.read_share(encoding, span.get_rows()).map(Into::into)).await
         }
-        (Query::RepairedShare(_), Encoding::Released(_)) => None,
+        (Query::RepairedShare(_), Encoding::V1(_)) => None,
         (Query::RepairedShare(span), Encoding::Striped(code)) => {
             let (disk, own_id) = (environment.disk.clone(), context.config.own_id);
             let share = environment.run_blocking(move || load_share(&*disk, code, span, key.peer)).await;

@@ -71,7 +71,7 @@ impl Dropbox {
             let store = self.open_store(encoding);
             let find_missing_rows = |gap| match encoding {
                 Encoding::Striped(_) => store.find_missing_rows(gap),
-                Encoding::Released(code) => code.find_missing_rows(&store, gap),
+                Encoding::V1(code) => code.find_missing_rows(&store, gap),
             };
             gaps.into_iter().flat_map(find_missing_rows).collect()
         })
@@ -80,7 +80,7 @@ impl Dropbox {
     pub(crate) fn has_rows(&self, encoding: Encoding, rows: Range<u64>) -> bool {
         match encoding {
             Encoding::Striped(code) => self.open_code(code).has_rows(rows),
-            Encoding::Released(_) => self.find_absent_rows(&[encoding], rows).is_empty(),
+            Encoding::V1(_) => self.find_absent_rows(&[encoding], rows).is_empty(),
         }
     }
 
@@ -89,7 +89,7 @@ impl Dropbox {
         let store = Some(self.open_store(encoding)).filter(|_| self.has_rows(encoding, rows.clone()))?;
         match encoding {
             Encoding::Striped(_) => store.read_rows(rows).ok(),
-            Encoding::Released(code) => code.read_share(&store, rows),
+            Encoding::V1(code) => code.read_share(&store, rows),
         }
     }
 

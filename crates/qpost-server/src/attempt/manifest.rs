@@ -73,12 +73,12 @@ impl Attempt<'_> {
             0 => (Digest::default(), self.id, 0),
             1 if topic == Topic::Poll => {
                 let (digest, min_offset) =
-                    (hash_value("leader offset", &(self.state.coin, self.id)), self.state.threshold.max(1));
+                    (hash_value("leader offset", &(self.state.commits.coin, self.id)), self.state.threshold.max(1));
                 let offset_count = members.len().saturating_sub(2 * min_offset) + 1;
                 let offset = min_offset + u32::from_le_bytes(digest.as_chunks().0[0]) as usize % offset_count;
                 (Digest::default(), AttemptId { index: 0, ..self.id }, offset)
             }
-            _ => (self.state.coin, self.id, 0),
+            _ => (self.state.commits.coin, self.id, 0),
         };
         let ranks = members.clone().map(|id| hash_value("leader", &(coin, topic as u8, attempt, id)));
         BTreeMap::from_iter(ranks.zip(members.cycle().skip(offset))).into_values().collect()

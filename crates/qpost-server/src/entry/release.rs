@@ -46,7 +46,7 @@ impl UndeliverableReporters {
 pub(super) fn iter_releasable_epochs(state: &LedgerState, round: Round) -> impl Iterator<Item = &OpenEpoch> {
     let is_releasable =
         move |open: &&OpenEpoch| round.saturating_sub(open.end_round) >= EPOCH_OVERLAP_ROUNDS + RELEASE_DELAY_ROUNDS;
-    state.earlier_epochs.iter().filter(is_releasable).take_while(|open| !has_unforwarded_replicas(state, open))
+    state.epochs.earlier.iter().filter(is_releasable).take_while(|open| !has_unforwarded_replicas(state, open))
 }
 
 /// Counts the [`UndeliverableReport`] in `message`, if `sender` is a key holder of its epoch.

@@ -33,7 +33,7 @@ pub(super) fn are_parts_acceptable(
     epoch.has_replicas()
         && committees.iter().any(|committee| committee.intersection(members).len() >= min_count)
         && id.round >= state.get_overdue_end_round()
-        && !state.revoked_clients.contains(id.client)
+        && !state.revocations.clients.contains(id.client)
         && !state.is_storage_full()
 }
 
@@ -42,5 +42,5 @@ pub(super) fn are_parts_acceptable(
 pub(super) fn has_unforwarded_replicas(state: &LedgerState, open: &OpenEpoch) -> bool {
     let last_round = open.end_round.saturating_add(EPOCH_OVERLAP_ROUNDS);
     open.epoch.has_replicas()
-        && state.recent_seal_rounds.iter().filter(|&&round| round >= last_round).count() < REPLICA_COMMIT_COUNT
+        && state.commits.recent_rounds.iter().filter(|&&round| round >= last_round).count() < REPLICA_COMMIT_COUNT
 }

@@ -39,9 +39,9 @@ impl From<EntryShare> for ReceivedShare {
 /// Returns the epoch `number` if clients may use it in `round`. A further epoch does not shorten the overlap, since
 /// the fetches that gateways have accepted are opened only in the next round.
 pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> Result<&Arc<Epoch>, Refusal> {
-    let overlapping = state.earlier_epochs.iter().filter(|open| round <= open.end_round + EPOCH_OVERLAP_ROUNDS);
+    let overlapping = state.epochs.earlier.iter().filter(|open| round <= open.end_round + EPOCH_OVERLAP_ROUNDS);
     let mut epochs = overlapping.map(|open| &open.epoch).chain([&state.epoch]);
-    epochs.rfind(|epoch| epoch.number == number).ok_or(Refusal::WrongEpoch)
+    epochs.rfind(|epoch| epoch.number == number && !epoch.is_v3).ok_or(Refusal::WrongEpoch)
 }
 
 /// Returns the epoch and the committee of `header`, if this server is a member and accepts its round.

@@ -75,8 +75,8 @@ mod tests {
         for round in 0..40 {
             shares.insert_share(0, create_id(round), CellShare { nonce: Default::default(), elements: Vec::new() });
         }
-        state.delivered.insert(create_id(39));
-        state.rejected.insert(create_id(38));
+        state.submissions.delivered.insert(create_id(39));
+        state.submissions.rejected.insert(create_id(38));
         shares.remove_final_shares(&state);
         assert!((0..40).filter(|&round| shares.has_share(0, create_id(round))).eq(8..38));
         assert_eq!(

@@ -46,7 +46,7 @@ fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
         row_count: state.rows.end,
         retention_rounds: state.estimate_retention_rounds(),
         directory_length: state.directory.get_admissions().len() as u32,
-        revoked_count: state.client_revocations.len() as u32,
+        revoked_count: state.revocations.client_orders.len() as u32,
     }
 }
 
@@ -173,7 +173,7 @@ async fn handle_request(
             build_digest_response(inbound, quotas, client, generation, (start_index as usize, length as usize))
         }
         (Request::GetRevocations { start_index }, _) => {
-            let orders = &inbound.context.get_view().state.client_revocations;
+            let orders = &inbound.context.get_view().state.revocations.client_orders;
             read_directory_page(inbound, quotas, Resource::Revocations(client), orders, start_index)
                 .map(Response::Revocations)
         }

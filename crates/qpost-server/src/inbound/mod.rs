@@ -67,8 +67,8 @@ enum InboundError {
     OverQuota,
     #[error("this server is about to stop")]
     Leaving,
-    #[error("the ledger still has the rules of 0.1.0")]
-    NotUpgraded,
+    #[error("the ledger still has the rules of an earlier release")]
+    CheckpointDue,
     #[error("a restart has superseded this server's ledger")]
     LedgerSuperseded,
 }
@@ -123,8 +123,8 @@ async fn serve_connection(
     match decode(&hello)? {
         // Clients choose another gateway only if they have no connection.
         Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(InboundError::Leaving),
-        Hello::Client(_) | Hello::JoiningClient(_) if !inbound.context.get_view().state.is_upgraded() => {
-            Err(InboundError::NotUpgraded)
+        Hello::Client(_) | Hello::JoiningClient(_) if inbound.context.get_view().is_checkpoint_due() => {
+            Err(InboundError::CheckpointDue)
         }
         Hello::Client(_) | Hello::JoiningClient(_) | Hello::Orders(_)
             if inbound.chain.chain_store.is_ledger_superseded() =>

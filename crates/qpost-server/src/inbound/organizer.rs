@@ -19,7 +19,6 @@ use super::quota::{Quotas, Resource};
 use super::{InboundError, SEND_TIMEOUT, receive_request, send_response};
 use crate::epochs::ensure_chain_key;
 use crate::ledger::{LedgerView, Transaction};
-use crate::migration::find_absent_rows;
 
 /// The limit per permit and round.
 const MAX_SURVEYS: usize = 8;
@@ -34,8 +33,8 @@ async fn offer_order(inbound: &Inbound, view: &LedgerView, order: &Signed<Order>
     if let Some(base) = order.value.get_restart().and_then(|restart| restart.base) {
         // A server that is behind first fetches the missing blocks from its peers.
         if view.state.height >= base.height {
-            view.state.force_restart_order(&order.value)?;
-            inbound.context.ledger.consensus.offer_snapshot(view.encode_restart_snapshot(order.clone()).into());
+            let snapshot = view.encode_restart_snapshot(order).ok_or(Refusal::Rejected)?;
+            inbound.context.ledger.consensus.offer_snapshot(snapshot.into());
         }
         return Ok(());
     }
@@ -119,7 +118,9 @@ async fn build_report(inbound: &Inbound) -> ServerReport {
         chain_key: chain_key.ok().map(|key| key.get_verifying_key()),
         has_sealed_shares: inbound.results.load_shuffled_shares(state).await.is_some(),
         has_mailbox_shares: inbound.results.load_mailboxes(state).await.is_some(),
-        missing_rows: limit_ranges(find_absent_rows(&inbound.dropbox, state)),
+        missing_rows: limit_ranges(
+            inbound.dropbox.find_absent_rows(&state.build_repair_view().list_encodings(), state.rows.clone()),
+        ),
         missing_rows_by_code: state.list_reencoding_codes().into_iter().map(find_missing_rows).collect(),
     };
     let returning_admission =

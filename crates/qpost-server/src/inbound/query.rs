@@ -40,7 +40,7 @@ fn is_monitor_revoked(
     registration: Option<&Signed<MonitorRegistration>>,
 ) -> bool {
     let (network, cutoff) =
-        (inbound.context.identity.network, inbound.context.get_view().state.activation.online_key_cutoff_unix_millis);
+        (inbound.context.identity.network, inbound.context.get_view().state.revocations.online_key_cutoff_unix_millis);
     let is_later = |registration: &Signed<MonitorRegistration>| {
         registration.value.transport_key == remote_key
             && registration.value.unix_millis >= cutoff

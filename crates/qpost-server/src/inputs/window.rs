@@ -95,7 +95,7 @@ impl SubmissionWindow {
 impl LedgerState {
     /// Returns the window of an attempt of `round`, and the backlog's cursor after its commit.
     pub fn plan_submission_window(&self, round: Round) -> (SubmissionWindow, (u64, Round)) {
-        let (open_rounds, cursor) = (Vec::from_iter(self.iter_open_rounds()), self.activation.backlog_cursor);
+        let (open_rounds, cursor) = (Vec::from_iter(self.iter_open_rounds()), self.submissions.backlog_cursor);
         SubmissionWindow::new(&open_rounds, cursor, round, self.get_parameters().client_capacity)
     }
 

@@ -12,20 +12,24 @@ impl LedgerState {
             is_member: true,
             departure_round: None,
         });
-        let former_members = self.extension.former_grants.iter().map(|(id, grant)| {
+        let former_members = self.departures.grants.iter().map(|(id, grant)| {
             let (endpoint, departure_round) =
-                self.departed_servers.get(id).and_then(|server| server.last_contact.clone()).unzip();
+                self.departures.servers.get(id).and_then(|server| server.last_contact.clone()).unzip();
             AdmittedServer { grant: grant.clone(), endpoint, is_member: false, departure_round }
         });
         let mut servers: Vec<_> = members.chain(former_members).collect();
         servers.sort_by_key(|server| server.grant.value.id);
         let clients: Vec<_> = self.directory.get_admissions().iter().map(|client| client.grant.clone()).collect();
-        let mut revoked = (*self.extension.revoked_targets).clone();
+        let mut revoked = (*self.revocations.targets).clone();
         // The orders of 0.1.0 have no name.
         let server_grants = servers.iter().map(|server| &server.grant.value);
-        revoked.servers.extend(server_grants.filter(|grant| self.revoked_servers.contains(grant.id)).map(Into::into));
+        revoked
+            .servers
+            .extend(server_grants.filter(|grant| self.revocations.servers.contains(grant.id)).map(Into::into));
         let client_grants = clients.iter().map(|grant| &grant.value);
-        revoked.clients.extend(client_grants.filter(|grant| self.revoked_clients.contains(grant.id)).map(Into::into));
+        revoked
+            .clients
+            .extend(client_grants.filter(|grant| self.revocations.clients.contains(grant.id)).map(Into::into));
         AdmissionList { servers, clients, revoked }
     }
 }

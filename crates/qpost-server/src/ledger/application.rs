@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_consensus::{Application, MAX_BLOCK_BYTES, Store, Validators, Verdict};
-use qpost_protocol::certificate::{Certificate, Header};
+use qpost_protocol::certificate::Certificate;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::{Digest, Round, ServerId};
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use super::ChainStore;
 use super::block::{Block, MAX_BLOCK_TRANSACTIONS};
+use super::checkpoint::{CHECKPOINT_BLOCK, ReplicatedState};
 use super::proposals::{PooledTransaction, Proposals};
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
@@ -21,10 +22,11 @@ use super::view::LedgerView;
 
 /// A valid block and its effect.
 struct Evaluation {
-    block: Block,
-    action_digest: Option<Digest>,
-    header: Header,
-    state: LedgerState,
+    block_digest: Digest,
+    /// The block and the digest of its action, if the checkpoint precedes it.
+    block: Option<(Block, Option<Digest>)>,
+    value_id: Digest,
+    state: ReplicatedState,
 }
 
 pub struct LedgerApplication {
@@ -76,16 +78,25 @@ impl LedgerApplication {
 
     /// Returns the effect of `bytes` on the current state, or `None` if they are not a valid block.
     fn take_evaluation(&mut self, bytes: &[u8]) -> Option<Evaluation> {
-        let block_digest = blake3::hash(bytes).into();
-        if let Some(cached) = self.last_evaluation.take_if(|cached| cached.header.block_digest == block_digest) {
+        let block_digest: Digest = blake3::hash(bytes).into();
+        if let Some(cached) = self.last_evaluation.take_if(|cached| cached.block_digest == block_digest) {
             return Some(cached);
         }
-        let block: Block = decode(bytes).ok()?;
-        let result = self.get_view().state.apply_block(&block);
-        let state = result.inspect_err(|error| tracing::warn!(%error, "invalid block")).ok()?;
-        let header = Header { block_digest, state_digest: state.compute_digest() };
-        let action_digest = block.action.as_ref().map(|action| action.compute_digest());
-        Some(Evaluation { block, action_digest, header, state })
+        let view = self.get_view();
+        let state = view.replicated.apply_block(bytes)?;
+        let block = decode::<Block>(bytes).ok().filter(|_| !view.is_checkpoint_due()).map(|block| {
+            let action_digest = block.action.as_ref().map(|action| action.compute_digest());
+            (block, action_digest)
+        });
+        Some(Evaluation { block_digest, block, value_id: state.compute_value_id(bytes), state })
+    }
+
+    /// Returns whether `block` is timely, and enough servers hold its action, whose digest is `action_digest`.
+    fn is_block_endorsed(&self, block: &Block, action_digest: Option<Digest>) -> bool {
+        let state = &self.get_view().state;
+        block.round.abs_diff(self.get_block_round(state)) <= 1
+            && (block.action.as_ref().zip(action_digest))
+                .is_none_or(|(action, digest)| self.proposals.lock().has_holder_quorum(state, action, &digest))
     }
 
     fn publish_view(&mut self, view: LedgerView) {
@@ -108,7 +119,8 @@ impl Application for LedgerApplication {
     fn has_work(&self) -> bool {
         let (view, proposals) = (self.get_view(), self.proposals.lock());
         let state = &view.state;
-        !state.is_activated()
+        view.is_checkpoint_due()
+            || (state.epochs.is_current_stale && state.is_renewal_possible(self.get_block_round(state)))
             || state.is_statement_overdue(self.get_block_round(state))
             || state.is_probe_due(self.get_block_round(state))
             || state.is_probe_ending(self.get_block_round(state))
@@ -122,11 +134,11 @@ impl Application for LedgerApplication {
     }
 
     fn build_block(&mut self) -> Vec<u8> {
+        if self.get_view().is_checkpoint_due() {
+            return CHECKPOINT_BLOCK.to_vec();
+        }
         let (state, proposals) = (&self.get_view().state, self.proposals.lock());
         let (round, action) = (self.get_block_round(state), proposals.find_ready_action(state).cloned());
-        if !state.is_activated() {
-            return encode(&state.build_activation_block(round));
-        }
         let mut block = Block { round, action, transactions: Vec::new() };
         // The varint of the transaction count grows by at most one byte.
         let mut block_bytes = encode(&block).len() + 1;
@@ -147,22 +159,18 @@ impl Application for LedgerApplication {
 
     fn evaluate_block(&mut self, bytes: &[u8]) -> Verdict {
         let Some(evaluation) = self.take_evaluation(bytes) else { return Verdict::Invalid };
-        let state = &self.get_view().state;
-        let is_timely = evaluation.block.round.abs_diff(self.get_block_round(state)) <= 1;
-        let is_held = (evaluation.block.action.as_ref().zip(evaluation.action_digest))
-            .is_none_or(|(action, digest)| self.proposals.lock().has_holder_quorum(state, action, &digest));
-        let value_id = evaluation.header.compute_value_id();
-        // No other new block applies under the rules of an earlier release.
-        let has_current_rules =
-            state.is_activated() || bytes == encode(&state.build_activation_block(evaluation.block.round));
-        let is_endorsed = is_timely && is_held && has_current_rules;
+        let is_endorsed = match &evaluation.block {
+            Some((block, action_digest)) => self.is_block_endorsed(block, *action_digest),
+            None => bytes == CHECKPOINT_BLOCK,
+        };
+        let value_id = evaluation.value_id;
         self.last_evaluation = Some(evaluation);
         Verdict::Valid { value_id, is_endorsed }
     }
 
     fn is_block_premature(&self, bytes: &[u8]) -> bool {
         let latest_round = self.get_block_round(&self.get_view().state).saturating_add(super::ANNOUNCEMENT_ROUNDS);
-        decode::<Block>(bytes).is_ok_and(|block| block.round > latest_round)
+        self.get_view().replicated.decode_block_round(bytes).is_some_and(|round| round > latest_round)
     }
 
     fn apply_block(&mut self, bytes: &[u8], certificate: &Certificate) {

@@ -1,7 +1,7 @@
 //! What the ledger records.
 
 use qpost_field::Fp;
-use qpost_mpc::{BodyLayout, MailboxLayout, ShuffledLayout};
+use qpost_mpc::{BodyLayout, MailboxLayout};
 use qpost_protocol::admission::{ClientAdmission, Departure, KeyAnnouncement, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainKeyAnnouncement, EpochCertificate};
 use qpost_protocol::codec::hash_value;
@@ -52,12 +52,8 @@ pub enum Transaction {
     AnnounceChainKey(Signed<ChainKeyAnnouncement>),
     /// Records the signatures of the pending statement.
     CertifyStatement(Box<EpochCertificate>),
-    /// Ends the rules of 0.1.0. It needs no signature, because only servers of a later release can vote for it.
-    Upgrade,
     /// Adds the server in an operator's slot, and removes the slot's earlier server or address.
     AssignSlot(Box<(ServerAdmission, Delegation)>, Signed<KeyAnnouncement>),
-    /// Ends the rules of 0.2.0. Like `Upgrade`, it needs no signature.
-    Activate,
     /// Records whether a member holds all rows of the dropbox.
     ReportRows(Signed<RowReport>),
 }
@@ -76,34 +72,12 @@ pub struct Action {
     /// The attempts that this stage needed.
     pub attempt_count: u32,
     /// What the attempt computed.
-    pub kind: ActionKind,
+    pub result: RoundResult,
+    /// The cell identifier of each accepted submission, in ascending order of submission. Those that exceed a block are omitted.
+    pub cell_ids: Vec<Fp>,
 }
 
-/// The decision of a round.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ActionKind {
-    /// The first decision of a round of version 0.1.0. It fixes the shuffled cells.
-    Seal(Seal),
-    /// The second decision of a round of version 0.1.0. It makes the sealed cells retrievable.
-    Commit(Commit),
-    /// Fixes the shuffled cells and the mailboxes. Their submissions are never shuffled again.
-    Round(RoundResult),
-    /// The same under protocol 3, with the cell identifier of each accepted submission, in ascending order of submission.
-    /// The identifiers that exceed a block are omitted.
-    IdentifiedRound(RoundResult, Vec<Fp>),
-}
-
-impl ActionKind {
-    /// Returns the result of a round that has a single decision.
-    pub fn find_result(&self) -> Option<&RoundResult> {
-        match self {
-            Self::Round(result) | Self::IdentifiedRound(result, _) => Some(result),
-            Self::Seal(_) | Self::Commit(_) => None,
-        }
-    }
-}
-
-/// A finished shuffle and delivery.
+/// A finished shuffle and delivery. Its submissions are never shuffled again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundResult {
     /// The round whose deadline started the attempt.
@@ -120,30 +94,6 @@ pub struct RoundResult {
     pub body_layout: BodyLayout,
     /// The holders of the bodies that send shares of the rows unasked.
     pub row_senders: ServerSet,
-    /// The shape of the mailbox shares.
-    pub mailbox_layout: MailboxLayout,
-}
-
-/// A finished shuffle.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal {
-    /// The round whose deadline started the attempt.
-    pub round: Round,
-    /// The valid submissions.
-    pub accepted: SubmissionSet,
-    /// The invalid submissions.
-    pub rejected: SubmissionSet,
-    /// The joint coin that orders the published cells.
-    pub coin: Digest,
-    /// The shape of the shuffled shares.
-    pub layout: ShuffledLayout,
-}
-
-/// A finished publication and delivery.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Commit {
-    /// The rows that the round adds to the dropbox.
-    pub added_row_count: u64,
     /// The shape of the mailbox shares.
     pub mailbox_layout: MailboxLayout,
 }

@@ -5,6 +5,7 @@
 //! to answer polls in it.
 
 use qpost_protocol::code::Code;
+use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 
@@ -13,21 +14,23 @@ const MAX_START_PERCENT: u64 = 50;
 /// The percentage at which the budget code becomes the target again. The rest is for the rows that arrive meanwhile.
 const MAX_KEEP_PERCENT: u64 = 75;
 
+/// The code in which the storage budget is counted.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Budget {
+    /// The lanes of the budget code, which is the widest target.
+    pub lanes: usize,
+    /// The lanes of the widest target while the members are too few for `lanes`.
+    pub fallback_lanes: Option<usize>,
+    /// The threshold at the latest update of `lanes`.
+    pub threshold: usize,
+    /// For each decrease of `lanes`, oldest first: the row count at that time, and the previous lanes.
+    pub earlier_lanes: Vec<(u64, usize)>,
+}
+
 impl LedgerState {
     /// Returns the code in which the storage budget is counted.
     pub(super) fn get_budget_code(&self) -> Code {
-        Code::from_lanes(if self.is_activated() { self.activation.budget_lanes } else { self.codes.target_lanes })
-    }
-
-    /// Returns the first budget lanes. 0.2.0 may have lowered k already, and t then shows the earlier membership.
-    pub(super) fn derive_budget_lanes(&self) -> usize {
-        let server_count = (self.members.len() + self.departed_servers.len()).min(5 * self.threshold);
-        let parameters = self.get_parameters();
-        let founding_code = Code::from_lanes(parameters.founding_code_lanes);
-        let founding_lanes =
-            founding_code.min(Code::from_membership(5 * self.threshold + 4, self.threshold)).get_lanes();
-        let earlier_lanes = Code::from_membership(server_count, self.threshold).get_lanes().max(founding_lanes);
-        earlier_lanes.max(self.codes.polled_lanes).max(self.codes.target_lanes)
+        Code::from_lanes(self.budget.lanes)
     }
 
     /// Returns whether the stored codes, the widest target and `lanes` together fit `percent` of the budget.
@@ -41,14 +44,14 @@ impl LedgerState {
 
     /// Returns the widest code that may become the target.
     fn get_widest_lanes(&self) -> usize {
-        self.activation.fallback_lanes.unwrap_or(self.activation.budget_lanes)
+        self.budget.fallback_lanes.unwrap_or(self.budget.lanes)
     }
 
     /// Returns the bytes that the rows from `first_row` on take of the storage budget. A row is never counted in a
     /// narrower code than the budget code of its commit.
     pub(super) fn count_budget_bytes(&self, mut first_row: u64) -> u64 {
         let (budget_code, mut bytes) = (self.get_budget_code(), 0u64);
-        for (end_row, lanes) in self.activation.earlier_budgets.iter().copied().chain([(self.rows.end, 0)]) {
+        for (end_row, lanes) in self.budget.earlier_lanes.iter().copied().chain([(self.rows.end, 0)]) {
             let row_bytes = Code::from_lanes(lanes).max(budget_code).get_row_bytes();
             bytes = bytes.saturating_add(end_row.saturating_sub(first_row).saturating_mul(row_bytes));
             first_row = first_row.max(end_row);
@@ -63,15 +66,15 @@ impl LedgerState {
         let replier_count = self.get_round_quorum().min(member_count);
         let is_usable = |lanes: &usize| Code::from_lanes(*lanes).is_usable(member_count, threshold);
         let find_fallback = || Code::find_widest(|code| code.is_usable(replier_count, threshold)).get_lanes();
-        let activation = &mut self.activation;
-        activation.budget_lanes = activation.budget_lanes.max(preferred_lanes);
-        activation.fallback_lanes = (!is_usable(&activation.budget_lanes))
-            .then(|| activation.fallback_lanes.filter(is_usable).unwrap_or_else(find_fallback).max(preferred_lanes));
-        let is_threshold_lowered = threshold < std::mem::replace(&mut activation.budget_threshold, threshold);
-        if let Some(lanes) = activation.fallback_lanes.take_if(|_| is_threshold_lowered) {
-            activation.earlier_budgets.push((rows.end, std::mem::replace(&mut activation.budget_lanes, lanes)));
+        let budget = &mut self.budget;
+        budget.lanes = budget.lanes.max(preferred_lanes);
+        budget.fallback_lanes = (!is_usable(&budget.lanes))
+            .then(|| budget.fallback_lanes.filter(is_usable).unwrap_or_else(find_fallback).max(preferred_lanes));
+        let is_threshold_lowered = threshold < std::mem::replace(&mut budget.threshold, threshold);
+        if let Some(lanes) = budget.fallback_lanes.take_if(|_| is_threshold_lowered) {
+            budget.earlier_lanes.push((rows.end, std::mem::replace(&mut budget.lanes, lanes)));
         }
-        activation.earlier_budgets.retain(|&(end_row, _)| end_row > rows.start);
+        budget.earlier_lanes.retain(|&(end_row, _)| end_row > rows.start);
     }
 
     /// Updates the budget code, and returns the target lanes: `preferred_lanes`, if the budget allows them.

@@ -45,15 +45,15 @@ pub struct ChainState {
     /// The servers of the current signer set.
     pub signer_ids: ServerSet,
     /// The round in which `element` was recorded.
-    element_round: Round,
+    pub(super) element_round: Round,
     /// The round in which the rate limit allows a full burst of handovers again.
-    refill_round: Round,
+    pub(super) refill_round: Round,
     /// The members' keys for the next set.
     pub announcements: BTreeMap<ServerId, ChainKeyAnnouncement>,
     /// The statement that awaits its certificate.
     pub pending: Option<Arc<IssuedStatement>>,
     /// The set that `pending` names, and its servers.
-    successor: Option<(SignerSet, ServerSet)>,
+    pub(super) successor: Option<(SignerSet, ServerSet)>,
     /// The latest certified statement of this generation.
     pub certified: Option<Arc<IssuedStatement>>,
     /// The certificate of `certified`, unless it is that of `element`.
@@ -164,7 +164,7 @@ impl LedgerState {
     /// Returns the members that have missed the latest commit or given notice of their departure. Consensus counts them.
     fn get_absent_members(&self) -> ServerSet {
         let absent = self.members.iter().filter(|(_, member)| !member.is_active());
-        absent.filter(|_| self.is_activated()).map(|(&id, _)| id).collect()
+        absent.map(|(&id, _)| id).collect()
     }
 
     /// Returns the next signer set if the current one has another threshold, has too few spare signers, or differs from
@@ -183,8 +183,7 @@ impl LedgerState {
             chain.refill_round.saturating_sub(self.round) <= (HANDOVER_BURST - 1) * HANDOVER_INTERVAL_ROUNDS;
         // A certificate must survive the failures that consensus survives, or no order could end the stall after them.
         let usable_weight = max_weight * usable.len() - usable.intersection(&half_weight).len();
-        let is_fragile = self.is_activated()
-            && change_count > 0
+        let is_fragile = change_count > 0
             && usable_weight < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(active.len());
         let is_outdated = (is_within_rate
             && (is_fragile || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()))

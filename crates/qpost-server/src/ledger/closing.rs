@@ -24,7 +24,7 @@ pub(super) const MIN_ABSENCE_SEALS: u64 = 1440;
 /// Only required epochs go beyond this number. It exceeds the 964 that the rate limit allows in a default retention period.
 const MAX_EARLIER_EPOCHS: usize = 1024;
 /// The number of superseded epochs up to which no size limit applies.
-pub(super) const MIN_EARLIER_EPOCHS: usize = 32;
+const MIN_EARLIER_EPOCHS: usize = 32;
 /// The part of a snapshot that is not for open epochs, and the part for each client.
 const RESERVED_SNAPSHOT_BYTES: usize = 32 << 20;
 const RESERVED_CLIENT_BYTES: usize = 1 << 10;
@@ -49,7 +49,7 @@ pub struct OpenEpoch {
     /// The key holders whose [`EpochRelease`] is on the ledger.
     pub released: ServerSet,
     /// All commits since `end_round`.
-    seal_count: u64,
+    pub(super) seal_count: u64,
 }
 
 /// Entry committees accept the previous round, and their clocks may lag by one more.
@@ -68,7 +68,7 @@ impl OpenEpoch {
 
     /// Returns whether `server` may still hold a share of a deliverable submission.
     pub fn is_awaited(&self, state: &LedgerState, server: ServerId) -> bool {
-        !self.released.contains(server) && !state.revoked_servers.contains(server)
+        !self.released.contains(server) && !state.revocations.servers.contains(server)
     }
 
     /// Returns whether the awaited servers that satisfy `predicate` suffice to reconstruct a submission.
@@ -78,7 +78,8 @@ impl OpenEpoch {
     }
 
     fn is_closable(&self, state: &LedgerState) -> bool {
-        let unrevoked_holders = self.epoch.holders.iter().filter(|holder| !state.revoked_servers.contains(holder.id));
+        let unrevoked_holders =
+            self.epoch.holders.iter().filter(|holder| !state.revocations.servers.contains(holder.id));
         !self.has_awaited_quorum(state, |_| true)
             || unrevoked_holders.count() < self.epoch.get_input_quorum()
             || self.seal_count >= state.get_parameters().retention_rounds.max(MIN_ABSENCE_SEALS)
@@ -88,7 +89,7 @@ impl OpenEpoch {
 impl LedgerState {
     /// Iterates over the number of each open epoch and the possible rounds of its submissions, oldest first.
     pub fn iter_open_rounds(&self) -> impl DoubleEndedIterator<Item = (u64, RangeInclusive<Round>)> {
-        let earlier = self.earlier_epochs.iter().map(|open| (open.epoch.number, open.get_submission_rounds()));
+        let earlier = self.epochs.earlier.iter().map(|open| (open.epoch.number, open.get_submission_rounds()));
         earlier.chain([(self.epoch.number, get_first_submission_round(&self.epoch)..=Round::MAX)])
     }
 
@@ -99,15 +100,15 @@ impl LedgerState {
 
     /// Returns the first round whose submissions fewer than [`RESEND_COMMITS`] commits could have included.
     pub fn get_overdue_end_round(&self) -> Round {
-        let oldest_round = self.recent_seal_rounds.iter().min();
+        let oldest_round = self.commits.recent_rounds.iter().min();
         oldest_round
-            .filter(|_| self.recent_seal_rounds.len() == RESEND_COMMITS)
+            .filter(|_| self.commits.recent_rounds.len() == RESEND_COMMITS)
             .map_or(0, |round| round.saturating_add(1))
     }
 
     /// Returns whether `release` is new, and comes from a key holder of a superseded epoch.
     pub fn is_release_allowed(&self, &EpochRelease { server, epoch }: &EpochRelease) -> bool {
-        self.earlier_epochs.iter().any(|open| {
+        self.epochs.earlier.iter().any(|open| {
             open.epoch.number == epoch
                 && open.epoch.find_holder_index(server).is_some()
                 && !open.released.contains(server)
@@ -115,52 +116,49 @@ impl LedgerState {
     }
 
     pub(super) fn record_release(&mut self, release: &EpochRelease) {
-        if let Some(open) = self.earlier_epochs.iter_mut().find(|open| open.epoch.number == release.epoch) {
+        if let Some(open) = self.epochs.earlier.iter_mut().find(|open| open.epoch.number == release.epoch) {
             open.released.insert(release.server);
         }
     }
 
     /// Counts a commit of `round` for each superseded epoch.
     pub(super) fn record_seal(&mut self, round: Round) {
-        self.earlier_epochs.iter_mut().for_each(|open| open.seal_count += 1);
-        self.recent_seal_rounds.drain(..self.recent_seal_rounds.len().saturating_sub(RESEND_COMMITS - 1));
-        self.recent_seal_rounds.push(round);
+        self.epochs.earlier.iter_mut().for_each(|open| open.seal_count += 1);
+        self.commits.recent_rounds.drain(..self.commits.recent_rounds.len().saturating_sub(RESEND_COMMITS - 1));
+        self.commits.recent_rounds.push(round);
         self.remove_obsolete_outcomes();
     }
 
     fn remove_obsolete_outcomes(&mut self) {
-        let (mut delivered, mut rejected) = (std::mem::take(&mut self.delivered), std::mem::take(&mut self.rejected));
+        let (mut delivered, mut rejected) =
+            (std::mem::take(&mut self.submissions.delivered), std::mem::take(&mut self.submissions.rejected));
         let is_recorded = |round| {
             round >= get_first_submission_round(&self.epoch)
                 || round >= self.get_overdue_end_round()
-                || self.earlier_epochs.iter().any(|open| open.get_submission_rounds().contains(&round))
+                || self.epochs.earlier.iter().any(|open| open.get_submission_rounds().contains(&round))
         };
         delivered.retain_rounds(is_recorded);
         rejected.retain_rounds(is_recorded);
-        (self.delivered, self.rejected) = (delivered, rejected);
+        (self.submissions.delivered, self.submissions.rejected) = (delivered, rejected);
     }
 
     /// Closes each superseded epoch in which no saved, valid submission can be pending. Only a commit calls it, so that
     /// neither a running shuffle nor a sealed round loses its epoch. While the others exceed their part of a snapshot,
     /// submissions are refused, which stops the growth of the outcomes.
     pub(super) fn close_epochs(&mut self) {
-        let mut epochs = std::mem::take(&mut self.earlier_epochs);
+        let mut epochs = std::mem::take(&mut self.epochs.earlier);
         epochs.retain(|open| !open.is_closable(self));
-        self.activation.lost_key_holders.retain(|&number, _| epochs.iter().any(|open| open.epoch.number == number));
-        self.earlier_epochs = epochs;
+        self.epochs.lost_key_holders.retain(|&number, _| epochs.iter().any(|open| open.epoch.number == number));
+        self.epochs.earlier = epochs;
         let max_bytes = self.get_max_open_bytes();
-        if self.is_activated() {
-            self.activation.is_snapshot_full = self.exceeds_open_bytes(max_bytes)
-                && (!self.merge_overdue_outcomes() || self.exceeds_open_bytes(max_bytes));
-        } else {
-            self.earlier_epochs.drain(..self.earlier_epochs.len().saturating_sub(MAX_EARLIER_EPOCHS));
-            self.limit_open_epochs(max_bytes);
-        }
+        self.epochs.is_snapshot_full = self.exceeds_open_bytes(max_bytes)
+            && (!self.merge_overdue_outcomes() || self.exceeds_open_bytes(max_bytes));
     }
 
     fn exceeds_open_bytes(&self, max_bytes: usize) -> bool {
-        self.earlier_epochs.len() > MIN_EARLIER_EPOCHS
-            && encode(&(&self.earlier_epochs, &self.delivered, &self.rejected)).len() > max_bytes
+        self.epochs.earlier.len() > MIN_EARLIER_EPOCHS
+            && encode(&(&self.epochs.earlier, &self.submissions.delivered, &self.submissions.rejected)).len()
+                > max_bytes
     }
 
     /// Returns the part of a snapshot that is for the superseded epochs and the outcomes.
@@ -173,31 +171,20 @@ impl LedgerState {
     /// replaced, which leaves the rest for the epochs that orders and failures require.
     pub(super) fn has_room_for_epoch(&self) -> bool {
         let is_below = |value: usize, limit: usize| value < limit - limit / 32;
-        let measure_bytes = || encode(&(&self.earlier_epochs, self.delivered.union(&self.rejected))).len();
-        !self.is_activated()
-            || self.earlier_epochs.len() < MIN_EARLIER_EPOCHS
-            || (is_below(self.earlier_epochs.len(), MAX_EARLIER_EPOCHS)
+        let measure_bytes =
+            || encode(&(&self.epochs.earlier, self.submissions.delivered.union(&self.submissions.rejected))).len();
+        self.epochs.earlier.len() < MIN_EARLIER_EPOCHS
+            || (is_below(self.epochs.earlier.len(), MAX_EARLIER_EPOCHS)
                 && is_below(measure_bytes(), self.get_max_open_bytes()))
     }
 
     /// Moves the rejections that no confirmation reports any more to `delivered`, and returns whether there were any.
     /// They only prevent replays, and one bad client could double the size of each round's outcomes with them.
     fn merge_overdue_outcomes(&mut self) -> bool {
-        let (end_round, mut overdue) = (self.get_overdue_end_round(), self.rejected.clone());
+        let (end_round, mut overdue) = (self.get_overdue_end_round(), self.submissions.rejected.clone());
         overdue.retain_rounds(|round| round < end_round);
-        self.rejected.retain_rounds(|round| round >= end_round);
-        self.delivered = self.delivered.union(&overdue);
+        self.submissions.rejected.retain_rounds(|round| round >= end_round);
+        self.submissions.delivered = self.submissions.delivered.union(&overdue);
         !overdue.is_empty()
-    }
-
-    /// Makes the superseded epochs and all outcomes take at most `max_bytes` of a snapshot. Only if merging the outcomes
-    /// does not suffice, it closes the oldest epochs. Only the replay of blocks before the activation uses it.
-    pub(super) fn limit_open_epochs(&mut self, max_bytes: usize) {
-        while self.exceeds_open_bytes(max_bytes) {
-            if !(self.is_upgraded() && self.merge_overdue_outcomes()) {
-                self.earlier_epochs.remove(0);
-                self.remove_obsolete_outcomes();
-            }
-        }
     }
 }

@@ -48,14 +48,28 @@ impl CommittedRounds {
     }
 }
 
+/// The outcomes of the submissions.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Submissions {
+    /// The committed submissions of the open epochs' rounds, and of the rounds that are not overdue.
+    pub delivered: SubmissionSet,
+    /// The invalid and the voided submissions of the same rounds. At the size limit, the overdue ones move to `delivered`.
+    pub rejected: SubmissionSet,
+    pub committed_rounds: CommittedRounds,
+    /// The rounds and cell identifiers of the latest committed submissions of each client, in ascending order of round.
+    pub cell_ids: Arc<BTreeMap<ClientId, CellIds>>,
+    /// The epoch number and the round at which the next selection from a backlog starts.
+    pub backlog_cursor: (u64, Round),
+}
+
 impl LedgerState {
     /// Records the identifiers of the cells of a commit, after its rounds. A client keeps only those of its committed rounds.
     pub(super) fn record_cell_ids(&mut self, cells: impl Iterator<Item = (SubmissionId, Fp)>) {
         let mut new_ids = BTreeMap::<_, Vec<_>>::new();
         cells.for_each(|(id, cell_id)| new_ids.entry(id.client).or_default().push((id.round, cell_id)));
-        let all_ids = Arc::make_mut(&mut self.activation.cell_ids);
+        let all_ids = Arc::make_mut(&mut self.submissions.cell_ids);
         for (client, new_ids) in new_ids {
-            let Some(runs) = self.extension.committed_rounds.0.get(&client) else { continue };
+            let Some(runs) = self.submissions.committed_rounds.0.get(&client) else { continue };
             let stored_ids = all_ids.entry(client).or_default();
             let ids = BTreeMap::from_iter(stored_ids.iter().copied().chain(new_ids));
             *stored_ids = ids.into_iter().filter(|(round, _)| runs.iter().any(|run| run.contains(round))).collect();
@@ -67,21 +81,21 @@ impl LedgerState {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct MailboxReset {
     /// The generation of the latest restart that `discarded_id_end` reflects.
-    generation: u64,
+    pub(super) generation: u64,
     /// The exclusive bound of the identifiers whose joins a restart may have discarded. Contacts still write to those.
-    discarded_id_end: u32,
+    pub(super) discarded_id_end: u32,
     /// The row count at the reset.
-    row: u64,
+    pub(super) row: u64,
     /// The length of the directory at the reset.
-    directory_length: usize,
+    pub(super) directory_length: usize,
     /// `discarded_id_end` before the restart of the reset.
-    first_new_id: u32,
+    pub(super) first_new_id: u32,
 }
 
 impl LedgerState {
     /// Records `restart` before it is applied. Its discarded blocks may have admitted the identifiers below `client_count`.
     pub(super) fn record_mailbox_reset(&mut self, restart: &Restart, client_count: u32) {
-        let mut reset = self.activation.mailbox_reset;
+        let mut reset = self.restarts.mailbox_reset;
         if reset.generation != self.chain.get_position().generation {
             reset.discarded_id_end = u32::MAX;
         }
@@ -91,15 +105,13 @@ impl LedgerState {
         }
         reset.generation = restart.signers.value.position.generation;
         reset.discarded_id_end = reset.discarded_id_end.max(client_count);
-        if self.is_activated() {
-            self.activation.mailbox_reset = reset;
-        }
+        self.restarts.mailbox_reset = reset;
     }
 
     /// Returns the lowest identifier that can be new since the latest reset, and the clients that were admitted before it.
     fn find_clients_before_reset(&self) -> Option<(u32, ClientSet)> {
-        let reset =
-            Some(self.activation.mailbox_reset).filter(|reset| reset.row == self.mailbox_first_row && reset.row > 0)?;
+        let reset = Some(self.restarts.mailbox_reset)
+            .filter(|reset| reset.row == self.restarts.mailbox_first_row && reset.row > 0)?;
         let admissions = self.directory.get_admissions().iter().take(reset.directory_length);
         Some((reset.first_new_id, admissions.map(ClientAdmission::get_id).collect()))
     }
@@ -121,10 +133,10 @@ pub struct Confirmations {
 
 impl Confirmations {
     pub fn from_state(state: &LedgerState) -> Self {
-        let (first_pending_round, mut rejected) = (state.get_overdue_end_round(), state.rejected.clone());
+        let (first_pending_round, mut rejected) = (state.get_overdue_end_round(), state.submissions.rejected.clone());
         rejected.retain_rounds(|round| round >= first_pending_round);
-        let committed_rounds = state.extension.committed_rounds.clone();
-        let cell_ids = state.activation.cell_ids.clone();
+        let committed_rounds = state.submissions.committed_rounds.clone();
+        let cell_ids = state.submissions.cell_ids.clone();
         let (commit_round, clients_before_reset) = (state.get_committed_round(), state.find_clients_before_reset());
         Self { commit_round, first_pending_round, committed_rounds, cell_ids, rejected, clients_before_reset }
     }

@@ -1,11 +1,13 @@
 //! When epochs start.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, get_input_lanes, get_product_quorum};
 use qpost_protocol::{Digest, Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
 
 use super::closing::OpenEpoch;
 use super::members::Member;
@@ -25,7 +27,7 @@ pub fn build_epoch<'a>(
     number: u64,
     first_round: Round,
     parameters: &Signed<Parameters>,
-    (threshold, code_lanes, is_upgraded): (usize, usize, bool),
+    (threshold, code_lanes): (usize, usize),
     members: impl Iterator<Item = &'a Member>,
     committee_coin: Digest,
 ) -> Epoch {
@@ -36,8 +38,7 @@ pub fn build_epoch<'a>(
             epoch_key: member.epoch_key,
         })
         .collect();
-    let released_lanes = (7 * holders.len() / 10).saturating_sub(2 * threshold).max(1);
-    let input_lanes = if is_upgraded { get_input_lanes(holders.len(), threshold) } else { released_lanes };
+    let input_lanes = get_input_lanes(holders.len(), threshold);
     Epoch {
         number,
         first_round,
@@ -47,7 +48,21 @@ pub fn build_epoch<'a>(
         code_lanes,
         holders,
         committee_coin,
+        is_v3: false,
     }
+}
+
+/// What the ledger records of the epochs, apart from the current one.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Epochs {
+    /// The superseded epochs that are still open, oldest first.
+    pub earlier: Vec<OpenEpoch>,
+    /// For each of them, the members that reported the loss of their keys while it was the current one.
+    pub lost_key_holders: BTreeMap<u64, ServerSet>,
+    /// Whether the open epochs and their outcomes exceeded their part of a snapshot at the latest commit.
+    pub is_snapshot_full: bool,
+    /// Whether the current epoch precedes the latest restart or the checkpoint.
+    pub is_current_stale: bool,
 }
 
 impl LedgerState {
@@ -55,7 +70,7 @@ impl LedgerState {
     fn has_failing_committee(&self) -> bool {
         let active: ServerSet = self.get_active_members().into_iter().collect();
         // A member without its key acknowledges nothing.
-        let lost = if self.is_activated() { self.get_lost_key_members() } else { ServerSet::default() };
+        let lost = self.get_lost_key_members();
         let is_gone = |id| !active.contains(id) || lost.contains(id);
         let sizes = self.epoch.get_committee_sizes();
         let tolerated_count = sizes.member_count - sizes.save_count;
@@ -79,19 +94,19 @@ impl LedgerState {
             || self.has_failing_committee()
     }
 
-    /// Returns whether the current epoch is too old, does not reflect the threshold or an order, or is unusable even if
+    /// Returns whether the current epoch is too old or stale, does not reflect the threshold or an order, or is unusable even if
     /// every member is honest.
     fn is_renewal_required(&self) -> bool {
         let epoch = &self.epoch;
         let member_count = epoch.holders.iter().filter(|holder| self.members.contains_key(&holder.id)).count();
         let is_unusable = member_count < epoch.get_input_quorum()
             || (epoch.code_lanes != self.codes.polled_lanes
-                && self.is_upgraded()
                 && !epoch.get_code().is_usable(self.members.len(), self.threshold));
         (self.round - epoch.first_round >= self.get_parameters().epoch_rounds && self.has_room_for_epoch())
+            || self.epochs.is_current_stale
             || epoch.threshold != self.threshold
             || epoch.parameters != self.parameters
-            || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
+            || epoch.holders.iter().any(|holder| self.revocations.servers.contains(holder.id))
             || (is_unusable && self.is_epoch_outdated())
     }
 
@@ -100,13 +115,13 @@ impl LedgerState {
     }
 
     /// Returns whether the rate limit allows `new_count` further epochs in this round. It is a token bucket in which only
-    /// open epochs count, so it binds only while they are not released. Release 0.1.0 has no limit.
+    /// open epochs count, so it binds only while they are not released.
     fn has_epoch_tokens(&self, new_count: u64) -> bool {
         let interval_rounds = self.get_epoch_interval_rounds();
         let is_within_rate = |(open, epoch_count): (&OpenEpoch, u64)| {
             epoch_count <= EPOCH_BURST + (self.round - open.end_round) / interval_rounds
         };
-        !self.is_upgraded() || self.earlier_epochs.iter().rev().zip(new_count + 1..).all(is_within_rate)
+        self.epochs.earlier.iter().rev().zip(new_count + 1..).all(is_within_rate)
     }
 
     /// Returns the key holders of a new epoch, which are the active members. An epoch that takes the last token cannot be
@@ -123,33 +138,36 @@ impl LedgerState {
     fn has_enough_key_holders(&self) -> bool {
         let count = self.get_active_members().len();
         let is_upload_small = count <= MAX_HOLDERS_PER_LANE * get_input_lanes(count, self.threshold);
-        count >= get_product_quorum(self.threshold, 1)
-            && (!self.is_activated() || is_upload_small || count >= self.get_round_quorum())
+        count >= get_product_quorum(self.threshold, 1) && (is_upload_small || count >= self.get_round_quorum())
+    }
+
+    /// Returns whether a block of `round` may start an epoch.
+    pub(super) fn is_renewal_possible(&self, round: Round) -> bool {
+        round.saturating_sub(self.epoch.first_round) >= EPOCH_OVERLAP_ROUNDS && self.has_enough_key_holders()
     }
 
     /// Starts a new epoch if that is required, or if the current one is outdated and the rate limit allows it.
     pub(super) fn renew_epoch(&mut self) {
-        let has_enough_holders = self.has_enough_key_holders();
         let age_rounds = self.round - self.epoch.first_round;
         let is_within_rate = || age_rounds >= self.get_epoch_interval_rounds() || self.has_epoch_tokens(1);
         let is_due = || {
             self.is_renewal_required() || (is_within_rate() && self.is_epoch_outdated() && self.has_room_for_epoch())
         };
-        if !(has_enough_holders && age_rounds >= EPOCH_OVERLAP_ROUNDS && is_due()) {
+        if !(self.is_renewal_possible(self.round) && is_due()) {
             return;
         }
         let holders = self.select_key_holders().into_iter().filter_map(|id| self.members.get(&id));
         // No epoch's number exceeds its first round, so this one exceeds those of the blocks that a restart has discarded.
-        let min_number = if std::mem::take(&mut self.activation.is_epoch_number_stale) { self.round } else { 0 };
+        let min_number = if std::mem::take(&mut self.epochs.is_current_stale) { self.round } else { 0 };
         let number = min_number.max(self.epoch.number + 1);
-        let sharing = (self.threshold, self.codes.polled_lanes, self.is_upgraded());
-        let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.coin);
+        let sharing = (self.threshold, self.codes.polled_lanes);
+        let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.commits.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         let lost = self.get_lost_key_members();
-        if self.is_activated() && !lost.is_empty() {
-            self.activation.lost_key_holders.insert(previous.number, lost);
+        if !lost.is_empty() {
+            self.epochs.lost_key_holders.insert(previous.number, lost);
         }
-        self.earlier_epochs.push(OpenEpoch::new(previous, self.round));
+        self.epochs.earlier.push(OpenEpoch::new(previous, self.round));
         self.members.values_mut().for_each(|member| member.is_current_key_lost = false);
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Repair, polls and resharing need more holders under a higher t, and a server that joins holds nothing yet.
 
+use std::collections::BTreeMap;
+
 use qpost_protocol::code::Code;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::Signable;
@@ -26,6 +28,15 @@ impl Signable for RowReport {
     const DOMAIN: &'static str = "row report";
 }
 
+/// Which servers hold all rows of the dropbox.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RowHolders {
+    /// The latest report of each member.
+    pub reports: BTreeMap<ServerId, RowReport>,
+    /// The members and departed servers that have held all rows at some time.
+    pub repaired_servers: ServerSet,
+}
+
 impl LedgerState {
     /// Returns the stored rows before those of the latest commit, which are still being published.
     pub fn get_settled_rows(&self) -> std::ops::Range<u64> {
@@ -34,15 +45,14 @@ impl LedgerState {
     }
 
     fn find_complete_lanes(&self, server: ServerId) -> Option<usize> {
-        let report = self.activation.row_reports.get(&server)?;
+        let report = self.row_holders.reports.get(&server)?;
         report.complete_lanes.filter(|_| report.generation == self.chain.get_position().generation)
     }
 
     /// Returns whether `report` is a member's first in its round, and changes the state or answers a probe.
     pub fn is_row_report_new(&self, report: &RowReport) -> bool {
-        let previous_round = self.activation.row_reports.get(&report.server).map(|previous| previous.round);
-        self.is_activated()
-            && self.members.contains_key(&report.server)
+        let previous_round = self.row_holders.reports.get(&report.server).map(|previous| previous.round);
+        self.members.contains_key(&report.server)
             && report.generation == self.chain.get_position().generation
             && Some(report.round) > previous_round
             && (report.complete_lanes != self.find_complete_lanes(report.server) || self.is_probed(report.server))
@@ -50,25 +60,23 @@ impl LedgerState {
 
     pub(super) fn record_row_report(&mut self, report: &RowReport) {
         if report.complete_lanes.is_some() {
-            self.activation.repaired_servers.insert(report.server);
+            self.row_holders.repaired_servers.insert(report.server);
         }
-        self.activation.row_reports.insert(report.server, report.clone());
+        self.row_holders.reports.insert(report.server, report.clone());
     }
 
     /// Voids the reports of a server that has lost its disk.
     pub(super) fn record_disk_loss(&mut self, server: ServerId) {
         self.reencoding.complete_members.remove(server);
-        if let Some(report) = self.activation.row_reports.get_mut(&server) {
+        if let Some(report) = self.row_holders.reports.get_mut(&server) {
             report.complete_lanes = None;
         }
     }
 
     /// Records that a server with other keys has taken the slot `id`, so that its keys of the superseded epochs are lost.
     pub(super) fn record_replaced_holder(&mut self, id: ServerId) {
-        if self.is_activated() {
-            for open in self.earlier_epochs.iter().filter(|open| open.epoch.find_holder_index(id).is_some()) {
-                self.activation.lost_key_holders.entry(open.epoch.number).or_default().insert(id);
-            }
+        for open in self.epochs.earlier.iter().filter(|open| open.epoch.find_holder_index(id).is_some()) {
+            self.epochs.lost_key_holders.entry(open.epoch.number).or_default().insert(id);
         }
     }
 
@@ -93,7 +101,7 @@ impl LedgerState {
     /// Returns whether repair tolerates the loss of one more member's rows, or no present member needs repair.
     pub(super) fn has_spare_row_holder(&self) -> bool {
         let min_count = (self.get_repair_quorum(self.threshold) + 1).min(self.get_present_members().len());
-        !self.is_activated() || self.has_complete_members(min_count)
+        self.has_complete_members(min_count)
     }
 
     /// Returns whether `min_count` present members hold all settled rows.
@@ -106,7 +114,7 @@ impl LedgerState {
     /// quorum under `threshold`, or `None` if they are fewer.
     pub(super) fn count_spare_commit_holders(&self, servers: &ServerSet, threshold: usize) -> Option<usize> {
         let Some(committed) = &self.committed else { return Some(usize::MAX) };
-        let degree = committed.mailbox_layout.degree.max(self.extension.body_layout.map_or(0, |layout| layout.degree));
+        let degree = committed.mailbox_layout.degree.max(self.commits.body_layout.map_or(0, |layout| layout.degree));
         let has_disk = |id: &ServerId| {
             self.members
                 .get(id)
@@ -131,9 +139,9 @@ impl LedgerState {
     fn find_intact_holders(&self, epoch: &Epoch) -> ServerSet {
         let lost = match epoch.number == self.epoch.number {
             true => self.get_lost_key_members(),
-            false => self.activation.lost_key_holders.get(&epoch.number).cloned().unwrap_or_default(),
+            false => self.epochs.lost_key_holders.get(&epoch.number).cloned().unwrap_or_default(),
         };
-        let is_intact = |&id: &ServerId| !lost.contains(id) && !self.revoked_servers.contains(id);
+        let is_intact = |&id: &ServerId| !lost.contains(id) && !self.revocations.servers.contains(id);
         epoch.holders.iter().map(|holder| holder.id).filter(is_intact).collect()
     }
 
@@ -158,14 +166,13 @@ impl LedgerState {
     pub(super) fn list_spare_members(&self, server: ServerId, threshold: usize) -> ServerSet {
         let present = self.get_present_members();
         let is_limiting = |epoch: &Epoch| !self.has_input_holders(epoch, &present, threshold);
-        let is_awaited = self.earlier_epochs.iter().any(|open| {
+        let is_awaited = self.epochs.earlier.iter().any(|open| {
             open.epoch.find_holder_index(server).is_some()
                 && open.is_awaited(self, server)
                 && is_limiting(&open.epoch)
                 && open.has_awaited_quorum(self, |id| !self.members.contains_key(&id))
         });
-        let is_allowed = self.is_activated()
-            && is_awaited
+        let is_allowed = is_awaited
             && !self.is_stalled(self.round)
             && self.has_spare_row_holder()
             && self.count_spare_commit_holders(&present, self.threshold) > Some(self.get_commit_margin());
@@ -183,7 +190,7 @@ impl LedgerState {
 
     /// The same if the keys of `replaced_holder`, which is not a member, count as lost.
     pub(super) fn is_threshold_supported_without(&self, threshold: usize, replaced_holder: Option<ServerId>) -> bool {
-        if !self.is_activated() || threshold <= self.threshold {
+        if threshold <= self.threshold {
             return true;
         }
         let present = self.get_present_members();

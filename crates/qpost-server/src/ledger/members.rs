@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_protocol::admission::{Departure, Endpoint, Grant, ServerAdmission};
-use qpost_protocol::keys::{ExchangeKey, VerifyingKey};
+use qpost_protocol::keys::{ExchangeKey, Signed, VerifyingKey};
 use qpost_protocol::parameters::get_threshold;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId, ServerSet};
@@ -63,18 +63,29 @@ pub struct DepartedServer {
     pub last_contact: Option<(Endpoint, Round)>,
 }
 
+/// The former members.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Departures {
+    /// Those that may return.
+    pub servers: BTreeMap<ServerId, DepartedServer>,
+    /// The grants of the servers that have departed or were revoked.
+    pub grants: Arc<BTreeMap<ServerId, Signed<Grant<ServerId>>>>,
+    /// The retention round in which each server with a `last_contact` left, unless that was under 0.1.0 or 0.2.0.
+    /// It is `Round::MAX` if a restart without a vote has removed the server.
+    pub retention_rounds: BTreeMap<ServerId, Round>,
+    /// The departed servers of which only the key is kept.
+    pub pruned_servers: ServerSet,
+}
+
 impl LedgerState {
-    /// Returns the grant of a member, or of a server that has left since the upgrade.
+    /// Returns the grant of a member, or of a former one unless it left under 0.1.0.
     pub(super) fn find_server_grant(&self, id: ServerId) -> Option<&Grant<ServerId>> {
         let grant = self.members.get(&id).map(|member| &member.admission.grant);
-        Some(&grant.or(self.extension.former_grants.get(&id))?.value)
+        Some(&grant.or(self.departures.grants.get(&id))?.value)
     }
 
     pub(super) fn record_former_grant(&mut self, member: &Member) {
-        if self.is_upgraded() {
-            Arc::make_mut(&mut self.extension.former_grants)
-                .insert(member.admission.get_id(), member.admission.grant.clone());
-        }
+        Arc::make_mut(&mut self.departures.grants).insert(member.admission.get_id(), member.admission.grant.clone());
     }
 
     /// Returns the member that has the identifier and the keys of `server`. Its address may differ.
@@ -86,7 +97,7 @@ impl LedgerState {
     /// Returns whether the identifier of `server` belongs to a member or a departed server with another verifying key.
     pub(super) fn has_other_identity(&self, server: &ServerAdmission) -> bool {
         let member_key = self.members.get(&server.get_id()).map(|member| member.admission.keys.value.verifying_key);
-        let departed_key = self.departed_servers.get(&server.get_id()).map(|departed| departed.verifying_key);
+        let departed_key = self.departures.servers.get(&server.get_id()).map(|departed| departed.verifying_key);
         member_key.or(departed_key).is_some_and(|key| key != server.keys.value.verifying_key)
     }
 
@@ -112,8 +123,8 @@ impl LedgerState {
 
     fn is_returning_holder(&self, server: &ServerAdmission) -> bool {
         let has_same_key = |departed: &DepartedServer| departed.verifying_key == server.keys.value.verifying_key;
-        self.activation.repaired_servers.contains(server.get_id())
-            && self.departed_servers.get(&server.get_id()).is_some_and(has_same_key)
+        self.row_holders.repaired_servers.contains(server.get_id())
+            && self.departures.servers.get(&server.get_id()).is_some_and(has_same_key)
     }
 
     /// Returns an active member that `server` replaces because its join would otherwise wait for `server` itself: for the
@@ -125,7 +136,7 @@ impl LedgerState {
         if threshold <= self.threshold || joined_count > members.len() / 20 {
             return None;
         }
-        let unrepaired = members.difference(&self.activation.repaired_servers);
+        let unrepaired = members.difference(&self.row_holders.repaired_servers);
         let is_repair_needed = self.is_returning_holder(server) && !self.has_row_holders(threshold);
         unrepaired.iter().last().filter(|_| is_repair_needed).or_else(|| {
             self.list_spare_members(server.get_id(), threshold).iter().max_by_key(|&id| unrepaired.contains(id))
@@ -157,7 +168,7 @@ impl LedgerState {
             remaining.filter(|(_, member)| member.admission.grant.value.name.to_lowercase() == operator).count();
         require_condition(operator_count < threshold, Refusal::OperatorLimit)?;
         // Resharing needs t surplus dealers, and only earlier members hold the stored shares.
-        let max_threshold = self.committed_threshold + (self.committed_threshold / 10).max(1);
+        let max_threshold = self.commits.threshold + (self.commits.threshold / 10).max(1);
         let is_gradual = threshold <= max_threshold.max(self.threshold);
         let replaced_holder = self.has_other_identity(server).then(|| server.get_id());
         require_condition(
@@ -171,12 +182,12 @@ impl LedgerState {
             self.remove_members(|id, _| id == replaced);
         }
         if !self.is_returning_holder(server) {
-            self.activation.repaired_servers.remove(server.get_id());
+            self.row_holders.repaired_servers.remove(server.get_id());
         }
-        self.departed_servers.remove(&server.get_id());
-        self.activation.pruned_servers.remove(server.get_id());
-        self.activation.slot_admissions.remove(&server.get_id());
-        Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
+        self.departures.servers.remove(&server.get_id());
+        self.departures.pruned_servers.remove(server.get_id());
+        self.slots.admissions.remove(&server.get_id());
+        Arc::make_mut(&mut self.departures.grants).remove(&server.get_id());
         self.members.insert(server.get_id(), Member::from_admission(server.clone()));
         self.threshold = self.threshold.max(get_threshold(self.members.len()));
     }
@@ -186,23 +197,21 @@ impl LedgerState {
         for (id, member) in Vec::from_iter(self.members.extract_if(.., |&id, member| predicate(id, member))) {
             self.record_former_grant(&member);
             self.reencoding.complete_members.remove(id);
-            self.activation.row_reports.remove(&id);
-            if self.is_activated() && self.extension.slot_assignments.contains_key(&id) {
-                self.activation.slot_admissions.insert(id, member.admission.clone());
+            self.row_holders.reports.remove(&id);
+            if self.slots.assignments.contains_key(&id) {
+                self.slots.admissions.insert(id, member.admission.clone());
             }
-            if self.is_activated() {
-                self.activation.departure_retention_rounds.insert(id, self.get_retention_round(self.round));
-            }
+            self.departures.retention_rounds.insert(id, self.get_retention_round(self.round));
             let verifying_key = member.admission.keys.value.verifying_key;
             let last_contact = Some((member.get_endpoint().clone(), self.round));
-            self.departed_servers.insert(id, DepartedServer { verifying_key, last_contact });
+            self.departures.servers.insert(id, DepartedServer { verifying_key, last_contact });
         }
     }
 
     /// Returns the fewest members that remain after notices of departure. With 4t + 1, consensus needs fewer servers
     /// than a round. So it can still decide the order that lowers t when departures have stopped the rounds.
     fn get_departure_floor(&self) -> usize {
-        if self.is_upgraded() { self.members.len().min(4 * self.threshold + 1) } else { self.members.len() }
+        self.members.len().min(4 * self.threshold + 1)
     }
 
     /// Refuses a repeated notice, and one that leaves under 80% of the remaining members active. The latter
@@ -227,18 +236,18 @@ impl LedgerState {
 
     /// Removes the members that have been silent for too long.
     pub(super) fn record_participation(&mut self, participants: &ServerSet) {
-        let (is_activated, first_recent_round) = (self.is_activated(), self.round.saturating_sub(ANNOUNCEMENT_ROUNDS));
+        let first_recent_round = self.round.saturating_sub(ANNOUNCEMENT_ROUNDS);
         for (&id, member) in &mut self.members {
             member.missed_commit_count = if participants.contains(id) { 0 } else { member.missed_commit_count + 1 };
-            if is_activated && member.is_active() {
+            if member.is_active() {
                 member.departure_round.take_if(|round| *round < first_recent_round);
             }
         }
         self.remove_members(|_, member| member.missed_commit_count >= DEPARTURE_COMMITS);
         let first_retained_round =
             self.get_retention_round(self.round).saturating_sub(self.get_parameters().retention_rounds);
-        let departure_rounds = &mut self.activation.departure_retention_rounds;
-        for (id, departed) in &mut self.departed_servers {
+        let departure_rounds = &mut self.departures.retention_rounds;
+        for (id, departed) in &mut self.departures.servers {
             departed
                 .last_contact
                 .take_if(|(_, round)| *departure_rounds.get(id).unwrap_or(round) < first_retained_round);
@@ -252,19 +261,19 @@ impl LedgerState {
         let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
         let is_obsolete = |&(&id, departed): &(&ServerId, &DepartedServer)| {
             departed.last_contact.is_none()
-                && !self.extension.slot_assignments.contains_key(&id)
+                && !self.slots.assignments.contains_key(&id)
                 && self.find_server_grant(id).is_some_and(|grant| grant.expiry_unix_millis < unix_millis)
                 && self.iter_open_epochs().all(|epoch| epoch.find_holder_index(id).is_none())
         };
-        for id in Vec::from_iter(self.departed_servers.iter().filter(is_obsolete).map(|(&id, _)| id)) {
-            self.activation.pruned_servers.insert(id);
-            self.activation.repaired_servers.remove(id);
-            Arc::make_mut(&mut self.extension.former_grants).remove(&id);
+        for id in Vec::from_iter(self.departures.servers.iter().filter(is_obsolete).map(|(&id, _)| id)) {
+            self.departures.pruned_servers.insert(id);
+            self.row_holders.repaired_servers.remove(id);
+            Arc::make_mut(&mut self.departures.grants).remove(&id);
         }
     }
 
     /// Iterates over the addresses of the recently departed servers.
     pub fn iter_departed_endpoints(&self) -> impl Iterator<Item = &Endpoint> {
-        self.departed_servers.values().filter_map(|departed| Some(&departed.last_contact.as_ref()?.0))
+        self.departures.servers.values().filter_map(|departed| Some(&departed.last_contact.as_ref()?.0))
     }
 }

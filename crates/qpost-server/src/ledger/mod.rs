@@ -1,13 +1,14 @@
 //! The replicated record of the membership, the epochs, and each round's commit.
 
-mod activation;
 mod admission_list;
 mod application;
 mod block;
 mod budget_code;
 mod chain;
 mod chain_store;
+mod checkpoint;
 mod closing;
+mod commits;
 mod confirmations;
 mod directory;
 mod epochs;
@@ -16,7 +17,6 @@ mod holders;
 mod members;
 mod proposals;
 mod reencoding;
-mod released_codes;
 mod restart;
 mod retention;
 mod revocations;
@@ -28,7 +28,6 @@ mod state;
 pub mod tests;
 mod transactions;
 mod transition;
-mod upgrade;
 mod view;
 
 use std::sync::Arc;
@@ -41,9 +40,11 @@ use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
 
 pub use self::application::LedgerApplication;
-pub use self::block::{Action, ActionKind, RoundResult, Transaction};
+pub use self::block::{Action, RoundResult, Transaction};
 pub use self::chain_store::ChainStore;
+pub use self::checkpoint::ReplicatedState;
 pub use self::closing::{EpochRelease, MAX_LEDGER_LAG_ROUNDS, OpenEpoch};
+pub use self::commits::{CommittedRound, V1SealedRound};
 pub use self::confirmations::Confirmations;
 pub use self::epochs::EPOCH_OVERLAP_ROUNDS;
 pub use self::exclusions::Accusation;
@@ -51,7 +52,7 @@ pub use self::holders::RowReport;
 use self::proposals::Proposals;
 pub use self::reencoding::EncodingReport;
 pub use self::snapshot::{SNAPSHOT_CHUNK_BYTES, SnapshotError};
-pub use self::state::{CommittedRound, LedgerState, SealedRound};
+pub use self::state::LedgerState;
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
 pub use self::view::LedgerView;
 use crate::transport::RoundQuota;

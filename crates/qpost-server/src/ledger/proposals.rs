@@ -17,7 +17,6 @@ const HELD_DIGESTS_PER_SERVER: usize = 8;
 /// invitations and orders that the organizer has signed, and of open epochs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum TransactionKey {
-    Upgrade,
     CertifyStatement,
     RevokeOnlineKey(VerifyingKey),
     Revoke(Digest),
@@ -37,7 +36,6 @@ enum TransactionKey {
 impl TransactionKey {
     fn from_transaction(transaction: &Transaction) -> Self {
         match transaction {
-            Transaction::Upgrade | Transaction::Activate => Self::Upgrade,
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::AssignSlot(slot, _) => Self::JoinServer(slot.0.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),

@@ -9,7 +9,6 @@ use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::epochs::EPOCH_OVERLAP_ROUNDS;
-use super::released_codes::ReleasedCodeRules;
 use super::state::LedgerState;
 
 /// The consecutive commits with a quorum of complete members after which polls use the target code. The delay lets
@@ -39,7 +38,7 @@ pub struct Reencoding {
     /// The members that have reported, and have not lost their disk since.
     pub complete_members: ServerSet,
     /// The consecutive commits at which they were a quorum.
-    quorum_commit_count: u32,
+    pub(super) quorum_commit_count: u32,
 }
 
 impl Reencoding {
@@ -48,78 +47,31 @@ impl Reencoding {
     }
 }
 
-/// Which lanes suit a number of servers, under one privacy threshold.
-pub(super) trait CodeRules {
-    /// Returns the lanes to which a network changes.
-    fn select_lanes(&self, server_count: usize) -> usize;
-
-    /// Returns the servers that a poll needs.
-    fn get_reply_quorum(&self, lanes: usize) -> usize;
-
-    /// Returns whether a network keeps `lanes`.
-    fn is_tolerable(&self, server_count: usize, lanes: usize) -> bool;
-
-    /// Returns whether all servers together can answer polls.
-    fn is_usable(&self, server_count: usize, lanes: usize) -> bool;
-}
-
-struct StripedCodeRules {
-    threshold: usize,
-}
-
-impl CodeRules for StripedCodeRules {
-    fn select_lanes(&self, server_count: usize) -> usize {
-        Code::from_membership(server_count, self.threshold).get_lanes()
-    }
-
-    fn get_reply_quorum(&self, lanes: usize) -> usize {
-        let code = Code::from_lanes(lanes);
-        code.get_reply_quorum(self.threshold, code.get_fetch_lanes())
-    }
-
-    fn is_tolerable(&self, server_count: usize, lanes: usize) -> bool {
-        Code::from_lanes(lanes).is_tolerable(server_count, self.threshold)
-    }
-
-    fn is_usable(&self, server_count: usize, lanes: usize) -> bool {
-        Code::from_lanes(lanes).is_usable(server_count, self.threshold)
-    }
-}
-
 impl LedgerState {
-    fn get_code_rules(&self) -> Box<dyn CodeRules> {
-        let (threshold, column_count) = (self.threshold, self.get_parameters().founding_column_count);
-        match self.is_upgraded() {
-            true => Box::new(StripedCodeRules { threshold }),
-            false => Box::new(ReleasedCodeRules { threshold, column_count }),
-        }
-    }
-
     /// Returns whether servers keep rows in any code but the target.
     pub fn is_reencoding(&self) -> bool {
-        self.codes.is_reencoding() || !self.extension.released_codes.is_empty()
+        self.codes.is_reencoding() || !self.v1_codes.is_empty()
     }
 
-    /// Returns what repair needs to know of an upgraded state.
+    /// Returns what repair needs to know.
     pub fn build_repair_view(&self) -> RepairView {
-        let (rows, codes, released_codes) =
-            (self.rows.clone(), self.codes.clone(), self.extension.released_codes.clone());
+        let (rows, codes, v1_codes) = (self.rows.clone(), self.codes.clone(), self.v1_codes.clone());
         RepairView {
             rows,
             members: self.get_member_set(),
             threshold: self.threshold,
             codes,
-            released_codes,
-            voided_rows: self.extension.voided_rows.clone(),
+            v1_codes,
+            voided_rows: self.restarts.voided_rows.clone(),
         }
     }
 
     /// Returns whether an epoch with another code than the target may still have fetches.
     fn is_earlier_code_polled(&self) -> bool {
         let recent_epochs =
-            self.earlier_epochs.iter().filter(|open| self.round - open.end_round <= EPOCH_OVERLAP_ROUNDS);
+            self.epochs.earlier.iter().filter(|open| self.round - open.end_round <= EPOCH_OVERLAP_ROUNDS);
         let mut epochs = recent_epochs.map(|open| &open.epoch).chain([&self.epoch]);
-        self.is_upgraded() && epochs.any(|epoch| epoch.code_lanes != self.codes.target_lanes)
+        epochs.any(|epoch| epoch.code_lanes != self.codes.target_lanes)
     }
 
     /// Returns whether the ledger waits for the report of `server`.
@@ -132,8 +84,9 @@ impl LedgerState {
     fn has_encoding_quorum(&self) -> bool {
         let is_active = |id: &ServerId| self.members.get(id).is_some_and(|member| member.is_active());
         let complete_count = self.reencoding.complete_members.iter().filter(is_active).count();
+        let code = Code::from_lanes(self.codes.target_lanes);
         10 * complete_count >= 7 * self.members.len()
-            && complete_count >= self.get_code_rules().get_reply_quorum(self.codes.target_lanes)
+            && complete_count >= code.get_reply_quorum(self.threshold, code.get_fetch_lanes())
     }
 
     /// Counts a commit towards the end of a re-encoding.
@@ -145,7 +98,7 @@ impl LedgerState {
         self.reencoding.quorum_commit_count = commit_count;
         if commit_count >= DELETION_COMMITS && !self.is_earlier_code_polled() {
             (self.codes, self.reencoding) = (DropboxCodes::from_lanes(self.codes.target_lanes), Reencoding::default());
-            self.extension.released_codes.clear();
+            self.v1_codes.clear();
         } else if commit_count >= SWITCH_COMMITS {
             self.codes.polled_lanes = self.codes.target_lanes;
         }
@@ -153,17 +106,13 @@ impl LedgerState {
 
     fn select_target_lanes(&self) -> usize {
         let DropboxCodes { polled_lanes, target_lanes, .. } = self.codes;
-        let rules = self.get_code_rules();
-        if !rules.is_tolerable(self.members.len(), target_lanes) {
+        if !Code::from_lanes(target_lanes).is_tolerable(self.members.len(), self.threshold) {
             // After departures t exceeds a fifth of the members, and no code may correct that many replies.
             let server_count = self.members.len() - self.members.len() / 20;
-            return match self.is_activated() {
-                true => Code::find_widest(|code| code.is_tolerable(server_count, self.threshold)).get_lanes(),
-                false => rules.select_lanes(self.members.len()),
-            };
+            return Code::find_widest(|code| code.is_tolerable(server_count, self.threshold)).get_lanes();
         }
         // Members that are about to be removed do not justify more lanes.
-        let supported_lanes = rules.select_lanes(self.get_active_members().len());
+        let supported_lanes = Code::from_membership(self.get_active_members().len(), self.threshold).get_lanes();
         if !self.is_reencoding() {
             supported_lanes.max(target_lanes)
         } else if target_lanes < polled_lanes && polled_lanes <= supported_lanes {
@@ -177,13 +126,13 @@ impl LedgerState {
     /// cannot answer them at once, and resume for each window when it is re-encoded.
     pub(super) fn adapt_codes(&mut self) {
         let target_lanes = self.select_target_lanes();
-        let target_lanes = if self.is_activated() { self.limit_target_lanes(target_lanes) } else { target_lanes };
+        let target_lanes = self.limit_target_lanes(target_lanes);
         if target_lanes != self.codes.target_lanes {
             (self.codes.target_lanes, self.codes.first_target_row) = (target_lanes, self.rows.end);
             self.codes.stored_lanes.insert(target_lanes);
             self.reencoding = Reencoding::from_stage(self.stage);
         }
-        if !self.get_code_rules().is_usable(self.members.len(), self.codes.polled_lanes) {
+        if !Code::from_lanes(self.codes.polled_lanes).is_usable(self.members.len(), self.threshold) {
             self.codes.polled_lanes = target_lanes;
         }
     }

@@ -1,5 +1,6 @@
 //! The organizer's restart: the rules of the order, and the summary from which it is planned.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_dropbox::Encoding;
@@ -7,13 +8,15 @@ use qpost_protocol::Round;
 use qpost_protocol::admission::{Order, ServerAdmission};
 use qpost_protocol::chain::{ChainElement, ChainPosition};
 use qpost_protocol::restart::{
-    LedgerSummary, MAX_FORMER_MEMBERS, MAX_RESTART_RECORDS, RESTART_HEIGHT_STRIDE, Restart, RestartExtension,
-    RestartLog, RestartRecord, StateId,
+    InvitationExtension, LedgerSummary, MAX_FORMER_MEMBERS, MAX_RESTART_RECORDS, RESTART_HEIGHT_STRIDE, Restart,
+    RestartExtension, RestartLog, RestartRecord, StateId,
 };
 use qpost_protocol::wire::Refusal;
+use serde::{Deserialize, Serialize};
 
 use super::block::Transaction;
 use super::chain::ChainState;
+use super::confirmations::MailboxReset;
 use super::members::Member;
 use super::state::LedgerState;
 use super::transactions::require_condition;
@@ -24,21 +27,37 @@ fn is_superseding_restart(restart: &Restart) -> bool {
     restart.base.is_some() && position.index == 0 && position > ChainPosition::from_restart_stage(restart.stage)
 }
 
+/// What restarts have changed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Restarts {
+    /// What the latest restarts have discarded, oldest first.
+    pub records: Vec<RestartRecord>,
+    /// What clients are told of the latest restart by 0.1.0 or 0.2.0. Servers remove no rows for it.
+    pub v2_record: Option<RestartRecord>,
+    /// The rows of the commits that restarts have voided. Servers store zeros in them.
+    pub voided_rows: Vec<Range<u64>>,
+    /// The mailboxes sum the positions in this row and later ones.
+    pub mailbox_first_row: u64,
+    pub mailbox_reset: MailboxReset,
+    /// The extensions of the invitations that discarded blocks may have admitted, oldest first.
+    pub invitation_extensions: Vec<InvitationExtension>,
+}
+
 impl LedgerState {
     pub fn compute_id(&self) -> StateId {
         StateId { height: self.height, digest: self.compute_digest() }
     }
 
-    /// Returns the stored codes of an upgraded state during a re-encoding, and none at other times.
+    /// Returns the stored codes during a re-encoding, and none at other times.
     pub fn list_reencoding_codes(&self) -> Vec<Encoding> {
-        if self.is_upgraded() && self.is_reencoding() { self.build_repair_view().list_encodings() } else { Vec::new() }
+        if self.is_reencoding() { self.build_repair_view().list_encodings() } else { Vec::new() }
     }
 
     pub fn build_summary(&self) -> LedgerSummary {
-        let released_lanes = self.extension.released_codes.iter().map(|code| code.lanes);
+        let v1_lanes = self.v1_codes.iter().map(|code| code.lanes);
         let body_layout = self.find_committed_bodies().map(|(_, layout)| layout);
         let mut contacts =
-            Vec::from_iter(self.departed_servers.values().filter_map(|server| server.last_contact.as_ref()));
+            Vec::from_iter(self.departures.servers.values().filter_map(|server| server.last_contact.as_ref()));
         contacts.sort_by_key(|&&(_, round)| std::cmp::Reverse(round));
         LedgerSummary {
             former_members: contacts
@@ -49,15 +68,14 @@ impl LedgerState {
             id: self.compute_id(),
             stage: self.stage,
             round: self.round,
-            is_upgraded: self.is_upgraded(),
             parameters: self.parameters.clone(),
             threshold: self.threshold,
-            code_lanes: released_lanes.chain(self.codes.stored_lanes.iter().copied()).fold(1, usize::max),
+            code_lanes: v1_lanes.chain(self.codes.stored_lanes.iter().copied()).fold(1, usize::max),
             reencoding_lanes: self.list_reencoding_codes().into_iter().map(Encoding::get_lanes).collect(),
             members: self.members.iter().map(|(&id, member)| (id, member.get_endpoint().clone())).collect(),
             rows: self.rows.clone(),
             latest_row_count: body_layout.map_or(0, |layout| layout.get_row_count()),
-            sealed_degree: self.sealed.as_ref().map(|sealed| sealed.seal.layout.get_degree()),
+            sealed_degree: self.sealed.as_ref().map(|sealed| sealed.layout.get_degree()),
             mailbox_degree: self
                 .committed
                 .as_ref()
@@ -68,10 +86,10 @@ impl LedgerState {
 
     /// Returns the records that mailbox replies state.
     pub fn build_restart_log(&self) -> RestartLog {
-        let records = &self.activation.restarts;
+        let records = &self.restarts.records;
         // An order of 0.2.0 leaves no record.
         let unrecorded = self
-            .extension
+            .restarts
             .voided_rows
             .iter()
             .filter(|&rows| records.iter().all(|record| record.get_voided_rows() != *rows));
@@ -81,25 +99,8 @@ impl LedgerState {
             row_count: rows.end,
             ..RestartRecord::default()
         });
-        let all_records = unrecorded.chain(self.activation.released_restart).chain(records.iter().copied());
+        let all_records = unrecorded.chain(self.restarts.v2_record).chain(records.iter().copied());
         self.select_restart_records(all_records.collect()).into_iter().collect()
-    }
-
-    /// Activates a state whose latest restart under the rules of an earlier release began `generation`, which is 0 if there
-    /// was none. Nothing shows what that restart has discarded, so its record states a loss, and senders resend.
-    pub(super) fn activate_after_restart(&mut self, generation: u64) {
-        let has_released_restart = generation > 0 && !self.is_activated();
-        self.apply_activation();
-        if has_released_restart {
-            self.activation.is_epoch_number_stale = true;
-            self.activation.released_restart = Some(RestartRecord {
-                generation,
-                first_kept_row: self.rows.start.max(1),
-                first_voided_row: self.rows.end,
-                end_voided_row: self.rows.end,
-                row_count: self.rows.end,
-            });
-        }
     }
 
     /// Returns the latest [`MAX_RESTART_RECORDS`] of `records`, with preference for those that void a retained row.
@@ -126,7 +127,7 @@ impl LedgerState {
                 || is_superseding_restart(restart))
             && restart.signers.value.keys.len() == restart.signer_ids.len()
             && restart.first_row <= self.rows.end
-            && self.are_parameters_allowed(&restart.parameters.value, survivor_count, 1)
+            && self.are_parameters_allowed(&restart.parameters.value, survivor_count)
     }
 
     /// Applies an allowed restart. The changed parameters start a new epoch.
@@ -134,20 +135,20 @@ impl LedgerState {
         self.remove_members(|id, _| !restart.survivors.contains(id));
         self.members.values_mut().for_each(|member| member.missed_commit_count = 0);
         self.apply_parameters(&restart.parameters);
-        self.committed_threshold = self.threshold;
+        self.commits.threshold = self.threshold;
         if let Some(voided) = self.sealed.take_if(|_| restart.is_sealed_round_voided) {
-            self.rejected = self.rejected.union(&voided.seal.accepted);
+            self.submissions.rejected = self.submissions.rejected.union(&voided.accepted);
         }
         if restart.is_sealed_round_voided && restart.are_mailboxes_reset {
             self.void_latest_commit();
         }
         if restart.are_mailboxes_reset {
-            (self.committed, self.mailbox_first_row) = (None, self.rows.end);
+            (self.committed, self.restarts.mailbox_first_row) = (None, self.rows.end);
         }
         self.rows.start = self.rows.start.max(restart.first_row);
         self.chain = ChainState::from_root(&restart.signers, restart.signer_ids.clone(), self.round);
         self.adapt_codes();
-        self.activation.outage_stage = None;
+        self.stalls.outage_stage = None;
         self.stage = (self.stage + 1).max(restart.signers.value.position.generation);
     }
 
@@ -155,10 +156,11 @@ impl LedgerState {
     fn void_latest_commit(&mut self) {
         let Some((committed, layout)) = self.find_committed_bodies() else { return };
         let voided = committed.delivered.clone();
-        (self.delivered, self.rejected) = (self.delivered.difference(&voided), self.rejected.union(&voided));
-        self.extension.committed_rounds.remove_submissions(&voided);
-        self.extension.voided_rows.retain(|rows| rows.end > self.rows.start);
-        self.extension.voided_rows.push(self.rows.end - layout.get_row_count()..self.rows.end);
+        (self.submissions.delivered, self.submissions.rejected) =
+            (self.submissions.delivered.difference(&voided), self.submissions.rejected.union(&voided));
+        self.submissions.committed_rounds.remove_submissions(&voided);
+        self.restarts.voided_rows.retain(|rows| rows.end > self.rows.start);
+        self.restarts.voided_rows.push(self.rows.end - layout.get_row_count()..self.rows.end);
     }
 
     /// Returns whether `order` is an allowed restart whose base is `base`.
@@ -178,8 +180,8 @@ impl LedgerState {
     /// Adds members without the limits of a join, because the order sets the threshold for its survivors.
     fn readmit_servers(&mut self, servers: &[ServerAdmission]) {
         for server in servers {
-            self.departed_servers.remove(&server.get_id());
-            Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
+            self.departures.servers.remove(&server.get_id());
+            Arc::make_mut(&mut self.departures.grants).remove(&server.get_id());
             self.members.insert(server.get_id(), Member::from_admission(server.clone()));
         }
     }
@@ -188,41 +190,36 @@ impl LedgerState {
     pub(super) fn apply_restart_order(&mut self, order: &Order) {
         match order {
             Order::ExtendedRestart(restart, extension) => self.apply_extended_restart(restart, extension),
-            Order::Restart(restart) if self.is_activated() => {
-                self.apply_extended_restart(restart, &RestartExtension::default())
-            }
-            Order::Restart(restart) => self.apply_restart(restart),
+            Order::Restart(restart) => self.apply_extended_restart(restart, &RestartExtension::default()),
             _ => {}
         }
     }
 
     fn apply_extended_restart(&mut self, restart: &Restart, extension: &RestartExtension) {
-        let old_generation = self.chain.get_position().generation;
         let (has_discarded_rows, old_voided_rows) =
-            (restart.first_row > self.rows.start, self.extension.voided_rows.clone());
+            (restart.first_row > self.rows.start, self.restarts.voided_rows.clone());
         self.readmit_servers(&extension.returning_servers);
-        self.extension.voided_rows.extend_from_slice(&extension.voided_rows);
+        self.restarts.voided_rows.extend_from_slice(&extension.voided_rows);
         self.record_mailbox_reset(restart, extension.invitation_extension.as_ref().map_or(0, |extension| extension.2));
         let omitted_members = self.get_member_set().difference(&restart.survivors);
         self.apply_restart(restart);
         if let Some(expiry) = &extension.root_expiry {
             self.chain.element = Arc::new(ChainElement::ExpiringRoot(restart.signers.value.clone(), expiry.clone()));
         }
-        self.activate_after_restart(old_generation);
         // Without a vote, the omitted members can continue the replaced ledger at any time, so their addresses never expire.
         if restart.base.is_some() {
-            self.activation.departure_retention_rounds.extend(omitted_members.iter().map(|id| (id, Round::MAX)));
+            self.departures.retention_rounds.extend(omitted_members.iter().map(|id| (id, Round::MAX)));
         }
-        self.activation.is_epoch_number_stale = true;
+        self.epochs.is_current_stale = true;
         let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
-        self.activation.invitation_extensions.retain(|(expiries, ..)| expiries.end >= unix_millis);
-        self.activation.invitation_extensions.extend(extension.invitation_extension.clone());
+        self.restarts.invitation_extensions.retain(|(expiries, ..)| expiries.end >= unix_millis);
+        self.restarts.invitation_extensions.extend(extension.invitation_extension.clone());
         for revocation in &extension.revocations {
             if self.check_transaction(&Transaction::ApplyOrder(Box::new(revocation.clone())), self.round).is_ok() {
                 self.apply_order(revocation);
             }
         }
-        let mut voided_rows = self.extension.voided_rows.clone();
+        let mut voided_rows = self.restarts.voided_rows.clone();
         voided_rows.retain(|rows| !old_voided_rows.contains(rows));
         voided_rows.extend(voided_rows.is_empty().then_some(self.rows.end..self.rows.end));
         let records = voided_rows.into_iter().map(|rows| RestartRecord {
@@ -232,8 +229,8 @@ impl LedgerState {
             end_voided_row: rows.end,
             row_count: self.rows.end,
         });
-        self.activation.restarts =
-            self.select_restart_records(self.activation.restarts.iter().copied().chain(records).collect());
+        self.restarts.records =
+            self.select_restart_records(self.restarts.records.iter().copied().chain(records).collect());
     }
 
     /// Returns the state after an authentic restart `order` whose base is this state.

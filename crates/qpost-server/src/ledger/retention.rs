@@ -3,9 +3,12 @@
 //! Ages and checkpoints are in *retention rounds*, which advance only while rounds commit. Servers cannot tell an outage
 //! from clocks that are all ahead, and nobody can read in either.
 
+use std::collections::VecDeque;
+
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::Parameters;
+use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 
@@ -22,22 +25,28 @@ const MAX_COMMIT_GAP_MILLIS: u64 = 6 * 3600 * 1000;
 /// The lower bound of that time in rounds.
 const MIN_COMMIT_GAP_ROUNDS: u64 = 10;
 
-impl LedgerState {
-    /// Returns the latest round in which a state before the activation is known to have committed.
-    pub(super) fn derive_expiry_round(&self) -> Round {
-        let rounds = self.row_checkpoints.iter().chain(&self.extension.budget_expiries).map(|&(round, _)| round);
-        rounds.fold(self.get_committed_round(), Round::max).min(self.round)
-    }
+/// The ages of the stored rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Retention {
+    /// Pairs of a retention round and the row count at that time.
+    pub row_checkpoints: VecDeque<(Round, u64)>,
+    /// Pairs of a recent retention round, and the row before which the storage budget then ended retention.
+    pub budget_expiries: VecDeque<(Round, u64)>,
+    /// The round of the block with the latest commit.
+    pub expiry_round: Round,
+    /// The rounds of stalls and of jumps of the clocks up to `expiry_round`, which do not count toward retention.
+    pub skipped_round_count: u64,
+}
 
+impl LedgerState {
     fn get_max_gap_rounds(&self) -> u64 {
         (MAX_COMMIT_GAP_MILLIS / self.get_parameters().round_millis).max(MIN_COMMIT_GAP_ROUNDS)
     }
 
     /// Returns the retention round of `round`, if no commit precedes it but those on the ledger.
     pub(super) fn get_retention_round(&self, round: Round) -> Round {
-        let Some(activation) = self.find_activation() else { return round };
-        let last_counted_round = activation.expiry_round.saturating_add(self.get_max_gap_rounds());
-        round.min(last_counted_round).saturating_sub(activation.skipped_round_count)
+        let last_counted_round = self.retention.expiry_round.saturating_add(self.get_max_gap_rounds());
+        round.min(last_counted_round).saturating_sub(self.retention.skipped_round_count)
     }
 
     /// Returns the oldest row that is within retention in `round`, which may be later than the latest block's.
@@ -45,17 +54,14 @@ impl LedgerState {
         let round = self.get_retention_round(round);
         let retention_rounds = self.get_parameters().retention_rounds;
         let is_expired = |&&(checkpoint_round, _): &&_| round.saturating_sub(checkpoint_round) > retention_rounds;
-        (self.row_checkpoints.iter().take_while(is_expired).chain(&self.extension.budget_expiries))
+        (self.retention.row_checkpoints.iter().take_while(is_expired).chain(&self.retention.budget_expiries))
             .map(|&(_, row_count)| row_count)
             .fold(self.rows.start, u64::max)
     }
 
     /// Returns the oldest row that a server must keep if it has not followed the ledger for `elapsed_rounds`.
     pub fn find_first_required_row(&self, elapsed_rounds: u64) -> u64 {
-        let round = self.round.saturating_add(elapsed_rounds);
-        // The next block is the activation, which limits the time since the latest commit too.
-        let last_counted_round = self.derive_expiry_round().saturating_add(self.get_max_gap_rounds());
-        self.find_first_pollable_row(if self.is_activated() { round } else { round.min(last_counted_round) })
+        self.find_first_pollable_row(self.round.saturating_add(elapsed_rounds))
     }
 
     fn count_pollable_rows(&self) -> u64 {
@@ -74,7 +80,7 @@ impl LedgerState {
     fn get_checkpoint_interval(&self) -> u64 {
         let interval = self.get_parameters().retention_rounds.div_ceil(RETENTION_CHECKPOINTS);
         let max_interval = self.get_parameters().get_min_retention_rounds().div_ceil(MIN_RETENTION_CHECKPOINTS);
-        if self.is_activated() { interval.min(max_interval) } else { interval }
+        interval.min(max_interval)
     }
 
     /// Returns whether submissions are refused. Even an empty round adds a row, so a refusal cannot shrink the dropbox
@@ -82,13 +88,14 @@ impl LedgerState {
     pub fn is_storage_full(&self) -> bool {
         let slack_rounds = self.get_checkpoint_interval() + EXPIRY_DELAY_ROUNDS;
         let min_row_count = self.get_parameters().get_min_retention_rounds().saturating_add(slack_rounds);
-        self.activation.is_snapshot_full || (self.is_over_budget() && self.count_pollable_rows() > min_row_count)
+        self.epochs.is_snapshot_full || (self.is_over_budget() && self.count_pollable_rows() > min_row_count)
     }
 
     /// Returns the rounds of rows that the storage budget holds, at the mean rate of the stored ones.
     fn estimate_budget_rounds(&self) -> u64 {
         let round = self.get_retention_round(self.round);
-        let (first_round, first_row) = self.row_checkpoints.front().copied().unwrap_or((round, self.rows.end));
+        let (first_round, first_row) =
+            self.retention.row_checkpoints.front().copied().unwrap_or((round, self.rows.end));
         let row_bytes = self.get_budget_code().get_row_bytes();
         let added_bytes = u128::from(self.rows.end - first_row) * u128::from(row_bytes);
         let budget = u128::from(self.get_parameters().storage_budget_bytes) * u128::from((round - first_round).max(1));
@@ -110,41 +117,40 @@ impl LedgerState {
     /// Keeps the rows that have left retention from returning to it under the `new` parameters. Servers with full disks
     /// delete them without a commit.
     pub(super) fn record_expired_rows(&mut self, new: &Parameters) {
-        if self.is_activated() && new.retention_rounds > self.get_parameters().retention_rounds {
+        if new.retention_rounds > self.get_parameters().retention_rounds {
             let expiry = (self.get_retention_round(self.round), self.find_first_pollable_row(self.round));
-            self.extension.budget_expiries.push_back(expiry);
+            self.retention.budget_expiries.push_back(expiry);
         }
     }
 
     pub(super) fn expire_rows(&mut self) {
         let now = self.get_retention_round(self.round);
-        if self.is_activated() {
-            (self.activation.expiry_round, self.activation.skipped_round_count) = (self.round, self.round - now);
-        }
-        if self.row_checkpoints.back().is_none_or(|&(round, _)| now - round >= self.get_checkpoint_interval()) {
-            self.row_checkpoints.push_back((now, self.rows.end));
+        (self.retention.expiry_round, self.retention.skipped_round_count) = (self.round, self.round - now);
+        if self.retention.row_checkpoints.back().is_none_or(|&(round, _)| now - round >= self.get_checkpoint_interval())
+        {
+            self.retention.row_checkpoints.push_back((now, self.rows.end));
         }
         while let Some(row_count) = self.find_budget_expiry() {
-            self.extension.budget_expiries.push_back((now, row_count));
+            self.retention.budget_expiries.push_back((now, row_count));
         }
         let storage_rounds = self.get_parameters().retention_rounds.saturating_add(EXPIRY_DELAY_ROUNDS);
-        for (checkpoints, max_age) in
-            [(&mut self.row_checkpoints, storage_rounds), (&mut self.extension.budget_expiries, EXPIRY_DELAY_ROUNDS)]
-        {
+        for (checkpoints, max_age) in [
+            (&mut self.retention.row_checkpoints, storage_rounds),
+            (&mut self.retention.budget_expiries, EXPIRY_DELAY_ROUNDS),
+        ] {
             while let Some((_, row_count)) = checkpoints.pop_front_if(|(round, _)| now - *round > max_age) {
                 self.rows.start = self.rows.start.max(row_count);
             }
         }
-        if self.is_upgraded() {
-            self.row_checkpoints.retain(|&(_, row_count)| row_count >= self.rows.start);
-        }
+        self.retention.row_checkpoints.retain(|&(_, row_count)| row_count >= self.rows.start);
     }
 
     /// Returns the row count of the next checkpoint, if the budget requires its expiry and its age allows it.
     fn find_budget_expiry(&self) -> Option<u64> {
         let first_row = self.find_first_pollable_row(self.round);
-        let &(round, row_count) = self.row_checkpoints.iter().find(|&&(_, row_count)| row_count > first_row)?;
+        let &(round, row_count) =
+            self.retention.row_checkpoints.iter().find(|&&(_, row_count)| row_count > first_row)?;
         let is_old = self.get_retention_round(self.round) - round > self.get_parameters().get_min_retention_rounds();
-        (self.is_upgraded() && self.is_over_budget() && is_old).then_some(row_count)
+        (self.is_over_budget() && is_old).then_some(row_count)
     }
 }

@@ -1,13 +1,15 @@
 //! The rules of the orders that revoke servers, clients and online keys.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qpost_protocol::admission::{Grant, MAX_NAME_BYTES, Order};
 use qpost_protocol::keys::{Signed, VerifyingKey};
 use qpost_protocol::parameters::get_product_quorum;
-use qpost_protocol::revocation::{RevocationPermit, Target};
+use qpost_protocol::revocation::{RevocationPermit, RevokedTargets, Target};
 use qpost_protocol::wire::Refusal;
-use qpost_protocol::{ClientId, Round, ServerId};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 use super::transactions::require_condition;
@@ -22,20 +24,48 @@ fn find_client_target(order: &Signed<Order>) -> Option<Target<ClientId>> {
     if let Order::RevokeClientGrant(target, _) = &order.value { Some(target.clone()) } else { None }
 }
 
+/// The revocations that are in effect, and the online keys that may sign further ones.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Revocations {
+    pub servers: ServerSet,
+    pub clients: ClientSet,
+    /// The order that revoked each of `clients`, oldest first. Clients verify them.
+    pub client_orders: Arc<Vec<Signed<Order>>>,
+    /// The targets of `client_orders`. It is rebuilt when a snapshot is decoded.
+    #[serde(skip)]
+    pub client_order_targets: Arc<BTreeSet<Target<ClientId>>>,
+    /// The round of each client's revocation, or a later one if 0.1.0 or 0.2.0 applied it.
+    pub client_rounds: Arc<BTreeMap<ClientId, Round>>,
+    pub targets: Arc<RevokedTargets>,
+    /// The invitation keys of the revoked operator grants.
+    pub operator_keys: BTreeSet<VerifyingKey>,
+    /// The keys of the revoked invitations, which admit nobody new.
+    pub invitation_keys: BTreeSet<VerifyingKey>,
+    /// The orders that each online key has had applied.
+    pub online_order_counts: BTreeMap<VerifyingKey, u32>,
+    /// The online keys that were issued before this time are revoked.
+    pub online_key_cutoff_unix_millis: u64,
+    /// The time at which each registered online key was issued.
+    pub online_key_times: BTreeMap<VerifyingKey, u64>,
+    /// The orders that have revoked servers, keys or invitations, or registered online keys. A server proposes them again
+    /// if a restart discards them.
+    pub repeatable_orders: Arc<Vec<Signed<Order>>>,
+}
+
 impl LedgerState {
     /// Refuses the revocation of a member without which no round could commit. One that would leave too few
     /// holders of the mailboxes waits until the next commit has reshared them.
     pub(super) fn check_server_removal(&self, id: ServerId) -> Result<(), Refusal> {
-        let has_spare_member = self.members.len() > get_product_quorum(self.threshold, self.get_quorum_lanes());
+        let has_spare_member = self.members.len() > get_product_quorum(self.threshold, 1);
         require_condition(has_spare_member || !self.members.contains_key(&id), Refusal::TooFewServers)?;
         let mut present = self.get_present_members();
         let spare_count = self.count_spare_commit_holders(&present, self.threshold);
         let is_essential = present.contains(id) && present.len() == get_product_quorum(self.threshold, 1);
-        require_condition(!(self.is_activated() && is_essential), Refusal::TooFewServers)?;
+        require_condition(!is_essential, Refusal::TooFewServers)?;
         present.remove(id);
         let remaining_count = self.count_spare_commit_holders(&present, self.threshold);
         let is_dispensable = remaining_count == spare_count || remaining_count >= Some(self.get_commit_margin());
-        require_condition(!self.is_activated() || is_dispensable, Refusal::Unavailable)
+        require_condition(is_dispensable, Refusal::Unavailable)
     }
 
     pub(super) fn check_server_revocation(&self, target: &Target<ServerId>) -> Result<(), Refusal> {
@@ -50,19 +80,18 @@ impl LedgerState {
 
     /// Returns whether the operator grant with `key` is revoked, and has no member left.
     pub(super) fn is_operator_revoked(&self, key: &VerifyingKey) -> bool {
-        self.activation.revoked_operator_keys.contains(key) && self.list_operator_members(key).is_empty()
+        self.revocations.operator_keys.contains(key) && self.list_operator_members(key).is_empty()
     }
 
     /// The order is allowed again whenever it can remove a further member.
     pub(super) fn check_operator_revocation(&self, key: &VerifyingKey) -> Result<(), Refusal> {
-        require_condition(self.is_activated(), Refusal::Rejected)?;
-        let is_new = !self.activation.revoked_operator_keys.contains(key);
+        let is_new = !self.revocations.operator_keys.contains(key);
         let removals = self.list_operator_members(key).into_iter().map(|target| self.check_server_removal(target.id));
         removals.fold(require_condition(is_new, Refusal::Rejected), Result::or)
     }
 
     pub(super) fn revoke_operator(&mut self, key: &VerifyingKey) {
-        self.activation.revoked_operator_keys.insert(*key);
+        self.revocations.operator_keys.insert(*key);
         for target in self.list_operator_members(key) {
             if self.check_server_removal(target.id).is_ok() {
                 self.revoke_server_grant(&target);
@@ -79,11 +108,11 @@ impl LedgerState {
         check_target(target, self.directory.find_client(target.id).map(|client| &client.grant.value))?;
         let is_valid = |permit: &RevocationPermit| {
             self.get_parameters().get_round_time(round, 0.0) <= permit.expiry_unix_millis
-                && self.extension.online_order_counts.get(&permit.key).map_or(0, |&count| count)
+                && self.revocations.online_order_counts.get(&permit.key).map_or(0, |&count| count)
                     < permit.max_order_count
-                && !self.extension.revoked_targets.online_keys.contains(&permit.key)
-                && self.activation.online_key_times.get(&permit.key).map_or(0, |&unix_millis| unix_millis)
-                    >= self.activation.online_key_cutoff_unix_millis
+                && !self.revocations.targets.online_keys.contains(&permit.key)
+                && self.revocations.online_key_times.get(&permit.key).map_or(0, |&unix_millis| unix_millis)
+                    >= self.revocations.online_key_cutoff_unix_millis
         };
         require_condition(permit.is_none_or(is_valid), Refusal::PermitInvalid)
     }
@@ -105,44 +134,42 @@ impl LedgerState {
         };
         // Only this kind is applied repeatedly. A search for each of a restart's revocations would take quadratic time.
         let is_new = || {
-            !matches!(order.value, Order::RevokeOperatorKey(_)) || !self.activation.repeatable_orders.contains(order)
+            !matches!(order.value, Order::RevokeOperatorKey(_)) || !self.revocations.repeatable_orders.contains(order)
         };
-        if is_repeatable && self.is_activated() && is_new() {
-            Arc::make_mut(&mut self.activation.repeatable_orders).push(order.clone());
+        if is_repeatable && is_new() {
+            Arc::make_mut(&mut self.revocations.repeatable_orders).push(order.clone());
         }
     }
 
     pub(super) fn revoke_server(&mut self, id: ServerId) {
-        self.revoked_servers.insert(id);
-        self.departed_servers.remove(&id);
-        self.activation.row_reports.remove(&id);
+        self.revocations.servers.insert(id);
+        self.departures.servers.remove(&id);
+        self.row_holders.reports.remove(&id);
         if let Some(member) = self.members.remove(&id) {
             self.record_former_grant(&member);
         }
     }
 
     fn append_client_revocation(&mut self, order: &Signed<Order>) {
-        Arc::make_mut(&mut self.client_revocations).push(order.clone());
-        Arc::make_mut(&mut self.client_revocation_index).extend(find_client_target(order));
+        Arc::make_mut(&mut self.revocations.client_orders).push(order.clone());
+        Arc::make_mut(&mut self.revocations.client_order_targets).extend(find_client_target(order));
     }
 
     pub(super) fn rebuild_revocation_index(&mut self) {
-        self.client_revocation_index =
-            Arc::new(self.client_revocations.iter().filter_map(find_client_target).collect());
+        self.revocations.client_order_targets =
+            Arc::new(self.revocations.client_orders.iter().filter_map(find_client_target).collect());
     }
 
     pub(super) fn revoke_client(&mut self, id: ClientId, order: &Signed<Order>) {
-        if self.revoked_clients.insert(id) {
+        if self.revocations.clients.insert(id) {
             self.append_client_revocation(order);
-            if self.is_activated() {
-                Arc::make_mut(&mut self.activation.revocation_rounds).entry(id).or_insert(self.round);
-            }
+            Arc::make_mut(&mut self.revocations.client_rounds).entry(id).or_insert(self.round);
         }
     }
 
     /// An identifier that is not admitted yet stays usable by a grant with another name.
     pub(super) fn revoke_server_grant(&mut self, target: &Target<ServerId>) {
-        Arc::make_mut(&mut self.extension.revoked_targets).servers.insert(target.clone());
+        Arc::make_mut(&mut self.revocations.targets).servers.insert(target.clone());
         if self.find_server_grant(target.id).is_some() {
             self.revoke_server(target.id);
         }
@@ -151,10 +178,9 @@ impl LedgerState {
     /// Returns whether clients lack an order for `target`, although a restart may have discarded a join that they still know.
     /// Release 0.2.0 has kept no such order, so it is allowed again.
     pub(super) fn is_revocation_unlisted(&self, target: &Target<ClientId>) -> bool {
-        self.is_activated()
-            && self.chain.get_position().generation > 0
+        self.chain.get_position().generation > 0
             && self.directory.find_client(target.id).is_none()
-            && !self.client_revocation_index.contains(target)
+            && !self.revocations.client_order_targets.contains(target)
     }
 
     pub(super) fn revoke_client_grant(
@@ -163,9 +189,9 @@ impl LedgerState {
         permit: Option<&RevocationPermit>,
         order: &Signed<Order>,
     ) {
-        Arc::make_mut(&mut self.extension.revoked_targets).clients.insert(target.clone());
+        Arc::make_mut(&mut self.revocations.targets).clients.insert(target.clone());
         if let Some(permit) = permit {
-            *self.extension.online_order_counts.entry(permit.key).or_default() += 1;
+            *self.revocations.online_order_counts.entry(permit.key).or_default() += 1;
         }
         if self.directory.find_client(target.id).is_some() {
             self.revoke_client(target.id, order);

@@ -2,12 +2,14 @@
 //!
 //! To the rest of the protocol, a replaced member is one that has lost its disk. It keeps its disputes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_protocol::Round;
 use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::delegation::{Delegation, SlotAssignment, compute_admission_digest};
 use qpost_protocol::wire::Refusal;
+use qpost_protocol::{Round, ServerId};
+use serde::{Deserialize, Serialize};
 
 use super::members::Member;
 use super::state::LedgerState;
@@ -15,6 +17,15 @@ use super::transactions::require_condition;
 
 /// How far an operator's clock may be ahead of the end of the block's round.
 const CLOCK_TOLERANCE_MILLIS: u64 = 60_000;
+
+/// The servers in operators' slots.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Slots {
+    /// The latest assignment of each slot.
+    pub assignments: Arc<BTreeMap<ServerId, SlotAssignment>>,
+    /// The admissions of the departed servers in slots, from which a backup learns its current address.
+    pub admissions: BTreeMap<ServerId, Arc<ServerAdmission>>,
+}
 
 impl LedgerState {
     /// Returns the latest admission of the slot of `server`, if it gives the same keys another address, and
@@ -25,9 +36,8 @@ impl LedgerState {
         delegation: Option<&Delegation>,
     ) -> Option<&ServerAdmission> {
         let id = server.get_id();
-        let assignment = self.extension.slot_assignments.get(&id).filter(|_| self.is_activated())?;
-        let latest =
-            self.members.get(&id).map(|member| &member.admission).or(self.activation.slot_admissions.get(&id))?;
+        let assignment = self.slots.assignments.get(&id)?;
+        let latest = self.members.get(&id).map(|member| &member.admission).or(self.slots.admissions.get(&id))?;
         let mut keys = server.keys.value.clone();
         keys.endpoint.address.clone_from(&latest.keys.value.endpoint.address);
         let is_moved = keys == latest.keys.value
@@ -46,7 +56,7 @@ impl LedgerState {
         round: Round,
     ) -> Result<(), Refusal> {
         let id = server.get_id();
-        let latest = self.extension.slot_assignments.get(&id);
+        let latest = self.slots.assignments.get(&id);
         if latest.is_some_and(|latest| latest.admission_digest == compute_admission_digest(server))
             || (delegation.is_none() && self.find_moved_admission(server, None).is_some())
         {
@@ -54,7 +64,7 @@ impl LedgerState {
         }
         let is_own_slot = match self.find_server_grant(id) {
             Some(grant) => grant.invitation_key == server.grant.value.invitation_key,
-            None => !self.departed_servers.contains_key(&id) || self.activation.pruned_servers.contains(id),
+            None => !self.departures.servers.contains_key(&id) || self.departures.pruned_servers.contains(id),
         };
         require_condition(is_own_slot, Refusal::InvitationUsed)?;
         let unix_millis = delegation.ok_or(Refusal::SlotReassigned)?.assignment.value.unix_millis;
@@ -87,7 +97,7 @@ impl LedgerState {
 
     pub(super) fn assign_slot(&mut self, server: &ServerAdmission, assignment: &SlotAssignment) {
         let (id, is_replacement) = (server.get_id(), self.has_other_identity(server));
-        Arc::make_mut(&mut self.extension.slot_assignments).insert(id, assignment.clone());
+        Arc::make_mut(&mut self.slots.assignments).insert(id, assignment.clone());
         match self.members.get_mut(&id) {
             None => self.add_member(server),
             Some(member) if member.admission.keys.value.verifying_key == server.keys.value.verifying_key => {
@@ -96,7 +106,7 @@ impl LedgerState {
             Some(member) => {
                 *member = Member::from_admission(server.clone());
                 self.chain.announcements.remove(&id);
-                self.activation.repaired_servers.remove(id);
+                self.row_holders.repaired_servers.remove(id);
                 self.record_disk_loss(id);
             }
         }

@@ -5,23 +5,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qpost_protocol::admission::{ClientAdmission, Order};
-use qpost_protocol::certificate::{Certificate, Header};
+use qpost_protocol::certificate::Certificate;
 use qpost_protocol::chain::{ChainElement, ChainError, EpochCertificate};
-use qpost_protocol::codec::{DecodeError, decode, decode_record, encode_record};
-use qpost_protocol::keys::{NetworkId, Signed};
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_protocol::keys::NetworkId;
 use serde::{Deserialize, Serialize};
 
 use super::ChainStore;
-use super::activation::Activation;
-use super::state::LedgerState;
-use super::upgrade::Extension;
+use super::checkpoint::{ReplicatedState, import_snapshot};
 
-const SNAPSHOT_VERSION: u8 = 10;
-/// The version of 0.2.0, which has no activation.
-const EXTENDED_SNAPSHOT_VERSION: u8 = 9;
-/// The version of 0.1.0, which has no extension.
-const RELEASED_SNAPSHOT_VERSION: u8 = 8;
+const SNAPSHOT_VERSION: u8 = 11;
 
 /// The bytes of a snapshot in each response to a joining server. A shorter chunk is the last.
 pub const SNAPSHOT_CHUNK_BYTES: usize = 64 << 10;
@@ -46,6 +39,8 @@ pub enum SnapshotError {
     Outdated,
     #[error("the snapshot's restart order is not the organizer's, or is for another state")]
     InvalidRestart,
+    #[error("the snapshot ends before the checkpoint, which the known state has passed")]
+    CheckpointMissing,
 }
 
 /// A block, and the precommits that decided it.
@@ -57,21 +52,19 @@ pub(super) struct DecidedBlock {
 
 impl DecidedBlock {
     /// Returns the state after this block, which this server has already verified.
-    pub fn apply_to(&self, state: &LedgerState) -> Result<LedgerState, SnapshotError> {
-        let next_state = decode(&self.bytes).ok().and_then(|block| state.apply_block(&block).ok());
+    pub fn apply_to(&self, state: &ReplicatedState) -> Result<ReplicatedState, SnapshotError> {
+        let next_state = state.apply_block(&self.bytes);
         next_state.ok_or(SnapshotError::InvalidBlock { height: self.certificate.height })
     }
 
     /// Returns the state after this block, if a quorum of the members of `state` has decided it.
-    pub fn verify_and_apply_to(&self, state: &LedgerState) -> Result<LedgerState, SnapshotError> {
-        let height = state.height + 1;
-        if !state.get_validators().have_decided(state.network, height, &self.certificate) {
+    pub fn verify_and_apply_to(&self, state: &ReplicatedState) -> Result<ReplicatedState, SnapshotError> {
+        let height = state.get_height() + 1;
+        if !state.has_precommit_quorum(&self.certificate) {
             return Err(SnapshotError::Undecided { height });
         }
         let next_state = self.apply_to(state)?;
-        let header =
-            Header { block_digest: blake3::hash(&self.bytes).into(), state_digest: next_state.compute_digest() };
-        let is_decided = header.compute_value_id() == self.certificate.value_id;
+        let is_decided = next_state.compute_value_id(&self.bytes) == self.certificate.value_id;
         is_decided.then_some(next_state).ok_or(SnapshotError::InvalidBlock { height })
     }
 }
@@ -83,57 +76,37 @@ pub(super) enum BaseProof {
     None,
     /// The certificate of the state's pending statement: the second field, or else that of the element.
     Statement(Arc<ChainElement>, Option<Arc<EpochCertificate>>),
-    /// An order that names the state's hash. The blocks follow the state after the order.
-    Restart(Arc<Signed<Order>>),
+    /// An encoded order that names the state's hash. The blocks follow the state after the order.
+    Restart(Bytes),
 }
 
 /// The content of a snapshot. Decoding does not verify it.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct History {
-    pub base: Arc<LedgerState>,
+    pub base: ReplicatedState,
     pub proof: BaseProof,
     pub blocks: Vec<Arc<DecidedBlock>>,
 }
 
 impl History {
-    pub fn from_base(base: Arc<LedgerState>, proof: BaseProof) -> Self {
+    pub fn from_base(base: ReplicatedState, proof: BaseProof) -> Self {
         Self { base, proof, blocks: Vec::new() }
     }
 
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        let history = (&self.base, self.base.directory.get_admissions(), &self.proof, &self.blocks);
-        encode_record(SNAPSHOT_VERSION, &(history, self.base.find_extension(), self.base.find_activation()))
+        encode_record(SNAPSHOT_VERSION, self)
     }
 
     pub fn decode_snapshot(snapshot: &[u8], network: NetworkId) -> Result<Self, SnapshotError> {
-        let ((history, extension), activation): ((_, Option<Extension>), Option<Activation>) =
-            match decode_record(SNAPSHOT_VERSION, snapshot) {
-                Err(DecodeError::UnsupportedVersion { found: RELEASED_SNAPSHOT_VERSION, .. }) => {
-                    ((decode_record(RELEASED_SNAPSHOT_VERSION, snapshot)?, None), None)
-                }
-                Err(DecodeError::UnsupportedVersion { found: EXTENDED_SNAPSHOT_VERSION, .. }) => {
-                    (decode_record(EXTENDED_SNAPSHOT_VERSION, snapshot)?, None)
-                }
-                result => result?,
-            };
-        let (mut base, clients, proof, blocks): (LedgerState, Vec<ClientAdmission>, _, _) = history;
-        // The hash does not cover an extension that is not marked as upgraded.
-        base.extension = extension.unwrap_or_default();
-        base.extension = base.find_extension().cloned().unwrap_or_default();
-        base.activation = activation.unwrap_or_default();
-        base.activation = base.find_activation().cloned().unwrap_or_default();
-        base.directory = Arc::new(clients.into_iter().collect());
-        base.rebuild_revocation_index();
-        (base.network == network).then(|| Self { base: Arc::new(base), proof, blocks }).ok_or(SnapshotError::Unproven)
+        let history: Self =
+            decode_record(SNAPSHOT_VERSION, snapshot).or_else(|error| import_snapshot(snapshot).ok_or(error))?;
+        (history.base.get_network() == network).then_some(history).ok_or(SnapshotError::Unproven)
     }
 
     /// Returns the state that the first block follows. It verifies a restart order, but no statement.
-    pub fn build_initial_state(&self) -> Result<LedgerState, SnapshotError> {
-        let BaseProof::Restart(order) = &self.proof else { return Ok((*self.base).clone()) };
-        match order.is_signed_by(self.base.network, &self.base.network) {
-            true => self.base.force_restart_order(&order.value).or(Err(SnapshotError::InvalidRestart)),
-            false => Err(SnapshotError::InvalidRestart),
-        }
+    pub fn build_initial_state(&self) -> Result<ReplicatedState, SnapshotError> {
+        let BaseProof::Restart(order) = &self.proof else { return Ok(self.base.clone()) };
+        self.base.apply_restart(order).ok_or(SnapshotError::InvalidRestart)
     }
 
     /// Verifies that the chain in `chain_store` certifies the base state, unless a restart order names it.

@@ -5,6 +5,7 @@
 use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, Parameters, get_round_quorum};
 use qpost_protocol::restart::Restart;
 use qpost_protocol::{Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
 
 use super::epochs::EPOCH_OVERLAP_ROUNDS;
 use super::state::LedgerState;
@@ -16,9 +17,18 @@ const PROBE_TIMEOUT_ROUNDS: Round = 2;
 /// The rounds between two probes of one stall.
 const PROBE_INTERVAL_ROUNDS: Round = 20;
 
+/// What the ledger records while rounds stall, or clients cannot use them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Stalls {
+    /// The rounds of the latest two probes since the latest commit, newest first.
+    pub probe_rounds: [Option<Round>; 2],
+    /// The stage from which every commit was made while clients could not send, or not read.
+    pub outage_stage: Option<u64>,
+}
+
 impl LedgerState {
     pub(super) fn is_stalled(&self, round: Round) -> bool {
-        self.is_activated() && round.saturating_sub(self.get_committed_round()) >= STALL_ROUNDS
+        round.saturating_sub(self.get_committed_round()) >= STALL_ROUNDS
     }
 
     /// Returns the rounds by which the current epoch starts after `round`, if only wrong clocks explain them. Servers
@@ -33,13 +43,13 @@ impl LedgerState {
         let pending_round = self.chain.pending.as_ref().map(|pending| pending.statement.round);
         let is_outage = pending_round.is_some_and(|round| self.round.saturating_sub(round) > EPOCH_OVERLAP_ROUNDS)
             || !self.has_complete_members(self.codes.polled_lanes + self.threshold)
-            || self.recent_seal_rounds.last().is_some_and(|&round| self.find_epoch_lead(round).is_some());
-        self.activation.outage_stage = is_outage.then(|| self.get_first_restart_stage());
+            || self.commits.recent_rounds.last().is_some_and(|&round| self.find_epoch_lead(round).is_some());
+        self.stalls.outage_stage = is_outage.then(|| self.get_first_restart_stage());
     }
 
     /// Returns the earliest stage whose survey a restart may be based on.
     pub fn get_first_restart_stage(&self) -> u64 {
-        self.activation.outage_stage.unwrap_or(self.stage)
+        self.stalls.outage_stage.unwrap_or(self.stage)
     }
 
     /// Returns whether the network has not recovered since the survey of `restart`. Commits during an outage replace the
@@ -63,36 +73,36 @@ impl LedgerState {
     pub(super) fn is_probe_due(&self, round: Round) -> bool {
         let is_old =
             |probe_round| round.saturating_sub(probe_round) >= PROBE_INTERVAL_ROUNDS && self.chain.pending.is_none();
-        self.is_stalled(round) && self.activation.probe_rounds[0].is_none_or(is_old)
+        self.is_stalled(round) && self.stalls.probe_rounds[0].is_none_or(is_old)
     }
 
     pub(super) fn start_probe_if_due(&mut self) {
         if self.is_probe_due(self.round) {
-            self.activation.probe_rounds = [Some(self.round), self.activation.probe_rounds[0]];
+            self.stalls.probe_rounds = [Some(self.round), self.stalls.probe_rounds[0]];
         }
     }
 
     /// Returns whether `server` has joined, or has signed a key or a report, in `probe_round` or later.
     fn has_answered(&self, server: ServerId, probe_round: Round) -> bool {
-        let report_round = self.activation.row_reports.get(&server).map(|report| report.round);
+        let report_round = self.row_holders.reports.get(&server).map(|report| report.round);
         report_round.max(self.members.get(&server).and_then(|member| member.announcement_round)) >= Some(probe_round)
     }
 
     /// Returns whether the latest probe waits for the answer of `server`.
     pub(super) fn is_probed(&self, server: ServerId) -> bool {
-        self.activation.probe_rounds[0].is_some_and(|probe_round| !self.has_answered(server, probe_round))
+        self.stalls.probe_rounds[0].is_some_and(|probe_round| !self.has_answered(server, probe_round))
     }
 
     /// Returns whether a block of `round` is the first after the timeout of the latest probe.
     pub(super) fn is_probe_ending(&self, round: Round) -> bool {
-        let end_round = self.activation.probe_rounds[0].map(|start| start.saturating_add(PROBE_TIMEOUT_ROUNDS));
+        let end_round = self.stalls.probe_rounds[0].map(|start| start.saturating_add(PROBE_TIMEOUT_ROUNDS));
         end_round.is_some_and(|end_round| self.round < end_round && end_round <= round)
     }
 
     /// Returns the members that missed the latest finished probe that over two thirds have answered, if there is one.
     pub(super) fn find_unresponsive_members(&self) -> Option<ServerSet> {
         let is_finished = |probe_round: &Round| self.round.saturating_sub(*probe_round) >= PROBE_TIMEOUT_ROUNDS;
-        (self.activation.probe_rounds.into_iter().flatten().filter(is_finished))
+        (self.stalls.probe_rounds.into_iter().flatten().filter(is_finished))
             .map(|probe_round| self.members.keys().copied().filter(|&id| !self.has_answered(id, probe_round)).collect())
             .find(|unresponsive: &ServerSet| 3 * unresponsive.len() < self.members.len())
     }

@@ -1,59 +1,38 @@
 //! The replicated state, and the queries that the rest of the server makes of it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_consensus::Validators;
-use qpost_mpc::{BodyLayout, MailboxLayout, get_commit_quorum};
+use qpost_dropbox::V1Code;
+use qpost_mpc::{BodyLayout, get_commit_quorum};
 use qpost_protocol::admission::{Genesis, Order, ServerAdmission};
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
-use qpost_protocol::parameters::{
-    COLUMN_COUNT, Parameters, get_computation_quorum, get_dealer_quorum, get_product_quorum, get_round_quorum,
-    get_threshold,
-};
-use qpost_protocol::revocation::Target;
+use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::wire::Refusal;
-use qpost_protocol::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
+use qpost_protocol::{Digest, Round, ServerId, ServerSet, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-use super::activation::Activation;
-use super::block::{Action, RoundResult, Seal};
+use super::block::{Action, RoundResult};
+use super::budget_code::Budget;
 use super::chain::ChainState;
-use super::closing::OpenEpoch;
+use super::commits::{Commits, CommittedRound, V1SealedRound};
+use super::confirmations::Submissions;
 use super::directory::Directory;
+use super::epochs::{Epochs, build_epoch};
 use super::exclusions::Exclusions;
-use super::members::{DepartedServer, Member};
+use super::holders::RowHolders;
+use super::members::{Departures, Member};
 use super::reencoding::Reencoding;
-use super::upgrade::Extension;
-
-/// A round that version 0.1.0 has sealed but not committed.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct SealedRound {
-    /// The stage of the seal.
-    pub stage: u64,
-    /// The digest under which holders store their shuffled shares.
-    pub digest: Digest,
-    pub attempt_count: u32,
-    pub seal: Seal,
-}
-
-/// The latest committed round.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct CommittedRound {
-    /// The stage of the commit.
-    pub stage: u64,
-    /// The digest under which holders store their mailbox shares.
-    pub digest: Digest,
-    pub round: Round,
-    pub attempt_count: u32,
-    pub participants: ServerSet,
-    pub delivered: SubmissionSet,
-    pub mailbox_layout: MailboxLayout,
-}
+use super::restart::Restarts;
+use super::retention::Retention;
+use super::revocations::Revocations;
+use super::slots::Slots;
+use super::stalls::Stalls;
 
 /// The state after a block. It is a deterministic function of the genesis and the blocks.
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,56 +41,48 @@ pub struct LedgerState {
     pub height: u64,
     /// The round of the latest block.
     pub round: Round,
+    /// The number of actions and restarts so far.
+    pub stage: u64,
     pub parameters: Signed<Parameters>,
+    /// The latest order for parameters. A server proposes it again if it is later than a restart that discards it.
+    pub parameter_order: Option<Arc<Signed<Order>>>,
     /// t, the privacy threshold.
     pub threshold: usize,
-    /// The threshold at the latest commit, which limits how far joins may raise `threshold`.
-    pub committed_threshold: usize,
+    pub chain: ChainState,
+
+    // Servers and clients
     pub members: BTreeMap<ServerId, Member>,
-    /// The former members that may return.
-    pub departed_servers: BTreeMap<ServerId, DepartedServer>,
-    pub revoked_servers: ServerSet,
-    pub revoked_clients: ClientSet,
-    /// The order that revoked each of `revoked_clients`, oldest first. Clients verify them.
-    pub client_revocations: Arc<Vec<Signed<Order>>>,
-    /// The targets of the orders in `client_revocations`. It is rebuilt when a snapshot is decoded.
-    #[serde(skip)]
-    pub client_revocation_index: Arc<BTreeSet<Target<ClientId>>>,
+    pub departures: Departures,
+    pub slots: Slots,
     pub exclusions: Exclusions,
     /// Snapshots carry it separately, and `compute_digest` covers its running hash.
     #[serde(skip)]
     pub directory: Arc<Directory>,
-    /// The epochs before `epoch` that are still open, oldest first.
-    pub earlier_epochs: Vec<OpenEpoch>,
+    pub revocations: Revocations,
+
+    // Epochs and rounds
     /// The current epoch.
     pub epoch: Arc<Epoch>,
-    pub chain: ChainState,
-    /// The latest joint coin.
-    pub coin: Digest,
-    /// The number of actions and restarts so far.
-    pub stage: u64,
-    pub sealed: Option<SealedRound>,
+    pub epochs: Epochs,
+    pub sealed: Option<V1SealedRound>,
     pub committed: Option<CommittedRound>,
-    /// The mailboxes sum the positions in this row and later ones. Only a restart raises it.
-    pub mailbox_first_row: u64,
-    /// The committed submissions of the open epochs' rounds, and of the rounds that are not overdue.
-    pub delivered: SubmissionSet,
-    /// The invalid and the voided submissions of the same rounds. At the size limit, the overdue ones move to `delivered`.
-    pub rejected: SubmissionSet,
-    /// The rounds of the latest commits, or seals of 0.1.0, oldest first.
-    pub recent_seal_rounds: Vec<Round>,
-    /// The stored dropbox rows: those within retention, and those that left it in the last few rounds.
+    pub commits: Commits,
+    pub submissions: Submissions,
+
+    // The dropbox
+    /// The stored rows: those within retention, and those that left it in the last few rounds.
     pub rows: Range<u64>,
-    /// Pairs of a round and the row count at that time, from which retention is derived.
-    pub row_checkpoints: VecDeque<(Round, u64)>,
     pub codes: DropboxCodes,
+    /// The codes of 0.1.0, which servers keep until a quorum of them has re-encoded its rows.
+    pub v1_codes: Vec<V1Code>,
     pub reencoding: Reencoding,
-    /// The fields that 0.2.0 added. Snapshots carry it separately.
-    #[serde(skip)]
-    pub extension: Extension,
-    /// Every field that 0.2.0 lacks. Snapshots carry it separately.
-    #[serde(skip)]
-    pub activation: Activation,
+    pub retention: Retention,
+    pub budget: Budget,
+    pub row_holders: RowHolders,
+
+    // Recovery
+    pub stalls: Stalls,
+    pub restarts: Restarts,
 }
 
 impl LedgerState {
@@ -121,59 +92,42 @@ impl LedgerState {
             genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
         let (coin, code_lanes) = (hash_value("genesis", genesis), genesis.parameters.value.founding_code_lanes);
-        let is_upgraded = genesis.parameters.value.founding_column_count == COLUMN_COUNT;
-        let epoch = super::epochs::build_epoch(
-            0,
-            0,
-            &genesis.parameters,
-            (threshold, code_lanes, is_upgraded),
-            members.values(),
-            coin,
-        );
-        let mut state = Self {
+        let epoch = build_epoch(0, 0, &genesis.parameters, (threshold, code_lanes), members.values(), coin);
+        Self {
             network,
             height: 0,
             round: 0,
+            stage: 0,
             parameters: genesis.parameters.clone(),
+            parameter_order: None,
             threshold,
-            committed_threshold: threshold,
             chain: ChainState::from_root(&genesis.signers, members.keys().copied().collect(), 0),
             members,
-            departed_servers: BTreeMap::new(),
-            revoked_servers: ServerSet::default(),
-            revoked_clients: ClientSet::default(),
-            client_revocations: Arc::default(),
-            client_revocation_index: Arc::default(),
+            departures: Departures::default(),
+            slots: Slots::default(),
             exclusions: Exclusions::default(),
             directory: Arc::new(genesis.clients.iter().cloned().collect()),
-            earlier_epochs: Vec::new(),
+            revocations: Revocations::default(),
             epoch: Arc::new(epoch),
-            coin,
-            stage: 0,
+            epochs: Epochs::default(),
             sealed: None,
             committed: None,
-            mailbox_first_row: 0,
-            delivered: SubmissionSet::default(),
-            rejected: SubmissionSet::default(),
-            recent_seal_rounds: Vec::new(),
+            commits: Commits { coin, threshold, ..Commits::default() },
+            submissions: Submissions::default(),
             rows: 0..genesis.row_count,
-            row_checkpoints: VecDeque::new(),
             codes: DropboxCodes::from_lanes(code_lanes),
+            v1_codes: Vec::new(),
             reencoding: Reencoding::default(),
-            extension: Extension::default(),
-            activation: Activation::default(),
-        };
-        if genesis.parameters.value.founding_column_count == COLUMN_COUNT {
-            state.apply_upgrade();
+            retention: Retention::default(),
+            budget: Budget { lanes: code_lanes, threshold, ..Budget::default() },
+            row_holders: RowHolders::default(),
+            stalls: Stalls::default(),
+            restarts: Restarts::default(),
         }
-        state
     }
 
     pub fn compute_digest(&self) -> Digest {
-        let digest = hash_value("ledger state", &(self, self.directory.get_digest()));
-        let digest =
-            self.find_extension().map_or(digest, |extension| hash_value("extended ledger state", &(digest, extension)));
-        self.find_activation().map_or(digest, |activation| hash_value("activated ledger state", &(digest, activation)))
+        hash_value("ledger state 4", &(self, self.directory.get_digest()))
     }
 
     pub fn get_parameters(&self) -> &Parameters {
@@ -207,23 +161,22 @@ impl LedgerState {
         self.committed.as_ref().map_or(0, |committed| committed.round)
     }
 
-    /// Returns the servers that must fsync their shares of `action` before the ledger records it, or `None` if no
-    /// attempt of this release produces it.
+    /// Returns the servers that must fsync their shares of `action` before the ledger records it, or `None` if its
+    /// lanes exceed the members.
     pub fn find_commit_quorum(&self, action: &Action) -> Option<usize> {
-        let RoundResult { body_layout, mailbox_layout, .. } = action.kind.find_result()?;
+        let RoundResult { body_layout, mailbox_layout, .. } = &action.result;
         (body_layout.lanes.max(mailbox_layout.lanes) <= self.members.len())
             .then(|| get_commit_quorum(self.members.len(), self.threshold, body_layout.lanes, mailbox_layout.lanes))
     }
 
     /// Returns the latest commit and the layout of its bodies, unless it was made by version 0.1.0.
     pub fn find_committed_bodies(&self) -> Option<(&CommittedRound, BodyLayout)> {
-        self.committed.as_ref().zip(self.extension.body_layout)
+        self.committed.as_ref().zip(self.commits.body_layout)
     }
 
     /// Returns the fewest servers with which a round can commit.
     pub fn get_round_quorum(&self) -> usize {
-        let get_quorum = if self.is_upgraded() { get_round_quorum } else { get_computation_quorum };
-        get_quorum(self.members.len(), self.threshold).max(get_product_quorum(self.threshold, self.get_quorum_lanes()))
+        get_round_quorum(self.members.len(), self.threshold)
     }
 
     /// Returns the dealers that a client's sharing of `epoch` needs under the current threshold.
@@ -233,7 +186,7 @@ impl LedgerState {
 
     /// Iterates over the open epochs, oldest first.
     pub fn iter_open_epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
-        self.earlier_epochs.iter().map(|open| &open.epoch).chain([&self.epoch])
+        self.epochs.earlier.iter().map(|open| &open.epoch).chain([&self.epoch])
     }
 
     pub fn find_open_epoch(&self, number: u64) -> Option<&Arc<Epoch>> {
@@ -243,11 +196,13 @@ impl LedgerState {
     /// Returns the round of the latest commit, or seal of 0.1.0.
     pub fn get_last_sealed_round(&self) -> Option<Round> {
         let committed_round = self.committed.as_ref().map(|committed| committed.round);
-        self.sealed.as_ref().map(|sealed| sealed.seal.round).or(committed_round)
+        self.sealed.as_ref().map(|sealed| sealed.round).or(committed_round)
     }
 
     /// Returns whether a submission of `epoch` can still become final. An overdue one can.
     pub fn is_submission_pending(&self, epoch: u64, id: SubmissionId) -> bool {
-        self.is_round_open(epoch, id.round) && !self.delivered.contains(id) && !self.rejected.contains(id)
+        self.is_round_open(epoch, id.round)
+            && !self.submissions.delivered.contains(id)
+            && !self.submissions.rejected.contains(id)
     }
 }

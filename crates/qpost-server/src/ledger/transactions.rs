@@ -7,7 +7,7 @@ use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAM
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::parameters::{
-    MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_product_quorum, get_round_quorum, get_threshold,
+    MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_round_quorum, get_threshold,
 };
 use qpost_protocol::restart::{InvitationExtension, Restart};
 use qpost_protocol::wire::Refusal;
@@ -69,7 +69,6 @@ impl LedgerState {
                 self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
             }
             Transaction::ApplyOrder(order) => order.is_authentic(self.network),
-            Transaction::Upgrade | Transaction::Activate => true,
         };
         require_condition(is_authentic, Refusal::Rejected)
     }
@@ -78,8 +77,6 @@ impl LedgerState {
     pub fn check_transaction(&self, transaction: &Transaction, round: Round) -> Result<(), Refusal> {
         let is_recent = |signed_round: Round| signed_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS;
         match transaction {
-            Transaction::Upgrade => require_condition(!self.is_upgraded(), Refusal::Rejected),
-            Transaction::Activate => require_condition(self.is_upgraded() && !self.is_activated(), Refusal::Rejected),
             Transaction::JoinServer(server, announcement) => {
                 self.check_server_admission(server, None, round)?;
                 let is_new = !self.members.contains_key(&server.get_id());
@@ -89,7 +86,7 @@ impl LedgerState {
             Transaction::AssignSlot(slot, announcement) => {
                 let (server, delegation) = &**slot;
                 self.check_server_admission(server, Some(delegation), round)?;
-                require_condition(self.is_upgraded() && is_recent(announcement.value.round), Refusal::Rejected)?;
+                require_condition(is_recent(announcement.value.round), Refusal::Rejected)?;
                 self.check_slot_assignment(server, announcement.value.round)
             }
             Transaction::JoinClient(client) => {
@@ -143,9 +140,9 @@ impl LedgerState {
         round: Round,
     ) -> Result<(), Refusal> {
         let (id, keys) = (server.get_id(), &server.keys.value);
-        let is_revoked = self.revoked_servers.contains(id)
-            || self.activation.revoked_operator_keys.contains(&server.grant.value.invitation_key)
-            || self.extension.revoked_targets.servers.contains(&(&server.grant.value).into());
+        let is_revoked = self.revocations.servers.contains(id)
+            || self.revocations.operator_keys.contains(&server.grant.value.invitation_key)
+            || self.revocations.targets.servers.contains(&(&server.grant.value).into());
         require_condition(!is_revoked, Refusal::Revoked)?;
         require_condition(keys.endpoint.address.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
         // The mesh identifies a peer by its transport key.
@@ -153,13 +150,13 @@ impl LedgerState {
             |member: &Member| member.admission.keys.value.endpoint.transport_key == keys.endpoint.transport_key;
         let is_key_taken = self.members.iter().any(|(&other, member)| other != id && has_same_transport_key(member));
         require_condition(!is_key_taken, Refusal::Rejected)?;
-        if delegation.is_some() || self.extension.slot_assignments.contains_key(&id) {
+        if delegation.is_some() || self.slots.assignments.contains_key(&id) {
             return self.check_slot_admission(server, delegation, round);
         }
         let member_key = self.members.get(&id).map(|member| &member.admission.keys.value.verifying_key);
-        match member_key.or(self.departed_servers.get(&id).map(|departed| &departed.verifying_key)) {
+        match member_key.or(self.departures.servers.get(&id).map(|departed| &departed.verifying_key)) {
             Some(known_key) if *known_key == keys.verifying_key => Ok(()),
-            Some(_) if member_key.is_some() || !self.activation.pruned_servers.contains(id) => {
+            Some(_) if member_key.is_some() || !self.departures.pruned_servers.contains(id) => {
                 Err(Refusal::InvitationUsed)
             }
             _ => self.check_grant(&server.grant.value, round, |&(_, server_count, _)| u32::from(id.0) < server_count),
@@ -169,19 +166,19 @@ impl LedgerState {
     /// Checks that the holder of an authentic admission is in the directory, or may be added.
     pub fn check_client_admission(&self, client: &ClientAdmission, round: Round) -> Result<(), Refusal> {
         let id = client.get_id();
-        let is_revoked = self.revoked_clients.contains(id)
-            || self.extension.revoked_targets.clients.contains(&(&client.grant.value).into());
+        let is_revoked = self.revocations.clients.contains(id)
+            || self.revocations.targets.clients.contains(&(&client.grant.value).into());
         require_condition(!is_revoked, Refusal::Revoked)?;
         if let Some(known) = self.directory.find_client(id) {
             return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
         }
         // An online key can name only those mailboxes of a client that have joined.
         let (grant, mut revoked) =
-            (&client.grant.value, self.revoked_clients.iter().filter_map(|id| self.directory.find_client(id)));
+            (&client.grant.value, self.revocations.clients.iter().filter_map(|id| self.directory.find_client(id)));
         let is_sibling = |other: &ClientAdmission| {
             other.grant.value.invitation_key == grant.invitation_key && other.grant.value.name == grant.name
         };
-        require_condition(!(self.is_activated() && revoked.any(is_sibling)), Refusal::Revoked)?;
+        require_condition(!revoked.any(is_sibling), Refusal::Revoked)?;
         // The organizer may have invited the client before its order for more mailboxes has reached an epoch.
         let has_mailbox = (id.0 as usize) < self.epoch.parameters.value.client_capacity;
         require_condition(has_mailbox, Refusal::Unavailable)?;
@@ -191,9 +188,7 @@ impl LedgerState {
                 && other.keys.value.transport_key == client.keys.value.transport_key
         };
         match self.check_grant(&client.grant.value, round, |&(.., client_count)| id.0 < client_count) {
-            Err(Refusal::InvitationExpired)
-                if self.is_activated() && self.directory.get_admissions().iter().any(has_same_invitation) =>
-            {
+            Err(Refusal::InvitationExpired) if self.directory.get_admissions().iter().any(has_same_invitation) => {
                 Ok(())
             }
             result => result,
@@ -208,8 +203,8 @@ impl LedgerState {
     ) -> Result<(), Refusal> {
         require_condition(grant.name.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
         let unix_millis = self.get_parameters().get_round_time(round, 0.0);
-        let is_replaced = self.activation.revoked_invitation_keys.contains(&grant.invitation_key);
-        let extensions = self.activation.invitation_extensions.iter();
+        let is_replaced = self.revocations.invitation_keys.contains(&grant.invitation_key);
+        let extensions = self.restarts.invitation_extensions.iter();
         let expiry_unix_millis = extensions.filter(|extension| covers_id(extension)).fold(
             grant.expiry_unix_millis,
             |expiry, (expiries, ..)| if expiries.contains(&expiry) { expiries.end } else { expiry },
@@ -220,17 +215,19 @@ impl LedgerState {
     /// Returns whether `order` is in effect.
     pub fn is_order_applied(&self, order: &Order) -> bool {
         match order {
-            Order::RevokeServer(id) => self.revoked_servers.contains(*id),
-            Order::RevokeClient(id) => self.revoked_clients.contains(*id),
+            Order::RevokeServer(id) => self.revocations.servers.contains(*id),
+            Order::RevokeClient(id) => self.revocations.clients.contains(*id),
             Order::SetParameters(parameters)
             | Order::Restart(Restart { parameters, .. })
             | Order::ExtendedRestart(Restart { parameters, .. }, _) => parameters.value == self.parameters.value,
-            Order::RevokeOnlineKeysBefore(unix_millis) => *unix_millis <= self.activation.online_key_cutoff_unix_millis,
-            Order::RegisterOnlineKey(key, _) => self.activation.online_key_times.contains_key(key),
+            Order::RevokeOnlineKeysBefore(unix_millis) => {
+                *unix_millis <= self.revocations.online_key_cutoff_unix_millis
+            }
+            Order::RegisterOnlineKey(key, _) => self.revocations.online_key_times.contains_key(key),
             Order::RevokeOperatorKey(key) => self.is_operator_revoked(key),
-            Order::RevokeInvitation(key) => self.activation.revoked_invitation_keys.contains(key),
+            Order::RevokeInvitation(key) => self.revocations.invitation_keys.contains(key),
             Order::RevokeClientGrant(target, None) if self.is_revocation_unlisted(target) => false,
-            _ => self.extension.revoked_targets.contains_target(order),
+            _ => self.revocations.targets.contains_target(order),
         }
     }
 
@@ -242,28 +239,27 @@ impl LedgerState {
             Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
             Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
             Order::ExtendedRestart(..) if order.is_expired_restart(round) => false,
-            Order::ExtendedRestart(..) => self.is_activated() && self.is_restart_order_allowed(order, None),
-            Order::RevokeOnlineKeysBefore(_) | Order::RegisterOnlineKey(..) | Order::RevokeInvitation(_) => {
-                self.is_activated()
-            }
+            Order::ExtendedRestart(..) => self.is_restart_order_allowed(order, None),
+            Order::RevokeOnlineKeysBefore(_)
+            | Order::RegisterOnlineKey(..)
+            | Order::RevokeInvitation(_)
+            | Order::RevokeOnlineKey(_) => true,
             Order::RevokeOperatorKey(key) => return self.check_operator_revocation(key),
-            _ if !self.is_upgraded() => false,
             Order::RevokeServerGrant(target) => return self.check_server_revocation(target),
             Order::RevokeClientGrant(target, permit) => {
                 return self.check_client_revocation(target, permit.as_ref().map(|permit| &permit.value), round);
             }
-            Order::RevokeOnlineKey(_) => true,
         };
         require_condition(is_allowed, Refusal::Rejected)
     }
 
     fn check_parameters(&self, new: &Parameters) -> Result<(), Refusal> {
         let member_count = self.members.len();
-        require_condition(self.are_parameters_allowed(new, member_count, self.get_quorum_lanes()), Refusal::Rejected)?;
+        require_condition(self.are_parameters_allowed(new, member_count), Refusal::Rejected)?;
         let threshold = self.get_next_threshold(new, member_count);
         let old_values = (self.threshold, self.get_parameters().client_capacity);
         let max_capacity = derive_order_capacity_limit(member_count, old_values, threshold);
-        require_condition(!self.is_activated() || new.client_capacity <= max_capacity, Refusal::CapacityTooLarge)?;
+        require_condition(new.client_capacity <= max_capacity, Refusal::CapacityTooLarge)?;
         require_condition(self.is_threshold_supported(threshold), Refusal::ThresholdDelayed)
     }
 
@@ -276,12 +272,12 @@ impl LedgerState {
     /// Returns the threshold of the members after an order for the `new` parameters.
     pub(super) fn derive_order_threshold(&self, new: &Parameters) -> usize {
         // A lower threshold would let the largest operator alone link senders to recipients.
-        let operator_bound = if self.is_upgraded() { self.count_largest_operator().min(self.threshold) } else { 0 };
+        let operator_bound = self.count_largest_operator().min(self.threshold);
         self.get_next_threshold(new, self.members.len()).max(operator_bound)
     }
 
     /// Returns whether the `new` parameters may replace the current ones in a network of `member_count` members.
-    pub(super) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize, code_lanes: usize) -> bool {
+    pub(super) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize) -> bool {
         let old = self.get_parameters();
         let expected = Parameters {
             serial: new.serial,
@@ -300,7 +296,7 @@ impl LedgerState {
             && (old.client_capacity..=MAX_CLIENT_CAPACITY).contains(&new.client_capacity)
             && new.threshold_serial <= new.serial
             && (1..=member_count).contains(&new.min_threshold)
-            && get_round_quorum(member_count, threshold).max(get_product_quorum(threshold, code_lanes)) <= member_count
+            && get_round_quorum(member_count, threshold) <= member_count
             && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
             && new.retention_rounds > 0
     }
@@ -314,8 +310,6 @@ impl LedgerState {
     /// Applies a transaction that passed both checks.
     pub(super) fn apply_transaction(&mut self, transaction: &Transaction) {
         match transaction {
-            Transaction::Upgrade => self.apply_upgrade(),
-            Transaction::Activate => self.activate_after_restart(self.chain.get_position().generation),
             Transaction::JoinServer(server, announcement) => {
                 self.add_member(server);
                 self.record_announcement(&announcement.value);
@@ -361,21 +355,19 @@ impl LedgerState {
             Order::RevokeClientGrant(target, permit) => {
                 self.revoke_client_grant(target, permit.as_ref().map(|permit| &permit.value), order)
             }
-            Order::RevokeOnlineKey(key) => {
-                _ = Arc::make_mut(&mut self.extension.revoked_targets).online_keys.insert(*key)
-            }
+            Order::RevokeOnlineKey(key) => _ = Arc::make_mut(&mut self.revocations.targets).online_keys.insert(*key),
             Order::SetParameters(parameters) => {
-                self.activation.parameter_order = self.is_activated().then(|| Arc::new(order.clone()));
+                self.parameter_order = Some(Arc::new(order.clone()));
                 self.record_expired_rows(&parameters.value);
                 self.remove_unresponsive_members(&parameters.value);
                 (self.threshold, self.parameters) =
                     (self.derive_order_threshold(&parameters.value), parameters.clone());
             }
             Order::Restart(_) | Order::ExtendedRestart(..) => self.apply_restart_order(&order.value),
-            Order::RevokeOnlineKeysBefore(unix_millis) => self.activation.online_key_cutoff_unix_millis = *unix_millis,
-            Order::RegisterOnlineKey(key, time) => _ = self.activation.online_key_times.insert(*key, *time),
+            Order::RevokeOnlineKeysBefore(unix_millis) => self.revocations.online_key_cutoff_unix_millis = *unix_millis,
+            Order::RegisterOnlineKey(key, time) => _ = self.revocations.online_key_times.insert(*key, *time),
             Order::RevokeOperatorKey(key) => self.revoke_operator(key),
-            Order::RevokeInvitation(key) => _ = self.activation.revoked_invitation_keys.insert(*key),
+            Order::RevokeInvitation(key) => _ = self.revocations.invitation_keys.insert(*key),
         }
     }
 }

@@ -4,62 +4,73 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_protocol::admission::Order;
+use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
 use qpost_protocol::keys::{NetworkId, Signed};
 
 use super::ChainStore;
+use super::checkpoint::ReplicatedState;
 use super::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS, SnapshotError};
 use super::state::LedgerState;
 
 /// What the ledger publishes to the server's other tasks after each block.
 #[derive(Clone)]
 pub struct LedgerView {
-    pub state: LedgerState,
+    /// While [`Self::is_checkpoint_due`], the state that the checkpoint would import.
+    pub state: Arc<LedgerState>,
+    pub(super) replicated: ReplicatedState,
     /// The path to `state` from the latest certified state.
     pub(super) history: History,
     /// The state of the pending statement, which becomes the base of `history` once it is certified.
-    pending_base: Option<Arc<LedgerState>>,
+    pending_base: Option<ReplicatedState>,
     /// The committees of each open epoch.
     committees: BTreeMap<u64, Arc<Committees>>,
 }
 
 impl LedgerView {
     /// Returns the view of a state that no other server can verify, such as the genesis.
-    pub fn from_unproven_state(state: LedgerState) -> Self {
-        Self::from_base(state.clone(), History::from_base(Arc::new(state), BaseProof::None))
+    pub fn from_unproven_state(state: impl Into<ReplicatedState>) -> Self {
+        let state = state.into();
+        Self::from_base(state.clone(), History::from_base(state, BaseProof::None))
     }
 
-    /// Returns the view of `state`, which must be the initial state of `history`, before any of its blocks.
-    fn from_base(state: LedgerState, history: History) -> Self {
-        let history = History::from_base(history.base, history.proof);
-        Self { state: state.clone(), history, pending_base: None, committees: BTreeMap::new() }.with_state(state)
+    /// Returns the view of `replicated`, which must be the verified initial state of `history`, before any of its blocks.
+    fn from_base(replicated: ReplicatedState, history: History) -> Self {
+        let (state, history) = (replicated.to_current(), History::from_base(history.base, history.proof));
+        Self { state, replicated, history, pending_base: None, committees: BTreeMap::new() }.with_derived_fields()
     }
 
-    fn with_state(mut self, state: LedgerState) -> Self {
-        if state.chain.pending.as_ref().is_some_and(|pending| pending.statement.height == state.height) {
-            self.pending_base = Some(Arc::new(state.clone()));
+    fn with_derived_fields(mut self) -> Self {
+        if self.state.chain.pending.as_ref().is_some_and(|pending| pending.statement.height == self.state.height) {
+            self.pending_base = Some(self.replicated.clone());
         }
         let mut get_committees = |epoch: &Epoch| {
             self.committees.remove(&epoch.number).unwrap_or_else(|| Arc::new(epoch.assign_committees()))
         };
-        let committees = state.iter_open_epochs().map(|epoch| (epoch.number, get_committees(epoch))).collect();
-        Self { state, committees, ..self }
+        let committees = self.state.iter_open_epochs().map(|epoch| (epoch.number, get_committees(epoch))).collect();
+        Self { committees, ..self }
     }
 
-    /// Returns the view after `block`, whose result is `state`.
-    pub(super) fn append_block(&self, block: Arc<DecidedBlock>, state: LedgerState) -> Self {
-        let (mut view, chain) = (self.clone(), &state.chain);
+    /// Returns the view after `block`, whose result is `replicated`.
+    pub(super) fn append_block(&self, block: Arc<DecidedBlock>, replicated: ReplicatedState) -> Self {
+        let mut view = Self { state: replicated.to_current(), replicated, ..self.clone() };
         view.history.blocks.push(block);
+        let chain = &view.state.chain;
         let certified_height = chain.certified.as_ref().map(|certified| certified.statement.height);
-        if let Some(base) = view.pending_base.take_if(|base| Some(base.height) == certified_height) {
-            view.history.blocks.retain(|block| block.certificate.height > base.height);
+        if let Some(base) = view.pending_base.take_if(|base| Some(base.get_height()) == certified_height) {
+            view.history.blocks.retain(|block| block.certificate.height > base.get_height());
             view.history.base = base;
             view.history.proof = BaseProof::Statement(chain.element.clone(), chain.certificate.clone());
         }
         if view.history.blocks.len() > MAX_HISTORY_BLOCKS {
-            return Self::from_unproven_state(state);
+            return Self::from_unproven_state(view.replicated);
         }
-        view.with_state(state)
+        view.with_derived_fields()
+    }
+
+    /// Returns whether the ledger still has the rules of an earlier release, under which no round runs.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.replicated.is_checkpoint_due()
     }
 
     /// Returns the committees of `epoch`, which must be an open epoch of `state`.
@@ -70,11 +81,11 @@ impl LedgerView {
     /// Returns whether this view is a restart without a certificate, and `state` continues the chain that it has replaced,
     /// or another restart of that chain, with blocks up to `unix_millis`.
     pub fn is_restart_outlived_by(&self, state: &LedgerState, unix_millis: u64) -> bool {
-        let (base, generation) = (&self.history.base.chain, state.chain.get_position().generation);
+        let (base, generation) = (self.history.base.to_current(), state.chain.get_position().generation);
         let round = state.get_parameters().get_round_at(unix_millis);
         self.is_uncertified_restart()
-            && (base.certified.is_none() || base.get_position().generation <= generation)
-            && state.height > self.history.base.height
+            && (base.chain.certified.is_none() || base.chain.get_position().generation <= generation)
+            && state.height > base.height
             && state.has_current_certificate(round)
             && state.has_recent_block(round)
     }
@@ -88,20 +99,24 @@ impl LedgerView {
         self.history.encode_snapshot()
     }
 
-    /// Returns the snapshot of the state after the restart `order`, whose base must be this state.
-    pub fn encode_restart_snapshot(&self, order: Signed<Order>) -> Vec<u8> {
-        History::from_base(Arc::new(self.state.clone()), BaseProof::Restart(Arc::new(order))).encode_snapshot()
+    /// Returns the snapshot after `order`, if that is an allowed restart of this state. Before the checkpoint, an order
+    /// of this release names the imported state, and one of an earlier release the replicated state.
+    pub fn encode_restart_snapshot(&self, order: &Signed<Order>) -> Option<Vec<u8>> {
+        let (order, bases) = (encode(order), [ReplicatedState::Current(self.state.clone()), self.replicated.clone()]);
+        let base = bases.into_iter().find(|base| base.apply_restart(&order).is_some())?;
+        Some(History::from_base(base, BaseProof::Restart(order.into())).encode_snapshot())
     }
 
     /// Returns the view after those of `blocks` that are above its height.
     fn replay_blocks(
         self,
         blocks: &[Arc<DecidedBlock>],
-        apply_block: impl Fn(&DecidedBlock, &LedgerState) -> Result<LedgerState, SnapshotError>,
+        apply_block: impl Fn(&DecidedBlock, &ReplicatedState) -> Result<ReplicatedState, SnapshotError>,
     ) -> Result<Self, SnapshotError> {
         let known_height = self.state.height;
         let mut new_blocks = blocks.iter().skip_while(|block| block.certificate.height <= known_height);
-        new_blocks.try_fold(self, |view, block| Ok(view.append_block(block.clone(), apply_block(block, &view.state)?)))
+        new_blocks
+            .try_fold(self, |view, block| Ok(view.append_block(block.clone(), apply_block(block, &view.replicated)?)))
     }
 
     /// Decodes a snapshot that this server has encoded, and has stored on its own disk.
@@ -123,17 +138,21 @@ impl LedgerView {
         let history = History::decode_snapshot(snapshot, chain_store.get_network())?;
         let initial_state = history.build_initial_state()?;
         let view = match known_view {
-            Some(known_view) if known_view.state.height >= initial_state.height => known_view.clone(),
+            Some(known_view) if known_view.state.height >= initial_state.get_height() => known_view.clone(),
             _ => {
                 history.verify_base(chain_store)?;
-                chain_store.check_expiries(std::slice::from_ref(&initial_state.chain.element))?;
-                if known_view.is_some_and(|known_view| known_view.supersedes(&initial_state, &history)) {
+                let view = Self::from_base(initial_state, history.clone());
+                chain_store.check_expiries(std::slice::from_ref(&view.state.chain.element))?;
+                if known_view.is_some_and(|known_view| known_view.supersedes(&view.state, &history)) {
                     return Err(SnapshotError::Outdated);
                 }
-                Self::from_base(initial_state, history.clone())
+                view
             }
         };
         let view = view.replay_blocks(&history.blocks, DecidedBlock::verify_and_apply_to)?;
+        if view.is_checkpoint_due() && known_view.is_some_and(|known_view| !known_view.is_checkpoint_due()) {
+            return Err(SnapshotError::CheckpointMissing);
+        }
         // The organizer's restart may have lowered the threshold before its later order to the other part of a split network.
         // The restarted part keeps its lower threshold when it repeats that order, so no serial identifies this case.
         let is_bound_void = known_view.is_some_and(|known_view| known_view.is_restarted_by(&view.state));
@@ -153,7 +172,8 @@ impl LedgerView {
         let is_certified = !matches!(history.proof, BaseProof::Restart(_));
         // A quorum of a restart's signers could certify any parameters, so refusing older ones would stop only honest ones.
         let is_running_restart = is_certified && self.is_restarted_by(state);
-        (!is_certified && (history.base.stage < self.state.stage || history.base.height < self.state.height))
+        let base = history.base.to_current();
+        (!is_certified && (base.stage < self.state.stage || base.height < self.state.height))
             || state.chain.get_position() < self.state.chain.get_position()
             || (!is_running_restart && state.get_parameters().serial < self.state.get_parameters().serial)
     }

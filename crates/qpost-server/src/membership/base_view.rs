@@ -18,7 +18,7 @@ use super::epoch_keys::is_epoch_key_stored;
 use super::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use crate::ServerError;
 use crate::identity::{GENESIS_FILE, Identity, read_genesis};
-use crate::ledger::{ChainStore, LedgerState, LedgerView, SnapshotError};
+use crate::ledger::{ChainStore, LedgerView, SnapshotError};
 use crate::storage::quarantine_file;
 
 /// The snapshot on which a server that is not a founder builds its copy of the ledger.
@@ -46,7 +46,7 @@ pub fn read_base_view(environment: &Environment, identity: &Identity) -> Result<
         }
         result => result?,
     };
-    Ok(genesis.map(|genesis| LedgerView::from_unproven_state(LedgerState::from_genesis(identity.network, &genesis))))
+    Ok(genesis.map(|(_, state)| LedgerView::from_unproven_state(state)))
 }
 
 /// Fails for a founder that has never run and lacks the genesis. No member would ever dial it.

@@ -46,9 +46,9 @@ pub(super) async fn check_failed_restart(membership: &Membership, endpoint: &End
     if !view.is_restart_outlived_by(&running.state, unix_millis) {
         return Ok(());
     }
-    let voided_rows = view.state.extension.voided_rows.iter();
-    let zeroed_rows = voided_rows.filter(|rows| !running.state.extension.voided_rows.contains(rows));
-    let generations = view.state.activation.restarts.iter().map(|record| record.generation);
+    let voided_rows = view.state.restarts.voided_rows.iter();
+    let zeroed_rows = voided_rows.filter(|rows| !running.state.restarts.voided_rows.contains(rows));
+    let generations = view.state.restarts.records.iter().map(|record| record.generation);
     let base_generation =
         generations.filter(|&generation| generation < view.state.chain.get_position().generation).max().unwrap_or(0);
     let replacement = (running.encode_snapshot(), base_generation, zeroed_rows.map(|rows| rows.start).min());

@@ -25,7 +25,6 @@ use crate::context::Context;
 use crate::entry::find_accepting_epoch;
 use crate::ledger::{ChainStore, LedgerState};
 use crate::membership::EpochKeys;
-use crate::migration::count_missing_rows;
 
 /// The newest rows, which every window includes.
 const RECENT_ROWS: u64 = 4096;
@@ -81,9 +80,8 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
     let end_row =
         state.rows.end.saturating_sub(state.find_committed_bodies().map_or(0, |(_, layout)| layout.get_row_count()));
     let recent_rows = state.rows.start.max(end_row.saturating_sub(RECENT_ROWS)).min(end_row)..end_row;
-    // Every server lacks the rows of the latest commit for a moment. They are counted first, since they may arrive meanwhile.
+    // Every server lacks the rows of the latest commit for a moment.
     let lanes = state.codes.polled_lanes;
-    let unpublished_row_count = monitoring.dropbox.count_missing_rows(Code::from_lanes(lanes), end_row..state.rows.end);
     HealthReport {
         lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
         reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true),
@@ -100,7 +98,7 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         storage_budget_bytes: parameters.storage_budget_bytes,
         retention_rounds: state.estimate_retention_rounds(),
         required_budget_percent: state.estimate_required_budget_percent(),
-        missing_row_count: count_missing_rows(&monitoring.dropbox, state, lanes).saturating_sub(unpublished_row_count),
+        missing_row_count: monitoring.dropbox.count_missing_rows(Code::from_lanes(lanes), state.rows.start..end_row),
         first_observed_round,
         commits,
         admissions_digest: state.build_admission_list().compute_digest(),

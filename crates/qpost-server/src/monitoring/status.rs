@@ -1,12 +1,13 @@
 //! Summarizes the server's state for its observer.
 
+use qpost_dropbox::Encoding;
+use qpost_protocol::code::Code;
 use qpost_protocol::schedule::STATUS_TIME;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use super::Monitoring;
 use super::run_monitoring;
-use crate::migration::count_missing_rows;
 use crate::transport::Topic;
 use crate::{ByteCounts, REACHABILITY_ACTION, ReencodingStatus, ServerError, ServerStatus};
 
@@ -30,9 +31,19 @@ pub fn report_status(monitoring: &Monitoring) {
 }
 
 pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
-    let state = &monitoring.context.get_view().state;
-    let codes = &state.codes;
-    let count_missing_rows = |lanes| count_missing_rows(&monitoring.dropbox, state, lanes);
+    let view = monitoring.context.get_view();
+    let (state, codes) = (&view.state, &view.state.codes);
+    let count_missing_rows = |lanes| -> u64 {
+        // No row of 0.1.0 is re-encoded before the checkpoint.
+        let v1_codes = state.v1_codes.iter().filter(|_| view.is_checkpoint_due()).map(|&code| Encoding::V1(code));
+        let encodings = Vec::from_iter(v1_codes.chain([Encoding::Striped(Code::from_lanes(lanes))]));
+        monitoring
+            .dropbox
+            .find_absent_rows(&encodings, state.rows.clone())
+            .iter()
+            .map(|rows| rows.end - rows.start)
+            .sum()
+    };
     let totals = monitoring.context.traffic.get_totals();
     let sent_bytes_by_step = count_sent_bytes_by_step(monitoring);
     let (rounds_served, waiting_reason, contacts) = {
@@ -59,7 +70,10 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     let restart_reason = is_superseded.then(|| {
         "it lacks the state of the restarted network, which is refused to a revoked or replaced server".to_owned()
     });
-    let waiting_reason = restart_reason.or(lead_reason).or(waiting_reason);
+    let checkpoint_reason = view
+        .is_checkpoint_due()
+        .then(|| "the upgrade needs over two thirds of the members to run this release".to_owned());
+    let waiting_reason = restart_reason.or(checkpoint_reason).or(lead_reason).or(waiting_reason);
     ServerStatus {
         id: monitoring.context.id,
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),

@@ -11,7 +11,7 @@ const FAILURE_MEMORY_ROUNDS: Round = 8;
 
 /// Returns whether this round or a recent one has had two failed attempts.
 pub fn has_recent_failures(attempt: &Attempt<'_>) -> bool {
-    let failure_round = attempt.state.extension.repeated_failure_round;
+    let failure_round = attempt.state.commits.repeated_failure_round;
     attempt.id.index >= 2
         || failure_round.is_some_and(|round| attempt.id.round.saturating_sub(round) <= FAILURE_MEMORY_ROUNDS)
 }

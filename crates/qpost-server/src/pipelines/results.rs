@@ -19,7 +19,7 @@ use crate::storage::{get_file_name, read_record, write_record};
 
 const RESULT_VERSION: u8 = 3;
 /// The format of the seals and commits of version 0.1.0.
-const RELEASED_RESULT_VERSION: u8 = 2;
+const V1_RESULT_VERSION: u8 = 2;
 const RESULT_DIRECTORY: &str = "results/";
 
 /// The shares of a commit of version 0.1.0.
@@ -76,11 +76,11 @@ impl ResultStore {
     }
 
     pub async fn load_shuffled_shares(&self, state: &LedgerState) -> Option<qpost_mpc::ShuffledShares> {
-        self.load_shares(find_sealed_name(state), RELEASED_RESULT_VERSION).await
+        self.load_shares(find_sealed_name(state), V1_RESULT_VERSION).await
     }
 
     pub async fn load_published_shares(&self, state: &LedgerState) -> Option<PublishedShares> {
-        self.load_shares(find_committed_name(state), RELEASED_RESULT_VERSION).await
+        self.load_shares(find_committed_name(state), V1_RESULT_VERSION).await
     }
 
     /// Returns this server's shares of the latest commit, unless version 0.1.0 made it.

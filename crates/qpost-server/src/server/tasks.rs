@@ -195,9 +195,9 @@ pub(super) async fn start_tasks(
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|entry| run_receiver_tracking(&entry));
     spawn_on_thread!(|entry| run_early_forwarding(&entry));
-    spawn_after_upgrade!(|publisher, monitoring| run_settlement(&publisher, mailbox_sender, || report_status(
-        &monitoring
-    )));
+    spawn_task!(|publisher, upgrade, monitoring| async {
+        run_settlement(&publisher, &upgrade, mailbox_sender, || report_status(&monitoring)).await
+    });
     spawn_on_thread!(|preparations| run_attempts(&preparations.driver, &*preparations));
     spawn_on_thread!(|rounds| run_attempts(&rounds.driver, &*rounds));
     spawn_after_upgrade!(|publisher| run_row_sender(&publisher));

@@ -10,10 +10,10 @@ use qpost_admin::{
 };
 use qpost_client::Protected;
 use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
-use qpost_protocol::admission::{Endpoint, Order};
+use qpost_protocol::admission::{Endpoint, Genesis, Order};
 use qpost_protocol::chain::RootExpiry;
-use qpost_protocol::codec::{decode, decode_record, encode, encode_record};
-use qpost_protocol::keys::{ExchangeSecret, Secret, SigningKey};
+use qpost_protocol::codec::{decode, decode_record, encode, encode_record, hash_value};
+use qpost_protocol::keys::{ExchangeSecret, Secret, Signed, SigningKey};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Disk, Environment};
 use qpost_server::{Observer, Phase, ServerStatus};
@@ -649,11 +649,36 @@ fn read_organizer_key(cluster: &Cluster) -> SigningKey {
     SigningKey::from_seed(&decode(&seed).unwrap())
 }
 
+/// Leaves the stopped `servers` only their identities, and the genesis as 0.2.0 would sign it.
+fn reset_to_v2_genesis(cluster: &Cluster, servers: std::ops::Range<usize>) {
+    let (key, mut genesis) = (read_organizer_key(cluster), read_genesis(cluster));
+    genesis.signature = key.sign_bytes(&hash_value("genesis", &(key.get_verifying_key(), &genesis.value)));
+    for server in &cluster.servers[servers] {
+        let disk = cluster.simulation.get_disk(server.host);
+        let (mut names, record) =
+            (disk.list_files("").unwrap(), disk.read_file(qpost_server::GENESIS_FILE).unwrap().unwrap());
+        names.retain(|name| name != qpost_server::IDENTITY_FILE);
+        names.iter().for_each(|name| disk.remove_file(name).unwrap());
+        disk.replace_file(qpost_server::GENESIS_FILE, &encode_record(record[0], &genesis)).unwrap();
+    }
+}
+
+/// Returns the genesis of server 0.
+fn read_genesis(cluster: &Cluster) -> Signed<Genesis> {
+    let record =
+        cluster.simulation.get_disk(cluster.servers[0].host).read_file(qpost_server::GENESIS_FILE).unwrap().unwrap();
+    decode_record(record[0], &record).unwrap()
+}
+
 /// Restarts the network with the order that 0.2.0 would sign.
-fn submit_released_restart(cluster: &mut Cluster) {
+fn submit_v2_restart(cluster: &mut Cluster) {
     let ((mut file, _), key) = (sign_restart(cluster, Some(1)).unwrap(), read_organizer_key(cluster));
     let mut restart = file.orders[0].value.get_restart().unwrap().clone();
     *restart.signers = key.sign_value(file.network, restart.signers.value);
+    if let Some(base) = restart.base.as_mut().filter(|base| base.height == 0) {
+        let state = qpost_legacy::LedgerState::from_signed_genesis(file.network.0, &encode(&read_genesis(cluster)));
+        base.digest = state.unwrap().compute_digest();
+    }
     file.orders = vec![key.sign_value(file.network, Order::Restart(restart))];
     cluster.submit_order(file).unwrap();
 }
@@ -668,7 +693,7 @@ fn sender_resends_the_mail_that_a_released_restart_order_discarded() {
     cluster.crash_servers(5..16);
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    submit_released_restart(&mut cluster);
+    submit_v2_restart(&mut cluster);
     cluster.start_client(1);
     cluster.assert_all_read(20);
 }
@@ -748,7 +773,7 @@ fn returning_servers_replace_the_rows_that_a_released_restart_order_discarded() 
     cluster.crash_servers(5..16);
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    submit_released_restart(&mut cluster);
+    submit_v2_restart(&mut cluster);
     (0..3).for_each(|client| cluster.start_client(client));
     cluster.run_rounds(8);
     cluster.restart_server(5);
@@ -1343,22 +1368,17 @@ fn four_returning_members_and_three_servers_of_a_failed_restart_are_restarted() 
     assert!(result.is_ok(), "seven running servers cannot restart: {result:?}");
 }
 
-/// The genesis precedes the activation, so a released order for that state leaves no record of the discarded rows.
+/// An order of 0.2.0 for a state of 0.2.0 leaves no record of the discarded rows.
 #[test]
 fn returning_servers_replace_the_rows_that_a_restart_before_the_activation_discarded() {
     let mut cluster = Cluster::start_network(46, 10, ParameterChanges::default());
     cluster.run_rounds(20);
     (0..2).for_each(|client| cluster.stop_client(client));
     cluster.crash_servers(0..10);
-    for server in 0..5 {
-        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
-        let mut names = disk.list_files("").unwrap();
-        names.retain(|name| ![qpost_server::IDENTITY_FILE, "genesis.bin"].contains(&name.as_str()));
-        names.iter().for_each(|name| disk.remove_file(name).unwrap());
-        cluster.restart_server(server);
-    }
+    reset_to_v2_genesis(&cluster, 0..5);
+    (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    submit_released_restart(&mut cluster);
+    submit_v2_restart(&mut cluster);
     cluster.start_client(0);
     cluster.send_text(0, 1);
     cluster.run_rounds(10);
@@ -1377,15 +1397,10 @@ fn returning_servers_replace_the_rows_that_a_released_restart_discarded_although
     cluster.run_rounds(20);
     (0..2).for_each(|client| cluster.stop_client(client));
     cluster.crash_servers(0..14);
-    for server in 0..8 {
-        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
-        let mut names = disk.list_files("").unwrap();
-        names.retain(|name| ![qpost_server::IDENTITY_FILE, "genesis.bin"].contains(&name.as_str()));
-        names.iter().for_each(|name| disk.remove_file(name).unwrap());
-        cluster.restart_server(server);
-    }
+    reset_to_v2_genesis(&cluster, 0..8);
+    (0..8).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    submit_released_restart(&mut cluster);
+    submit_v2_restart(&mut cluster);
     cluster.start_client(0);
     cluster.send_text(0, 1);
     cluster.run_rounds(10);
@@ -1491,15 +1506,10 @@ fn assert_released_restart_is_superseded(first_part: std::ops::Range<usize>, sec
     cluster.run_rounds(20);
     cluster.stop_client(1);
     cluster.crash_servers(0..10);
-    for server in 0..5 {
-        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
-        let mut names = disk.list_files("").unwrap();
-        names.retain(|name| ![qpost_server::IDENTITY_FILE, "genesis.bin"].contains(&name.as_str()));
-        names.iter().for_each(|name| disk.remove_file(name).unwrap());
-    }
+    reset_to_v2_genesis(&cluster, 0..5);
     first_part.clone().for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    submit_released_restart(&mut cluster);
+    submit_v2_restart(&mut cluster);
     cluster.send_text(0, 1);
     cluster.run_rounds(15);
     assert!(cluster.clients[0].1.lock().delivered_count > 0);

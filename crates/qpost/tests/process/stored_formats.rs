@@ -50,7 +50,9 @@ fn assert_stored_server(release: &str) {
     });
     assert_eq!(status["last_committed_round"], 3);
     assert_eq!(status["is_key_holder"], true);
-    assert_eq!((&status["retained_row_count"], &status["missing_row_count"]), (&4.into(), &0.into()));
+    // The checkpoint cuts the 4 rows of 16 cells of 0.1.0 into rows of 12.
+    let row_count = if release == "0.1.0" { 6 } else { 4 };
+    assert_eq!((&status["retained_row_count"], &status["missing_row_count"]), (&row_count.into(), &0.into()));
 }
 
 #[test]

@@ -172,6 +172,7 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
         code_lanes: 1,
         holders: (0..SERVER_COUNT).map(create_holder).collect(),
         committee_coin: [number as u8; 32],
+        is_v3: false,
     }
 }
 

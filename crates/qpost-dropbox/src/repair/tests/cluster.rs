@@ -208,7 +208,7 @@ impl Cluster {
     /// Deletes all codes but the target.
     pub fn finish_reencoding(&mut self) {
         self.view.codes = DropboxCodes::from_lanes(self.view.codes.target_lanes);
-        self.view.released_codes.clear();
+        self.view.v1_codes.clear();
         self.publish_view();
         let encodings = &self.view.list_encodings();
         self.state.lock().processes.values().for_each(|(dropbox, _)| dropbox.remove_other_codes(encodings).unwrap());

@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::ALL_FAULTS;
 use super::cluster::{Cluster, TOPIC, create_set, generate_cell};
 use crate::repair::message::{Query, Request, Span, encode_request};
-use crate::{Encoding, ReleasedCode};
+use crate::{Encoding, V1Code};
 
 #[test]
 fn lanes_rise_and_fall_with_faults_on_a_fifth_of_the_servers() {
@@ -74,7 +74,7 @@ fn requests_for_invalid_or_unused_codes_get_no_share() {
     let mut cluster = Cluster::start(5, 20, 5);
     let bytes_before = cluster.sum_payload_bytes_sent();
     let [stored, unused] = [2, 1].map(|lanes| Encoding::Striped(Code::from_lanes(lanes)));
-    let invalid = Encoding::Released(ReleasedCode { column_count: 0, lanes: 0, first_row: 0, row_count: u64::MAX });
+    let invalid = Encoding::V1(V1Code { column_count: 0, lanes: 0, first_row: 0, row_count: u64::MAX });
     let (span, long_span) = (Span::from_rows(0..1), Span::from_rows(0..3));
     let mut requests = vec![(stored, Query::StoredShare(long_span)), (stored, Query::RepairedShare(long_span))];
     for encoding in [unused, invalid] {
@@ -90,7 +90,7 @@ fn requests_for_invalid_or_unused_codes_get_no_share() {
 }
 
 /// Returns the share of `server` of the stored rows of `code`, as 0.1.0 encoded them.
-fn encode_released_rows(code: ReleasedCode, server: ServerId) -> Vec<Fp> {
+fn encode_v1_rows(code: V1Code, server: ServerId) -> Vec<Fp> {
     let group_count = code.column_count / code.lanes;
     let encode_group = |group: usize| {
         let first_lane = group % group_count % if code.lanes == 1 { 1 } else { 4 } * code.lanes;
@@ -111,14 +111,14 @@ fn cells_of_0_1_0_keep_their_linear_index_with_faults_on_a_fifth_of_the_servers(
             .iter()
             .zip(ALL_FAULTS.into_iter().cycle())
             .for_each(|(server, fault)| cluster.set_fault(server, fault));
-        let code = ReleasedCode { column_count, lanes, first_row: 250, row_count: 260 };
+        let code = V1Code { column_count, lanes, first_row: 250, row_count: 260 };
         for server in create_set(0..33).iter() {
-            let store = cluster.get_codes(server).open_store(Encoding::Released(code));
-            store.write_rows(code.first_row, &encode_released_rows(code, server)).unwrap();
+            let store = cluster.get_codes(server).open_store(Encoding::V1(code));
+            store.write_rows(code.first_row, &encode_v1_rows(code, server)).unwrap();
         }
         let [first_cell, cell_count] = [250, 260].map(|row| row * column_count as u64);
         cluster.zero_cells = vec![0..first_cell, cell_count..cell_count.next_multiple_of(12)];
-        (cluster.view.rows, cluster.view.released_codes) = (first_cell / 12..cell_count.div_ceil(12), vec![code]);
+        (cluster.view.rows, cluster.view.v1_codes) = (first_cell / 12..cell_count.div_ceil(12), vec![code]);
         cluster.view.codes =
             DropboxCodes { first_target_row: cluster.view.rows.end, ..DropboxCodes::from_lanes(target_lanes) };
         if target_lanes < 72 {

@@ -101,6 +101,7 @@ impl Scenario {
             number: 0,
             first_round: 0,
             committee_coin: [0; 32],
+            is_v3: false,
         };
         let mut network = MemoryNetwork::new(1);
         network.set_configuration(move |config| config.member_count = server_count);

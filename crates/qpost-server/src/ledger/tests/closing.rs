@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::ledger::EpochRelease;
-use crate::ledger::closing::{MIN_ABSENCE_SEALS, MIN_EARLIER_EPOCHS};
+use crate::ledger::closing::MIN_ABSENCE_SEALS;
 
 /// A submission of epoch 0 that no commit includes.
 const STUCK_ID: SubmissionId = SubmissionId { round: 2, client: ClientId(7) };
@@ -67,23 +67,6 @@ fn seals_of_all_servers_that_omit_a_submission_close_no_epoch() {
 }
 
 #[test]
-fn oldest_epochs_close_when_the_open_ones_exceed_their_part_of_a_snapshot() {
-    let (mut state, _) = create_superseded_state(0);
-    while state.earlier_epochs.len() < MIN_EARLIER_EPOCHS + 8 {
-        state.run_rounds(2, &get_all_servers());
-        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(None)))).unwrap();
-    }
-    state.run_rounds(1, &get_all_servers());
-    let measure_bytes = |state: &LedgerState| encode(&(&state.earlier_epochs, &state.delivered, &state.rejected)).len();
-    let initial_bytes = measure_bytes(&state);
-    for (max_bytes, first_epoch) in [(initial_bytes, 0), (initial_bytes - 1, 1), (0, 8)] {
-        state.limit_open_epochs(max_bytes);
-        assert_eq!(state.earlier_epochs[0].epoch.number, first_epoch);
-    }
-    assert!(!state.delivered.contains(get_submission(1)) && !state.is_submission_pending(0, get_submission(1)));
-}
-
-#[test]
 fn epoch_stays_open_while_its_key_holders_are_no_input_quorum() {
     let (mut state, _) = create_superseded_state(0);
     let absent = create_set(0..16);
@@ -106,7 +89,7 @@ fn stuck_epochs_stop_no_later_one_and_close_when_their_members_are_gone_for_good
     let present = get_all_servers().difference(&absent);
     for _ in 1..MIN_ABSENCE_SEALS {
         assert_eq!(state.count_rounds_until_closed(&present, 1), None);
-        let later = state.earlier_epochs[1..].iter().filter(|open| open.released.is_empty());
+        let later = state.epochs.earlier[1..].iter().filter(|open| open.released.is_empty());
         for epoch in Vec::from_iter(later.map(|open| open.epoch.number)) {
             present.iter().for_each(|ServerId(id)| state.try_release(id, id, epoch).unwrap());
         }
@@ -114,7 +97,7 @@ fn stuck_epochs_stop_no_later_one_and_close_when_their_members_are_gone_for_good
     assert!(state.epoch.number > MIN_ABSENCE_SEALS / state.get_parameters().epoch_rounds);
     // The outcomes of epoch 0 prevent replays, and those of the closed epochs after it are forgotten.
     assert!(!state.is_submission_pending(0, get_submission(1)) && !state.is_submission_pending(0, get_submission(700)));
-    assert!(state.delivered.len() < 200);
+    assert!(state.submissions.delivered.len() < 200);
     assert_eq!(state.count_rounds_until_closed(&present, 1), Some(1));
 }
 

@@ -8,7 +8,7 @@ fn latest_32_committed_submissions_are_confirmed_after_any_absence() {
     let create_id = |round| SubmissionId { round, client: ClientId(7) };
     // An overdue submission is committed after later ones.
     for round in (0..33).map(|index| 3 * index).chain([50]) {
-        state.extension.committed_rounds.insert_submissions(&[create_id(round)].into_iter().collect(), 8);
+        state.submissions.committed_rounds.insert_submissions(&[create_id(round)].into_iter().collect(), 8);
     }
     state.run_rounds(300, &create_set(0..10));
     let confirmed = (0..300).filter(|&round| state.get_outcome(create_id(round)) == Outcome::Delivered);

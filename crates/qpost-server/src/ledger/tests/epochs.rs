@@ -83,12 +83,12 @@ fn retention_period_of_500_servers_and_5000_clients_fits_the_size_limit() {
     for (index, holder) in Arc::make_mut(&mut state.epoch).holders.iter_mut().enumerate() {
         holder.endpoint.address = "x".repeat(if index < 100 { MAX_NAME_BYTES } else { 40 });
     }
-    state.earlier_epochs = vec![OpenEpoch::new(state.epoch.clone(), state.round); 964];
-    [state.delivered, state.rejected] =
+    state.epochs.earlier = vec![OpenEpoch::new(state.epoch.clone(), state.round); 964];
+    [state.submissions.delivered, state.submissions.rejected] =
         [4998, 4999].map(|id| (0..state.round).map(|round| SubmissionId { round, client: ClientId(id) }).collect());
-    state.recent_seal_rounds = (state.round - 10..state.round).collect();
+    state.commits.recent_rounds = (state.round - 10..state.round).collect();
     state.close_epochs();
-    assert_eq!(state.earlier_epochs.len(), 964);
+    assert_eq!(state.epochs.earlier.len(), 964);
     let is_pending = |id| state.is_submission_pending(0, SubmissionId { round: 7, client: ClientId(id) });
     assert_eq!([4997, 4998, 4999].map(is_pending), [true, false, false]);
 }
@@ -126,7 +126,7 @@ fn open_epochs_beyond_their_part_of_a_snapshot_refuse_submissions_until_they_clo
     state.run_rounds(1, &create_set(0..10));
     assert!(state.is_submission_pending(0, get_submission(0)), "the size limit has closed an epoch");
     assert!(state.is_storage_full());
-    state.earlier_epochs[1..].iter_mut().for_each(|open| open.released = create_set(0..10));
+    state.epochs.earlier[1..].iter_mut().for_each(|open| open.released = create_set(0..10));
     state.run_rounds(1, &create_set(0..10));
     assert!(state.is_submission_pending(0, get_submission(0)) && !state.is_storage_full());
 }

@@ -5,7 +5,6 @@ use qpost_simulation::{append_checksum, fuzz_parser, fuzz_values, remove_checksu
 
 use super::snapshots::Replica;
 use super::*;
-use crate::ledger::block::RoundResult;
 use crate::ledger::exclusions::Accusation;
 
 /// Signs `transaction` as the server that it names would. Grants, orders and certificates keep their signatures.
@@ -58,12 +57,12 @@ fn fuzz_block_neither_panics_nor_changes_the_membership_otherwise() {
     let mut block = state.create_action_block(&create_set(0..10));
     let late_block = Block { round: u64::MAX, ..block.clone() };
     let (mut result_block, submissions) = (block.clone(), SubmissionSet::from_iter([get_submission(u64::MAX)]));
-    result_block.action.as_mut().unwrap().kind = ActionKind::Round(RoundResult {
+    result_block.action.as_mut().unwrap().result = RoundResult {
         round: u64::MAX,
         accepted: submissions.clone(),
         rejected: submissions,
         ..postcard::from_bytes(&[0; 256]).unwrap()
-    });
+    };
     block.transactions.push(Transaction::JoinServer(Box::new(create_admission(10, "a")), create_announcement(10, 2)));
     fuzz_values(&[block, late_block, result_block], 4000, |block| {
         if let Ok(next) = state.apply_block(&block) {

@@ -53,7 +53,7 @@ fn slot_holds_only_its_latest_server_and_replacements_do_not_grow_the_state() {
     let mut state = create_genesis_state(10);
     let mut measure_bytes = |key_id| {
         assign_slot(&mut state, 10, key_id, key_id.into()).unwrap();
-        encode(&(&state.members, &state.departed_servers, &state.extension)).len()
+        encode(&(&state.members, &state.departures, &state.slots, &state.revocations)).len()
     };
     let sizes = Vec::from_iter((200..260).map(&mut measure_bytes));
     assert_eq!((state.members.len(), sizes[59]), (11, sizes[0]));
@@ -111,7 +111,7 @@ fn restart_records_each_of_65000_revocations_once() {
     let revocations = orders.map(|value| Signed { value, signature }).collect();
     let extension = qpost_protocol::restart::RestartExtension { revocations, ..Default::default() };
     let order = Order::ExtendedRestart(state.create_restart(create_set(0..6), 1), Box::new(extension));
-    assert_eq!(state.force_restart_order(&order).unwrap().activation.repeatable_orders.len(), 65_000);
+    assert_eq!(state.force_restart_order(&order).unwrap().revocations.repeatable_orders.len(), 65_000);
 }
 
 /// Returns the state after a restart of `state` that applies `revocation`.
@@ -127,8 +127,8 @@ fn restart_with_revocation(state: &LedgerState, revocation: &Signed<Order>) -> L
 fn restart_does_not_scan_the_repeatable_orders_for_a_revocation() {
     let mut state = create_genesis_state(10);
     let revocation = sign_value(ORGANIZER, Order::RevokeServerGrant(create_target(ServerId(10), "former")));
-    Arc::make_mut(&mut state.activation.repeatable_orders).push(revocation.clone());
-    assert_eq!(restart_with_revocation(&state, &revocation).activation.repeatable_orders.len(), 2);
+    Arc::make_mut(&mut state.revocations.repeatable_orders).push(revocation.clone());
+    assert_eq!(restart_with_revocation(&state, &revocation).revocations.repeatable_orders.len(), 2);
 }
 
 /// A scan would find the copy that this test inserts without an index entry, and append no second one.
@@ -136,8 +136,8 @@ fn restart_does_not_scan_the_repeatable_orders_for_a_revocation() {
 fn restart_does_not_scan_the_client_revocations_for_a_revocation() {
     let mut state = create_genesis_state(10);
     let revocation = sign_value(ORGANIZER, Order::RevokeClientGrant(create_target(ClientId(1), "ben"), None));
-    Arc::make_mut(&mut state.client_revocations).push(revocation.clone());
-    assert_eq!(restart_with_revocation(&state, &revocation).client_revocations.len(), 2);
+    Arc::make_mut(&mut state.revocations.client_orders).push(revocation.clone());
+    assert_eq!(restart_with_revocation(&state, &revocation).revocations.client_orders.len(), 2);
 }
 
 #[test]
@@ -145,8 +145,8 @@ fn listed_revocation_of_an_unadmitted_client_stays_applied_in_a_decoded_snapshot
     let revocation = sign_value(ORGANIZER, Order::RevokeClientGrant(create_target(ClientId(1), "ben"), None));
     let state = restart_with_revocation(&create_genesis_state(10), &revocation);
     let snapshot = LedgerView::from_unproven_state(state.clone()).encode_snapshot();
-    for state in [state, LedgerView::decode_own_snapshot(&snapshot, get_network()).unwrap().state] {
-        assert!(state.is_order_applied(&revocation.value) && state.client_revocations.len() == 1);
+    for state in [Arc::new(state), LedgerView::decode_own_snapshot(&snapshot, get_network()).unwrap().state] {
+        assert!(state.is_order_applied(&revocation.value) && state.revocations.client_orders.len() == 1);
     }
 }
 
@@ -193,24 +193,11 @@ fn revocation_affects_only_the_name_in_it() {
     state.try_transaction(create_order(create_revocation(1, "ben"))).unwrap();
     assert_eq!(join_client(&mut state, 1, "ben"), Err(Refusal::Revoked.into()));
     join_client(&mut state, 1, "cy").unwrap();
-    assert!(state.revoked_clients.is_empty());
+    assert!(state.revocations.clients.is_empty());
 
     let admitted = [create_target(ClientId(0), "ana"), create_target(ClientId(1), "cy")].into();
     let orders = [create_revocation(1, "ben"), create_revocation(0, "ana")].map(|order| sign_value(ORGANIZER, order));
     assert!(list_revoked_clients(get_network(), &admitted, &orders).by_organizer.iter().eq([ClientId(0)]));
-}
-
-#[test]
-fn revocation_of_a_discarded_client_from_before_the_activation_is_listed_when_it_is_repeated() {
-    let mut state = create_released_state(10);
-    state.apply_upgrade();
-    let mut state = state.force_restart(&state.create_restart(create_set(2..10), 1)).unwrap();
-    let order = Order::RevokeClientGrant(create_target(ClientId(1), "ben"), None);
-    state.try_transaction(create_order(order.clone())).unwrap();
-    assert!(!state.is_activated() && state.is_order_applied(&order) && state.client_revocations.is_empty());
-    state.apply_activation();
-    state.try_transaction(create_order(order.clone())).expect("the repeated order is refused");
-    assert!(state.is_order_applied(&order) && state.client_revocations.len() == 1);
 }
 
 #[test]
@@ -230,7 +217,7 @@ fn online_key_revokes_only_clients_within_its_permit() {
         assert_eq!(state.try_transaction(transaction), Err(Refusal::Rejected.into()));
     }
     state.try_transaction(create_revocation(0, ORGANIZER)).unwrap();
-    assert!(state.revoked_clients.contains(ClientId(0)));
+    assert!(state.revocations.clients.contains(ClientId(0)));
 
     let (mut expired, mut revoked) = (state.clone(), state.clone());
     expired.run_rounds(2, &create_set(0..10));

@@ -65,12 +65,11 @@ fn join_or_order_that_raises_the_threshold_waits_for_holders_of_all_rows() {
 #[test]
 fn supported_threshold_leaves_all_mail_recoverable_and_lets_a_healthy_network_grow() {
     for (count, mut state) in iter_genesis_states() {
-        state.apply_activation();
         state.run_rounds(2, &create_set(0..count));
         let (member_count, old) = (usize::from(count), state.threshold);
         let lanes = Lanes::choose(member_count, member_count, old);
         let degree = get_degree(old, lanes.body.max(lanes.mailbox));
-        state.extension.body_layout = Some(BodyLayout { block_count: 12, block_size: 1, lanes: lanes.body, degree });
+        state.commits.body_layout = Some(BodyLayout { block_count: 12, block_size: 1, lanes: lanes.body, degree });
         let code = Code::from_lanes(state.codes.polled_lanes);
         for holder_count in [count / 2, count * 3 / 4, count] {
             (0..holder_count).for_each(|id| state.record_row_report(&state.create_row_report(id)));
@@ -99,7 +98,7 @@ fn open_epoch_limits_the_threshold_until_it_closes() {
         state.run_rounds(1, &state.get_member_set());
     }
     assert_eq!(state.try_join(24), DELAYED);
-    state.earlier_epochs.iter_mut().for_each(|open| open.released = create_set(0..24));
+    state.epochs.earlier.iter_mut().for_each(|open| open.released = create_set(0..24));
     state.run_rounds(1, &create_set(0..24));
     assert_eq!((state.try_join(24), state.threshold), (Ok(()), 5));
 }
@@ -121,7 +120,6 @@ fn returning_holder_replaces_a_member_without_rows_if_the_threshold_cannot_rise(
 fn joins_or_a_lower_threshold_end_every_stall_in_which_the_ledger_decides() {
     let newcomers = Vec::from_iter((1000..1100).map(|id| create_admission(id, &format!("operator{id}"))));
     for (count, mut state) in iter_genesis_states() {
-        state.apply_activation();
         state.run_rounds(1, &create_set(0..count));
         let (live_count, quorum) = (2 * count / 3 + 1, state.get_round_quorum());
         state.skip_rounds(4);
@@ -204,9 +202,9 @@ fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
         state.run_rounds(3, &create_set(0..14));
         // As if the ledger had recorded this loss after the rise to t = 2, and before the next epoch.
         if has_later_loss {
-            state.activation.lost_key_holders.insert(0, create_set(0..2));
+            state.epochs.lost_key_holders.insert(0, create_set(0..2));
         }
-        assert_eq!((state.threshold, state.has_input_keys(&state.earlier_epochs[0].epoch)), (2, !is_supported));
+        assert_eq!((state.threshold, state.has_input_keys(&state.epochs.earlier[0].epoch)), (2, !is_supported));
         assert_eq!(state.try_join(14), if is_supported { Ok(()) } else { DELAYED }, "lost_count is {lost_count}");
     }
 }
@@ -232,7 +230,7 @@ fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_
         state.assign_slot(&admission, &qpost_protocol::delegation::SlotAssignment { admission_digest, unix_millis: 1 });
     }
     state.run_rounds(3, &create_set(0..14));
-    state.earlier_epochs.truncate(1);
+    state.epochs.earlier.truncate(1);
     assert_eq!(state.try_join(14), Ok(()), "the replaced holders still count");
 }
 
@@ -245,7 +243,7 @@ fn replacement_of_a_departed_key_holder_counts_for_its_own_join() {
     state.report_rows(14..16);
     for id in 0..2 {
         state.run_rounds(3, &state.get_member_set());
-        state.earlier_epochs.truncate(1);
+        state.epochs.earlier.truncate(1);
         assert_eq!((state.try_join(16), state.members.len()), (DELAYED, 14));
         assert!(id == 0 || state.try_join(id) == DELAYED);
         let admission = create_admission(id, &format!("operator{id}"));
@@ -267,7 +265,7 @@ fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_
         state.try_transaction(Transaction::AnnounceKey(sign_value(id, announcement))).unwrap();
     }
     state.run_rounds(3, &create_set(0..14));
-    state.earlier_epochs.truncate(1);
+    state.epochs.earlier.truncate(1);
     assert_eq!(state.try_join(14), Ok(()), "the wiped holders still count");
 }
 
@@ -283,8 +281,8 @@ fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_
         state.run_rounds(3, &create_set(revoked_count..end));
         state.report_rows(14..end);
         // The holders of the later epochs have released those.
-        state.earlier_epochs.truncate(1);
-        assert_eq!((state.threshold, state.earlier_epochs[0].epoch.number), (2, 0));
+        state.epochs.earlier.truncate(1);
+        assert_eq!((state.threshold, state.epochs.earlier[0].epoch.number), (2, 0));
         assert_eq!(state.try_join(end), expected, "revoked_count is {revoked_count}");
     }
 }
@@ -306,7 +304,6 @@ fn members_without_their_keys_do_not_let_the_threshold_exceed_what_the_others_ca
 #[test]
 fn every_round_quorum_can_commit() {
     for (count, mut state) in iter_genesis_states() {
-        state.apply_activation();
         let member_count = usize::from(count);
         for threshold in member_count / 5..=member_count / 3 {
             state.threshold = threshold;
@@ -342,7 +339,7 @@ fn departed_key_holder_returns_although_its_open_epoch_limits_the_threshold() {
     state.run_rounds(2, &state.get_member_set());
     [0..3, 5..11].into_iter().for_each(|ids| state.report_rows(ids));
     let mut closed = state.clone();
-    closed.earlier_epochs.clear();
+    closed.epochs.earlier.clear();
     assert_eq!((closed.try_join(3), closed.threshold), (Ok(()), 2));
     assert_eq!(state.try_join(11), DELAYED);
     assert_eq!(state.try_join(3), Ok(()), "a key holder of the open epoch cannot return");

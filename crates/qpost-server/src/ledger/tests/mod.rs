@@ -1,6 +1,7 @@
 //! Tests of the ledger's rules, on states that are built without consensus.
 
 mod chain;
+mod checkpoint;
 mod closing;
 mod confirmations;
 mod epochs;
@@ -15,13 +16,12 @@ mod retention;
 mod rules;
 mod scale;
 mod snapshots;
-mod upgrade;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qpost_mpc::MailboxLayout;
+use qpost_mpc::{BodyLayout, MailboxLayout};
 use qpost_protocol::admission::{
     Departure, Endpoint, Genesis, Grant, KeyAnnouncement, Order, ServerAdmission, ServerKeys,
 };
@@ -33,7 +33,7 @@ use qpost_protocol::parameters::{CellLayout, Parameters};
 use qpost_protocol::restart::Restart;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
-use super::block::{Action, ActionKind, Block, Commit, Seal, Transaction};
+use super::block::{Action, Block, RoundResult, Transaction};
 use super::state::LedgerState;
 use super::transition::InvalidBlock;
 
@@ -83,18 +83,8 @@ pub fn create_genesis_state(server_count: u16) -> LedgerState {
     create_state_with_parameters(server_count, create_parameters(server_count))
 }
 
-/// Returns a genesis state with the rules of 0.1.0.
-fn create_released_state(server_count: u16) -> LedgerState {
-    let parameters =
-        Parameters { founding_column_count: 32, founding_code_lanes: 1, ..create_parameters(server_count) };
-    LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters))
-}
-
-/// Returns an activated state at height 0.
 fn create_state_with_parameters(server_count: u16, parameters: Parameters) -> LedgerState {
-    let mut state = LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters));
-    state.apply_activation();
-    state
+    LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters))
 }
 
 fn create_genesis(server_count: u16, parameters: Parameters) -> Genesis {
@@ -167,31 +157,40 @@ impl LedgerState {
         }
     }
 
-    /// Returns the block of the next seal or commit. A seal starts a round.
+    /// Returns the block that commits the state's round with one row, in the next round.
     fn create_action_block(&self, participants: &ServerSet) -> Block {
-        let kind = match self.sealed {
-            Some(_) => ActionKind::Commit(Commit {
-                added_row_count: 1,
-                mailbox_layout: MailboxLayout { client_count: 8, lanes: 1, degree: self.threshold },
-            }),
-            None => ActionKind::Seal(Seal {
-                round: self.round,
-                accepted: [get_submission(self.round)].into_iter().collect(),
-                rejected: SubmissionSet::default(),
-                coin: hash_value("test coin", &self.round),
-                layout: decode(&encode(&(1u8, 1u8, CellLayout::from_capacity(8), 1u8, self.threshold))).unwrap(),
-            }),
+        let (stage, round, participants) = (self.stage, self.round, participants.clone());
+        let result = RoundResult {
+            round,
+            accepted: [get_submission(round)].into_iter().collect(),
+            rejected: SubmissionSet::default(),
+            coin: hash_value("test coin", &round),
+            preparation_serial: 0,
+            body_layout: BodyLayout { block_count: 12, block_size: 1, lanes: 1, degree: self.threshold },
+            row_senders: participants.clone(),
+            mailbox_layout: MailboxLayout { client_count: 8, lanes: 1, degree: self.threshold },
         };
-        let participants = participants.clone();
-        let action = Action { stage: self.stage, participants, lanes: 1, transcript: [0; 32], attempt_count: 1, kind };
-        Block { round: self.round + u64::from(self.sealed.is_none()), action: Some(action), transactions: Vec::new() }
+        let action = Action {
+            stage,
+            participants,
+            lanes: 1,
+            transcript: [0; 32],
+            attempt_count: 1,
+            result,
+            cell_ids: Vec::new(),
+        };
+        Block { round: round + 1, action: Some(action), transactions: Vec::new() }
     }
 
     fn run_action(&mut self, participants: &ServerSet) {
         *self = self.apply_block(&self.create_action_block(participants)).unwrap();
     }
 
+    /// Applies an empty block and a commit in each round.
     fn run_rounds(&mut self, round_count: usize, participants: &ServerSet) {
-        (0..2 * round_count).for_each(|_| self.run_action(participants));
+        for _ in 0..round_count {
+            let block = self.create_action_block(participants);
+            *self = self.apply_block(&Block { action: None, ..block.clone() }).unwrap().apply_block(&block).unwrap();
+        }
     }
 }

@@ -18,27 +18,6 @@ fn order_does_not_raise_the_threshold_beyond_the_limit_of_the_capacity() {
     state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(None)))).unwrap();
 }
 
-#[test]
-fn clients_are_told_of_a_restart_before_the_activation() {
-    let mut released = create_released_state(10);
-    released.apply_upgrade();
-    let list_losses = |state: &LedgerState| {
-        Vec::from_iter(state.build_restart_log().iter().map(|record| (record.generation, record.first_kept_row > 0)))
-    };
-    let mut state = released.clone();
-    state.try_transaction(Transaction::Activate).unwrap();
-    assert_eq!(list_losses(&state), []);
-
-    let restarted = released.force_restart(&released.create_restart(create_set(2..10), 1)).unwrap();
-    let mut state = restarted.clone();
-    state.try_transaction(Transaction::Activate).unwrap();
-    assert_eq!(list_losses(&state), [(1, true)]);
-    assert!(state.activation.restarts.is_empty(), "servers would remove the rows after the activation");
-
-    let order = Order::ExtendedRestart(restarted.create_restart(create_set(4..10), 1), Box::default());
-    assert_eq!(list_losses(&restarted.force_restart_order(&order).unwrap()), [(1, true), (2, false)]);
-}
-
 /// Without any of 3t + 1 members no round can commit, and only the organizer lowers t.
 #[test]
 #[should_panic(expected = "the revocation is refused")]

@@ -6,14 +6,18 @@ use qpost_protocol::parameters::get_threshold;
 use super::*;
 use crate::ledger::members::Member;
 
-/// Iterates over the genesis states of 5 to 1,000 servers, which are not activated. Their rounds last one day.
+pub fn create_daily_parameters(count: usize) -> Parameters {
+    let defaults = Parameters::derive_defaults(count, 8, Duration::from_secs(24 * 3600), 0);
+    let storage_budget_bytes = BUDGET_ROWS * Code::from_lanes(defaults.founding_code_lanes).get_row_bytes();
+    Parameters { storage_budget_bytes, ..defaults }
+}
+
+/// Iterates over the genesis states of 5 to 1,000 servers. Their rounds last one day.
 pub fn iter_genesis_states() -> impl Iterator<Item = (u16, LedgerState)> {
     let largest = create_genesis(1000, create_parameters(1000));
     (5..=1000).map(move |count| {
-        let defaults = Parameters::derive_defaults(count, 8, Duration::from_secs(24 * 3600), 0);
-        let storage_budget_bytes = BUDGET_ROWS * Code::from_lanes(defaults.founding_code_lanes).get_row_bytes();
         let genesis = Genesis {
-            parameters: sign_value(ORGANIZER, Parameters { storage_budget_bytes, ..defaults }),
+            parameters: sign_value(ORGANIZER, create_daily_parameters(count)),
             servers: largest.servers[..count].to_vec(),
             signers: largest.signers.clone(),
             clients: Vec::new(),
@@ -23,11 +27,11 @@ pub fn iter_genesis_states() -> impl Iterator<Item = (u16, LedgerState)> {
     })
 }
 
-const BUDGET_ROWS: u64 = 100_000;
+pub const BUDGET_ROWS: u64 = 100_000;
 
 impl LedgerState {
     /// Commits `row_count` rows. Every re-encoding is reported as complete at once.
-    fn commit_rows(&mut self, row_count: u64, participants: &ServerSet) {
+    pub(super) fn commit_rows(&mut self, row_count: u64, participants: &ServerSet) {
         self.rows.end += row_count - 1;
         self.reencoding.complete_members = participants.clone();
         self.run_rounds(1, participants);
@@ -42,7 +46,6 @@ impl LedgerState {
 #[test]
 fn absent_fifth_expires_no_row_refuses_no_mail_and_overruns_no_budget() {
     for (count, mut state) in iter_genesis_states() {
-        state.apply_activation();
         state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..count));
         for _ in 0..9 {
             state.commit_rows(1, &create_set(0..count - count / 5));
@@ -58,7 +61,6 @@ fn absent_fifth_expires_no_row_refuses_no_mail_and_overruns_no_budget() {
 #[test]
 fn narrower_code_is_given_up_before_growing_traffic_fills_the_budget() {
     for (count, mut state) in iter_genesis_states().filter(|(count, _)| [15, 30, 60, 100, 500].contains(count)) {
-        state.apply_activation();
         let (lanes, present) = (state.codes.polled_lanes, create_set(0..count - count / 5));
         state.parameters.value.retention_rounds = 1000;
         (0..15).for_each(|_| state.commit_rows(1, &present));
@@ -73,24 +75,8 @@ fn narrower_code_is_given_up_before_growing_traffic_fills_the_budget() {
 }
 
 #[test]
-fn code_that_fell_under_0_2_0_widens_after_the_activation() {
-    for (count, mut state) in iter_genesis_states().filter(|(count, _)| [15, 30, 54, 500].contains(count)) {
-        let (lanes, present) = (state.codes.polled_lanes, create_set(0..count - count / 5));
-        (0..15).for_each(|_| state.commit_rows(1, &present));
-        state.commit_rows(BUDGET_ROWS * 9 / 10, &present);
-        assert!(state.is_storage_full() && !state.codes.stored_lanes.contains(&lanes));
-        let first_row = state.find_first_pollable_row(state.round);
-        state.try_transaction(Transaction::Activate).unwrap();
-        assert!(!state.is_storage_full(), "count is {count}");
-        (0..12).for_each(|_| state.commit_rows(1, &present));
-        assert_eq!((state.rows.start, &state.codes.stored_lanes), (first_row, &[lanes].into()));
-    }
-}
-
-#[test]
 fn stall_does_not_count_toward_the_time_for_which_members_dial_a_departed_server() {
     let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 11).unwrap();
-    state.apply_activation();
     // Each stall counts as 10 of the 30 rounds of retention.
     state.round += 100;
     state.run_rounds(5, &create_set(0..10));
@@ -111,7 +97,7 @@ fn departed_server_is_pruned_after_its_grant_and_a_retention_period_have_ended()
     state.run_rounds(55, &create_set(0..10));
     assert!(state.check_server_admission(&admission, None, state.round).is_ok() && state.try_join(10).is_err());
     state.run_rounds(1, &create_set(0..10));
-    assert!(state.extension.former_grants.is_empty());
+    assert!(state.departures.grants.is_empty());
     assert_eq!(state.check_server_admission(&admission, None, state.round), Ok(()));
     state.try_join(10).unwrap();
     assert!(state.check_server_admission(&admission, None, state.round).is_err());
@@ -143,7 +129,6 @@ fn outage_of_a_shrunken_network_for_two_days_expires_no_row() {
 /// Returns a network that has shrunk from `count` members to the fewest that answer polls in its code, with a dropbox
 /// at 90% of the budget. Returns `None` if rounds stop before that.
 fn shrink_to_reply_quorum(count: u16, mut state: LedgerState) -> Option<(u16, LedgerState)> {
-    state.apply_activation();
     let code = Code::from_lanes(state.codes.polled_lanes);
     let quorum = code.get_reply_quorum(state.threshold, code.get_fetch_lanes());
     (qpost_protocol::parameters::get_round_quorum(quorum - 1, state.threshold) < quorum).then(|| {
@@ -177,7 +162,6 @@ fn outage_below_the_reply_quorum_expires_no_row_and_refuses_no_mail_with_or_with
 #[test]
 fn restart_with_a_lower_threshold_counts_only_later_rows_in_the_narrower_code() {
     let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 60).unwrap();
-    state.apply_activation();
     state.commit_rows(BUDGET_ROWS / 2, &create_set(0..60));
     let mut state = state.force_restart(&state.create_restart(create_set(0..10), 2)).unwrap();
     (0..10).for_each(|_| state.commit_rows(1, &create_set(0..10)));
@@ -192,7 +176,6 @@ fn restart_with_a_lower_threshold_counts_only_later_rows_in_the_narrower_code() 
 #[should_panic(expected = "a narrow fetch corrects 59 wrong shares of 400")]
 fn shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth() {
     let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 500).unwrap();
-    state.apply_activation();
     state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..500));
     (0..20).for_each(|_| state.commit_rows(1, &create_set(0..400)));
     let (code, member_count) = (Code::from_lanes(state.codes.polled_lanes), state.members.len());
@@ -204,7 +187,7 @@ fn shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth() {
 }
 
 #[test]
-fn restart_that_activates_a_ledger_moves_its_start_back_but_not_forward() {
+fn restart_moves_the_start_back_but_not_forward() {
     let parameters = Parameters { start_unix_millis: 5000, ..create_parameters(10) };
     let state = LedgerState::from_genesis(get_network(), &create_genesis(10, parameters));
     for (start_unix_millis, is_allowed) in [(1000, true), (6000, false)] {

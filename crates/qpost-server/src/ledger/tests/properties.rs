@@ -12,7 +12,7 @@ fn create_config() -> ProptestConfig {
 
 impl LedgerState {
     pub(super) fn assert_invariants(&self, previous: &Self) {
-        let former = self.revoked_servers.union(&self.departed_servers.keys().copied().collect());
+        let former = self.revocations.servers.union(&self.departures.servers.keys().copied().collect());
         assert!(former.intersection(&self.get_member_set()).is_empty());
         assert!(self.threshold >= previous.threshold.max(get_threshold(self.members.len())));
         assert!(self.get_round_quorum() <= self.members.len());

@@ -64,18 +64,6 @@ fn jump_of_40_days_counts_as_10_rounds_of_retention() {
     assert_eq!(state.find_first_pollable_row(state.round), 1);
 }
 
-#[test]
-fn outage_that_ends_with_the_activation_expires_no_row() {
-    let parameters = Parameters::derive_defaults(10, 8, Duration::from_secs(3600), 0);
-    let mut state = LedgerState::from_genesis(get_network(), &create_genesis(10, parameters));
-    state.run_rounds(10, &create_set(0..10));
-    assert_eq!(state.find_first_required_row(40 * DAY_ROUNDS), 0, "a full disk deletes rows that the ledger retains");
-    state.round += 40 * DAY_ROUNDS;
-    state.try_transaction(Transaction::Activate).unwrap();
-    state.run_rounds(10, &create_set(0..10));
-    assert_eq!(state.find_first_pollable_row(state.round), 0);
-}
-
 /// Servers with full disks have deleted those rows, and no commit has recorded their expiry.
 #[test]
 fn longer_retention_revives_no_row_that_expired_during_a_stall() {

@@ -8,14 +8,13 @@ use crate::ledger::retention::EXPIRY_DELAY_ROUNDS;
 const REJECTED: Result<(), InvalidBlock> = Err(InvalidBlock::Transaction(Refusal::Rejected));
 
 #[test]
-fn actions_alternate_and_are_not_replayed() {
-    let (mut state, all) = (create_genesis_state(10), create_set(0..10));
-    let seal = state.create_action_block(&all);
-    state.run_action(&all);
-    assert_eq!(state.apply_block(&seal).err(), Some(InvalidBlock::WrongStage));
-    assert_eq!(state.apply_block(&Block { round: 0, ..seal }).err(), Some(InvalidBlock::RoundDecreased));
+fn action_is_not_replayed() {
+    let mut state = create_genesis_state(10);
+    let block = state.create_action_block(&create_set(0..10));
     assert_eq!(state.get_outcome(get_submission(0)), Outcome::Pending);
-    state.run_action(&all);
+    state = state.apply_block(&block).unwrap();
+    assert_eq!(state.apply_block(&block).err(), Some(InvalidBlock::WrongStage));
+    assert_eq!(state.apply_block(&Block { round: 0, ..block }).err(), Some(InvalidBlock::RoundDecreased));
     assert_eq!((state.get_outcome(get_submission(0)), state.rows), (Outcome::Delivered, 0..1));
 }
 
@@ -151,7 +150,13 @@ fn state_stays_flat_over_thousands_of_rounds_without_releases() {
 fn restart_discards_only_what_it_names() {
     let mut state = create_genesis_state(10);
     state.run_rounds(3, &create_set(0..10));
-    state.run_action(&create_set(0..10));
+    // Only 0.1.0 seals a round, and its commits have no bodies.
+    let (accepted, layout) = (
+        [get_submission(3)].into_iter().collect(),
+        decode(&encode(&(1u8, 1u8, CellLayout::from_capacity(8), 1u8, 2u8))).unwrap(),
+    );
+    state.sealed = Some(crate::ledger::V1SealedRound { stage: 3, digest: [0; 32], round: 3, accepted, layout });
+    (state.round, state.commits.body_layout) = (4, None);
     let restart = state.create_restart(create_set(4..10), 1);
     let kept = state.force_restart(&restart).unwrap();
     assert!(kept.sealed.is_some() && kept.committed.is_some());
@@ -159,7 +164,7 @@ fn restart_discards_only_what_it_names() {
 
     let discarding = Restart { is_sealed_round_voided: true, are_mailboxes_reset: true, first_row: 2, ..restart };
     let mut reset = state.force_restart(&discarding).unwrap();
-    assert!(reset.sealed.is_none() && reset.committed.is_none() && reset.mailbox_first_row == 3);
+    assert!(reset.sealed.is_none() && reset.committed.is_none() && reset.restarts.mailbox_first_row == 3);
     reset.run_rounds(1, &create_set(4..10));
     assert_eq!([2, 3].map(|round| reset.get_outcome(get_submission(round))), [Outcome::Delivered, Outcome::Lost]);
     assert_eq!((reset.epoch.holders.len(), reset.epoch.threshold, reset.rows), (6, 1, 2..4));
@@ -176,6 +181,7 @@ fn restart_is_refused_for_another_state_or_too_few_survivors() {
     state.try_leave(0).unwrap();
     assert!(state.force_restart(&forced).is_err());
     state.clone().try_transaction(create_order(Order::Restart(voted.clone()))).unwrap();
+    state.report_rows(0..10);
     state.run_action(&create_set(0..10));
     assert_eq!(state.try_transaction(create_order(Order::Restart(voted))), REJECTED);
 }

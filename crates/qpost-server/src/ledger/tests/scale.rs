@@ -3,28 +3,19 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use qpost_mpc::BodyLayout;
 use qpost_protocol::admission::{ClientAdmission, ClientKeys};
 
 use super::*;
+use crate::ledger::LedgerView;
 use crate::ledger::block::MAX_BLOCK_TRANSACTIONS;
 use crate::ledger::proposals::Proposals;
-use crate::ledger::{LedgerView, RoundResult};
 
 /// Returns the commit of the state's round, with a submission of each of `client_count` clients.
 fn create_commit(state: &LedgerState, client_count: u32) -> Action {
-    let (round, participants) = (state.round, state.get_member_set());
-    let kind = ActionKind::Round(RoundResult {
-        round,
-        accepted: (0..client_count).map(|id| SubmissionId { round, client: ClientId(id) }).collect(),
-        rejected: SubmissionSet::default(),
-        coin: [0; 32],
-        preparation_serial: 0,
-        body_layout: BodyLayout { block_count: 12, block_size: 1, lanes: 1, degree: state.threshold },
-        row_senders: participants.clone(),
-        mailbox_layout: MailboxLayout { client_count: 8, lanes: 1, degree: state.threshold },
-    });
-    Action { stage: state.stage, participants, lanes: 1, transcript: [0; 32], attempt_count: 1, kind }
+    let mut action = state.create_action_block(&state.get_member_set()).action.unwrap();
+    action.result.accepted =
+        (0..client_count).map(|id| SubmissionId { round: state.round, client: ClientId(id) }).collect();
+    action
 }
 
 #[test]

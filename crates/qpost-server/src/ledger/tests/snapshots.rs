@@ -1,7 +1,7 @@
 //! Which signatures make a snapshot trustworthy.
 
 use qpost_consensus::Application;
-use qpost_protocol::certificate::{Certificate, Header, VoteKind, encode_vote};
+use qpost_protocol::certificate::{Certificate, VoteKind, encode_vote};
 use qpost_protocol::chain::ChainError;
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_runtime::{Clock, Environment, MemoryDisk};
@@ -10,40 +10,51 @@ use super::chain::open_chain_store;
 use super::*;
 use crate::ledger::chain::STATEMENT_INTERVAL_BLOCKS;
 use crate::ledger::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS};
-use crate::ledger::{ChainStore, LedgerApplication, LedgerView, SnapshotError};
+use crate::ledger::{ChainStore, LedgerApplication, LedgerView, ReplicatedState, SnapshotError};
 
-/// Returns `block` with the precommits of `signers` for `state`.
-fn sign_block(block: &Block, state: &LedgerState, signers: &ServerSet) -> Arc<DecidedBlock> {
-    let bytes = encode(block);
-    let header = Header { block_digest: blake3::hash(&bytes).into(), state_digest: state.compute_digest() };
-    let value_id = header.compute_value_id();
-    let vote = encode_vote(get_network(), VoteKind::Precommit, state.height, 0, Some(value_id));
+/// Returns the block `bytes` with the precommits of `signers` for `state`.
+fn sign_block(bytes: Vec<u8>, state: &ReplicatedState, signers: &ServerSet) -> Arc<DecidedBlock> {
+    let (height, value_id) = (state.get_height(), state.compute_value_id(&bytes));
+    let vote = encode_vote(get_network(), VoteKind::Precommit, height, 0, Some(value_id));
     let signatures = signers.iter().map(|id| (id, get_key(id.0).sign_bytes(&vote))).collect();
-    let certificate = Certificate { height: state.height, consensus_round: 0, value_id, signatures };
+    let certificate = Certificate { height, consensus_round: 0, value_id, signatures };
     Arc::new(DecidedBlock { bytes: bytes.into(), certificate })
+}
+
+fn alter_base(history: &mut History, alter_state: impl FnOnce(&mut LedgerState)) {
+    let mut state = (*history.base.to_current()).clone();
+    alter_state(&mut state);
+    history.base = state.into();
 }
 
 /// A server's view and elements.
 #[derive(Clone)]
 pub struct Replica {
     pub view: LedgerView,
-    chain_store: Arc<ChainStore>,
+    pub chain_store: Arc<ChainStore>,
 }
 
 impl Replica {
     /// Returns the replica after the certification of the first epoch.
     pub fn new(server_count: u16) -> Self {
-        let view = LedgerView::from_unproven_state(create_genesis_state(server_count));
-        let mut replica = Self { view, chain_store: Arc::new(open_chain_store(None)) };
+        let mut replica = Self::from_state(create_genesis_state(server_count).into());
         replica.run_transactions(Vec::new());
         replica.certify_statements();
         replica
     }
 
-    fn run_block(&mut self, block: &Block, signers: &ServerSet) {
-        let state = self.view.state.apply_block(block).unwrap();
-        self.chain_store.store_decided_element(&state.chain.element).unwrap();
-        self.view = self.view.append_block(sign_block(block, &state, signers), state);
+    pub fn from_state(state: ReplicatedState) -> Self {
+        Self { view: LedgerView::from_unproven_state(state), chain_store: Arc::new(open_chain_store(None)) }
+    }
+
+    pub fn run_block(&mut self, block: &Block, signers: &ServerSet) {
+        self.run_encoded_block(encode(block), signers);
+    }
+
+    pub fn run_encoded_block(&mut self, bytes: Vec<u8>, signers: &ServerSet) {
+        let state = self.view.replicated.apply_block(&bytes).unwrap();
+        self.view = self.view.append_block(sign_block(bytes, &state, signers), state);
+        self.chain_store.store_decided_element(&self.view.state.chain.element).unwrap();
     }
 
     fn run_transactions(&mut self, transactions: Vec<Transaction>) {
@@ -51,7 +62,7 @@ impl Replica {
         self.run_block(&block, &self.view.state.get_member_set());
     }
 
-    fn certify_statements(&mut self) {
+    pub fn certify_statements(&mut self) {
         while self.view.state.chain.pending.is_some() {
             let certificate = self.view.state.sign_pending_statement(usize::MAX);
             self.run_transactions(vec![Transaction::CertifyStatement(Box::new(certificate))]);
@@ -65,9 +76,12 @@ impl Replica {
     }
 
     pub fn run_rounds(&mut self, round_count: usize, participants: &ServerSet) {
-        for _ in 0..2 * round_count {
-            self.run_block(&self.view.state.create_action_block(participants), participants);
-            self.certify_statements();
+        for _ in 0..round_count {
+            let block = self.view.state.create_action_block(participants);
+            for block in [Block { action: None, ..block.clone() }, block] {
+                self.run_block(&block, participants);
+                self.certify_statements();
+            }
         }
     }
 
@@ -76,7 +90,7 @@ impl Replica {
         LedgerView::verify_snapshot(snapshot, &self.chain_store, None, ThresholdBound::default())
     }
 
-    async fn start_application(&self) -> LedgerApplication {
+    pub async fn start_application(&self) -> LedgerApplication {
         let mut application = LedgerApplication::new(Clock::from_system(), self.chain_store.clone(), self.view.clone());
         application.restore_state(&Environment::from_disk(Arc::new(MemoryDisk::new()))).await.unwrap();
         application
@@ -110,12 +124,13 @@ async fn former_servers_cannot_attest_a_snapshot() {
     for history in [&outdated.view.history, &current.view.history] {
         // The long-term keys of all former and current servers sign a state with threshold 0.
         let height = current.view.state.height + 1;
-        let forged = LedgerState { height, threshold: 0, ..(*history.base).clone() };
+        let forged =
+            ReplicatedState::from(LedgerState { height, threshold: 0, ..(*history.base.to_current()).clone() });
         let mut extended = history.clone();
-        extended.blocks.push(sign_block(&block, &forged, &create_set(0..20)));
+        extended.blocks.push(sign_block(encode(&block), &forged, &create_set(0..20)));
         snapshots.push(extended.encode_snapshot());
         for proof in [history.proof.clone(), BaseProof::None] {
-            snapshots.push(History::from_base(Arc::new(forged.clone()), proof).encode_snapshot());
+            snapshots.push(History::from_base(forged.clone(), proof).encode_snapshot());
         }
     }
     // The 5 former servers and t = 4 members sign a valid block, also after the statement that lists all 20.
@@ -143,7 +158,7 @@ async fn outdated_and_new_servers_reach_the_current_state() {
 async fn unverified_base_state_is_neither_installed_nor_exported() {
     let replica = Replica::new(10);
     let mut history = History::decode_snapshot(&replica.encode_next_state(0..7), get_network()).unwrap();
-    Arc::make_mut(&mut history.base).threshold = 0;
+    alter_base(&mut history, |state| state.threshold = 0);
     let mut application = replica.start_application().await;
     application.install_snapshot(&history.encode_snapshot()).unwrap();
     assert_eq!(replica.verify_snapshot(&application.export_snapshot()).unwrap().state.threshold, 2);
@@ -159,7 +174,7 @@ fn base_state_must_match_its_statement_in_every_field() {
     ];
     for alter_state in alterations {
         let mut history = History { blocks: Vec::new(), ..replica.view.history.clone() };
-        alter_state(Arc::make_mut(&mut history.base));
+        alter_base(&mut history, alter_state);
         let result = replica.verify_snapshot(&history.encode_snapshot());
         assert!(matches!(result, Err(SnapshotError::Chain(ChainError::DigestMismatch))));
     }
@@ -225,8 +240,10 @@ fn unrelated_parameter_change_does_not_admit_a_lower_threshold() {
 fn restart_snapshot_needs_the_organizers_order_for_its_state() {
     let (replica, other) = (Replica::new(10), Replica::new(11));
     let order = Order::Restart(replica.view.state.create_restart(create_set(4..10), 1));
-    let encode_snapshot =
-        |replica: &Replica, signer| replica.view.encode_restart_snapshot(sign_value(signer, order.clone()));
+    let encode_snapshot = |replica: &Replica, signer| {
+        let proof = BaseProof::Restart(encode(&sign_value(signer, order.clone())).into());
+        History::from_base(replica.view.replicated.clone(), proof).encode_snapshot()
+    };
     let view = replica.verify_snapshot(&encode_snapshot(&replica, ORGANIZER)).unwrap();
     assert_eq!((view.state.height, view.state.members.len()), (1 << 32, 6));
     for snapshot in [encode_snapshot(&replica, 3), encode_snapshot(&other, ORGANIZER)] {
@@ -238,7 +255,7 @@ fn restart_snapshot_needs_the_organizers_order_for_its_state() {
 async fn unused_restart_order_does_not_undo_later_rounds() {
     let mut replica = Replica::new(10);
     let order = sign_value(ORGANIZER, Order::Restart(replica.view.state.create_restart(create_set(4..10), 1)));
-    let snapshot = replica.view.encode_restart_snapshot(order);
+    let snapshot = replica.view.encode_restart_snapshot(&order).unwrap();
     for is_installed in [true, false] {
         assert_eq!(replica.start_application().await.install_snapshot(&snapshot).is_ok(), is_installed);
         replica.run_block(&replica.view.state.create_action_block(&create_set(0..10)), &create_set(0..10));

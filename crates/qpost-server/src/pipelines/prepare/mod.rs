@@ -40,7 +40,7 @@ impl Preparations {
 fn count_clients(state: &LedgerState) -> (usize, usize) {
     let client_count = state.directory.get_admissions().len();
     let last_count = state.committed.as_ref().map_or(client_count, |committed| {
-        let rejected = state.rejected.iter().filter(|id| id.round == committed.round);
+        let rejected = state.submissions.rejected.iter().filter(|id| id.round == committed.round);
         ClientSet::from_iter(committed.delivered.iter().chain(rejected).map(|id| id.client)).len()
     });
     (last_count, client_count)

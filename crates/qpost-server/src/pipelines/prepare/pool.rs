@@ -32,7 +32,7 @@ impl PreparationPool {
 
     /// Drops the preparations up to the latest that a commit of `state` has used, and returns the others.
     pub fn list_unused(&self, state: &LedgerState) -> Vec<Preparation> {
-        let is_unused = |preparation: &Preparation| preparation.get_id().serial > state.extension.preparation_serial;
+        let is_unused = |preparation: &Preparation| preparation.get_id().serial > state.commits.preparation_serial;
         self.0.send_modify(|pool| pool.preparations.retain(is_unused));
         self.0.borrow().preparations.clone()
     }

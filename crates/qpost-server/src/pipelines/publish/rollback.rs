@@ -33,7 +33,8 @@ struct KnownRevocations {
     client_revocations: Arc<Vec<Signed<Order>>>,
     repeatable_orders: Arc<Vec<Signed<Order>>>,
     /// The orders of other generations that the ledger may lack, by [`get_order_rank`].
-    pending_orders: [Vec<Transaction>; 3],
+    /// Each follows an unused byte, which 0.3.0 wrote as the variant of a transaction.
+    pending_orders: [Vec<(u8, Signed<Order>)>; 3],
 }
 
 impl KnownRevocations {
@@ -49,8 +50,8 @@ impl KnownRevocations {
 #[derive(Default)]
 pub struct RollbackState {
     generation: u64,
-    /// The result of [`get_released_generation`] for the previous state.
-    released_generation: u64,
+    /// The result of [`get_v2_generation`] for the previous state.
+    v2_generation: u64,
     stage: u64,
     row_checkpoints: VecDeque<(Round, u64)>,
     /// The rows that this server has overwritten with zeros.
@@ -72,22 +73,24 @@ impl RollbackState {
             remove_discarded_rows(publisher, state).await?;
             // A restart of 0.2.0 has no record. It kept the stages below `generation`, and so each common checkpoint's rows.
             // The same checkpoints bound the common rows if `state` supersedes such a restart, or another has followed it.
-            let released_generation = get_released_generation(state);
-            if (self.stage >= generation
-                && state.activation.restarts.iter().all(|record| record.generation != generation))
-                || released_generation < self.released_generation
-                || (old_generation < released_generation && self.stage >= released_generation)
+            let v2_generation = get_v2_generation(state);
+            if (self.stage >= generation && state.restarts.records.iter().all(|record| record.generation != generation))
+                || v2_generation < self.v2_generation
+                || (old_generation < v2_generation && self.stage >= v2_generation)
             {
-                let common = self.row_checkpoints.iter().rfind(|checkpoint| state.row_checkpoints.contains(checkpoint));
+                let common = self
+                    .row_checkpoints
+                    .iter()
+                    .rfind(|checkpoint| state.retention.row_checkpoints.contains(checkpoint));
                 let (dropbox, first_row) = (publisher.dropbox.clone(), common.map_or(0, |&(_, row_count)| row_count));
                 publisher.context.environment.run_blocking(move || dropbox.remove_rows_from(first_row)).await?;
             }
             // A superseded restart may have voided rows that this one keeps.
             let is_kept = |rows: &&std::ops::Range<u64>| {
-                rows.end > state.rows.start && !state.extension.voided_rows.contains(rows)
+                rows.end > state.rows.start && !state.restarts.voided_rows.contains(rows)
             };
             // Its own rows may start before those of this one. A full list may have dropped the record of an ancestor.
-            let records = &state.activation.restarts;
+            let records = &state.restarts.records;
             let superseded = self.last_restart.filter(|own| {
                 records.len() < MAX_RESTART_RECORDS && records.iter().all(|record| record.generation != own.generation)
             });
@@ -98,10 +101,10 @@ impl RollbackState {
             }
             publisher.received_row_count.send_modify(|row_count| *row_count = state.rows.end.min(*row_count));
         }
-        (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
-        self.released_generation = get_released_generation(state);
-        self.last_restart = state.activation.restarts.last().copied();
-        self.voided_rows.clone_from(&state.extension.voided_rows);
+        (self.stage, self.row_checkpoints) = (state.stage, state.retention.row_checkpoints.clone());
+        self.v2_generation = get_v2_generation(state);
+        self.last_restart = state.restarts.records.last().copied();
+        self.voided_rows.clone_from(&state.restarts.voided_rows);
         self.repeat_parameter_order(publisher, state).await?;
         self.repeat_revocations(publisher, state).await
     }
@@ -121,17 +124,16 @@ impl RollbackState {
         let (stored_revision, generation) = (known.get_revision(), state.chain.get_position().generation);
         if std::mem::replace(&mut known.generation, generation) != generation {
             for order in known.client_revocations.iter().chain(known.repeatable_orders.iter()) {
-                known.pending_orders[get_order_rank(&order.value)]
-                    .push(Transaction::ApplyOrder(Box::new(order.clone())));
+                known.pending_orders[get_order_rank(&order.value)].push((0, order.clone()));
             }
         }
-        known.client_revocations = state.client_revocations.clone();
-        known.repeatable_orders = state.activation.repeatable_orders.clone();
+        known.client_revocations = state.revocations.client_orders.clone();
+        known.repeatable_orders = state.revocations.repeatable_orders.clone();
         for orders in &mut known.pending_orders {
             // The removal of a server may have to wait for a commit, or for further members.
-            orders.retain(|order| {
+            orders.retain(|(_, order)| {
                 matches!(
-                    publisher.context.propose_transaction(order),
+                    publisher.context.propose_transaction(&Transaction::ApplyOrder(Box::new(order.clone()))),
                     Ok(()) | Err(Refusal::Unavailable | Refusal::TooFewServers)
                 )
             });
@@ -164,8 +166,7 @@ impl RollbackState {
             && matches!(&order.value, Order::SetParameters(new) if new.value.serial > state.get_parameters().serial)
         {
             _ = publisher.context.propose_transaction(&Transaction::ApplyOrder(Box::new((**order).clone())));
-        } else if let Some(order) = state.activation.parameter_order.clone().filter(|new| stored.as_ref() != Some(new))
-        {
+        } else if let Some(order) = state.parameter_order.clone().filter(|new| stored.as_ref() != Some(new)) {
             *stored = Some(order.clone());
             environment
                 .run_blocking(move || write_record(&*disk, PARAMETER_ORDER_FILE, PARAMETER_ORDER_VERSION, &order))
@@ -175,12 +176,9 @@ impl RollbackState {
     }
 }
 
-/// Returns the generation of the latest restart before the activation of `state`, or 0. No descendant has a lower one.
-fn get_released_generation(state: &LedgerState) -> u64 {
-    match state.is_activated() {
-        true => state.activation.released_restart.map_or(0, |record| record.generation),
-        false => state.chain.get_position().generation,
-    }
+/// Returns the generation of the latest restart by 0.1.0 or 0.2.0 in `state`, or 0. No descendant has a lower one.
+fn get_v2_generation(state: &LedgerState) -> u64 {
+    state.restarts.v2_record.map_or(0, |record| record.generation)
 }
 
 /// The orders of an online key must follow its registration, and precede its revocation.
@@ -195,7 +193,7 @@ fn get_order_rank(order: &Order) -> usize {
 /// The restarted network uses the numbers of these rows again.
 async fn remove_discarded_rows(publisher: &Publisher, state: &LedgerState) -> Result<(), ServerError> {
     let (environment, dropbox, records) =
-        (&publisher.context.environment, publisher.dropbox.clone(), state.activation.restarts.clone());
+        (&publisher.context.environment, publisher.dropbox.clone(), state.restarts.records.clone());
     let (Some(&latest), disk) = (records.last(), environment.disk.clone()) else { return Ok(()) };
     let remove_rows = move || {
         let known_generation = match read_record(&*disk, GENERATION_FILE, GENERATION_VERSION) {

@@ -100,8 +100,8 @@ impl RowInbox {
 /// of the senders.
 fn list_first_receivers(state: &LedgerState, sender: ServerId) -> Vec<(ServerId, bool)> {
     let Some((_, layout)) = state.find_committed_bodies() else { return Vec::new() };
-    let Some(sender_index) = state.extension.row_senders.iter().position(|id| id == sender) else { return Vec::new() };
-    let (count, member_count) = (state.extension.row_senders.len(), state.members.len());
+    let Some(sender_index) = state.commits.row_senders.iter().position(|id| id == sender) else { return Vec::new() };
+    let (count, member_count) = (state.commits.row_senders.len(), state.members.len());
     let sender_count = layout.count_first_senders(count, state.threshold);
     let ranks = (0..).map(|index| (sender_index + count - index * count / member_count) % count);
     let receivers = state.members.keys().zip(ranks).filter(|&(_, rank)| rank < sender_count);

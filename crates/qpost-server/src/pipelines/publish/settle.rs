@@ -8,7 +8,7 @@ use qpost_mpc::MailboxShares;
 use qpost_protocol::restart::RestartLog;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::timeout;
 
 use super::Publisher;
@@ -65,10 +65,10 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
     Ok(Some(CommittedMailboxes {
         round: committed.round,
         version: state.rows.end,
-        first_row: state.mailbox_first_row,
-        first_retained_row: state.extension.first_retained_row,
+        first_row: state.restarts.mailbox_first_row,
+        first_retained_row: state.commits.first_retained_row,
         confirmations: Confirmations::from_state(state),
-        revoked_count: state.activation.committed_revoked_count,
+        revoked_count: state.commits.revoked_count,
         restarts: state.build_restart_log(),
         shares,
     }))
@@ -93,18 +93,29 @@ pub async fn run_repair_updates(
     }
 }
 
-/// Follows the ledger. It publishes the mailboxes for reading.
+/// Follows the ledger. Once `upgrade` is set, it publishes the mailboxes for reading.
 pub async fn run_settlement(
     publisher: &Publisher,
+    upgrade: &SetOnce<()>,
     mailboxes: watch::Sender<Option<Arc<CommittedMailboxes>>>,
     report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
+    let mut rollback = RollbackState::default();
+    // A snapshot can replace the state of an earlier release, and only that state shows which rows and orders it discards.
+    while !upgrade.initialized() {
+        let view = publisher.context.get_view();
+        rollback.follow_state(publisher, &view.state).await?;
+        tokio::select! {
+            biased;
+            _ = publisher.context.ledger.wait_for_block(view.state.height) => {}
+            _ = upgrade.wait() => {}
+        }
+    }
     let get_commit_digest = |state: &LedgerState| state.committed.as_ref().map(|committed| committed.digest);
     // A commit from before this process started was reported by an earlier one.
     let initial_digest = get_commit_digest(&publisher.context.get_view().state);
     let (mut reported_digest, mut stored_digest): (Option<Digest>, Option<Digest>) = (initial_digest, None);
     let mut row_count = publisher.received_row_count.subscribe();
-    let mut rollback = RollbackState::default();
     loop {
         let view = publisher.context.get_view();
         let (state, digest) = (&view.state, get_commit_digest(&view.state));

@@ -9,7 +9,7 @@ use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
 
 use crate::attempt::{Attempt, AttemptError};
-use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
+use crate::ledger::{Action, LedgerState, RoundResult};
 use crate::pipelines::lanes::has_recent_failures;
 
 /// Leaves an eighth of a block to transactions.
@@ -63,9 +63,8 @@ pub fn build_result(
         RoundResult { round, accepted, rejected, coin, preparation_serial, body_layout, row_senders, mailbox_layout };
     // The senders of the omitted identifiers resend their mail. That needs over 30,000 cells in one commit.
     cell_ids.truncate(MAX_ACTION_BYTES.saturating_sub(encode(&result).len()) / size_of::<Fp>());
-    let kind = ActionKind::IdentifiedRound(result, cell_ids);
     let lanes = body_layout.lanes.max(mailbox_layout.lanes);
-    let action = Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, kind };
+    let action = Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, result, cell_ids };
     match attempt.state.find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {
         Some(quorum) => Err(AttemptError::TooFewHolders { shares: "results", holder_count: holders.len(), quorum }),
         None => Ok((action, shares)),

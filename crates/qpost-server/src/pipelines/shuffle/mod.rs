@@ -87,7 +87,7 @@ async fn run_until_commit(rounds: &Rounds, attempt: &Attempt<'_>, view: &LedgerV
 impl AttemptPipeline for Rounds {
     fn get_first_attempt(&self, state: &LedgerState) -> AttemptId {
         let round = match &state.sealed {
-            Some(sealed) => sealed.seal.round,
+            Some(sealed) => sealed.round,
             None => state.get_last_sealed_round().map_or(0, |round| round + 1),
         };
         AttemptId::from_round(state.stage, round)

@@ -9,7 +9,7 @@ use super::Rounds;
 use super::destination::{AttemptResult, build_destination, build_result, check_holders};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
-use crate::ledger::SealedRound;
+use crate::ledger::V1SealedRound;
 use crate::pipelines::lanes::start_session;
 
 /// Lists the holders of the sealed shares and those of the mailboxes.
@@ -21,7 +21,7 @@ fn list_holders(reports: &BTreeMap<ServerId, [bool; 2]>) -> Result<[ServerSet; 2
 pub async fn run_completion(
     rounds: &Rounds,
     attempt: &Attempt<'_>,
-    SealedRound { seal, .. }: &SealedRound,
+    seal: &V1SealedRound,
 ) -> Result<AttemptResult, AttemptError> {
     let state = attempt.state;
     let (shares, mailboxes) =

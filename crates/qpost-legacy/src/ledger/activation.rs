@@ -6,14 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use qpost_field::Fp;
-use qpost_protocol::admission::{Order, ServerAdmission};
-use qpost_protocol::keys::{Signed, VerifyingKey};
-use qpost_protocol::restart::RestartRecord;
-use qpost_protocol::{ClientId, Round, ServerId, ServerSet};
+use crate::protocol::admission::{Order, ServerAdmission};
+use crate::protocol::keys::{Signed, VerifyingKey};
+use crate::protocol::layouts::Fp;
+use crate::protocol::restart::RestartRecord;
+use crate::protocol::{ClientId, Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
-use super::block::{Block, Transaction};
 use super::holders::RowReport;
 use super::state::LedgerState;
 
@@ -23,7 +22,7 @@ type CellRecord = (Round, Fp);
 /// The state that 0.2.0 lacks. Until the activation it has its default value, and is neither hashed nor stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Activation {
-    is_activated: bool,
+    pub is_activated: bool,
     /// The lanes of the code in which the storage budget is counted, and of the widest target.
     pub budget_lanes: usize,
     /// The lanes of the widest target while the members are too few for `budget_lanes`.
@@ -62,7 +61,7 @@ pub struct Activation {
     /// What the latest restarts have discarded, oldest first.
     pub restarts: Vec<RestartRecord>,
     /// What clients are told of the latest restart before the activation. Servers remove no rows for it.
-    pub released_restart: Option<RestartRecord>,
+    pub v2_restart: Option<RestartRecord>,
     /// The latest order for parameters. A server proposes it again if it is later than a restart that discards it.
     pub parameter_order: Option<Arc<Signed<Order>>>,
     /// The orders that have revoked servers, keys or invitations, or registered online keys. A server proposes them again
@@ -91,23 +90,17 @@ pub struct Activation {
 
 impl LedgerState {
     /// Returns whether the rules of protocol 3 apply. It implies [`Self::is_upgraded`].
-    pub fn is_activated(&self) -> bool {
+    pub(crate) fn is_activated(&self) -> bool {
         self.activation.is_activated
     }
 
     /// Returns the state of protocol 3 if it is a part of the replicated state.
-    pub(super) fn find_activation(&self) -> Option<&Activation> {
+    pub(crate) fn find_activation(&self) -> Option<&Activation> {
         self.is_activated().then_some(&self.activation)
     }
 
-    /// Returns the block of `round` that activates this state, and first upgrades one of 0.1.0.
-    pub(super) fn build_activation_block(&self, round: Round) -> Block {
-        let upgrade = (!self.is_upgraded()).then_some(Transaction::Upgrade);
-        Block { round, action: None, transactions: upgrade.into_iter().chain([Transaction::Activate]).collect() }
-    }
-
     /// Converts a state of 0.1.0 or 0.2.0. It leaves an activated state unchanged.
-    pub(super) fn apply_activation(&mut self) {
+    pub(crate) fn apply_activation(&mut self) {
         if self.is_activated() {
             return;
         }

@@ -1,15 +1,15 @@
 //! How 0.1.0 selected the lanes of the dropbox code. Only the replay of its blocks uses these rules.
 
-use qpost_protocol::parameters::{get_computation_quorum, get_degree, get_product_quorum};
+use crate::protocol::parameters::{get_computation_quorum, get_degree, get_product_quorum};
 
 use super::reencoding::CodeRules;
 
-pub(super) struct ReleasedCodeRules {
+pub(super) struct V1CodeRules {
     pub threshold: usize,
     pub column_count: usize,
 }
 
-impl ReleasedCodeRules {
+impl V1CodeRules {
     fn get_round_quorum(&self, server_count: usize, lanes: usize) -> usize {
         get_computation_quorum(server_count, self.threshold).max(get_product_quorum(self.threshold, lanes))
     }
@@ -20,7 +20,7 @@ impl ReleasedCodeRules {
     }
 }
 
-impl CodeRules for ReleasedCodeRules {
+impl CodeRules for V1CodeRules {
     fn select_lanes(&self, server_count: usize) -> usize {
         let limit = (6 * server_count / 10 + 2).saturating_sub(2 * self.threshold) / 3;
         let mut lanes = self.column_count.min(1 << limit.max(1).ilog2());

@@ -6,19 +6,19 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use qpost_dropbox::ReleasedCode;
-use qpost_mpc::BodyLayout;
-use qpost_protocol::Round;
-use qpost_protocol::code::{Code, DropboxCodes};
-use qpost_protocol::parameters::COLUMN_COUNT;
+use crate::protocol::Round;
+use crate::protocol::code::{Code, DropboxCodes};
+use crate::protocol::layouts::BodyLayout;
+use crate::protocol::layouts::V1Code;
+use crate::protocol::parameters::COLUMN_COUNT;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_protocol::ServerId;
-use qpost_protocol::admission::Grant;
-use qpost_protocol::delegation::SlotAssignment;
-use qpost_protocol::keys::{Signed, VerifyingKey};
-use qpost_protocol::revocation::RevokedTargets;
+use crate::protocol::ServerId;
+use crate::protocol::admission::Grant;
+use crate::protocol::delegation::SlotAssignment;
+use crate::protocol::keys::{Signed, VerifyingKey};
+use crate::protocol::revocation::RevokedTargets;
 use serde::{Deserialize, Serialize};
 
 use super::confirmations::CommittedRounds;
@@ -29,12 +29,12 @@ use super::state::LedgerState;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Extension {
     /// The codes of 0.1.0, which servers keep until a quorum of them has re-encoded its rows.
-    pub released_codes: Vec<ReleasedCode>,
+    pub v1_codes: Vec<V1Code>,
     /// Pairs of a recent round, and the row before which the storage budget then ended retention.
     pub budget_expiries: VecDeque<(Round, u64)>,
     /// The rows of the commits that restarts have voided. Servers store zeros in them.
     pub voided_rows: Vec<Range<u64>>,
-    is_upgraded: bool,
+    pub is_upgraded: bool,
     /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
     pub body_layout: Option<BodyLayout>,
     /// The oldest row that is within retention in the round after that commit. Mailbox replies state it.
@@ -45,7 +45,7 @@ pub struct Extension {
     /// The latest round whose commit followed two failed attempts.
     pub repeated_failure_round: Option<Round>,
     /// The holders of the latest commit's bodies that send shares of the rows unasked.
-    pub row_senders: qpost_protocol::ServerSet,
+    pub row_senders: crate::protocol::ServerSet,
     /// The grants of the servers that have departed or were revoked.
     pub former_grants: Arc<BTreeMap<ServerId, Signed<Grant<ServerId>>>>,
     /// The latest assignment of each operator's slot.
@@ -57,33 +57,33 @@ pub struct Extension {
 
 impl LedgerState {
     /// Returns whether the rules of 0.1.0 have ended.
-    pub fn is_upgraded(&self) -> bool {
+    pub(crate) fn is_upgraded(&self) -> bool {
         self.extension.is_upgraded
     }
 
     /// Returns the extension if it is a part of the replicated state.
-    pub(super) fn find_extension(&self) -> Option<&Extension> {
+    pub(crate) fn find_extension(&self) -> Option<&Extension> {
         self.is_upgraded().then_some(&self.extension)
     }
 
     /// Returns the lanes of the products on which the round quorum depends. In 0.1.0 they were those of the dropbox.
-    pub(super) fn get_quorum_lanes(&self) -> usize {
+    pub(crate) fn get_quorum_lanes(&self) -> usize {
         if self.is_upgraded() { 1 } else { self.codes.polled_lanes.max(self.codes.target_lanes) }
     }
 
     /// Returns the code with `lanes` of a state that is not upgraded.
-    pub fn get_released_code(&self, lanes: usize) -> ReleasedCode {
+    pub(crate) fn get_v1_code(&self, lanes: usize) -> V1Code {
         let column_count = self.get_parameters().founding_column_count;
-        ReleasedCode { column_count, lanes, first_row: self.rows.start, row_count: self.rows.end }
+        V1Code { column_count, lanes, first_row: self.rows.start, row_count: self.rows.end }
     }
 
     /// Cuts the cells into rows of [`COLUMN_COUNT`], and starts their re-encoding. No cell expires earlier.
     fn convert_dropbox(&mut self) {
-        let code = self.get_released_code(self.codes.polled_lanes);
+        let code = self.get_v1_code(self.codes.polled_lanes);
         let stored_lanes = self.codes.stored_lanes.iter().filter(|_| !self.rows.is_empty());
-        self.extension.released_codes = stored_lanes.map(|&lanes| ReleasedCode { lanes, ..code }).collect();
+        self.extension.v1_codes = stored_lanes.map(|&lanes| V1Code { lanes, ..code }).collect();
         self.rows = code.convert_rows(self.rows.clone());
-        if self.extension.released_codes.is_empty() {
+        if self.extension.v1_codes.is_empty() {
             self.rows.start = self.rows.end;
         }
         for row in self.row_checkpoints.iter_mut().map(|(_, row)| row).chain([&mut self.mailbox_first_row]) {
@@ -95,7 +95,7 @@ impl LedgerState {
     }
 
     /// Converts a state of 0.1.0, or completes a genesis state of a later release.
-    pub(super) fn apply_upgrade(&mut self) {
+    pub(crate) fn apply_upgrade(&mut self) {
         if self.get_parameters().founding_column_count != COLUMN_COUNT {
             self.convert_dropbox();
         }

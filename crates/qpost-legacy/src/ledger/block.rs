@@ -1,0 +1,156 @@
+//! What the ledger records.
+
+use crate::protocol::admission::{ClientAdmission, Departure, KeyAnnouncement, Order, ServerAdmission};
+use crate::protocol::chain::{ChainKeyAnnouncement, EpochCertificate};
+use crate::protocol::codec::hash_value;
+use crate::protocol::delegation::Delegation;
+use crate::protocol::keys::Signed;
+use crate::protocol::layouts::Fp;
+use crate::protocol::layouts::{BodyLayout, MailboxLayout, ShuffledLayout};
+use crate::protocol::{Digest, Round, ServerSet, SubmissionSet};
+use serde::{Deserialize, Serialize};
+
+use super::closing::EpochRelease;
+use super::exclusions::Accusation;
+use super::holders::RowReport;
+use super::reencoding::EncodingReport;
+
+/// The most transactions in one block.
+pub const MAX_BLOCK_TRANSACTIONS: usize = 128;
+
+/// One decision of the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    /// The round by the proposer's clock.
+    pub round: Round,
+    /// The result of an attempt, if one has enough holders.
+    pub action: Option<Action>,
+    /// Changes of the membership, applied after `action`.
+    pub transactions: Vec<Transaction>,
+}
+
+/// A self-verifying change of the membership or the parameters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transaction {
+    /// Adds a new or departed server.
+    JoinServer(Box<ServerAdmission>, Signed<KeyAnnouncement>),
+    /// Adds a client.
+    JoinClient(Box<ClientAdmission>),
+    /// Replaces a member's epoch key.
+    AnnounceKey(Signed<KeyAnnouncement>),
+    /// Opens disputes between a member and the members that it has seen deviate.
+    Accuse(Signed<Accusation>),
+    /// Marks a member as inactive without waiting for it to miss a commit.
+    LeaveServer(Signed<Departure>),
+    /// Counts a member towards the end of a re-encoding of the dropbox.
+    ReportEncoding(Signed<EncodingReport>),
+    /// Applies an order of the organizer.
+    ApplyOrder(Box<Signed<Order>>),
+    /// Records that a key holder has no pending submission of a superseded epoch.
+    ReleaseEpoch(Signed<EpochRelease>),
+    /// Sets a member's key for the next signer set.
+    AnnounceChainKey(Signed<ChainKeyAnnouncement>),
+    /// Records the signatures of the pending statement.
+    CertifyStatement(Box<EpochCertificate>),
+    /// Ends the rules of 0.1.0. It needs no signature, because only servers of a later release can vote for it.
+    Upgrade,
+    /// Adds the server in an operator's slot, and removes the slot's earlier server or address.
+    AssignSlot(Box<(ServerAdmission, Delegation)>, Signed<KeyAnnouncement>),
+    /// Ends the rules of 0.2.0. Like `Upgrade`, it needs no signature.
+    Activate,
+    /// Records whether a member holds all rows of the dropbox.
+    ReportRows(Signed<RowReport>),
+}
+
+/// The public result of an attempt. Its holders have fsynced their shares under its digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Action {
+    /// The number of earlier actions and restarts on the ledger.
+    pub stage: u64,
+    /// The servers that took part.
+    pub participants: ServerSet,
+    /// The lanes of the resulting shares.
+    pub lanes: usize,
+    /// The hash of the attempt's manifest and dealer sets.
+    pub transcript: Digest,
+    /// The attempts that this stage needed.
+    pub attempt_count: u32,
+    /// What the attempt computed.
+    pub kind: ActionKind,
+}
+
+/// The decision of a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ActionKind {
+    /// The first decision of a round of version 0.1.0. It fixes the shuffled cells.
+    Seal(Seal),
+    /// The second decision of a round of version 0.1.0. It makes the sealed cells retrievable.
+    Commit(Commit),
+    /// Fixes the shuffled cells and the mailboxes. Their submissions are never shuffled again.
+    Round(RoundResult),
+    /// The same under protocol 3, with the cell identifier of each accepted submission, in ascending order of submission.
+    /// The identifiers that exceed a block are omitted.
+    IdentifiedRound(RoundResult, Vec<Fp>),
+}
+
+impl ActionKind {
+    /// Returns the result of a round that has a single decision.
+    pub(crate) fn find_result(&self) -> Option<&RoundResult> {
+        match self {
+            Self::Round(result) | Self::IdentifiedRound(result, _) => Some(result),
+            Self::Seal(_) | Self::Commit(_) => None,
+        }
+    }
+}
+
+/// A finished shuffle and delivery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundResult {
+    /// The round whose deadline started the attempt.
+    pub round: Round,
+    /// The valid submissions.
+    pub accepted: SubmissionSet,
+    /// The invalid submissions.
+    pub rejected: SubmissionSet,
+    /// A joint coin.
+    pub coin: Digest,
+    /// The highest serial number of the preparations that the shuffle used, or 0.
+    pub preparation_serial: u64,
+    /// The shape of the shuffled bodies, which become the next rows of the dropbox.
+    pub body_layout: BodyLayout,
+    /// The holders of the bodies that send shares of the rows unasked.
+    pub row_senders: ServerSet,
+    /// The shape of the mailbox shares.
+    pub mailbox_layout: MailboxLayout,
+}
+
+/// A finished shuffle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The round whose deadline started the attempt.
+    pub round: Round,
+    /// The valid submissions.
+    pub accepted: SubmissionSet,
+    /// The invalid submissions.
+    pub rejected: SubmissionSet,
+    /// The joint coin that orders the published cells.
+    pub coin: Digest,
+    /// The shape of the shuffled shares.
+    pub layout: ShuffledLayout,
+}
+
+/// A finished publication and delivery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The rows that the round adds to the dropbox.
+    pub added_row_count: u64,
+    /// The shape of the mailbox shares.
+    pub mailbox_layout: MailboxLayout,
+}
+
+impl Action {
+    /// Returns the hash that holders announce.
+    pub(crate) fn compute_digest(&self) -> Digest {
+        hash_value("action", self)
+    }
+}

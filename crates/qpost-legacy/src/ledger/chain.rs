@@ -1,0 +1,228 @@
+//! When the ledger issues an epoch statement or a handover, and how it records their certificates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::protocol::chain::{
+    ChainElement, ChainKeyAnnouncement, ChainPosition, EpochCertificate, EpochStatement, SignerSet,
+};
+use crate::protocol::keys::{Signed, VerifyingKey};
+use crate::protocol::parameters::get_product_quorum;
+use crate::protocol::{Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
+
+use super::state::LedgerState;
+
+/// The rounds for which a handover waits for the keys of 90% of the active members, from the previous one.
+const KEY_COLLECTION_ROUNDS: Round = 3;
+
+/// The rounds per handover in the long run. Servers can make a handover due at will, and each adds a chain element.
+const HANDOVER_INTERVAL_ROUNDS: Round = 3;
+/// The handovers that may follow each other without a delay.
+const HANDOVER_BURST: u64 = 10;
+
+/// The blocks after a certified state at which the next statement is issued. A snapshot includes those blocks.
+pub(super) const STATEMENT_INTERVAL_BLOCKS: u64 = 64;
+
+/// Returns the failures that consensus among `server_count` servers survives.
+fn count_tolerated_failures(server_count: usize) -> usize {
+    server_count.saturating_sub(1) / 3
+}
+
+/// A statement, and the number of its epoch.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IssuedStatement {
+    pub statement: EpochStatement,
+    pub epoch_number: u64,
+}
+
+/// The end of the chain of signer sets.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChainState {
+    /// The element of the current signer set.
+    pub element: Arc<ChainElement>,
+    /// The servers of the current signer set.
+    pub signer_ids: ServerSet,
+    /// The round in which `element` was recorded.
+    pub element_round: Round,
+    /// The round in which the rate limit allows a full burst of handovers again.
+    pub refill_round: Round,
+    /// The members' keys for the next set.
+    pub announcements: BTreeMap<ServerId, ChainKeyAnnouncement>,
+    /// The statement that awaits its certificate.
+    pub pending: Option<Arc<IssuedStatement>>,
+    /// The set that `pending` names, and its servers.
+    pub successor: Option<(SignerSet, ServerSet)>,
+    /// The latest certified statement of this generation.
+    pub certified: Option<Arc<IssuedStatement>>,
+    /// The certificate of `certified`, unless it is that of `element`.
+    pub certificate: Option<Arc<EpochCertificate>>,
+}
+
+impl ChainState {
+    /// Starts a generation with the organizer's set `root`, whose keys belong to `signer_ids`.
+    pub(crate) fn from_root(root: &Signed<SignerSet>, signer_ids: ServerSet, round: Round) -> Self {
+        Self {
+            element: Arc::new(ChainElement::Root(root.clone())),
+            signer_ids,
+            element_round: round,
+            refill_round: round,
+            announcements: BTreeMap::new(),
+            pending: None,
+            successor: None,
+            certified: None,
+            certificate: None,
+        }
+    }
+
+    pub(crate) fn get_signers(&self) -> &SignerSet {
+        self.element.get_signers()
+    }
+
+    pub(crate) fn get_position(&self) -> ChainPosition {
+        self.get_signers().position
+    }
+
+    /// Iterates over the servers of the current signer set, with their keys.
+    pub(crate) fn iter_signers(&self) -> impl Iterator<Item = (ServerId, &VerifyingKey)> {
+        self.signer_ids.iter().zip(&self.get_signers().keys)
+    }
+
+    /// Returns how often the current set lists the key of a signer that was active at its handover: 1 or 2.
+    pub(crate) fn get_max_weight(&self) -> usize {
+        1 + usize::from(self.get_signers().keys.len() > self.signer_ids.len())
+    }
+
+    /// Returns the signers whose keys the current set lists once, if it lists others twice.
+    fn get_half_weight_signers(&self) -> ServerSet {
+        let repeated = BTreeSet::from_iter(self.get_signers().keys.iter().skip(self.signer_ids.len()));
+        self.iter_signers()
+            .filter(|(_, key)| !repeated.is_empty() && !repeated.contains(key))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    pub(crate) fn is_awaiting(&self, statement: &EpochStatement) -> bool {
+        self.pending.as_ref().is_some_and(|pending| pending.statement == *statement)
+    }
+
+    /// Returns whether `announcement` is for the next set, and later than its server's previous one.
+    pub(crate) fn is_announcement_new(&self, announcement: &ChainKeyAnnouncement) -> bool {
+        let previous_round = self.announcements.get(&announcement.server).map(|previous| previous.round);
+        announcement.position == self.get_position() && Some(announcement.round) > previous_round
+    }
+
+    /// Records the authentic `certificate` of the pending statement.
+    pub(crate) fn record_certificate(&mut self, certificate: &EpochCertificate, round: Round) {
+        self.certified = self.pending.take();
+        self.certificate = None;
+        match self.successor.take() {
+            Some((signers, signer_ids)) => {
+                self.element = Arc::new(ChainElement::Handover(signers, certificate.clone()));
+                (self.signer_ids, self.element_round) = (signer_ids, round);
+                self.refill_round = self.refill_round.max(round).saturating_add(HANDOVER_INTERVAL_ROUNDS);
+                self.announcements.clear();
+            }
+            None => self.certificate = Some(Arc::new(certificate.clone())),
+        }
+    }
+}
+
+impl LedgerState {
+    /// Returns whether this is the state that issued the authentic `statement`, whose hash precedes the issue.
+    pub fn is_state_of(&self, statement: &EpochStatement) -> bool {
+        let mut state = self.clone();
+        (state.chain.pending, state.chain.successor) = (None, None);
+        if state.compute_digest() != statement.state_digest {
+            return false;
+        }
+        state.issue_statement();
+        state.compute_digest() == self.compute_digest()
+    }
+
+    /// Returns whether a block in `round` would issue a statement, whatever it holds. While rounds commit,
+    /// a new epoch comes first.
+    pub(crate) fn is_statement_overdue(&self, round: Round) -> bool {
+        let is_old = |certified: &Arc<IssuedStatement>| {
+            round.saturating_sub(certified.statement.round) > self.get_parameters().epoch_rounds.saturating_add(1)
+        };
+        self.chain.pending.is_none() && self.chain.certified.as_ref().is_none_or(is_old)
+    }
+
+    /// Returns the members that have missed the latest commit or given notice of their departure. Consensus counts them.
+    fn get_absent_members(&self) -> ServerSet {
+        let absent = self.members.iter().filter(|(_, member)| !member.is_active());
+        absent.filter(|_| self.is_activated()).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the next signer set if the current one has another threshold, has too few spare signers, or differs from
+    /// the active members by 10%. With a new epoch 5% suffice, since one certificate then serves both.
+    fn build_successor(&self, is_epoch_new: bool) -> Option<(SignerSet, ServerSet)> {
+        let (chain, absent, max_weight) = (&self.chain, self.get_absent_members(), self.chain.get_max_weight());
+        let active: ServerSet =
+            self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id).collect();
+        let candidates = active.intersection(&chain.announcements.keys().copied().collect());
+        let has_key = |id: &ServerId| chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
+        let usable: ServerSet = chain.signer_ids.intersection(&active).iter().filter(has_key).collect();
+        let half_weight = chain.get_half_weight_signers();
+        let unchanged = usable.difference(&half_weight).union(&half_weight.intersection(&absent));
+        let change_count = (chain.signer_ids.len() - unchanged.len()).max(candidates.difference(&unchanged).len());
+        let is_within_rate =
+            chain.refill_round.saturating_sub(self.round) <= (HANDOVER_BURST - 1) * HANDOVER_INTERVAL_ROUNDS;
+        // A certificate must survive the failures that consensus survives, or no order could end the stall after them.
+        let usable_weight = max_weight * usable.len() - usable.intersection(&half_weight).len();
+        let is_fragile = self.is_activated()
+            && change_count > 0
+            && usable_weight < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(active.len());
+        let is_outdated = (is_within_rate
+            && (is_fragile || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()))
+            || chain.get_signers().threshold != max_weight * self.threshold;
+        let has_enough_keys = candidates.len() >= get_product_quorum(self.threshold, 1)
+            && (10 * candidates.len() >= 9 * active.len() || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);
+        (is_outdated && has_enough_keys).then(|| self.build_signers(&candidates, &absent))
+    }
+
+    /// Returns the set of the `active` members, which have announced keys, and the `absent` ones. Unless the latter are
+    /// few, they get half the weight: a certificate must survive both their return in place of others, and their loss.
+    fn build_signers(&self, active: &ServerSet, absent: &ServerSet) -> (SignerSet, ServerSet) {
+        // An absent server has not signed this handover, so it still has its current key.
+        let mut keys: BTreeMap<_, _> = self.chain.iter_signers().map(|(id, key)| (id, *key)).collect();
+        keys.extend(self.chain.announcements.iter().map(|(&id, announcement)| (id, announcement.key)));
+        // The active members without any t of them remain a quorum.
+        let max_absent_count = 2 * (active.len() - 3 * self.threshold) - 1;
+        let absent: ServerSet = absent.iter().filter(|id| keys.contains_key(id)).take(max_absent_count).collect();
+        let (ids, position) = (active.union(&absent), self.chain.get_position().get_successor());
+        let mut signers =
+            SignerSet { position, threshold: self.threshold, keys: ids.iter().map(|id| keys[&id]).collect() };
+        let is_fragile = active.len() < signers.get_quorum() + count_tolerated_failures(active.len());
+        if !absent.is_empty() && (is_fragile || 20 * absent.len() >= ids.len()) {
+            signers.keys.extend(active.iter().map(|id| keys[&id]));
+            signers.threshold *= 2;
+        }
+        (signers, ids)
+    }
+
+    /// Issues a statement if none is pending, and the epoch is new, the certificate old, or a handover due.
+    pub(crate) fn issue_statement(&mut self) {
+        self.chain.announcements.retain(|id, _| self.members.contains_key(id));
+        if self.chain.pending.is_some() {
+            return;
+        }
+        let is_epoch_new =
+            self.chain.certified.as_ref().is_none_or(|certified| certified.epoch_number != self.epoch.number);
+        let successor = self.build_successor(is_epoch_new);
+        let is_history_long = (self.chain.certified.as_ref())
+            .is_some_and(|certified| self.height - certified.statement.height >= STATEMENT_INTERVAL_BLOCKS);
+        if is_epoch_new || successor.is_some() || is_history_long || self.is_statement_overdue(self.round) {
+            let statement = EpochStatement {
+                height: self.height,
+                round: self.round,
+                epoch_digest: self.epoch.compute_digest(),
+                state_digest: self.compute_digest(),
+                successor_digest: successor.as_ref().map(|(signers, _)| signers.compute_digest()),
+            };
+            self.chain.pending = Some(Arc::new(IssuedStatement { statement, epoch_number: self.epoch.number }));
+            self.chain.successor = successor;
+        }
+    }
+}

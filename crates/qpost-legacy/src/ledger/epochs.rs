@@ -1,0 +1,155 @@
+//! When epochs start.
+
+use std::sync::Arc;
+
+use crate::protocol::epoch::{Epoch, KeyHolder};
+use crate::protocol::keys::Signed;
+use crate::protocol::parameters::{Parameters, get_input_lanes, get_product_quorum};
+use crate::protocol::{Digest, Round, ServerId, ServerSet};
+
+use super::closing::OpenEpoch;
+use super::members::Member;
+use super::state::LedgerState;
+
+/// The rounds after the start of an epoch in which the previous epoch still accepts submissions.
+/// It is also the shortest lifetime of an epoch.
+pub const EPOCH_OVERLAP_ROUNDS: Round = 2;
+/// The superseded epochs that may accumulate without a delay.
+const EPOCH_BURST: u64 = 64;
+/// The time per further superseded epoch that stays open. The default retention period has 900 of these intervals.
+const EPOCH_INTERVAL_MILLIS: u64 = 48 * 60 * 1000;
+/// The key holders per input lane up to which an upload fits a request.
+const MAX_HOLDERS_PER_LANE: usize = 40;
+
+pub(crate) fn build_epoch<'a>(
+    number: u64,
+    first_round: Round,
+    parameters: &Signed<Parameters>,
+    (threshold, code_lanes, is_upgraded): (usize, usize, bool),
+    members: impl Iterator<Item = &'a Member>,
+    committee_coin: Digest,
+) -> Epoch {
+    let holders: Vec<_> = members
+        .map(|member| KeyHolder {
+            id: member.admission.get_id(),
+            endpoint: member.admission.keys.value.endpoint.clone(),
+            epoch_key: member.epoch_key,
+        })
+        .collect();
+    let v1_lanes = (7 * holders.len() / 10).saturating_sub(2 * threshold).max(1);
+    let input_lanes = if is_upgraded { get_input_lanes(holders.len(), threshold) } else { v1_lanes };
+    Epoch {
+        number,
+        first_round,
+        parameters: parameters.clone(),
+        threshold,
+        input_lanes,
+        code_lanes,
+        holders,
+        committee_coin,
+    }
+}
+
+impl LedgerState {
+    /// Returns whether some entry committee of the current epoch has too few active members to save.
+    fn has_failing_committee(&self) -> bool {
+        let active: ServerSet = self.get_active_members().into_iter().collect();
+        // A member without its key acknowledges nothing.
+        let lost = if self.is_activated() { self.get_lost_key_members() } else { ServerSet::default() };
+        let is_gone = |id| !active.contains(id) || lost.contains(id);
+        let sizes = self.epoch.get_committee_sizes();
+        let tolerated_count = sizes.member_count - sizes.save_count;
+        self.epoch.holders.iter().filter(|holder| is_gone(holder.id)).count() > tolerated_count
+            && self.epoch.assign_committees().count_most_members(is_gone) > tolerated_count
+    }
+
+    /// Returns whether the current epoch differs from the active membership by 10%, has an old code, or has a committee
+    /// that cannot save. Byzantine servers can cause each of these, so they are subject to the rate limit.
+    fn is_epoch_outdated(&self) -> bool {
+        let epoch = &self.epoch;
+        let excluded = self.exclusions.get_excluded();
+        let usable_count = (epoch.holders.iter().filter(|holder| !excluded.contains(holder.id)))
+            .filter_map(|holder| self.members.get(&holder.id))
+            .filter(|member| member.is_active() && !member.is_current_key_lost)
+            .count();
+        let gone_count = epoch.holders.len() - usable_count;
+        let unused_count = self.get_active_members().len() - usable_count;
+        10 * gone_count.max(unused_count) >= epoch.holders.len()
+            || epoch.code_lanes != self.codes.polled_lanes
+            || self.has_failing_committee()
+    }
+
+    /// Returns whether the current epoch is too old, does not reflect the threshold or an order, or is unusable even if
+    /// every member is honest.
+    fn is_renewal_required(&self) -> bool {
+        let epoch = &self.epoch;
+        let member_count = epoch.holders.iter().filter(|holder| self.members.contains_key(&holder.id)).count();
+        let is_unusable = member_count < epoch.get_input_quorum()
+            || (epoch.code_lanes != self.codes.polled_lanes
+                && self.is_upgraded()
+                && !epoch.get_code().is_usable(self.members.len(), self.threshold));
+        (self.round - epoch.first_round >= self.get_parameters().epoch_rounds && self.has_room_for_epoch())
+            || epoch.threshold != self.threshold
+            || epoch.parameters != self.parameters
+            || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
+            || (is_unusable && self.is_epoch_outdated())
+    }
+
+    fn get_epoch_interval_rounds(&self) -> Round {
+        EPOCH_INTERVAL_MILLIS.div_ceil(self.get_parameters().round_millis)
+    }
+
+    /// Returns whether the rate limit allows `new_count` further epochs in this round. It is a token bucket in which only
+    /// open epochs count, so it binds only while they are not released. Release 0.1.0 has no limit.
+    fn has_epoch_tokens(&self, new_count: u64) -> bool {
+        let interval_rounds = self.get_epoch_interval_rounds();
+        let is_within_rate = |(open, epoch_count): (&OpenEpoch, u64)| {
+            epoch_count <= EPOCH_BURST + (self.round - open.end_round) / interval_rounds
+        };
+        !self.is_upgraded() || self.earlier_epochs.iter().rev().zip(new_count + 1..).all(is_within_rate)
+    }
+
+    /// Returns the key holders of a new epoch, which are the active members. An epoch that takes the last token cannot be
+    /// replaced soon, so it also has the inactive ones: a Byzantine leader may have omitted them from the latest commit.
+    fn select_key_holders(&self) -> Vec<ServerId> {
+        if self.has_epoch_tokens(2) || self.epoch.parameters != self.parameters {
+            return self.get_active_members();
+        }
+        self.get_member_set().difference(&self.exclusions.get_excluded()).iter().collect()
+    }
+
+    /// Returns whether the active members suffice for an epoch. Fewer than a round quorum may get so few input lanes that
+    /// a client's upload exceeds the size of a request.
+    fn has_enough_key_holders(&self) -> bool {
+        let count = self.get_active_members().len();
+        let is_upload_small = count <= MAX_HOLDERS_PER_LANE * get_input_lanes(count, self.threshold);
+        count >= get_product_quorum(self.threshold, 1)
+            && (!self.is_activated() || is_upload_small || count >= self.get_round_quorum())
+    }
+
+    /// Starts a new epoch if that is required, or if the current one is outdated and the rate limit allows it.
+    pub(crate) fn renew_epoch(&mut self) {
+        let has_enough_holders = self.has_enough_key_holders();
+        let age_rounds = self.round - self.epoch.first_round;
+        let is_within_rate = || age_rounds >= self.get_epoch_interval_rounds() || self.has_epoch_tokens(1);
+        let is_due = || {
+            self.is_renewal_required() || (is_within_rate() && self.is_epoch_outdated() && self.has_room_for_epoch())
+        };
+        if !(has_enough_holders && age_rounds >= EPOCH_OVERLAP_ROUNDS && is_due()) {
+            return;
+        }
+        let holders = self.select_key_holders().into_iter().filter_map(|id| self.members.get(&id));
+        // No epoch's number exceeds its first round, so this one exceeds those of the blocks that a restart has discarded.
+        let min_number = if std::mem::take(&mut self.activation.is_epoch_number_stale) { self.round } else { 0 };
+        let number = min_number.max(self.epoch.number + 1);
+        let sharing = (self.threshold, self.codes.polled_lanes, self.is_upgraded());
+        let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.coin);
+        let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
+        let lost = self.get_lost_key_members();
+        if self.is_activated() && !lost.is_empty() {
+            self.activation.lost_key_holders.insert(previous.number, lost);
+        }
+        self.earlier_epochs.push(OpenEpoch::new(previous, self.round));
+        self.members.values_mut().for_each(|member| member.is_current_key_lost = false);
+    }
+}

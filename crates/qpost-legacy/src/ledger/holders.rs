@@ -1,0 +1,198 @@
+//! Which members hold the stored mail, and how far that lets the threshold rise.
+//!
+//! Repair, polls and resharing need more holders under a higher t, and a server that joins holds nothing yet.
+
+use crate::protocol::code::Code;
+use crate::protocol::epoch::Epoch;
+use crate::protocol::keys::Signable;
+use crate::protocol::parameters::get_dealer_quorum;
+use crate::protocol::{Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
+
+use super::state::LedgerState;
+
+/// A member's statement about its dropbox. It also answers a probe during a stall.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowReport {
+    pub server: ServerId,
+    pub round: Round,
+    /// The generation of the chain. A restart raises it, which voids all earlier reports.
+    pub generation: u64,
+    /// The lanes of the polled code, if the server holds all [settled rows](LedgerState::get_settled_rows) in it.
+    pub complete_lanes: Option<usize>,
+}
+
+impl Signable for RowReport {
+    const DOMAIN: &'static str = "row report";
+}
+
+impl LedgerState {
+    /// Returns the stored rows before those of the latest commit, which are still being published.
+    pub(crate) fn get_settled_rows(&self) -> std::ops::Range<u64> {
+        let latest_count = self.find_committed_bodies().map_or(0, |(_, layout)| layout.get_row_count());
+        self.rows.start..self.rows.end.saturating_sub(latest_count).max(self.rows.start)
+    }
+
+    fn find_complete_lanes(&self, server: ServerId) -> Option<usize> {
+        let report = self.activation.row_reports.get(&server)?;
+        report.complete_lanes.filter(|_| report.generation == self.chain.get_position().generation)
+    }
+
+    /// Returns whether `report` is a member's first in its round, and changes the state or answers a probe.
+    pub(crate) fn is_row_report_new(&self, report: &RowReport) -> bool {
+        let previous_round = self.activation.row_reports.get(&report.server).map(|previous| previous.round);
+        self.is_activated()
+            && self.members.contains_key(&report.server)
+            && report.generation == self.chain.get_position().generation
+            && Some(report.round) > previous_round
+            && (report.complete_lanes != self.find_complete_lanes(report.server) || self.is_probed(report.server))
+    }
+
+    pub(crate) fn record_row_report(&mut self, report: &RowReport) {
+        if report.complete_lanes.is_some() {
+            self.activation.repaired_servers.insert(report.server);
+        }
+        self.activation.row_reports.insert(report.server, report.clone());
+    }
+
+    /// Voids the reports of a server that has lost its disk.
+    pub(crate) fn record_disk_loss(&mut self, server: ServerId) {
+        self.reencoding.complete_members.remove(server);
+        if let Some(report) = self.activation.row_reports.get_mut(&server) {
+            report.complete_lanes = None;
+        }
+    }
+
+    /// Records that a server with other keys has taken the slot `id`, so that its keys of the superseded epochs are lost.
+    pub(crate) fn record_replaced_holder(&mut self, id: ServerId) {
+        if self.is_activated() {
+            for open in self.earlier_epochs.iter().filter(|open| open.epoch.find_holder_index(id).is_some()) {
+                self.activation.lost_key_holders.entry(open.epoch.number).or_default().insert(id);
+            }
+        }
+    }
+
+    /// Returns the members that are neither inactive nor unresponsive.
+    pub(crate) fn get_present_members(&self) -> ServerSet {
+        let active = self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id);
+        ServerSet::from_iter(active).difference(&self.find_unresponsive_members().unwrap_or_default())
+    }
+
+    /// Returns whether the members with all rows can answer polls under `threshold`, and can repair the others
+    /// although `threshold` of them withhold their shares.
+    pub(crate) fn has_row_holders(&self, threshold: usize) -> bool {
+        let code = Code::from_lanes(self.codes.polled_lanes);
+        let reply_quorum = code.get_reply_quorum(threshold, code.get_fetch_lanes());
+        self.has_complete_members(reply_quorum.max(self.get_repair_quorum(threshold)))
+    }
+
+    fn get_repair_quorum(&self, threshold: usize) -> usize {
+        self.codes.polled_lanes + 2 * threshold
+    }
+
+    /// Returns whether repair tolerates the loss of one more member's rows, or no present member needs repair.
+    pub(crate) fn has_spare_row_holder(&self) -> bool {
+        let min_count = (self.get_repair_quorum(self.threshold) + 1).min(self.get_present_members().len());
+        !self.is_activated() || self.has_complete_members(min_count)
+    }
+
+    /// Returns whether `min_count` present members hold all settled rows.
+    pub(crate) fn has_complete_members(&self, min_count: usize) -> bool {
+        let is_complete = |&id: &ServerId| self.find_complete_lanes(id) == Some(self.codes.polled_lanes);
+        self.get_settled_rows().is_empty() || self.get_present_members().iter().filter(is_complete).count() >= min_count
+    }
+
+    /// Returns by how many the holders of the latest commit's mailboxes and bodies in `servers` exceed their dealer
+    /// quorum under `threshold`, or `None` if they are fewer.
+    pub(crate) fn count_spare_commit_holders(&self, servers: &ServerSet, threshold: usize) -> Option<usize> {
+        let Some(committed) = &self.committed else { return Some(usize::MAX) };
+        let degree = committed.mailbox_layout.degree.max(self.extension.body_layout.map_or(0, |layout| layout.degree));
+        let has_disk = |id: &ServerId| {
+            self.members
+                .get(id)
+                .is_some_and(|member| !member.is_current_key_lost || self.epoch.find_holder_index(*id).is_none())
+        };
+        let holder_count = committed.participants.intersection(servers).iter().filter(has_disk).count();
+        holder_count.checked_sub(get_dealer_quorum(threshold, degree.min(holder_count)))
+    }
+
+    /// Returns the holders of the latest commit that may still fail after a change of the membership.
+    pub(crate) fn get_commit_margin(&self) -> usize {
+        self.committed.as_ref().map_or(0, |committed| committed.participants.len() / 5)
+    }
+
+    /// Returns the members that have reported the loss of their keys of the current epoch.
+    pub(crate) fn get_lost_key_members(&self) -> ServerSet {
+        self.members.iter().filter(|(_, member)| member.is_current_key_lost).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the key holders of the open `epoch` that are neither revoked nor replaced, and that reported no loss of their
+    /// keys while it was the current one.
+    fn find_intact_holders(&self, epoch: &Epoch) -> ServerSet {
+        let lost = match epoch.number == self.epoch.number {
+            true => self.get_lost_key_members(),
+            false => self.activation.lost_key_holders.get(&epoch.number).cloned().unwrap_or_default(),
+        };
+        let is_intact = |&id: &ServerId| !lost.contains(id) && !self.revoked_servers.contains(id);
+        epoch.holders.iter().map(|holder| holder.id).filter(is_intact).collect()
+    }
+
+    /// Returns whether the submissions of `epoch` can be reshared under `threshold` without a fifth of its key holders,
+    /// and by those in `present` if these can reshare them now. An epoch that has already lost too many keys sets no limit.
+    fn has_input_holders(&self, epoch: &Epoch, present: &ServerSet, threshold: usize) -> bool {
+        let quorum = get_dealer_quorum(threshold, epoch.get_input_degree());
+        let present_count = self.find_intact_holders(epoch).intersection(present).len();
+        let max_quorum = (epoch.holders.len() - epoch.holders.len() / 5).max(epoch.get_input_quorum() + 1);
+        threshold <= epoch.threshold
+            || self.find_intact_holders(epoch).len() < self.get_input_quorum(epoch)
+            || (quorum <= max_quorum && !(self.get_input_quorum(epoch)..quorum).contains(&present_count))
+    }
+
+    /// Returns the members that the departed `server` may replace, because an epoch that rules out `threshold` stays open
+    /// until departed key holders such as `server` release it. The stored mail needs none of these members.
+    pub(crate) fn list_spare_members(&self, server: ServerId, threshold: usize) -> ServerSet {
+        let present = self.get_present_members();
+        let is_limiting = |epoch: &Epoch| !self.has_input_holders(epoch, &present, threshold);
+        let is_awaited = self.earlier_epochs.iter().any(|open| {
+            open.epoch.find_holder_index(server).is_some()
+                && open.is_awaited(self, server)
+                && is_limiting(&open.epoch)
+                && open.has_awaited_quorum(self, |id| !self.members.contains_key(&id))
+        });
+        let is_allowed = self.is_activated()
+            && is_awaited
+            && !self.is_stalled(self.round)
+            && self.has_spare_row_holder()
+            && self.count_spare_commit_holders(&present, self.threshold) > Some(self.get_commit_margin());
+        if !is_allowed {
+            return ServerSet::default();
+        }
+        let holders = self.iter_open_epochs().filter(|epoch| is_limiting(epoch)).flat_map(|epoch| &epoch.holders);
+        present.difference(&holders.map(|holder| holder.id).collect())
+    }
+
+    /// Returns whether all rows, mailboxes and pending submissions stay recoverable if t becomes `threshold`.
+    pub(crate) fn is_threshold_supported(&self, threshold: usize) -> bool {
+        self.is_threshold_supported_without(threshold, None)
+    }
+
+    /// The same if the keys of `replaced_holder`, which is not a member, count as lost.
+    pub(crate) fn is_threshold_supported_without(&self, threshold: usize, replaced_holder: Option<ServerId>) -> bool {
+        if !self.is_activated() || threshold <= self.threshold {
+            return true;
+        }
+        let present = self.get_present_members();
+        let is_probe_pending =
+            self.committed.is_some() && self.is_stalled(self.round) && self.find_unresponsive_members().is_none();
+        let has_too_few_keys = |epoch: &Epoch| {
+            let intact = self.find_intact_holders(epoch);
+            intact.iter().filter(|&id| Some(id) != replaced_holder).count() < self.get_input_quorum(epoch)
+        };
+        !is_probe_pending
+            && self.has_row_holders(threshold)
+            && self.count_spare_commit_holders(&present, threshold) >= Some(self.get_commit_margin())
+            && self
+                .iter_open_epochs()
+                .all(|epoch| self.has_input_holders(epoch, &present, threshold) || has_too_few_keys(epoch))
+    }
+}

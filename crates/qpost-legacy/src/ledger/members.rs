@@ -1,0 +1,265 @@
+//! How servers enter and leave the membership, and how the threshold follows its size.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::ledger::Refusal;
+use crate::protocol::admission::{Departure, Endpoint, Grant, ServerAdmission};
+use crate::protocol::keys::{ExchangeKey, VerifyingKey};
+use crate::protocol::parameters::get_threshold;
+use crate::protocol::{Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
+
+use super::state::LedgerState;
+use super::transactions::{ANNOUNCEMENT_ROUNDS, require_condition};
+
+/// The consecutive commits that a server may miss before it leaves the membership.
+const DEPARTURE_COMMITS: u32 = 5;
+
+/// A server in the membership.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub admission: Arc<ServerAdmission>,
+    /// The key that the next epoch will use.
+    pub epoch_key: ExchangeKey,
+    /// The round of the latest key announcement.
+    pub announcement_round: Option<Round>,
+    /// The round of the latest notice of departure, until the server is active and the notice too old for a replay.
+    pub departure_round: Option<Round>,
+    /// Whether the server has lost its key of the current epoch.
+    pub is_current_key_lost: bool,
+    /// The consecutive commits that the server took no part in. A notice of departure counts as one.
+    pub missed_commit_count: u32,
+}
+
+impl Member {
+    pub(crate) fn from_admission(admission: ServerAdmission) -> Self {
+        Self {
+            epoch_key: admission.keys.value.first_epoch_key,
+            admission: Arc::new(admission),
+            announcement_round: None,
+            departure_round: None,
+            is_current_key_lost: false,
+            missed_commit_count: 0,
+        }
+    }
+
+    /// Returns whether the server took part in the latest commit, or has joined since.
+    pub(crate) fn is_active(&self) -> bool {
+        self.missed_commit_count == 0
+    }
+
+    pub(crate) fn get_endpoint(&self) -> &Endpoint {
+        &self.admission.keys.value.endpoint
+    }
+}
+
+/// A former member, which may return.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DepartedServer {
+    pub verifying_key: VerifyingKey,
+    /// Where it listened, and the round in which it left. Forgotten after one retention period, unless a restart without
+    /// a vote has removed it.
+    pub last_contact: Option<(Endpoint, Round)>,
+}
+
+impl LedgerState {
+    /// Returns the grant of a member, or of a server that has left since the upgrade.
+    pub(crate) fn find_server_grant(&self, id: ServerId) -> Option<&Grant<ServerId>> {
+        let grant = self.members.get(&id).map(|member| &member.admission.grant);
+        Some(&grant.or(self.extension.former_grants.get(&id))?.value)
+    }
+
+    pub(crate) fn record_former_grant(&mut self, member: &Member) {
+        if self.is_upgraded() {
+            Arc::make_mut(&mut self.extension.former_grants)
+                .insert(member.admission.get_id(), member.admission.grant.clone());
+        }
+    }
+
+    /// Returns the member that has the identifier and the keys of `server`. Its address may differ.
+    pub(crate) fn find_member(&self, server: &ServerAdmission) -> Option<&Member> {
+        let member = self.members.get(&server.get_id());
+        member.filter(|member| member.admission.keys.value.verifying_key == server.keys.value.verifying_key)
+    }
+
+    /// Returns whether the identifier of `server` belongs to a member or a departed server with another verifying key.
+    pub(crate) fn has_other_identity(&self, server: &ServerAdmission) -> bool {
+        let member_key = self.members.get(&server.get_id()).map(|member| member.admission.keys.value.verifying_key);
+        let departed_key = self.departed_servers.get(&server.get_id()).map(|departed| departed.verifying_key);
+        member_key.or(departed_key).is_some_and(|key| key != server.keys.value.verifying_key)
+    }
+
+    /// Returns the inactive member that a joining server replaces. Without the replacement, servers
+    /// that have vanished would inflate the quorums, and raise the threshold permanently.
+    fn find_replaced_member(&self) -> Option<ServerId> {
+        let inactive = self.members.iter().filter(|(_, member)| !member.is_active());
+        inactive.max_by_key(|(_, member)| member.missed_commit_count).map(|(&id, _)| id)
+    }
+
+    /// Returns the member that leaves when `server` joins.
+    fn select_replaced_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+        // A member that missed the latest commit may have returned during the stall.
+        if self.find_unresponsive_members().is_some() {
+            return self
+                .find_removable_members(self.threshold)
+                .iter()
+                .next()
+                .or_else(|| self.find_spare_member(server));
+        }
+        self.find_replaced_member().or_else(|| self.find_spare_member(server))
+    }
+
+    fn is_returning_holder(&self, server: &ServerAdmission) -> bool {
+        let has_same_key = |departed: &DepartedServer| departed.verifying_key == server.keys.value.verifying_key;
+        self.activation.repaired_servers.contains(server.get_id())
+            && self.departed_servers.get(&server.get_id()).is_some_and(has_same_key)
+    }
+
+    /// Returns an active member that `server` replaces because its join would otherwise wait for `server` itself: for the
+    /// repair of members that may need its shares, or for its release of an epoch. Those that have never held all rows
+    /// leave first. At most 5% of the members, and at least one, change that way per commit.
+    fn find_spare_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+        let (members, threshold) = (self.get_member_set(), get_threshold(self.members.len() + 1));
+        let joined_count = members.difference(&self.committed.as_ref()?.participants).len();
+        if threshold <= self.threshold || joined_count > members.len() / 20 {
+            return None;
+        }
+        let unrepaired = members.difference(&self.activation.repaired_servers);
+        let is_repair_needed = self.is_returning_holder(server) && !self.has_row_holders(threshold);
+        unrepaired.iter().last().filter(|_| is_repair_needed).or_else(|| {
+            self.list_spare_members(server.get_id(), threshold).iter().max_by_key(|&id| unrepaired.contains(id))
+        })
+    }
+
+    /// Returns the most members that one operator runs.
+    pub(crate) fn count_largest_operator(&self) -> usize {
+        let mut counts = BTreeMap::new();
+        for member in self.members.values() {
+            *counts.entry(member.admission.grant.value.name.to_lowercase()).or_default() += 1;
+        }
+        counts.into_values().max().unwrap_or(0)
+    }
+
+    /// Checks a join of `server`, which is not a member, without an assignment of its slot.
+    pub(crate) fn check_join(&self, server: &ServerAdmission) -> Result<(), Refusal> {
+        require_condition(self.find_moved_admission(server, None).is_none(), Refusal::SlotReassigned)?;
+        self.check_join_limits(server)
+    }
+
+    /// Checks the limits on adding `server`, which is not a member.
+    pub(crate) fn check_join_limits(&self, server: &ServerAdmission) -> Result<(), Refusal> {
+        let replaced = self.select_replaced_member(server);
+        let threshold = self.threshold.max(get_threshold(self.members.len() + usize::from(replaced.is_none())));
+        let operator = server.grant.value.name.to_lowercase();
+        let remaining = self.members.iter().filter(|&(&id, _)| Some(id) != replaced);
+        let operator_count =
+            remaining.filter(|(_, member)| member.admission.grant.value.name.to_lowercase() == operator).count();
+        require_condition(operator_count < threshold, Refusal::OperatorLimit)?;
+        // Resharing needs t surplus dealers, and only earlier members hold the stored shares.
+        let max_threshold = self.committed_threshold + (self.committed_threshold / 10).max(1);
+        let is_gradual = threshold <= max_threshold.max(self.threshold);
+        let replaced_holder = self.has_other_identity(server).then(|| server.get_id());
+        require_condition(
+            is_gradual && self.is_threshold_supported_without(threshold, replaced_holder),
+            Refusal::ThresholdDelayed,
+        )
+    }
+
+    pub(crate) fn add_member(&mut self, server: &ServerAdmission) {
+        if let Some(replaced) = self.select_replaced_member(server) {
+            self.remove_members(|id, _| id == replaced);
+        }
+        if !self.is_returning_holder(server) {
+            self.activation.repaired_servers.remove(server.get_id());
+        }
+        self.departed_servers.remove(&server.get_id());
+        self.activation.pruned_servers.remove(server.get_id());
+        self.activation.slot_admissions.remove(&server.get_id());
+        Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
+        self.members.insert(server.get_id(), Member::from_admission(server.clone()));
+        self.threshold = self.threshold.max(get_threshold(self.members.len()));
+    }
+
+    /// Moves the members that satisfy `predicate` to the departed servers. The threshold stays.
+    pub(crate) fn remove_members(&mut self, predicate: impl Fn(ServerId, &Member) -> bool) {
+        for (id, member) in Vec::from_iter(self.members.extract_if(.., |&id, member| predicate(id, member))) {
+            self.record_former_grant(&member);
+            self.reencoding.complete_members.remove(id);
+            self.activation.row_reports.remove(&id);
+            if self.is_activated() && self.extension.slot_assignments.contains_key(&id) {
+                self.activation.slot_admissions.insert(id, member.admission.clone());
+            }
+            if self.is_activated() {
+                self.activation.departure_retention_rounds.insert(id, self.get_retention_round(self.round));
+            }
+            let verifying_key = member.admission.keys.value.verifying_key;
+            let last_contact = Some((member.get_endpoint().clone(), self.round));
+            self.departed_servers.insert(id, DepartedServer { verifying_key, last_contact });
+        }
+    }
+
+    /// Returns the fewest members that remain after notices of departure. With 4t + 1, consensus needs fewer servers
+    /// than a round. So it can still decide the order that lowers t when departures have stopped the rounds.
+    fn get_departure_floor(&self) -> usize {
+        if self.is_upgraded() { self.members.len().min(4 * self.threshold + 1) } else { self.members.len() }
+    }
+
+    /// Refuses a repeated notice, and one that leaves under 80% of the remaining members active. The latter
+    /// keeps a shutdown of all servers from starting an epoch among the last few.
+    pub(crate) fn is_departure_allowed(&self, departure: &Departure) -> bool {
+        let is_new = |member: &Member| member.is_active() && Some(departure.round) > member.departure_round;
+        self.members.get(&departure.server).is_some_and(is_new)
+            && 5 * self.get_active_members().len().saturating_sub(1) >= 4 * self.get_departure_floor()
+    }
+
+    /// Marks the member as inactive, and removes inactive members while they are over 20%.
+    pub(crate) fn record_departure(&mut self, departure: &Departure) {
+        if let Some(member) = self.members.get_mut(&departure.server) {
+            (member.departure_round, member.missed_commit_count) = (Some(departure.round), 1);
+        }
+        while 5 * self.get_active_members().len() < 4 * self.members.len()
+            && let Some(removed) = self.find_replaced_member()
+        {
+            self.remove_members(|id, _| id == removed);
+        }
+    }
+
+    /// Removes the members that have been silent for too long.
+    pub(crate) fn record_participation(&mut self, participants: &ServerSet) {
+        let (is_activated, first_recent_round) = (self.is_activated(), self.round.saturating_sub(ANNOUNCEMENT_ROUNDS));
+        for (&id, member) in &mut self.members {
+            member.missed_commit_count = if participants.contains(id) { 0 } else { member.missed_commit_count + 1 };
+            if is_activated && member.is_active() {
+                member.departure_round.take_if(|round| *round < first_recent_round);
+            }
+        }
+        self.remove_members(|_, member| member.missed_commit_count >= DEPARTURE_COMMITS);
+        let first_retained_round =
+            self.get_retention_round(self.round).saturating_sub(self.get_parameters().retention_rounds);
+        let departure_rounds = &mut self.activation.departure_retention_rounds;
+        for (id, departed) in &mut self.departed_servers {
+            departed
+                .last_contact
+                .take_if(|(_, round)| *departure_rounds.get(id).unwrap_or(round) < first_retained_round);
+        }
+        departure_rounds.retain(|_, round| *round >= first_retained_round);
+    }
+
+    /// Forgets the expired grant of each server that left over a retention period ago. It can return until a new grant
+    /// uses its identifier. The key holders of open epochs and the servers in operators' slots stay.
+    pub(crate) fn prune_departed_servers(&mut self) {
+        let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
+        let is_obsolete = |&(&id, departed): &(&ServerId, &DepartedServer)| {
+            departed.last_contact.is_none()
+                && !self.extension.slot_assignments.contains_key(&id)
+                && self.find_server_grant(id).is_some_and(|grant| grant.expiry_unix_millis < unix_millis)
+                && self.iter_open_epochs().all(|epoch| epoch.find_holder_index(id).is_none())
+        };
+        for id in Vec::from_iter(self.departed_servers.iter().filter(is_obsolete).map(|(&id, _)| id)) {
+            self.activation.pruned_servers.insert(id);
+            self.activation.repaired_servers.remove(id);
+            Arc::make_mut(&mut self.extension.former_grants).remove(&id);
+        }
+    }
+}

@@ -1,0 +1,381 @@
+//! The rules for joins, key announcements and the organizer's orders.
+
+use std::sync::Arc;
+
+use crate::ledger::Refusal;
+use crate::protocol::Round;
+use crate::protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
+use crate::protocol::delegation::Delegation;
+use crate::protocol::keys::{Signable, Signed, VerifyingKey};
+use crate::protocol::parameters::{
+    MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_product_quorum, get_round_quorum, get_threshold,
+};
+use crate::protocol::restart::{InvitationExtension, Restart};
+
+use super::block::Transaction;
+use super::exclusions::Accusation;
+use super::members::Member;
+use super::state::LedgerState;
+
+/// The largest difference between the rounds of a key announcement and of the block that holds it.
+pub const ANNOUNCEMENT_ROUNDS: Round = 3;
+
+pub(crate) fn require_condition(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+    condition.then_some(()).ok_or(refusal)
+}
+
+impl LedgerState {
+    /// Returns the current key of the member that signs `transaction`, if it is a member's own statement.
+    pub(crate) fn find_signer_key(&self, transaction: &Transaction) -> Option<VerifyingKey> {
+        let signer = match transaction {
+            Transaction::AnnounceKey(announcement) => announcement.value.server,
+            Transaction::Accuse(accusation) => accusation.value.accuser,
+            Transaction::LeaveServer(departure) => departure.value.server,
+            Transaction::ReleaseEpoch(release) => release.value.server,
+            Transaction::AnnounceChainKey(announcement) => announcement.value.server,
+            Transaction::ReportEncoding(report) => report.value.server,
+            Transaction::ReportRows(report) => report.value.server,
+            _ => return None,
+        };
+        Some(self.members.get(&signer)?.admission.keys.value.verifying_key)
+    }
+
+    fn is_signed_by_member(&self, transaction: &Transaction, statement: &Signed<impl Signable>) -> bool {
+        self.find_signer_key(transaction).is_some_and(|key| statement.is_signed_by(self.network, &key))
+    }
+
+    /// Checks the signatures of `transaction`.
+    pub(crate) fn authenticate_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        let is_join_authentic = |server: &ServerAdmission, announcement: &Signed<KeyAnnouncement>| {
+            server.is_authentic(self.network)
+                && announcement.value.server == server.get_id()
+                && announcement.is_signed_by(self.network, &server.keys.value.verifying_key)
+        };
+        let is_authentic = match transaction {
+            Transaction::JoinServer(server, announcement) => is_join_authentic(server, announcement),
+            Transaction::AssignSlot(slot, announcement) => {
+                let (server, delegation) = &**slot;
+                is_join_authentic(server, announcement) && delegation.is_authentic(self.network, server)
+            }
+            Transaction::JoinClient(client) => client.is_authentic(self.network),
+            Transaction::AnnounceKey(announcement) => self.is_signed_by_member(transaction, announcement),
+            Transaction::Accuse(accusation) => self.is_signed_by_member(transaction, accusation),
+            Transaction::LeaveServer(departure) => self.is_signed_by_member(transaction, departure),
+            Transaction::ReleaseEpoch(release) => self.is_signed_by_member(transaction, release),
+            Transaction::AnnounceChainKey(announcement) => self.is_signed_by_member(transaction, announcement),
+            Transaction::ReportEncoding(report) => self.is_signed_by_member(transaction, report),
+            Transaction::ReportRows(report) => self.is_signed_by_member(transaction, report),
+            Transaction::CertifyStatement(certificate) => {
+                self.chain.get_signers().verify_certificate(self.network, certificate)
+            }
+            Transaction::ApplyOrder(order) => order.is_authentic(self.network),
+            Transaction::Upgrade | Transaction::Activate => true,
+        };
+        require_condition(is_authentic, Refusal::Rejected)
+    }
+
+    /// Checks that an authentic `transaction` is allowed in a block of `round`, and has an effect.
+    pub(crate) fn check_transaction(&self, transaction: &Transaction, round: Round) -> Result<(), Refusal> {
+        let is_recent = |signed_round: Round| signed_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS;
+        match transaction {
+            Transaction::Upgrade => require_condition(!self.is_upgraded(), Refusal::Rejected),
+            Transaction::Activate => require_condition(self.is_upgraded() && !self.is_activated(), Refusal::Rejected),
+            Transaction::JoinServer(server, announcement) => {
+                self.check_server_admission(server, None, round)?;
+                let is_new = !self.members.contains_key(&server.get_id());
+                require_condition(is_new && is_recent(announcement.value.round), Refusal::Rejected)?;
+                self.check_join(server)
+            }
+            Transaction::AssignSlot(slot, announcement) => {
+                let (server, delegation) = &**slot;
+                self.check_server_admission(server, Some(delegation), round)?;
+                require_condition(self.is_upgraded() && is_recent(announcement.value.round), Refusal::Rejected)?;
+                self.check_slot_assignment(server, announcement.value.round)
+            }
+            Transaction::JoinClient(client) => {
+                self.check_client_admission(client, round)?;
+                require_condition(self.directory.find_client(client.get_id()).is_none(), Refusal::Rejected)
+            }
+            Transaction::AnnounceKey(Signed { value: announcement, .. }) => {
+                let member = self.members.get(&announcement.server).ok_or(Refusal::Rejected)?;
+                let is_newer = Some(announcement.round) > member.announcement_round;
+                require_condition(is_newer && is_recent(announcement.round), Refusal::Rejected)
+            }
+            Transaction::LeaveServer(Signed { value: departure, .. }) => {
+                require_condition(is_recent(departure.round) && self.is_departure_allowed(departure), Refusal::Rejected)
+            }
+            Transaction::Accuse(Signed { value: Accusation { accuser, round: accusation_round, accused }, .. }) => {
+                let are_members = self.members.contains_key(accuser) && accused.is_subset(&self.get_member_set());
+                let is_new = are_members && !self.exclusions.find_new_opponents(*accuser, accused).is_empty();
+                require_condition(is_new && accusation_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS, Refusal::Rejected)
+            }
+            Transaction::ReleaseEpoch(Signed { value: release, .. }) => {
+                let is_member = self.members.contains_key(&release.server);
+                require_condition(is_member && self.is_release_allowed(release), Refusal::Rejected)
+            }
+            Transaction::AnnounceChainKey(Signed { value: announcement, .. }) => {
+                let is_new =
+                    self.members.contains_key(&announcement.server) && self.chain.is_announcement_new(announcement);
+                require_condition(is_new && is_recent(announcement.round), Refusal::Rejected)
+            }
+            Transaction::CertifyStatement(certificate) => {
+                require_condition(self.chain.is_awaiting(&certificate.statement), Refusal::Rejected)
+            }
+            Transaction::ReportEncoding(Signed { value: report, .. }) => {
+                let is_current = report.start_stage == self.reencoding.start_stage && is_recent(report.round);
+                require_condition(is_current && self.needs_encoding_report(report.server), Refusal::Rejected)
+            }
+            Transaction::ReportRows(Signed { value: report, .. }) => {
+                require_condition(is_recent(report.round) && self.is_row_report_new(report), Refusal::Rejected)
+            }
+            Transaction::ApplyOrder(order) => {
+                require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
+                self.check_order(&order.value, round)
+            }
+        }
+    }
+
+    /// Checks that the holder of an authentic admission is, or may become, a member.
+    pub(crate) fn check_server_admission(
+        &self,
+        server: &ServerAdmission,
+        delegation: Option<&Delegation>,
+        round: Round,
+    ) -> Result<(), Refusal> {
+        let (id, keys) = (server.get_id(), &server.keys.value);
+        let is_revoked = self.revoked_servers.contains(id)
+            || self.activation.revoked_operator_keys.contains(&server.grant.value.invitation_key)
+            || self.extension.revoked_targets.servers.contains(&(&server.grant.value).into());
+        require_condition(!is_revoked, Refusal::Revoked)?;
+        require_condition(keys.endpoint.address.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
+        // The mesh identifies a peer by its transport key.
+        let has_same_transport_key =
+            |member: &Member| member.admission.keys.value.endpoint.transport_key == keys.endpoint.transport_key;
+        let is_key_taken = self.members.iter().any(|(&other, member)| other != id && has_same_transport_key(member));
+        require_condition(!is_key_taken, Refusal::Rejected)?;
+        if delegation.is_some() || self.extension.slot_assignments.contains_key(&id) {
+            return self.check_slot_admission(server, delegation, round);
+        }
+        let member_key = self.members.get(&id).map(|member| &member.admission.keys.value.verifying_key);
+        match member_key.or(self.departed_servers.get(&id).map(|departed| &departed.verifying_key)) {
+            Some(known_key) if *known_key == keys.verifying_key => Ok(()),
+            Some(_) if member_key.is_some() || !self.activation.pruned_servers.contains(id) => {
+                Err(Refusal::InvitationUsed)
+            }
+            _ => self.check_grant(&server.grant.value, round, |&(_, server_count, _)| u32::from(id.0) < server_count),
+        }
+    }
+
+    /// Checks that the holder of an authentic admission is in the directory, or may be added.
+    pub(crate) fn check_client_admission(&self, client: &ClientAdmission, round: Round) -> Result<(), Refusal> {
+        let id = client.get_id();
+        let is_revoked = self.revoked_clients.contains(id)
+            || self.extension.revoked_targets.clients.contains(&(&client.grant.value).into());
+        require_condition(!is_revoked, Refusal::Revoked)?;
+        if let Some(known) = self.directory.find_client(id) {
+            return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
+        }
+        // An online key can name only those mailboxes of a client that have joined.
+        let (grant, mut revoked) =
+            (&client.grant.value, self.revoked_clients.iter().filter_map(|id| self.directory.find_client(id)));
+        let is_sibling = |other: &ClientAdmission| {
+            other.grant.value.invitation_key == grant.invitation_key && other.grant.value.name == grant.name
+        };
+        require_condition(!(self.is_activated() && revoked.any(is_sibling)), Refusal::Revoked)?;
+        // The organizer may have invited the client before its order for more mailboxes has reached an epoch.
+        let has_mailbox = (id.0 as usize) < self.epoch.parameters.value.client_capacity;
+        require_condition(has_mailbox, Refusal::Unavailable)?;
+        // All mailboxes of a client share one invitation, which the first of them uses.
+        let has_same_invitation = |other: &ClientAdmission| {
+            other.grant.value.invitation_key == client.grant.value.invitation_key
+                && other.keys.value.transport_key == client.keys.value.transport_key
+        };
+        match self.check_grant(&client.grant.value, round, |&(.., client_count)| id.0 < client_count) {
+            Err(Refusal::InvitationExpired)
+                if self.is_activated() && self.directory.get_admissions().iter().any(has_same_invitation) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    fn check_grant<Id>(
+        &self,
+        grant: &Grant<Id>,
+        round: Round,
+        covers_id: impl Fn(&InvitationExtension) -> bool,
+    ) -> Result<(), Refusal> {
+        require_condition(grant.name.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
+        let unix_millis = self.get_parameters().get_round_time(round, 0.0);
+        let is_replaced = self.activation.revoked_invitation_keys.contains(&grant.invitation_key);
+        let extensions = self.activation.invitation_extensions.iter();
+        let expiry_unix_millis = extensions.filter(|extension| covers_id(extension)).fold(
+            grant.expiry_unix_millis,
+            |expiry, (expiries, ..)| if expiries.contains(&expiry) { expiries.end } else { expiry },
+        );
+        require_condition(unix_millis <= expiry_unix_millis && !is_replaced, Refusal::InvitationExpired)
+    }
+
+    /// Returns whether `order` is in effect.
+    pub(crate) fn is_order_applied(&self, order: &Order) -> bool {
+        match order {
+            Order::RevokeServer(id) => self.revoked_servers.contains(*id),
+            Order::RevokeClient(id) => self.revoked_clients.contains(*id),
+            Order::SetParameters(parameters)
+            | Order::Restart(Restart { parameters, .. })
+            | Order::ExtendedRestart(Restart { parameters, .. }, _) => parameters.value == self.parameters.value,
+            Order::RevokeOnlineKeysBefore(unix_millis) => *unix_millis <= self.activation.online_key_cutoff_unix_millis,
+            Order::RegisterOnlineKey(key, _) => self.activation.online_key_times.contains_key(key),
+            Order::RevokeOperatorKey(key) => self.is_operator_revoked(key),
+            Order::RevokeInvitation(key) => self.activation.revoked_invitation_keys.contains(key),
+            Order::RevokeClientGrant(target, None) if self.is_revocation_unlisted(target) => false,
+            _ => self.extension.revoked_targets.contains_target(order),
+        }
+    }
+
+    /// Refuses an order that changes the shape of stored data, or after which no round could commit.
+    fn check_order(&self, order: &Order, round: Round) -> Result<(), Refusal> {
+        let is_allowed = match order {
+            Order::RevokeServer(id) => return self.check_server_removal(*id),
+            Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
+            Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
+            Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
+            Order::ExtendedRestart(..) if order.is_expired_restart(round) => false,
+            Order::ExtendedRestart(..) => self.is_activated() && self.is_restart_order_allowed(order, None),
+            Order::RevokeOnlineKeysBefore(_) | Order::RegisterOnlineKey(..) | Order::RevokeInvitation(_) => {
+                self.is_activated()
+            }
+            Order::RevokeOperatorKey(key) => return self.check_operator_revocation(key),
+            _ if !self.is_upgraded() => false,
+            Order::RevokeServerGrant(target) => return self.check_server_revocation(target),
+            Order::RevokeClientGrant(target, permit) => {
+                return self.check_client_revocation(target, permit.as_ref().map(|permit| &permit.value), round);
+            }
+            Order::RevokeOnlineKey(_) => true,
+        };
+        require_condition(is_allowed, Refusal::Rejected)
+    }
+
+    fn check_parameters(&self, new: &Parameters) -> Result<(), Refusal> {
+        let member_count = self.members.len();
+        require_condition(self.are_parameters_allowed(new, member_count, self.get_quorum_lanes()), Refusal::Rejected)?;
+        let threshold = self.get_next_threshold(new, member_count);
+        let old_values = (self.threshold, self.get_parameters().client_capacity);
+        let max_capacity = derive_order_capacity_limit(member_count, old_values, threshold);
+        require_condition(!self.is_activated() || new.client_capacity <= max_capacity, Refusal::CapacityTooLarge)?;
+        require_condition(self.is_threshold_supported(threshold), Refusal::ThresholdDelayed)
+    }
+
+    /// Returns the threshold of `member_count` members under the `new` parameters.
+    pub(crate) fn get_next_threshold(&self, new: &Parameters, member_count: usize) -> usize {
+        let kept_threshold = if new.threshold_serial > self.get_parameters().serial { 0 } else { self.threshold };
+        kept_threshold.max(new.min_threshold).max(get_threshold(member_count))
+    }
+
+    /// Returns the threshold of the members after an order for the `new` parameters.
+    pub(crate) fn derive_order_threshold(&self, new: &Parameters) -> usize {
+        // A lower threshold would let the largest operator alone link senders to recipients.
+        let operator_bound = if self.is_upgraded() { self.count_largest_operator().min(self.threshold) } else { 0 };
+        self.get_next_threshold(new, self.members.len()).max(operator_bound)
+    }
+
+    /// Returns whether the `new` parameters may replace the current ones in a network of `member_count` members.
+    pub(crate) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize, code_lanes: usize) -> bool {
+        let old = self.get_parameters();
+        let expected = Parameters {
+            serial: new.serial,
+            min_threshold: new.min_threshold,
+            threshold_serial: new.threshold_serial,
+            epoch_rounds: new.epoch_rounds,
+            retention_rounds: new.retention_rounds,
+            storage_budget_bytes: new.storage_budget_bytes,
+            client_capacity: new.client_capacity,
+            start_unix_millis: new.start_unix_millis.min(old.start_unix_millis),
+            ..old.clone()
+        };
+        let threshold = self.get_next_threshold(new, member_count);
+        *new == expected
+            && new.serial > old.serial
+            && (old.client_capacity..=MAX_CLIENT_CAPACITY).contains(&new.client_capacity)
+            && new.threshold_serial <= new.serial
+            && (1..=member_count).contains(&new.min_threshold)
+            && get_round_quorum(member_count, threshold).max(get_product_quorum(threshold, code_lanes)) <= member_count
+            && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
+            && new.retention_rounds > 0
+    }
+
+    pub(crate) fn apply_parameters(&mut self, parameters: &Signed<Parameters>) {
+        self.record_expired_rows(&parameters.value);
+        self.threshold = self.get_next_threshold(&parameters.value, self.members.len());
+        self.parameters = parameters.clone();
+    }
+
+    /// Applies a transaction that passed both checks.
+    pub(crate) fn apply_transaction(&mut self, transaction: &Transaction) {
+        match transaction {
+            Transaction::Upgrade => self.apply_upgrade(),
+            Transaction::Activate => self.activate_after_restart(self.chain.get_position().generation),
+            Transaction::JoinServer(server, announcement) => {
+                self.add_member(server);
+                self.record_announcement(&announcement.value);
+            }
+            Transaction::AssignSlot(slot, announcement) => {
+                self.assign_slot(&slot.0, &slot.1.assignment.value);
+                self.record_announcement(&announcement.value);
+            }
+            Transaction::JoinClient(client) => Arc::make_mut(&mut self.directory).append_client((**client).clone()),
+            Transaction::AnnounceKey(announcement) => self.record_announcement(&announcement.value),
+            Transaction::Accuse(accusation) => {
+                self.exclusions.add_accusation(&accusation.value, self.round, self.threshold)
+            }
+            Transaction::LeaveServer(departure) => self.record_departure(&departure.value),
+            Transaction::ReleaseEpoch(release) => self.record_release(&release.value),
+            Transaction::AnnounceChainKey(Signed { value: announcement, .. }) => {
+                self.chain.announcements.insert(announcement.server, announcement.clone());
+            }
+            Transaction::CertifyStatement(certificate) => self.chain.record_certificate(certificate, self.round),
+            Transaction::ReportEncoding(report) => _ = self.reencoding.complete_members.insert(report.value.server),
+            Transaction::ReportRows(report) => self.record_row_report(&report.value),
+            Transaction::ApplyOrder(order) => self.apply_order(order),
+        }
+    }
+
+    fn record_announcement(&mut self, announcement: &KeyAnnouncement) {
+        if let Some(member) = self.members.get_mut(&announcement.server) {
+            member.epoch_key = announcement.epoch_key;
+            member.announcement_round = Some(announcement.round);
+            member.is_current_key_lost |= announcement.is_current_key_lost;
+        }
+        if announcement.is_current_key_lost {
+            self.record_disk_loss(announcement.server);
+        }
+    }
+
+    pub(crate) fn apply_order(&mut self, order: &Signed<Order>) {
+        self.record_repeatable_order(order);
+        match &order.value {
+            Order::RevokeServer(id) => self.revoke_server(*id),
+            Order::RevokeClient(id) => self.revoke_client(*id, order),
+            Order::RevokeServerGrant(target) => self.revoke_server_grant(target),
+            Order::RevokeClientGrant(target, permit) => {
+                self.revoke_client_grant(target, permit.as_ref().map(|permit| &permit.value), order)
+            }
+            Order::RevokeOnlineKey(key) => {
+                _ = Arc::make_mut(&mut self.extension.revoked_targets).online_keys.insert(*key)
+            }
+            Order::SetParameters(parameters) => {
+                self.activation.parameter_order = self.is_activated().then(|| Arc::new(order.clone()));
+                self.record_expired_rows(&parameters.value);
+                self.remove_unresponsive_members(&parameters.value);
+                (self.threshold, self.parameters) =
+                    (self.derive_order_threshold(&parameters.value), parameters.clone());
+            }
+            Order::Restart(_) | Order::ExtendedRestart(..) => self.apply_restart_order(&order.value),
+            Order::RevokeOnlineKeysBefore(unix_millis) => self.activation.online_key_cutoff_unix_millis = *unix_millis,
+            Order::RegisterOnlineKey(key, time) => _ = self.activation.online_key_times.insert(*key, *time),
+            Order::RevokeOperatorKey(key) => self.revoke_operator(key),
+            Order::RevokeInvitation(key) => _ = self.activation.revoked_invitation_keys.insert(*key),
+        }
+    }
+}

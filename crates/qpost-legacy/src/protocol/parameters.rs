@@ -1,0 +1,176 @@
+//! The sizes of a network, and the rules that derive them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::Round;
+use crate::protocol::keys::Signable;
+
+/// The most mailboxes of a network.
+pub const MAX_CLIENT_CAPACITY: usize = 1 << 24;
+/// The field elements of a cell's body: one tag, then the end-to-end ciphertext.
+pub const BODY_ELEMENTS: usize = 1122;
+/// Z, the cells of a dropbox row.
+pub const COLUMN_COUNT: usize = 12;
+/// The polls that each client sends in each round.
+pub const FETCH_CELLS: usize = 6;
+/// The power sums in a mailbox. It decodes to at most `MAILBOX_ELEMENTS - 1` new positions.
+pub const MAILBOX_ELEMENTS: usize = 512;
+/// The size of an entry committee in a network that has at least this many servers.
+pub const COMMITTEE_SIZE: usize = 15;
+/// The commits that may pass over a submission before its sender resends. It stays pending.
+pub const RESEND_COMMITS: usize = 10;
+/// A ledger that is more rounds ahead of a correct clock has recorded the time of wrong ones.
+pub const MAX_LEDGER_LEAD_ROUNDS: Round = 4;
+
+/// The storage budget shortens retention to no less than this.
+const MIN_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The settings that the organizer signs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parameters {
+    /// Increases with each change by the organizer.
+    pub serial: u32,
+    /// The Unix time at which round 0 starts. It can only fall, so no round is repeated.
+    pub start_unix_millis: u64,
+    /// The length of a round.
+    pub round_millis: u64,
+    /// The lower bound of the privacy threshold.
+    pub min_threshold: usize,
+    /// The latest `serial` with which the organizer let the privacy threshold fall to `min_threshold`.
+    pub threshold_serial: u32,
+    /// The number of mailboxes. Every `ClientId` is below it. It can only rise.
+    pub client_capacity: usize,
+    /// The columns of the dropbox at founding. It differs from [`COLUMN_COUNT`] exactly if 0.1.0 founded the network.
+    #[serde(rename = "column_count")]
+    pub founding_column_count: usize,
+    /// k, the lanes of the dropbox code, at founding. The ledger has the current value.
+    #[serde(rename = "code_lanes")]
+    pub founding_code_lanes: usize,
+    /// The longest lifetime of an epoch.
+    pub epoch_rounds: u64,
+    /// The number of rounds for which the dropbox keeps a row, unless it reaches `storage_budget_bytes`.
+    pub retention_rounds: u64,
+    /// The dropbox size per server at which the oldest rows expire. If they are younger than
+    /// [`Self::get_min_retention_rounds`], the network refuses submissions instead.
+    pub storage_budget_bytes: u64,
+}
+
+impl Signable for Parameters {
+    const DOMAIN: &'static str = "parameters";
+}
+
+impl Parameters {
+    /// Returns the rounds for which the dropbox keeps a row whatever its size: 7 days, or `retention_rounds` if less.
+    pub(crate) fn get_min_retention_rounds(&self) -> u64 {
+        self.retention_rounds.min(MIN_RETENTION.as_millis() as u64 / self.round_millis.max(1))
+    }
+
+    /// Returns the Unix time in milliseconds at `fraction` of `round`. The submission deadline of a
+    /// round is its end, at fraction 1.
+    pub(crate) fn get_round_time(&self, round: Round, fraction: f64) -> u64 {
+        let offset = (self.round_millis as f64 * fraction) as u64;
+        self.start_unix_millis.saturating_add(round.saturating_mul(self.round_millis)).saturating_add(offset)
+    }
+}
+
+/// The thresholds of an entry committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct CommitteeSizes {
+    /// The number of members.
+    pub member_count: usize,
+    /// The acknowledgements that save a submission.
+    pub save_count: usize,
+    /// The members whose pieces reconstruct a submission's encrypted sub-shares.
+    pub reconstruct_count: usize,
+}
+
+impl CommitteeSizes {
+    /// Returns the thresholds for an epoch with `holder_count` key holders.
+    pub(crate) fn from_holder_count(holder_count: usize) -> Self {
+        let member_count = holder_count.min(COMMITTEE_SIZE);
+        Self { member_count, save_count: (7 * member_count).div_ceil(10), reconstruct_count: member_count / 2 }
+    }
+}
+
+/// Returns t, the largest coalition that learns nothing: 20% of `server_count`.
+pub(crate) fn get_threshold(server_count: usize) -> usize {
+    server_count / 5
+}
+
+/// Returns l, the most lanes with which an attempt of `live_count` servers survives the loss of 10%.
+pub(crate) fn get_lanes(live_count: usize, threshold: usize) -> usize {
+    ((9 * live_count).saturating_sub(30 * threshold) / 20).max(1)
+}
+
+/// Returns the most mailboxes that an order may set for `server_count` servers. In each round, a server deals its shares
+/// of all mailboxes to all others, and a snapshot of the ledger holds all clients.
+pub(crate) fn derive_capacity_limit(server_count: usize, threshold: usize) -> usize {
+    const MAX_DEALT_BYTES: usize = 256 << 20;
+    const MAX_SNAPSHOT_CLIENTS: usize = 1 << 16;
+    let lanes = get_lanes(server_count, threshold);
+    let mailbox_bytes = (server_count.max(1) * MAILBOX_ELEMENTS * size_of::<u32>()).div_ceil(lanes * lanes);
+    (MAX_DEALT_BYTES / mailbox_bytes).min(MAX_SNAPSHOT_CLIENTS)
+}
+
+/// Returns the most mailboxes with which an order may change `old_threshold` to `threshold`. The `old_capacity` may
+/// exceed [`derive_capacity_limit`] after departures, but no order may lower that limit below it.
+pub(crate) fn derive_order_capacity_limit(
+    server_count: usize,
+    (old_threshold, old_capacity): (usize, usize),
+    threshold: usize,
+) -> usize {
+    let limit = derive_capacity_limit(server_count, threshold);
+    if limit < derive_capacity_limit(server_count, old_threshold) { limit } else { limit.max(old_capacity) }
+}
+
+/// Returns l_in, the lanes of a client's sharing among `holder_count` key holders.
+///
+/// At most two thirds of them reshare it. It survives `threshold` that withhold it, and the departure of 13%, which is
+/// more than the tenth that ends an epoch.
+pub(crate) fn get_input_lanes(holder_count: usize, threshold: usize) -> usize {
+    (2 * holder_count / 3).min((13 * holder_count / 15).saturating_sub(threshold)).saturating_sub(2 * threshold).max(1)
+}
+
+/// Returns the degree of a fresh sharing with `lanes` lanes.
+pub(crate) fn get_degree(threshold: usize, lanes: usize) -> usize {
+    threshold + lanes - 1
+}
+
+/// Returns the dealers that a checked resharing of a sharing of `degree` needs.
+pub(crate) fn get_dealer_quorum(threshold: usize, degree: usize) -> usize {
+    degree + 1 + threshold
+}
+
+/// Returns the dealers that a checked resharing of a product of two `lanes`-lane sharings needs.
+pub(crate) fn get_product_quorum(threshold: usize, lanes: usize) -> usize {
+    get_dealer_quorum(threshold, 2 * get_degree(threshold, lanes))
+}
+
+/// Returns the servers that must fsync a sharing with `lanes` lanes before the ledger records it,
+/// so that it can still be reshared after the loss of 20% of `server_count`.
+pub(crate) fn get_holder_quorum(server_count: usize, threshold: usize, lanes: usize) -> usize {
+    get_dealer_quorum(threshold, get_degree(threshold, lanes)) + server_count / 5
+}
+
+/// Returns the holders of the mailboxes that may depart before the next commit, while a fifth of the servers withhold them.
+pub(crate) fn get_mailbox_margin(server_count: usize) -> usize {
+    server_count / 20
+}
+
+/// Returns the fewest live servers with which a round starts. They can commit it with one lane.
+pub(crate) fn get_round_quorum(server_count: usize, threshold: usize) -> usize {
+    let commit_quorum = get_holder_quorum(server_count, threshold, 1) + get_mailbox_margin(server_count);
+    get_computation_quorum(server_count, threshold).max(commit_quorum)
+}
+
+/// Returns the fewest live servers that can compute a round, which was the round quorum of 0.1.0. Bytes grow with the
+/// inverse square of the lanes, so this also refuses a round that would cost over 16 times a healthy one.
+pub(crate) fn get_computation_quorum(server_count: usize, threshold: usize) -> usize {
+    let min_lanes = 3 * threshold / 16;
+    let affordable_count = if min_lanes > 1 { (20 * min_lanes + 30 * threshold).div_ceil(9) } else { 0 };
+    let consensus_quorum = 2 * server_count / 3 + 1;
+    let sharing_quorum = get_product_quorum(threshold, 1).max(get_holder_quorum(server_count, threshold, 1));
+    affordable_count.max(consensus_quorum).max(sharing_quorum)
+}

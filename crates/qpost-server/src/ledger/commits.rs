@@ -1,0 +1,106 @@
+//! What a round's commit changes, and what the ledger keeps of it.
+
+use qpost_mpc::{BodyLayout, MailboxLayout, ShuffledLayout};
+use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
+use serde::{Deserialize, Serialize};
+
+use super::block::Action;
+use super::state::LedgerState;
+
+/// A round that 0.1.0 has shuffled but not committed. The next commit completes it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct V1SealedRound {
+    /// The stage of the seal.
+    pub stage: u64,
+    /// The digest under which holders store their shuffled shares.
+    pub digest: Digest,
+    pub round: Round,
+    /// The valid submissions.
+    pub accepted: SubmissionSet,
+    pub layout: ShuffledLayout,
+}
+
+/// The latest committed round.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CommittedRound {
+    /// The stage of the commit.
+    pub stage: u64,
+    /// The digest under which holders store their mailbox shares.
+    pub digest: Digest,
+    pub round: Round,
+    pub attempt_count: u32,
+    pub participants: ServerSet,
+    pub delivered: SubmissionSet,
+    pub mailbox_layout: MailboxLayout,
+}
+
+/// What commits have recorded. Unlike the [`CommittedRound`], it outlasts a reset of the mailboxes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Commits {
+    /// The latest joint coin.
+    pub coin: Digest,
+    /// The threshold at the latest commit, which limits how far joins may raise it.
+    pub threshold: usize,
+    /// The number of revoked clients at the latest commit.
+    pub revoked_count: u32,
+    /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
+    pub body_layout: Option<BodyLayout>,
+    /// The holders of those bodies that send shares of the rows unasked.
+    pub row_senders: ServerSet,
+    /// The oldest row that is within retention in the round after the latest commit. Mailbox replies state it.
+    pub first_retained_row: u64,
+    /// The highest serial number of a preparation that a commit has used.
+    pub preparation_serial: u64,
+    /// The latest round whose commit followed two failed attempts.
+    pub repeated_failure_round: Option<Round>,
+    /// The rounds of the latest commits, or seals of 0.1.0, oldest first.
+    pub recent_rounds: Vec<Round>,
+}
+
+impl LedgerState {
+    /// Applies the `action` of this stage.
+    pub(super) fn apply_commit(&mut self, action: &Action) {
+        let result = &action.result;
+        if self.sealed.take().is_none() {
+            self.commits.coin = result.coin;
+            self.submissions.rejected = self.submissions.rejected.union(&result.rejected);
+            self.record_seal(result.round);
+        }
+        self.submissions.delivered = self.submissions.delivered.union(&result.accepted);
+        self.submissions.committed_rounds.insert_submissions(&result.accepted, self.parameters.value.client_capacity);
+        self.record_cell_ids(result.accepted.iter().zip(action.cell_ids.iter().copied()));
+        self.rows.end = self.rows.end.saturating_add(result.body_layout.get_row_count());
+        self.expire_rows();
+        self.close_epochs();
+        // An excluded member is not silent: it stays in the membership, and in its disputes.
+        self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));
+        self.stalls.probe_rounds = [None; 2];
+        self.record_client_outage();
+        self.prune_departed_servers();
+        self.advance_reencoding();
+        self.adapt_codes();
+        self.record_commit(action);
+    }
+
+    fn record_commit(&mut self, action: &Action) {
+        let result = &action.result;
+        self.commits.first_retained_row = self.find_first_pollable_row(result.round + 1);
+        let commits = &mut self.commits;
+        commits.threshold = self.threshold;
+        commits.revoked_count = self.revocations.client_orders.len() as u32;
+        (commits.body_layout, commits.row_senders) = (Some(result.body_layout), result.row_senders.clone());
+        commits.preparation_serial = commits.preparation_serial.max(result.preparation_serial);
+        if action.attempt_count > 2 {
+            commits.repeated_failure_round = Some(result.round);
+        }
+        self.committed = Some(CommittedRound {
+            stage: action.stage,
+            digest: action.compute_digest(),
+            round: result.round,
+            attempt_count: action.attempt_count,
+            participants: action.participants.clone(),
+            delivered: result.accepted.clone(),
+            mailbox_layout: result.mailbox_layout,
+        });
+    }
+}
