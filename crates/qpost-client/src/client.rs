@@ -9,7 +9,7 @@ use qpost_messaging::create_dummy_body;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Digest};
-use qpost_rounds::{Directory, ReadingProfile, Rounds};
+use qpost_rounds::{Directory, Rounds};
 use qpost_runtime::{Environment, has_file};
 use qpost_store::StoreError;
 
@@ -17,8 +17,8 @@ use crate::creation::{NEW_CLIENT_FILE, RESTORE_MARKER_FILE};
 use crate::error::{ClientError, Result};
 use crate::session::{CellRequests, Worker, run_session};
 use crate::store::{
-    COUNTERS, FORECAST, IS_REVOKED, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, StoredSession,
-    Transaction, UNKNOWN_PROXY, USAGE,
+    COUNTERS, FORECAST, IS_REVOKED, PROXY_ADDRESS, ROUND_MILLIS, SINGLE_KEY, Store, StoredSession, Transaction,
+    UNKNOWN_PROXY, USAGE,
 };
 use crate::{ClientStatus, Observer};
 
@@ -66,7 +66,6 @@ impl Client {
         // These fail on a read-only or full disk, where reading must work. The next opening repeats them.
         let _ = (erase_temporary_files(&environment), rounds.request_file.pad_file(), store.reencrypt_keys());
         let stored_revocation = Arc::new(store.read(|records| records.get_single(IS_REVOKED))?.into());
-        *rounds.reading_profile.lock() = store.read(|records| records.get_single(READING_PROFILE))?;
         let (worker, cell_requests) = Default::default();
         Ok(Self { environment, identity, store, rounds, observer, worker, cell_requests, stored_revocation })
     }
@@ -114,23 +113,6 @@ impl Client {
     /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.
     pub async fn create_backup(&self) -> Result<Vec<u8>> {
         self.run_blocking(crate::backup::create_backup).await
-    }
-
-    /// Sets the profile of later fetches, and returns the status. [`ReadingProfile::DISCLOSURE`] says what that reveals.
-    pub async fn set_reading_profile(&self, profile: ReadingProfile) -> Result<ClientStatus> {
-        let store_profile = move |records: &mut Transaction| records.insert(READING_PROFILE, SINGLE_KEY, &profile);
-        // The caller may drop this future, so the blocking call also updates the copy.
-        let update_profile = move |client: &Self| {
-            // A read after the commit could fail although the profile is stored.
-            let status = client.load_status()?;
-            let result = client.store.update(store_profile);
-            *client.rounds.reading_profile.lock() = match result {
-                Ok(()) => profile,
-                Err(_) => client.store.read(|records| records.get_single(READING_PROFILE))?,
-            };
-            result.map(|()| ClientStatus { reading_profile: profile, ..status })
-        };
-        self.run_blocking(update_profile).await
     }
 
     /// Returns the client's state.
@@ -204,7 +186,6 @@ impl Client {
     fn load_status(&self) -> Result<ClientStatus> {
         let (backlog, forecast) =
             self.store.read(|records| Ok((records.load_backlog_for_status()?, records.get(FORECAST, SINGLE_KEY)?)))?;
-        let reading_profile = *self.rounds.reading_profile.lock();
         let directory = self.open_directory()?;
         let cells_per_round = self.identity.iter_admissions().count() as u64;
         let (counters, queue) = self
@@ -230,7 +211,6 @@ impl Client {
             is_revoked: self.is_revoked(&directory),
             data_usage: usage.compute_usage(self.rounds.clock.get_corrected_clock().get_unix_millis()),
             pending_poll_count: backlog.count_waiting_cells(u64::MAX),
-            reading_profile,
             forecast,
             expired_cell_count: backlog.count_expired_cells(),
             undecryptable_cell_count: counters.undecryptable_count,

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::window::{MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES};
 use qpost_rounds::Rounds;
 pub use qpost_rounds::lab::{Interceptor, Weakness};
-pub use qpost_rounds::schedule::{PublicInputs, Schedule};
+pub use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
 
 use crate::Client;
 use crate::creation::derive_message_secret;
 use crate::polling::Backlog;
+pub use crate::polling::model::{MassReturn, Model, ModelNetwork};
 
 impl Client {
     /// Installs `interceptor`, unless the client has one.
@@ -21,12 +23,19 @@ impl Client {
 }
 
 pub(crate) fn weaken_header(rounds: &Rounds, mut header: FetchHeader, backlog: &Backlog) -> FetchHeader {
-    let Some(position) = backlog.find_oldest_cell(header.window.get_rows()) else { return header };
-    if rounds.has_weakness(Weakness::WindowsByMail) {
-        header.window.start = position.row;
-    }
+    let end = header.window.end;
+    let positions = backlog.list_cells(end.saturating_sub(MAX_LAGGING_ENTRIES)..end);
+    let Some(oldest) = positions.first() else { return header };
     if rounds.has_weakness(Weakness::WindowsByMail) || rounds.has_weakness(Weakness::ColumnsByMail) {
-        header.is_upper_half = position.column >= FETCH_CELLS;
+        header.is_upper_half = oldest.column >= FETCH_CELLS;
+    }
+    if rounds.has_weakness(Weakness::WindowsByMail) {
+        header.window.lagging_ranges.clear();
+        let columns = header.get_columns();
+        for position in positions.iter().filter(|position| columns.contains(&position.column)).take(MAX_LAGGING_RANGES)
+        {
+            header.window = header.window.with_lagging_rows(position.row..position.row + 1, 0);
+        }
     }
     header
 }

@@ -33,7 +33,6 @@ pub use qpost_keystore::{
 pub use qpost_messaging::MessageState;
 pub use qpost_protocol::contact::compute_name_key;
 pub use qpost_rounds::public_files::BOOTSTRAP_FILE;
-pub use qpost_rounds::schedule::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
 pub use qpost_rounds::{DIRECTORY_FILE, NetworkStatus, RoundsError, enable_reserve, encode_directory};
 pub use qpost_store::StoreError;
 pub use qpost_store::mirror::{enable_mirrors, remove_empty_mirrors};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qpost_messaging::MessageState;
 use qpost_protocol::{ClientId, Round, SubmissionId};
-use qpost_rounds::{NetworkStatus, ReadingProfile};
+use qpost_rounds::NetworkStatus;
 use serde::{Deserialize, Serialize};
 
 /// The rounds from a submission to the mailbox reply that confirms its delivery.
@@ -172,7 +172,7 @@ pub struct ReadingForecast {
     pub retention_seconds: u64,
     /// An estimate of the time at which the oldest waiting cell expires, if one waits.
     pub expiry_unix_millis: Option<u64>,
-    /// The waiting cells that the standard profile reads only through samples and sweeps.
+    /// The waiting cells whose rows are so old that only some fetches cover them.
     pub old_cell_count: u64,
     /// The waiting cells that may have expired, in addition to `expired_cell_count`. The search of an overflow decides that.
     #[serde(default, deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
@@ -220,8 +220,6 @@ pub struct ClientStatus {
     pub data_usage: DataUsage,
     /// The cells that are in the mailbox, within retention and not fetched yet.
     pub pending_poll_count: u64,
-    /// The user's choice of windows.
-    pub reading_profile: ReadingProfile,
     /// `None` until the client has taken part in a round.
     pub forecast: Option<ReadingForecast>,
     /// The cells that left retention before they were fetched. Their senders resend them, unless they were restored.

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use qpost_client::{
     Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
-    PassphraseSource, ReadingProfile, SearchResult, check_text_length, read_protected_identity,
+    PassphraseSource, SearchResult, check_text_length, read_protected_identity,
 };
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
-use crate::api::{ErrorResponse, ProfileRequest, ReloadRequest, SendRequest};
+use crate::api::{ErrorResponse, ReloadRequest, SendRequest};
 use crate::command::{CancelResponse, Command, SendResponse, execute_command};
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
@@ -119,12 +119,6 @@ impl LocalClient {
     /// See [`Client::get_status`].
     pub fn get_status(&self) -> Result<ClientStatus> {
         self.call("status", None, Command::GetStatus)
-    }
-
-    /// See [`Client::set_reading_profile`].
-    pub fn set_reading_profile(&self, profile: ReadingProfile) -> Result<ClientStatus> {
-        let body = serde_json::to_vec(&ProfileRequest { profile }).map_err(io::Error::from)?;
-        self.call("reading-profile", Some(&body), Command::SetReadingProfile(profile))
     }
 
     /// See [`Client::search_contacts`].

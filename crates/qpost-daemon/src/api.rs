@@ -6,7 +6,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use qpost_client::{Client, ErrorKind, ReadingProfile};
+use qpost_client::{Client, ErrorKind};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
@@ -38,12 +38,6 @@ impl From<SendRequest> for Command {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ProfileRequest {
-    pub profile: ReadingProfile,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ReloadRequest {
     pub key: Option<Secret>,
 }
@@ -66,7 +60,6 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/status", get(get_status))
         .route("/v1/backup", get(create_backup))
         .route("/v1/identity/reload", post(reload_identity))
-        .route("/v1/reading-profile", post(set_reading_profile))
         .route("/v1/inbox", get(list_inbox))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
         .route("/v1/outbox/{id}", get(get_outbox_message))
@@ -143,10 +136,6 @@ async fn get_outbox_message(State(client): State<Client>, Path(id): Path<u64>) -
 
 async fn queue_message(State(client): State<Client>, Json(request): Json<SendRequest>) -> Result<Output> {
     execute_command(&client, request.into()).await
-}
-
-async fn set_reading_profile(State(client): State<Client>, Json(request): Json<ProfileRequest>) -> Result<Output> {
-    execute_command(&client, Command::SetReadingProfile(request.profile)).await
 }
 
 async fn cancel_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Output> {

@@ -2,7 +2,7 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use qpost_client::{Client, ContactCard, ConversationSummary, Draft, KeyApproval, OutboxMessage, ReadingProfile};
+use qpost_client::{Client, ContactCard, ConversationSummary, Draft, KeyApproval, OutboxMessage};
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,6 @@ pub enum Command {
     GetStatus,
     CreateBackup,
     ReloadIdentity { key: Option<Secret> },
-    SetReadingProfile(ReadingProfile),
     ListInbox { start_index: u64 },
     ListOutbox,
     GetOutboxMessage(u64),
@@ -90,7 +89,6 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::GetStatus => encode_json(client.get_status().await?),
         Command::CreateBackup => Ok(Output::Binary(client.create_backup().await?)),
         Command::ReloadIdentity { key } => client.reload_identity(key).await.map(encode_json)?,
-        Command::SetReadingProfile(profile) => encode_json(client.set_reading_profile(profile).await?),
         Command::ListInbox { start_index } => encode_json(client.list_inbox(start_index).await?),
         Command::ListOutbox => encode_json(client.list_outbox().await?),
         Command::GetOutboxMessage(id) => encode_json(OutboxResponse {

@@ -36,11 +36,3 @@ pub fn create_router() -> Router {
         router.route(path, get(move || async move { ([(header::CONTENT_TYPE, media_type)], content) }))
     })
 }
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn page_states_what_the_long_profile_reveals() {
-        assert!(super::ASSETS[0].2.contains(qpost_client::ReadingProfile::DISCLOSURE));
-    }
-}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU64};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,9 @@ pub struct Header {
     /// The retention of the dropbox, if the workload sets it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_rounds: Option<u64>,
+    /// The length of a round, from which the strides of the windows follow. The default is a minute.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub round_millis: Option<NonZeroU64>,
     /// The mailboxes of each client that has several.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub mailbox_counts: BTreeMap<usize, NonZeroU8>,

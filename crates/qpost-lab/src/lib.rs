@@ -9,6 +9,7 @@ pub mod linking;
 mod node;
 pub mod poll_designs;
 pub mod process;
+pub mod reading_model;
 pub mod record;
 pub mod recovery;
 pub mod report;

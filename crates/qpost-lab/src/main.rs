@@ -14,6 +14,7 @@ use qpost_lab::json_lines::{read_file, write_file};
 use qpost_lab::linking::{LinkingOptions, run_link_test};
 use qpost_lab::poll_designs::{PollOptions, measure_poll_design};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
+use qpost_lab::reading_model::{ReadingOptions, model_reading};
 use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::recovery::{RecoveryOptions, simulate_recovery_seeds};
 use qpost_lab::report::{Axis, Growth, MIN_SOAK_ROUNDS, Report, draw_cost_plot};
@@ -137,6 +138,8 @@ enum Command {
     ViewTest(ViewOptions),
     /// Answer one round of fetches in memory, and print the bytes of a design of the polls as JSON
     MeasurePolls(PollOptions),
+    /// Count the rounds in which the real client's schedule reads a backlog in a modelled network
+    ModelReading(ReadingOptions),
     #[command(hide = true)]
     Child { config: String },
 }
@@ -302,6 +305,10 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             report.require_success()
         }
         Command::MeasurePolls(options) => Ok(write_json(&mut io::stdout(), &measure_poll_design(&options)?)?),
+        Command::ModelReading(options) => {
+            let report = model_reading(&options)?;
+            Ok(if is_json { write_json(&mut io::stdout(), &report) } else { write!(io::stdout(), "{report}") }?)
+        }
         Command::Child { config } => run_child(&config),
     }
 }

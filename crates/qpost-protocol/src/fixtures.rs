@@ -64,16 +64,17 @@ impl Fixture {
     }
 }
 
-pub const SHORT_HEADER: FetchHeader =
-    FetchHeader { window: Window { start: 1000, end: 6000, has_sample: false }, is_upper_half: true, is_narrow: false };
+pub fn create_short_header() -> FetchHeader {
+    FetchHeader { window: Window::from_end(6000), is_upper_half: true, ..FetchHeader::default() }
+}
 
 pub const TARGETS: [Option<PollTarget>; FETCH_CELLS] = [
-    Some(PollTarget::Cell(1000)),
+    Some(PollTarget::Cell(4500)),
     Some(PollTarget::Cell(5999)),
     None,
     Some(PollTarget::IndexPage(1000)),
     Some(PollTarget::IndexPage(5999)),
-    Some(PollTarget::Cell(3000)),
+    Some(PollTarget::Cell(5000)),
 ];
 
 pub fn generate_elements(rng: &mut ChaCha8Rng, count: usize) -> Vec<Fp> {

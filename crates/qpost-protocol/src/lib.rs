@@ -25,6 +25,7 @@ pub mod reply;
 pub mod restart;
 pub mod revocation;
 pub mod schedule;
+pub mod selector;
 pub mod submission;
 pub mod window;
 pub mod wire;

@@ -19,7 +19,7 @@ use crate::content::Content;
 use crate::events::{FetchPlan, RoundEvent};
 use crate::private::{Cell, PollTargets, Private};
 use crate::request_state::RequestState;
-use crate::schedule::{PublicInputs, REPLY_ROUNDS, Schedule};
+use crate::schedule::{PublicInputs, REPLY_ROUNDS, ReplySummary, Schedule};
 use crate::view::View;
 
 /// The two encodings of the `Submit` for one member.
@@ -134,7 +134,7 @@ impl Builder {
                 if self.reservations.remove(&plan.id.client) == Some(plan.id) {
                     let needs_other_committee = plan.needs_other_committee;
                     let (submits, relay) = self.build_submission(rounds, &plan, committee_index, nonce, content.cell);
-                    let header = plan.fetch.header;
+                    let header = *plan.fetch.scans.get_header();
                     #[cfg(feature = "lab")]
                     let header = content.weakened_header.unwrap_or(header);
                     let fetch = self.build_fetch(rounds, *plan, header, content.polls);
@@ -162,28 +162,30 @@ impl Builder {
 
     fn plan_round(&mut self, rounds: &Rounds, view: Arc<View>, id: SubmissionId) -> Option<Plan> {
         self.state.clock_offset_millis = rounds.clock.get_offset_millis();
-        let inputs = PublicInputs {
+        let mut inputs = PublicInputs {
             round: id.round,
             mailbox: id.client,
-            profile: *rounds.reading_profile.lock(),
-            mailbox_count: self.state.mailboxes.len(),
-            client_capacity: view.get_parameters().client_capacity,
-            max_short_rows: FetchScheme::from_epoch(&view.epoch).get_max_short_rows(),
+            mailbox_index: self.state.mailboxes.range(..id.client).count(),
+            mailbox_count: 1 + self.state.mailboxes.keys().filter(|&&other| other != id.client).count(),
+            scheme: FetchScheme::from_epoch(&view.epoch),
+            is_narrow: false,
         };
         let mailbox = self.state.get_mailbox(id.client);
         mailbox.reserve_round(id.round).then_some(())?;
         let needs_other_committee = mailbox.take_committee_change(id.round);
-        let header =
-            FetchHeader { is_narrow: mailbox.width.choose_narrow(), ..mailbox.schedule.choose_header(&inputs) };
+        inputs.is_narrow = mailbox.width.choose_narrow();
+        let header = mailbox.schedule.choose_header(&inputs);
+        let scans = mailbox.schedule.forecast_scans(&inputs, header);
         self.fetches.retain(|other, _| other.round.abs_diff(id.round) <= REPLY_ROUNDS);
         let schedules = self.state.mailboxes.values().map(|mailbox| &mailbox.schedule);
         let rows = schedules.clone().map(Schedule::get_rows).max_by_key(|rows| rows.end).unwrap_or_default();
-        let oldest_owed_row = schedules.map(Schedule::get_oldest_owed_row).min().unwrap_or(0);
+        let first_dense_row =
+            schedules.map(|schedule| schedule.find_first_dense_row(&inputs.scheme.levels)).min().unwrap_or(0);
         Some(Plan {
             view,
             id,
             inputs,
-            fetch: FetchPlan { header, rows, oldest_owed_row },
+            fetch: FetchPlan { scans, rows, first_dense_row },
             committed_revoked_count: self.committed_revoked_count,
             revocation_check_millis: self.revocation_check_millis.take(),
             needs_other_committee,
@@ -255,7 +257,7 @@ impl Builder {
             let mailbox = self.state.get_mailbox(id.client);
             #[cfg(feature = "lab")]
             mailbox.schedule.skip_rows_before(rounds.count_prefilled_rows());
-            mailbox.schedule.record_rows(&fetch.inputs, format.first_retained_row..format.version);
+            mailbox.schedule.record_rows(id.round, format.first_retained_row..format.version);
             mailbox.apply_confirmation(format);
         }
         Some(RoundEvent::MailboxReply { fetch, format, sums })
@@ -273,10 +275,14 @@ impl Builder {
         #[cfg(feature = "lab")]
         let has_cells = has_cells
             && !rounds.needs_content_retry(|| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply));
-        if has_cells {
-            mailbox.schedule.record_answer(inputs);
-            *is_answered = true;
-        }
+        let summary = ReplySummary {
+            has_cells,
+            is_failure: reply.outcome.classify_fetch(&inputs.scheme, inputs.is_narrow).is_failure(),
+            has_few_repliers: reply.outcome.has_few_repliers(&inputs.scheme, inputs.is_narrow),
+            priority_limit: reply.priority_limit,
+        };
+        mailbox.schedule.record_reply(inputs, summary);
+        *is_answered |= has_cells;
         Some(RoundEvent::PollReply { fetch: fetch.clone(), reply: has_cells.then_some(reply), is_repeated })
     }
 }

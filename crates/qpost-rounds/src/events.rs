@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_field::Fp;
-use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::reply::{MailboxFormat, PollReply};
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -12,17 +11,18 @@ use tokio::sync::mpsc;
 
 use crate::builder::Fetch;
 use crate::content::SlotWriter;
+use crate::schedule::ScanForecast;
 use crate::view::View;
 
 /// What the public schedules have decided for a fetch.
 #[derive(Clone)]
 pub struct FetchPlan {
-    /// All that the servers see of it.
-    pub header: FetchHeader,
+    /// Its header, which is all that the servers see of it, and the rows that later fetches will cover.
+    pub scans: ScanForecast,
     /// The rows within retention.
     pub rows: Range<u64>,
-    /// The row below which only samples, sweeps and the long profile read.
-    pub oldest_owed_row: u64,
+    /// The oldest row that is due in every pass.
+    pub first_dense_row: u64,
 }
 
 /// The public facts of a submission whose cell the worker may write.

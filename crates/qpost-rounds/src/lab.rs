@@ -14,7 +14,7 @@ use crate::{Cell, Private, Rounds};
 pub enum Weakness {
     /// A fetch reads the columns of the oldest waiting cell.
     ColumnsByMail,
-    /// Its window also starts at the row of that cell.
+    /// Its lagging ranges are also the rows of the waiting cells in those columns.
     WindowsByMail,
     /// A dummy is not submitted.
     DroppedDummies,

@@ -23,6 +23,7 @@ pub mod public_files;
 mod query;
 mod request_file;
 mod request_state;
+mod request_state_v1;
 mod reserve;
 mod restarted_directory;
 mod revocations;
@@ -56,9 +57,9 @@ use qpost_keystore::Identity;
 use qpost_runtime::{Environment, Rng};
 pub use request_file::{REQUEST_FILE, RequestFile};
 pub use request_state::{MailboxState, RequestState};
+pub use request_state_v1::V1RequestState;
 pub use reserve::{SpaceReserve, enable_reserve};
 pub use restarted_directory::{DirectoryProgress, count_ledger_admissions};
-pub use schedule::ReadingProfile;
 pub use session::RoundTasks;
 pub use status::{NetworkStatus, ProblemSource, RunningGuard, StatusReporter};
 pub use sync::read_released_generation;
@@ -79,8 +80,6 @@ pub struct Rounds {
     pub request_file: RequestFile,
     /// The estimate of the servers' clock.
     pub clock: Arc<NetworkClock>,
-    /// The user's choice of windows, which servers see.
-    pub reading_profile: Mutex<ReadingProfile>,
     /// What the user sees.
     pub status: StatusReporter,
     /// The bytes at the sockets.
@@ -103,7 +102,6 @@ impl Rounds {
             files: Arc::new(PublicFiles::open(&environment, identity.clone())?),
             request_file: RequestFile::new(environment.clone(), identity.storage_key.derive_keys("request file")),
             clock: Arc::new(NetworkClock::new(environment.clock.clone())),
-            reading_profile: Mutex::default(),
             status: StatusReporter::default(),
             usage_meter: UsageMeter::default(),
             #[cfg(feature = "lab")]

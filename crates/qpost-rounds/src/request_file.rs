@@ -15,10 +15,11 @@ use zeroize::Zeroizing;
 use crate::SpaceReserve;
 use crate::error::{Result, RoundsError};
 use crate::request_state::RequestState;
+use crate::request_state_v1::V1RequestState;
 
 /// The name of the [`RequestFile`].
 pub const REQUEST_FILE: &str = "requests.state";
-const FILE_VERSION: u8 = 1;
+const FILE_VERSION: u8 = 2;
 /// The bytes of each half per mailbox. The largest part of its state, 256 ranges of rounds, takes 2 KB.
 const MAILBOX_BYTES: usize = 8192;
 /// The bytes of each half if the client has a passphrase, which hides its mailbox count.
@@ -33,6 +34,15 @@ pub struct RequestFile {
     lock: Mutex<()>,
 }
 
+fn decode_state(record: &[u8]) -> std::result::Result<RequestState, DecodeError> {
+    match decode_record(FILE_VERSION, record) {
+        Err(DecodeError::UnsupportedVersion { found: 1, .. }) => {
+            decode_record::<V1RequestState>(1, record).map(Into::into)
+        }
+        result => result,
+    }
+}
+
 impl RequestFile {
     /// Refers to the file in `environment`, which is encrypted under `key`.
     pub fn new(environment: Environment, key: impl Into<KeyRing>) -> Self {
@@ -45,7 +55,7 @@ impl RequestFile {
         let Some(bytes) = self.environment.disk.read_file(REQUEST_FILE)? else { return Ok(None) };
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let record = self.decrypt_half(first).or_else(|| self.decrypt_half(second));
-        let state = record.ok_or(DecodeError::ChecksumMismatch).and_then(|record| decode_record(FILE_VERSION, &record));
+        let state = record.ok_or(DecodeError::ChecksumMismatch).and_then(|record| decode_state(&record));
         state.map(Some).map_err(|cause| RoundsError::Damaged { name: REQUEST_FILE, cause })
     }
 

@@ -30,7 +30,6 @@ const CANARY_PERIOD: u32 = 16;
 pub struct WidthSelector {
     score: u8,
     /// It rises by 2 with each unverified reply, and falls by 1 with each verified one.
-    #[serde(skip)]
     exposure: u8,
     /// The round of the latest fetch whose reply has raised the score. A gateway can send two replies.
     #[serde(skip)]
@@ -76,8 +75,9 @@ impl WidthSelector {
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
+    use std::time::Duration;
 
-    use qpost_protocol::code::Code;
+    use qpost_protocol::parameters::Parameters;
     use qpost_protocol::poll::{FetchHeader, FetchScheme};
     use qpost_protocol::{ClientId, SubmissionId};
     use qpost_runtime::Entropy;
@@ -94,13 +94,14 @@ mod tests {
     fn count_fetches(answer_fetch: impl Fn(Round, bool) -> (PollOutcome, Range<usize>)) -> (u64, u64) {
         let (mut selector, mut rng, mut counts) =
             (WidthSelector::default(), Entropy::from_seed(1).create_rng(), (0, 0));
+        let parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
         for round in 0..ROUND_COUNT {
             let is_narrow = selector.choose_narrow();
             let canary = selector.choose_canary(&mut rng).filter(|_| !is_narrow);
             let context = FetchContext {
                 id: SubmissionId { round, client: ClientId(0) },
                 nonce: Default::default(),
-                scheme: FetchScheme::new(100, Code::from_lanes(72), 500),
+                scheme: FetchScheme::from_parameters(&parameters, 500),
                 header: FetchHeader { is_narrow, ..FetchHeader::default() },
             };
             let (outcome, altered_polls) = answer_fetch(round, is_narrow);

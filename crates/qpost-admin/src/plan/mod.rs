@@ -7,12 +7,11 @@ mod steps;
 use std::time::Duration;
 
 use qpost_mpc::{Lanes, get_commit_quorum};
-use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{
     CELL_TEXT_BYTES, COLUMN_COUNT, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, MAX_TEXT_BYTES, SEND_CELLS,
     get_dealer_quorum, get_degree, get_input_lanes, get_round_quorum,
 };
-use qpost_protocol::poll::FetchScheme;
+use qpost_protocol::poll::{FetchScheme, Window};
 use serde::Serialize;
 
 use self::cost_model::predict_cost;
@@ -26,7 +25,7 @@ use crate::organizer::derive_parameters;
 pub struct Usage {
     /// The fraction of the clients that is online in a round, from 0 to 1.
     pub online_fraction: f64,
-    /// The mailboxes beyond one per client. They are taken to be always online, and to poll all rows.
+    /// The mailboxes beyond one per client. They are taken to be always online.
     pub extra_mailboxes: usize,
 }
 
@@ -60,8 +59,10 @@ pub struct Plan {
     pub code_lanes: usize,
     /// Z, the columns of the dropbox.
     pub column_count: usize,
-    /// The most dropbox rows of a short window.
+    /// The dropbox rows of a short window.
     pub window_rows: u64,
+    /// The stride of each of its levels.
+    pub window_strides: Vec<u64>,
     /// The field elements of a submitted cell.
     pub cell_elements: usize,
     /// The field elements of a mailbox.
@@ -141,10 +142,6 @@ impl Quorums {
     }
 }
 
-fn build_scheme(holder_count: usize, threshold: usize) -> FetchScheme {
-    FetchScheme::new(threshold, Code::from_membership(holder_count, threshold), holder_count)
-}
-
 /// Computes the plan of a network.
 pub fn compute_plan(
     server_count: usize,
@@ -155,12 +152,14 @@ pub fn compute_plan(
     let parameters =
         derive_parameters(server_count, client_count.saturating_add(usage.extra_mailboxes), round_duration, 0)?;
     let threshold = parameters.min_threshold;
-    let (lanes, scheme) =
-        (Lanes::choose(server_count, server_count, threshold).product, build_scheme(server_count, threshold));
+    let (lanes, scheme) = (
+        Lanes::choose(server_count, server_count, threshold).product,
+        FetchScheme::from_parameters(&parameters, server_count),
+    );
     let online_count = client_count.min((client_count as f64 * usage.online_fraction).round() as usize);
     let presence = Presence {
         online_count: online_count + usage.extra_mailboxes,
-        long_count: usage.extra_mailboxes,
+        permanent_count: usage.extra_mailboxes,
         online_fraction: usage.online_fraction,
     };
     let committee = CommitteeSizes::from_holder_count(server_count);
@@ -178,7 +177,8 @@ pub fn compute_plan(
         input_lanes: get_input_lanes(scheme.holder_count, scheme.threshold),
         code_lanes: scheme.code.get_lanes(),
         column_count: COLUMN_COUNT,
-        window_rows: scheme.get_max_short_rows(),
+        window_rows: Window::from_end(u64::MAX).count_row_entries(&scheme.levels),
+        window_strides: scheme.levels.iter_levels().map(|level| level.stride).collect(),
         cell_elements: parameters.get_cell_layout().get_element_count(),
         mailbox_elements: MAILBOX_ELEMENTS,
         cell_text_bytes: CELL_TEXT_BYTES,
@@ -211,7 +211,8 @@ mod tests {
         for server_count in (10..=100).chain([500, 1000]) {
             let plan = compute_plan(server_count, 10 * server_count, ROUND_DURATION, Usage::default()).unwrap();
             let live_count = server_count - server_count / 5;
-            let quorums = Quorums::compute_quorums(build_scheme(server_count, plan.privacy_threshold), live_count);
+            let parameters = derive_parameters(server_count, plan.clients, ROUND_DURATION, 0).unwrap();
+            let quorums = Quorums::compute_quorums(FetchScheme::from_parameters(&parameters, server_count), live_count);
             assert_eq!(plan.privacy_threshold, server_count / 5);
             assert!(quorums.get_largest_quorum() <= live_count, "n = {server_count}: {quorums:?}");
             assert!(plan.failures_tolerated.servers >= server_count / 5, "n = {server_count}");

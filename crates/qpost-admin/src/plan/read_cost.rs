@@ -3,46 +3,52 @@
 use qpost_mpc::cost::Traffic;
 use qpost_mpc::poll::get_expansion_lanes;
 use qpost_mpc::{Lanes, Layout, Step, balance_lanes};
+use qpost_protocol::ClientId;
+use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::{
     BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, get_dealer_quorum, get_degree,
 };
 use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, get_long_budget};
 use qpost_protocol::reply::PadSet;
-use qpost_protocol::window::{MAX_WINDOW_ROWS, Window};
+use qpost_protocol::window::Window;
+use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
 
 use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes};
 
-/// The client, nonce, header, epoch and length of a forwarded fetch.
-const FETCH_HEADER_BYTES: f64 = 25.0;
-/// The fraction of an ordinary client's fetches that are sweeps.
-const SWEEP_FRACTION: f64 = 1.0 / 97.0;
-/// The rows of a sweep, except for the one in [`FULL_SWEEP_PERIOD`] that covers all.
-const SWEEP_ROWS: u64 = 200_000;
-const FULL_SWEEP_PERIOD: usize = 11;
-/// The fetches that cover the rows of a short absence: 14 passes.
-const FETCHES_PER_ABSENCE: f64 = 28.0;
+/// The client, nonce, epoch and length of a forwarded fetch.
+const FETCH_OVERHEAD_BYTES: f64 = 18.0;
+/// The rounds for which a client stays online, unless it always is.
+const SESSION_ROUNDS: u64 = 10;
+/// The sessions after which its windows repeat.
+const SESSION_COUNT: u64 = 20;
 /// The elements for one gateway up to which all servers send their shares of its replies.
 const MAX_UNCONDITIONAL_ELEMENTS: f64 = 600.0;
 
-/// Returns each window of a round and the number of its fetches, if the dropbox has `row_count` rows.
+/// Returns each header of a round and the number of its fetches, if the dropbox has `row_count` rows. The headers are those
+/// of one session of the real schedule, whose requests are all admitted.
 pub(super) fn list_fetches(
     scheme: FetchScheme,
     presence: Presence,
     rows_per_round: u64,
     row_count: u64,
-) -> [(Window, usize); 4] {
-    let ordinary_count = presence.online_count - presence.long_count;
-    let sweep_count = (ordinary_count as f64 * SWEEP_FRACTION).round() as usize;
-    // The fetches that an absence is owed spread over the following sessions, and their window grows meanwhile.
-    let returning_count = ((ordinary_count - sweep_count) as f64 * (1.0 - presence.online_fraction)) as usize;
-    let returning_rows = (FETCHES_PER_ABSENCE / presence.online_fraction * rows_per_round as f64) as u64;
-    [
-        (scheme.get_max_short_rows(), ordinary_count - sweep_count - returning_count),
-        (returning_rows.min(MAX_WINDOW_ROWS), returning_count),
-        (SWEEP_ROWS, sweep_count - sweep_count / FULL_SWEEP_PERIOD),
-        (MAX_WINDOW_ROWS, presence.long_count + sweep_count / FULL_SWEEP_PERIOD),
-    ]
-    .map(|(window_rows, count)| (Window::from(0..window_rows.min(row_count)), count))
+) -> Vec<(FetchHeader, usize)> {
+    let period_rounds = (SESSION_ROUNDS as f64 / presence.online_fraction.max(1e-4)).round() as u64;
+    let (mut schedule, mut headers) = (Schedule::from_unscanned_rows(row_count..row_count, 0), Vec::new());
+    for round in
+        (0..SESSION_COUNT).flat_map(|session| session * period_rounds..session * period_rounds + SESSION_ROUNDS)
+    {
+        let inputs =
+            PublicInputs { round, mailbox: ClientId(0), mailbox_index: 0, mailbox_count: 1, scheme, is_narrow: false };
+        headers.push(schedule.choose_header(&inputs));
+        schedule.record_rows(round, round * rows_per_round..round * rows_per_round + row_count);
+        schedule.record_reply(&inputs, ReplySummary { has_cells: true, ..ReplySummary::default() });
+    }
+    let (session, count) =
+        (headers.split_off(headers.len() - SESSION_ROUNDS as usize), presence.online_count - presence.permanent_count);
+    let fetches =
+        session.into_iter().enumerate().map(|(index, header)| (header, (count + index) / SESSION_ROUNDS as usize));
+    let common_header = FetchHeader { window: Window::from_end(row_count), ..FetchHeader::default() };
+    fetches.chain([(common_header, presence.permanent_count)]).filter(|&(_, count)| count > 0).collect()
 }
 
 /// Adds the layers of `fetches`, without the long ones that exceed the budget.
@@ -50,26 +56,29 @@ pub(super) fn add_selectors(
     traffic: &mut Traffic,
     parameters: &Parameters,
     scheme: FetchScheme,
-    fetches: &[(Window, usize)],
+    fetches: &[(FetchHeader, usize)],
 ) {
-    let (lanes, mut budget) = (scheme.input_lanes, get_long_budget(parameters));
-    traffic.layer_count += 2 + usize::from(fetches.iter().any(|&(window, _)| scheme.is_long(window)));
+    let mut budget = get_long_budget(parameters);
+    traffic.layer_count += 2 + usize::from(fetches.iter().any(|(header, _)| header.window.is_long()));
     let mut add_sharings =
         |step, count, degree| traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1);
-    for &(window, count) in fetches {
-        let header = FetchHeader { window, ..FetchHeader::default() };
-        let fetch_cost = scheme.get_fetch_cost(&header);
+    for &(header @ FetchHeader { window, .. }, count) in fetches {
+        let fetch_cost = scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), header.is_narrow);
         let count = budget.checked_div(fetch_cost).map_or(count, |admitted_count| count.min(admitted_count as usize));
         budget -= count as u64 * fetch_cost;
-        let selector_tiles = window.get_selector_length(scheme.code).div_ceil(lanes);
-        // Two tiles form one sharing, which needs t + 2 `lanes` dealers.
-        let step = if scheme.is_long(window) { Step::PollLongSelectors } else { Step::PollSelectors };
-        add_sharings(step, (count * scheme.list_batches(&header).len() * selector_tiles).div_ceil(2), 2 * lanes - 1);
-        if scheme.is_long(window) {
+        let (step, lanes, merged_count) = match window.is_long() {
+            true => (Step::PollLongSelectors, scheme.get_long_lanes(), 2),
+            false => (Step::PollSelectors, scheme.input_lanes, scheme.merged_client_count),
+        };
+        let selector_tiles = scheme.get_selector_length(&window).div_ceil(lanes);
+        // Merged tiles form one sharing, which needs t more dealers than it has lanes.
+        let tile_count = count * scheme.list_batches(&header).len() * selector_tiles;
+        add_sharings(step, tile_count.div_ceil(merged_count), merged_count * lanes - 1);
+        if window.is_long() {
             // Each fetch has one lane of the digits and of their products.
             let max_lanes = get_expansion_lanes(scheme.holder_count, scheme.holder_count, scheme.threshold);
             let (fetch_lanes, fetch_tiles) = (balance_lanes(count, max_lanes), count.div_ceil(max_lanes));
-            add_sharings(Step::PollSelectors, fetch_tiles * scheme.get_input_rows(window), scheme.get_input_degree());
+            add_sharings(Step::PollSelectors, fetch_tiles * scheme.get_input_rows(&window), scheme.get_input_degree());
             let product_degree = 2 * get_degree(scheme.threshold, fetch_lanes);
             add_sharings(Step::PollProducts, FETCH_CELLS * selector_tiles * fetch_tiles, product_degree);
         }
@@ -77,12 +86,13 @@ pub(super) fn add_selectors(
 }
 
 /// Adds the bytes of `fetches` outside the joint computation.
-pub(super) fn add_fetch_steps(steps: &mut StepBytes, scheme: FetchScheme, fetches: &[(Window, usize)]) {
+pub(super) fn add_fetch_steps(steps: &mut StepBytes, scheme: FetchScheme, fetches: &[(FetchHeader, usize)]) {
     let FetchScheme { threshold, holder_count: server_count, .. } = scheme;
     let (servers, clients) = (server_count as f64, fetches.iter().map(|&(_, count)| count as f64).sum::<f64>());
     let predict_upload = |row_count| predict_upload_bytes(scheme, row_count, FETCH_MAC_ELEMENTS);
-    let predict_parts = |&(window, count): &(Window, usize)| {
-        count as f64 * (predict_upload(scheme.get_input_rows(window)) / servers + FETCH_HEADER_BYTES)
+    let predict_parts = |&(header, count): &(FetchHeader, usize)| {
+        let header_bytes = encode(&header).len() as f64 + FETCH_OVERHEAD_BYTES;
+        count as f64 * (predict_upload(scheme.get_input_rows(&header.window)) / servers + header_bytes)
     };
     let share_length = scheme.get_reply_share_length(false);
     let sender_count = if clients / servers * share_length as f64 > MAX_UNCONDITIONAL_ELEMENTS {

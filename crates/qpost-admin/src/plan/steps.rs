@@ -6,8 +6,8 @@ use qpost_protocol::poll::FetchScheme;
 #[derive(Clone, Copy)]
 pub(super) struct Presence {
     pub online_count: usize,
-    /// The online mailboxes whose windows always cover all rows.
-    pub long_count: usize,
+    /// Those that are always online.
+    pub permanent_count: usize,
     /// The fraction of the rounds in which each other mailbox is online.
     pub online_fraction: f64,
 }

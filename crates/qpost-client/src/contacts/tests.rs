@@ -187,11 +187,3 @@ async fn block_that_fails_on_a_damaged_directory_is_not_stored() {
     let is_blocked = client.store.read(|records| records.get_peer_flags(id)).unwrap().is_blocked;
     assert_eq!(is_blocked, result.is_ok());
 }
-
-#[tokio::test]
-async fn profile_change_that_fails_on_a_damaged_directory_is_not_stored() {
-    let Fixture { client, .. } = Fixture::new(&["Ana"]);
-    client.environment.disk.replace_file(qpost_rounds::DIRECTORY_FILE, &[7]).unwrap();
-    let result = client.set_reading_profile(crate::ReadingProfile::Long).await;
-    assert_eq!(*client.rounds.reading_profile.lock() == crate::ReadingProfile::Long, result.is_ok());
-}

@@ -6,18 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
-use qpost_protocol::code::Code;
-use qpost_protocol::codec::hash_value;
 use qpost_protocol::index::{IndexEntry, get_page_rows};
 use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS, MAILBOX_ELEMENTS};
-use qpost_protocol::poll::{FetchHeader, PollTarget, Window};
+use qpost_protocol::poll::PollTarget;
 use qpost_protocol::position::Position;
 use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round};
+use qpost_rounds::schedule::ScanForecast;
 use serde::{Deserialize, Serialize};
 
-use super::Extent;
+use super::cells::{ChosenCell, PendingCell, UnreadCells};
 use super::gap::{Gap, locate_cells};
 use crate::MailboxHealth;
 
@@ -27,8 +26,6 @@ pub(super) const MAX_PENDING_CELLS: usize = 1 << 16;
 const MAX_GAPS: usize = 16;
 /// The most versions that a backlog remembers.
 const MAX_VERSIONS: usize = 256;
-/// The failures after which a cell of a small backlog still precedes the later cells of its column.
-const IMMEDIATE_RETRIES: u32 = 2;
 
 /// A poll that is not a dummy.
 #[derive(Clone, PartialEq, Eq)]
@@ -57,12 +54,13 @@ pub struct MailboxReading {
     pub rows: Range<u64>,
 }
 
+/// The rows within retention.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct PendingCell {
-    /// The replies that did not decrypt.
-    failure_count: u32,
-    /// The hash of the latest body that did not decrypt.
-    body_hash: Option<u64>,
+pub struct Extent {
+    pub first_row: u64,
+    pub row_count: u64,
+    /// The rounds for which the dropbox currently keeps a row.
+    pub retention_rounds: u64,
 }
 
 /// The latest decoded state of one mailbox.
@@ -107,7 +105,7 @@ impl ForgottenRows {
 pub struct Backlog {
     pub(super) snapshots: BTreeMap<ClientId, Snapshot>,
     pub(super) gaps: Vec<Gap>,
-    pub(super) cells: BTreeMap<Position, PendingCell>,
+    pub(super) cells: UnreadCells,
     /// Cells before its first row have expired.
     pub(super) extent: Extent,
     /// The expired cells that have been removed from `cells` and `gaps`.
@@ -117,13 +115,9 @@ pub struct Backlog {
     /// The latest verified row counts. Each is the end of a commit.
     #[serde(skip)]
     pub(super) versions: BTreeSet<u64>,
-    /// The row below which the ordinary window does not read.
+    /// The oldest row that is due in every pass.
     #[serde(skip)]
-    pub first_window_row: u64,
-}
-
-fn get_first_position(row: u64) -> Position {
-    Position { row, column: 0 }
+    pub first_dense_row: u64,
 }
 
 /// Returns whether `restart` has the form of the record of a restart of 0.2.0, whose row count is that of the activation.
@@ -156,8 +150,8 @@ impl Backlog {
     }
 
     #[cfg(feature = "lab")]
-    pub fn find_oldest_cell(&self, rows: Range<u64>) -> Option<Position> {
-        self.iter_cells(rows).next().map(|(&position, _)| position)
+    pub fn list_cells(&self, rows: Range<u64>) -> Vec<Position> {
+        self.iter_cells(rows).map(|(&position, _)| position).collect()
     }
 
     pub fn get_health(&self) -> MailboxHealth {
@@ -167,7 +161,7 @@ impl Backlog {
     }
 
     fn iter_cells(&self, rows: Range<u64>) -> impl Iterator<Item = (&Position, &PendingCell)> {
-        self.cells.range(get_first_position(rows.start)..get_first_position(rows.end.max(rows.start)))
+        self.cells.iter(rows).map(|(key, cell)| (&key.position, cell))
     }
 
     /// Returns the unexpired cells below `end_row`. It includes the unknown cells of each gap that starts there.
@@ -205,7 +199,7 @@ impl Backlog {
     }
 
     pub fn is_pending(&self, position: Position) -> bool {
-        self.cells.contains_key(&position)
+        self.cells.contains(position.into())
     }
 
     /// Returns the highest row count of any mailbox reading.
@@ -227,9 +221,9 @@ impl Backlog {
         unread_rows.chain(cell_row).chain(self.find_lowest_gap_row()).min()
     }
 
-    /// Returns the lowest row of the ordinary window that has a known cell for which no reply has arrived.
+    /// Returns the lowest dense row that has a known cell for which no reply has arrived.
     pub fn find_lowest_scheduled_row(&self) -> Option<u64> {
-        let mut cells = self.iter_cells(self.extent.first_row.max(self.first_window_row)..u64::MAX);
+        let mut cells = self.iter_cells(self.extent.first_row.max(self.first_dense_row)..u64::MAX);
         cells.find(|(_, cell)| cell.failure_count == 0).map(|(position, _)| position.row)
     }
 
@@ -242,26 +236,25 @@ impl Backlog {
         Some((round - age).saturating_add(retention_rounds))
     }
 
-    /// Returns the polls of a fetch in `round`, by column. `None` is a dummy. `unanswered` has the polls of other
+    /// Returns the polls of the fetch of `scans`, by column. `None` is a dummy. `unanswered` has the polls of other
     /// fetches whose reply may still arrive, which are repeated only in place of a dummy.
-    pub fn choose_polls(
-        &self,
-        round: Round,
-        header: FetchHeader,
-        code: Code,
-        unanswered: &[&Poll],
-    ) -> [Option<Poll>; FETCH_CELLS] {
-        let first_column = header.get_columns().start;
-        std::array::from_fn(|index| self.choose_poll(first_column + index, round, header.window, code, unanswered))
+    pub fn choose_polls(&self, scans: &ScanForecast, unanswered: &[&Poll]) -> [Option<Poll>; FETCH_CELLS] {
+        let unanswered_cells = Vec::from_iter(unanswered.iter().filter_map(|poll| match poll {
+            Poll::Cell(position) => Some((*position).into()),
+            Poll::Page { .. } => None,
+        }));
+        let (cells, columns) = (self.cells.choose_cells(scans, &unanswered_cells), scans.get_header().get_columns());
+        std::array::from_fn(|index| self.choose_poll(columns.start + index, cells[index], scans, unanswered))
     }
 
     /// Replaces dummies in `polls` with the index pages of later cells that may be in the commit of a polled one. After
     /// an absence, only their stamps show that the polled cell need not wait for them.
-    pub fn add_stamp_polls(&self, polls: &mut [Option<Poll>; FETCH_CELLS], header: FetchHeader, code: Code) {
+    pub fn add_stamp_polls(&self, polls: &mut [Option<Poll>; FETCH_CELLS], scans: &ScanForecast) {
         if self.has_gaps() {
             return;
         }
-        let (window, mut pages) = (header.window.get_rows(), BTreeSet::new());
+        let (header, code) = (scans.get_header(), scans.inputs.scheme.code);
+        let (window, mut pages) = (header.window.get_indexed_rows(&scans.inputs.scheme), BTreeSet::new());
         for poll in polls.iter().flatten() {
             let Poll::Cell(Position { row, .. }) = *poll else { continue };
             let later_rows = (row + 1).max(window.start)..self.find_next_version(row).min(window.end);
@@ -276,30 +269,21 @@ impl Backlog {
         }
     }
 
-    /// Returns the failures that count against `cell`. In a small backlog, the first ones are probably a gateway's, and
-    /// the later cells of its sender wait for it.
-    fn count_failures(&self, cell: &PendingCell) -> u32 {
-        let is_retried_first = self.cells.len() <= FETCH_CELLS && cell.body_hash.is_some();
-        cell.failure_count.saturating_sub(if is_retried_first { IMMEDIATE_RETRIES } else { 0 })
-    }
-
-    /// The least tried goes first, so that junk cannot block a column. Among equals, cells precede pages, and older
-    /// rows newer ones. Samples have no pages, so if they can read the matches of a search later, those follow its pages.
+    /// Chooses between the column's best `cell` and its pages. The least tried goes first, so that junk cannot block a
+    /// column. Among equals, a cell precedes the pages unless their search has found it, since few windows have old pages.
     fn choose_poll(
         &self,
         column: usize,
-        round: Round,
-        window: Window,
-        code: Code,
+        cell: Option<ChosenCell>,
+        scans: &ScanForecast,
         unanswered: &[&Poll],
     ) -> Option<Poll> {
-        let (sample, has_sample, window) = (window.get_sample(round), window.has_sample, window.get_rows());
-        let is_covered = |row| row >= window.start || sample.has_row(row);
-        let cells = self.iter_cells(sample.get_row(sample.indices.start).min(window.start)..window.end);
-        let cells = cells.filter(|(position, _)| position.column == column && is_covered(position.row));
-        let cells = cells.map(|(&position, cell)| {
-            let follows_pages = has_sample && self.gaps.iter().any(|gap| gap.has_candidate(position));
-            (self.count_failures(cell), follows_pages, Poll::Cell(position))
+        let (window, code) =
+            (scans.get_header().window.get_indexed_rows(&scans.inputs.scheme), scans.inputs.scheme.code);
+        let cells = cell.into_iter().map(|ChosenCell { key, failure_count, .. }| {
+            let follows_pages =
+                window.start > self.extent.first_row && self.gaps.iter().any(|gap| gap.has_candidate(key.position));
+            (failure_count, follows_pages, Poll::Cell(key.position))
         });
         let open_rows = self.gaps.iter().flat_map(|gap| gap.iter_open_rows(column, window.clone()));
         let pages = open_rows.flat_map(|(poll_count, rows)| {
@@ -412,9 +396,13 @@ impl Backlog {
     pub fn forget_readings(&mut self) {
         let first_row = self.extent.first_row;
         let end_row = self.get_newest_version().max(self.forgotten_rows.end_row);
-        let unread_cells = self.cells.keys().copied().filter(|position| self.forgotten_rows.is_unread(position));
+        let unread_cells = self
+            .cells
+            .iter(0..u64::MAX)
+            .map(|(key, _)| key.position)
+            .filter(|position| self.forgotten_rows.is_unread(position));
         let unread_cells = unread_cells.chain(self.forgotten_rows.unread_cells.iter().copied()).collect();
-        self.cells.retain(|position, _| position.row < first_row);
+        self.cells.extract_rows(first_row..u64::MAX);
         for snapshot in self.snapshots.values_mut() {
             (snapshot.sums, snapshot.rows.start) = (Vec::new().into(), 0);
         }
@@ -495,10 +483,8 @@ impl Backlog {
         if rows.is_empty() {
             return;
         }
-        let positions = get_first_position(rows.start)..get_first_position(rows.end);
-        let cells = self.cells.extract_if(positions, |_, _| true);
-        self.removed_expired_count +=
-            cells.filter(|(position, _)| self.forgotten_rows.is_unread(position)).count() as u64;
+        let cells = self.cells.extract_rows(rows.clone()).into_iter();
+        self.removed_expired_count += cells.filter(|key| self.forgotten_rows.is_unread(&key.position)).count() as u64;
         self.gaps.iter_mut().for_each(|gap| gap.remove_rows(rows.clone()));
         self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
     }
@@ -516,7 +502,7 @@ impl Backlog {
     }
 
     pub(super) fn add_cells(&mut self, positions: impl IntoIterator<Item = Position>) {
-        positions.into_iter().for_each(|position| _ = self.cells.entry(position).or_default());
+        positions.into_iter().for_each(|position| self.cells.insert(position.into()));
     }
 
     /// Records the `entries` that a poll of a page returned. `find_rows` returns the rows of the entries that have a tag
@@ -554,28 +540,21 @@ impl Backlog {
     }
 
     /// Removes a cell that has been decrypted.
-    pub fn remove_cell(&mut self, position: Position) {
-        self.cells.remove(&position);
+    pub fn remove_cell(&mut self, position: Position, round: Round) {
+        self.cells.record_read(position.into(), round);
         self.forgotten_rows.unread_cells.remove(&position);
     }
 
-    /// Records a reply that did not decrypt. `body` is `None` if it was all zeros. The cell is removed once two polls have
-    /// returned the same body, because a body that a server has altered is different each time.
-    pub fn record_failure(&mut self, position: Position, body: Option<&[Fp]>) {
-        let Some(cell) = self.cells.get_mut(&position) else { return };
-        cell.failure_count = cell.failure_count.saturating_add(1);
-        let Some(hash) = body.map(|body| hash_value("undecryptable body", body)) else { return };
-        let body_hash = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
-        if cell.body_hash.replace(body_hash) == Some(body_hash) {
-            self.cells.remove(&position);
-        }
+    /// See [`UnreadCells::record_failure`].
+    pub fn record_failure(&mut self, position: Position, body: Option<&[Fp]>, round: Round) {
+        self.cells.record_failure(position.into(), body, round);
     }
 
     /// Records the verified `extent`, and removes the cells and gaps that have expired.
     pub fn record_extent(&mut self, extent: Extent) {
         self.extent = extent;
-        let cells = self.cells.extract_if(..get_first_position(extent.first_row), |_, _| true);
-        let cell_count = cells.filter(|(position, _)| self.forgotten_rows.is_unread(position)).count() as u64;
+        let cells = self.cells.extract_rows(0..extent.first_row).into_iter();
+        let cell_count = cells.filter(|key| self.forgotten_rows.is_unread(&key.position)).count() as u64;
         if self.forgotten_rows.end_row <= extent.first_row && !self.has_unread_mailbox() {
             self.forgotten_rows = ForgottenRows::default();
         }

@@ -4,13 +4,15 @@
 //! chooses the secret rows within that fetch, and cannot change it.
 
 mod backlog;
+mod cells;
 mod gap;
+mod matching;
+#[cfg(any(test, feature = "lab"))]
+pub mod model;
 #[cfg(test)]
 pub mod tests;
 mod v1;
 
-pub use backlog::{Backlog, MailboxReading, Poll};
-pub use qpost_rounds::schedule::{Extent, REPLY_ROUNDS, ReadingProfile};
-#[cfg(test)]
-pub use qpost_rounds::schedule::{PublicInputs, SWEEP_PERIOD_PASSES, Schedule};
+pub use backlog::{Backlog, Extent, MailboxReading, Poll};
+pub use qpost_rounds::schedule::REPLY_ROUNDS;
 pub use v1::{V1Mailbox, V1Poller, convert_position};

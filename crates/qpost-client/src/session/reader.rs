@@ -121,19 +121,18 @@ impl Reader {
         id: SubmissionId,
         plan: FetchPlan,
     ) -> Result<[Option<Poll>; FETCH_CELLS]> {
-        let (SubmissionId { round, client: mailbox }, header) = (id, plan.header);
-
+        let SubmissionId { round, client: mailbox } = id;
         self.migrate_rows(records, view)?;
         self.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
         self.remove_refused_mailboxes()?;
-        self.expire_cells(view, round, plan);
+        self.expire_cells(view, round, &plan);
         self.unanswered.retain(|other, _| other.round.abs_diff(round) <= 1);
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
         let others = self.unanswered.iter().filter(|(other, _)| other.client != mailbox);
         let unanswered = Vec::from_iter(others.flat_map(|(_, polls)| polls.iter().flatten()));
-        let mut polls = self.backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
-        self.backlog.add_stamp_polls(&mut polls, header, view.epoch.get_code());
-        let rescan_polls = self.rescan_backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
+        let mut polls = self.backlog.choose_polls(&plan.scans, &unanswered);
+        self.backlog.add_stamp_polls(&mut polls, &plan.scans);
+        let rescan_polls = self.rescan_backlog.choose_polls(&plan.scans, &unanswered);
         for (poll, rescan_poll) in polls.iter_mut().zip(rescan_polls) {
             *poll = poll.take().or(rescan_poll);
         }
@@ -159,19 +158,19 @@ impl Reader {
     }
 
     /// Removes the cells that have left retention, and computes the forecast for the others.
-    fn expire_cells(&mut self, view: &View, round: Round, FetchPlan { rows, oldest_owed_row, .. }: FetchPlan) {
+    fn expire_cells(&mut self, view: &View, round: Round, &FetchPlan { ref rows, first_dense_row, .. }: &FetchPlan) {
         let (parameters, retention_rounds) = (view.get_parameters(), self.get_retention_rounds(view));
         let extent = Extent { first_row: rows.start, row_count: rows.end, retention_rounds };
         self.backlog.record_extent(extent);
         self.rescan_backlog.record_extent(extent);
-        self.backlog.first_window_row = oldest_owed_row;
+        self.backlog.first_dense_row = first_dense_row;
         self.forecast = Some(ReadingForecast {
             retention_seconds: retention_rounds.saturating_mul(parameters.round_millis) / 1000,
             expiry_unix_millis: self
                 .backlog
                 .estimate_expiry_round(round)
                 .map(|round| parameters.get_round_time(round, 0.0)),
-            old_cell_count: self.backlog.count_waiting_cells(oldest_owed_row),
+            old_cell_count: self.backlog.count_waiting_cells(first_dense_row),
             possibly_expired_cell_count: self.backlog.count_possibly_expired_cells(),
         });
     }
@@ -308,7 +307,7 @@ impl Reader {
                 }
                 _ if is_repeated => {}
                 (Some(Poll::Cell(position)), _) => {
-                    self.update_backlogs(|backlog| backlog.record_failure(position, None))
+                    self.update_backlogs(|backlog| backlog.record_failure(position, None, id.round))
                 }
                 (Some(Poll::Page { .. }), _) if !self.backlog.has_gaps() && !self.rescan_backlog.has_gaps() => {}
                 (Some(Poll::Page { column, rows }), result) => {
@@ -363,14 +362,14 @@ impl Reader {
     ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
         match self.receive_cell(records, arrival, &cell.body, index_entries)? {
-            CellVerdict::Accepted => self.update_backlogs(|backlog| backlog.remove_cell(cell.position)),
+            CellVerdict::Accepted => self.update_backlogs(|backlog| backlog.remove_cell(cell.position, cell.round)),
             CellVerdict::Invalid if is_repeated => {}
             CellVerdict::Invalid => {
-                self.update_backlogs(|backlog| backlog.record_failure(cell.position, Some(&cell.body)))
+                self.update_backlogs(|backlog| backlog.record_failure(cell.position, Some(&cell.body), cell.round))
             }
             CellVerdict::UnknownSender => {
                 records.insert(DEFERRED_CELLS, cell.get_key(), &cell)?;
-                self.update_backlogs(|backlog| backlog.remove_cell(cell.position));
+                self.update_backlogs(|backlog| backlog.remove_cell(cell.position, cell.round));
             }
         }
         Ok(())

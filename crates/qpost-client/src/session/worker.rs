@@ -116,9 +116,10 @@ impl Worker {
             Job::ChoosePolls { view, id, plan, slot, polls } => {
                 #[cfg(feature = "lab")]
                 let plan = {
-                    let header = crate::lab::weaken_header(&self.rounds, plan.header, self.reader.get_backlog());
+                    let header =
+                        crate::lab::weaken_header(&self.rounds, *plan.scans.get_header(), self.reader.get_backlog());
                     slot.write_weakened_header(header);
-                    FetchPlan { header, ..plan }
+                    FetchPlan { scans: plan.scans.replace_header(header), ..plan }
                 };
                 let chosen_polls = self.reader.choose_polls(records, &view, id, plan)?;
                 // Polls that miss the deadline stay in the backlog.

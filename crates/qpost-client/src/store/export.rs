@@ -81,7 +81,7 @@ impl<Raw: Readable> Records<Raw> {
 
 impl Store {
     pub fn export_request_state(&self, request_file: &RequestFile) -> Result<Option<ExportedRecord>> {
-        let key = RESTORED_REQUEST_STATE.to_raw_key(SINGLE_KEY);
+        let key = RESTORED_REQUEST_STATE.to_raw_key(super::REQUEST_STATE_KEY);
         let record = self.load_request_state(request_file)?.map(|state| encode_value(&state));
         Ok(record.map(|record| ExportedRecord { key, peer: None, record }))
     }

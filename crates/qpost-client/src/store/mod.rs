@@ -39,7 +39,7 @@ use task_index::{Peer, PeerState};
 use timeline::{StoredSummary, TimelineEntry};
 pub use transaction::{Records, Store, Transaction};
 
-use crate::polling::{Backlog, ReadingProfile};
+use crate::polling::Backlog;
 use crate::report::ReadingForecast;
 use crate::usage::UsageLog;
 use crate::{InboxMessage, OutboxRecord};
@@ -67,7 +67,7 @@ pub const PENDING_SUBMISSIONS: Table<PendingSubmissions> = Table::new(11);
 pub const BACKLOG: Table<Backlog> = Table::new(12);
 /// The cells and index pages of [`Backlog::start_rescan`].
 pub const RESCAN_BACKLOG: Table<Backlog> = Table::new(140);
-pub const READING_PROFILE: Table<ReadingProfile> = Table::new(14);
+// Table 14 is reserved: stores of earlier releases can have a record in it.
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.
 pub const PROXY_ADDRESS: Table<Option<String>> = Table::new(20);
@@ -97,6 +97,8 @@ const SAVED_MESSAGES: Table<()> = Table::new(44);
 const SLOT_OWNERS: Table<Vec<ClientId>> = Table::new(50);
 /// The state from a backup. It counts only while [`qpost_rounds::REQUEST_FILE`] is absent.
 const RESTORED_REQUEST_STATE: Table<RequestState> = Table::new(60);
+/// Its key, which is its format version. Version 1 has [`SINGLE_KEY`].
+const REQUEST_STATE_KEY: Key = (2, 0, 0);
 /// Present if the store may lack a proxy that the user has set: it is restored, or replaces a lost one.
 pub const UNKNOWN_PROXY: Table<()> = Table::new(22);
 /// Whether the servers last refused this client as revoked.

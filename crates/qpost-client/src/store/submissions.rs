@@ -6,10 +6,10 @@ use qpost_field::Fp;
 use qpost_keystore::Identity;
 use qpost_messaging::SubmittedPayload;
 use qpost_protocol::Round;
-use qpost_rounds::{PreparedRounds, RequestFile, RequestState};
+use qpost_rounds::{PreparedRounds, RequestFile, RequestState, V1RequestState};
 use serde::{Deserialize, Serialize};
 
-use super::{RESTORED_REQUEST_STATE, SINGLE_KEY, Store};
+use super::{REQUEST_STATE_KEY, RESTORED_REQUEST_STATE, SINGLE_KEY, Store, Table};
 use crate::error::Result;
 
 /// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
@@ -29,7 +29,12 @@ impl Store {
     /// Returns the state of `request_file`, or else that of a restored backup.
     pub(super) fn load_request_state(&self, request_file: &RequestFile) -> Result<Option<RequestState>> {
         match request_file.read_state()? {
-            None => self.read(|records| records.get(RESTORED_REQUEST_STATE, SINGLE_KEY)),
+            None => self.read(|records| match records.get(RESTORED_REQUEST_STATE, REQUEST_STATE_KEY)? {
+                None => {
+                    Ok(records.get(Table::<V1RequestState>::new(RESTORED_REQUEST_STATE.0), SINGLE_KEY)?.map(Into::into))
+                }
+                state => Ok(state),
+            }),
             state => Ok(state),
         }
     }

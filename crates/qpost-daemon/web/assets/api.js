@@ -47,7 +47,6 @@ import { sendRequest } from "./session.js";
  * @property {boolean} is_revoked
  * @property {{last_day_bytes: number, total_bytes: number}} data_usage
  * @property {number} pending_poll_count
- * @property {"standard" | "long"} reading_profile
  * @property {{retention_seconds: number, expiry_unix_millis: number | null, old_cell_count: number} | null} forecast
  * @property {number} expired_cell_count
  * @property {number} undecryptable_cell_count
@@ -58,9 +57,6 @@ import { sendRequest } from "./session.js";
 
 /** @type {() => Promise<Status>} */
 export const getStatus = () => sendRequest("GET", "status");
-
-/** @type {(profile: string) => Promise<Status>} */
-export const setReadingProfile = (profile) => sendRequest("POST", "reading-profile", { profile });
 
 /** @type {() => Promise<Conversation[]>} */
 export const listConversations = () => sendRequest("GET", "conversations");

@@ -14,7 +14,7 @@ import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
 import * as session from "./session.js";
-import { chooseProfile, renderFailure, renderStatus } from "./status.js";
+import { renderFailure, renderStatus } from "./status.js";
 import { Thread } from "./thread.js";
 
 const REFRESH_MILLIS = 1000;
@@ -334,7 +334,6 @@ getElement("messages").addEventListener("click", ({ target }) => {
 });
 getElement("history").addEventListener("scroll", () => thread?.recordSeenMessages());
 getElement("own-contact").addEventListener("click", () => compareFingerprints(ownId).catch(reportError));
-getElement("show-profile").addEventListener("click", () => chooseProfile().catch(reportError));
 window.addEventListener("hashchange", startSession);
 
 await startSession();

@@ -1,7 +1,6 @@
 // The connection: whether it is safe to go offline, the countdown, the catch-up progress and the data used.
 
-import { setReadingProfile } from "./api.js";
-import { formatCount, formatDuration, getElement, getTypedElement, setText, showDialog } from "./dom.js";
+import { formatCount, formatDuration, getElement, getTypedElement, setText } from "./dom.js";
 
 /** The cells that a client fetches in one round. */
 const FETCH_CELLS = 6;
@@ -28,7 +27,8 @@ export function renderStatus(status) {
   setText("offline-advice", describeQueue(status));
   const heldText = `${formatCount(heldCount, "message")} held for a revoked or blocked contact`;
   setText("held-messages", heldCount > 0 ? heldText : "");
-  setText("show-profile", `Reading profile: ${status.reading_profile}`);
+  const seconds = status.forecast?.retention_seconds;
+  setText("retention", seconds ? `Unread mail is kept for about ${formatDuration(1000 * seconds)}` : "");
   setText("data-usage", `${(status.data_usage.last_day_bytes / 1e6).toFixed(1)} MB used in the last 24 hours`);
   const mailProblem =
     MAILBOX_PROBLEMS[mailbox] ?? describeMissedCells(status.expired_cell_count + status.undecryptable_cell_count);
@@ -52,24 +52,11 @@ export function renderStatus(status) {
  * @param {import("./api.js").Status} status
  * @param {boolean} hasBacklog
  */
-function describeForecast({ forecast, reading_profile: profile }, hasBacklog) {
-  const isSlow = Boolean(forecast?.old_cell_count) && profile === "standard";
-  if (!forecast?.expiry_unix_millis || !(hasBacklog || isSlow)) return "";
+function describeForecast({ forecast }, hasBacklog) {
+  if (!forecast?.expiry_unix_millis || !(hasBacklog || forecast.old_cell_count > 0)) return "";
   const millis = forecast.expiry_unix_millis - Date.now();
   const expiry = millis > 0 ? `expires in about ${formatDuration(millis)}` : "has probably expired";
-  const advice = isSlow
-    ? ` The standard profile fetches ${formatCount(forecast.old_cell_count, "old part")} slowly.`
-    : "";
-  return `The oldest waiting part ${expiry}.${advice}`;
-}
-
-/** Shows what the reading profiles do and reveal, and records the user's choice. */
-export async function chooseProfile() {
-  const seconds = latestStatus?.forecast?.retention_seconds;
-  setText("retention", seconds ? `The network keeps unread mail for about ${formatDuration(1000 * seconds)}.` : "");
-  for (const name of ["standard", "long"]) getElement(`use-${name}`).hidden = latestStatus?.reading_profile === name;
-  const profile = await showDialog("profile");
-  if (profile) renderStatus(await setReadingProfile(profile));
+  return `The oldest waiting part ${expiry}.`;
 }
 
 /** @param {import("./api.js").Status} status */

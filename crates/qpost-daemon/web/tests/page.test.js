@@ -197,19 +197,9 @@ test("a backlog shows its progress", async () => {
   pendingCount = 10;
   await editor.getByText("10 parts left, at least 2 rounds").waitFor();
   assert.equal(await editor.getByRole("progressbar").getAttribute("value"), "0.75");
-  forecast.old_cell_count = 4;
-  await editor.getByText("expires in about 5 hours. The standard profile fetches 4 old parts slowly").waitFor();
+  await editor.getByText("expires in about 5 hours.").waitFor();
   await checkView(editor, "catch-up");
   await editor.unrouteAll({ behavior: "wait" });
-});
-
-test("the reading profile changes after its disclosure is shown", async () => {
-  await editor.getByRole("button", { name: "Reading profile: standard" }).click();
-  await editor.getByText("Every server sees a client's profile").waitFor();
-  await checkView(editor, "profile");
-  await editor.getByRole("button", { name: "Use the long profile" }).click();
-  await editor.getByRole("button", { name: "Reading profile: long" }).waitFor();
-  assert.match(await network.runQpost("client profile --dir kiona"), /^long/);
 });
 
 test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);

@@ -4,20 +4,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use qpost_client::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, SWEEP_PERIOD_PASSES};
-use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, FETCH_CELLS, MAILBOX_ELEMENTS};
+use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters};
+use qpost_protocol::poll::FetchScheme;
+use qpost_protocol::window::{Levels, PASS_ROUNDS};
 use statrs::distribution::{Binomial, DiscreteCDF};
 
 use super::messages::{Conversations, Message};
 use super::{Health, MAX_READ_ROUNDS, Presence, Promise, Verdict};
-use crate::history::{Entry, History};
+use crate::history::{Entry, Header, History};
 use crate::workload::Action;
 
 /// The probability with which a correct system exceeds each random term of a deadline.
 const TAIL_PROBABILITY: f64 = 1e-7;
-/// The answered fetches of a pass.
-const PASS_ROUNDS: u64 = 2;
+/// The newest rows, for which no deadline allows a stride. They are dense with up to 1,600 clients.
+const DENSE_ROWS: u64 = 4096;
+/// A lagging row has the level of its own age divided by this, and lags until its common age is only this multiple of it.
+const CATCH_UP_RATIO: u64 = 4;
+/// The rounds of fetches for which a duplicate cell may stay unread, with one mailbox and with several.
+const DUPLICATE_ROUNDS: [u64; 2] = [24, 128];
 /// The most rounds that server faults add to the limit of a backlog of at most [`FETCH_CELLS`] cells.
 const MAX_FAULT_ROUNDS: u64 = 4;
 /// The fewest rows of an index page, up to 1,000 servers.
@@ -32,6 +38,15 @@ pub(super) fn compute_upper_quantile(trial_count: u64, probability: f64) -> u64 
 
 fn count_cells(message: &Message) -> u64 {
     message.byte_count.div_ceil(CELL_TEXT_BYTES).clamp(1, u16::MAX.into()) as u64
+}
+
+/// Returns the levels of the network's windows under the default retention and storage budget.
+fn derive_levels(header: &Header) -> Levels {
+    let extra_count: usize = header.mailbox_counts.values().map(|count| usize::from(count.get()) - 1).sum();
+    let round_duration = Duration::from_millis(header.round_millis.map_or(60_000, u64::from));
+    let server_count = header.servers.min(u16::MAX.into());
+    let parameters = Parameters::derive_defaults(server_count, header.clients + extra_count, round_duration, 0);
+    FetchScheme::from_parameters(&parameters, server_count).levels
 }
 
 /// Everything that takes polls of one client.
@@ -52,11 +67,13 @@ struct Deadlines<'a> {
     inboxes: BTreeMap<usize, Inbox<'a>>,
     /// By round: the cells that all clients sent.
     cell_counts: BTreeMap<u64, u64>,
+    levels: Levels,
 }
 
 impl<'a> Deadlines<'a> {
     fn new(history: &History, conversations: &'a Conversations, health: &'a Health, presence: &'a Presence) -> Self {
-        let mut deadlines = Self { health, presence, inboxes: BTreeMap::new(), cell_counts: BTreeMap::new() };
+        let levels = derive_levels(&history.header);
+        let mut deadlines = Self { health, presence, inboxes: BTreeMap::new(), cell_counts: BTreeMap::new(), levels };
         let mut recipients = BTreeMap::new();
         for (&(_, to), messages) in conversations {
             deadlines.inboxes.entry(to).or_default().messages.extend(messages);
@@ -98,6 +115,35 @@ impl<'a> Deadlines<'a> {
         compute_upper_quantile(count, (sum / count.max(1) as f64).min(1.0))
     }
 
+    /// Returns the rounds by which strides may delay the last cells of a backlog that the full rate reads by `deadline`. They
+    /// were published from `oldest_round` through `newest_round`.
+    ///
+    /// A level scans each row once per stride. The cells get the cycle of their level, that of the next one in case two of them
+    /// share a scan, and a third one if a fetch may be lost.
+    fn count_stride_rounds(
+        &self,
+        client: usize,
+        mailbox_count: u64,
+        [oldest_round, newest_round]: [u64; 2],
+        deadline: u64,
+    ) -> u64 {
+        let (common_distance, level_entries) =
+            (self.count_rows(oldest_round..=deadline), self.levels.get_level_entries());
+        if common_distance <= DENSE_ROWS {
+            return 0;
+        }
+        let own_age = self.count_fetch_rounds(client, oldest_round..deadline) / PASS_ROUNDS;
+        let is_lagging = self.count_rows(newest_round..=deadline) > CATCH_UP_RATIO * (own_age + 1) * level_entries;
+        let distance = if is_lagging { own_age * level_entries / CATCH_UP_RATIO } else { common_distance };
+        if distance < self.levels.get_dense_rows() {
+            return 0;
+        }
+        let levels = self.levels.iter_levels().filter(|level| level.distances.end > distance);
+        let level_count = 2 + self.count_lost_fetches(oldest_round..=deadline).min(1) as usize;
+        let pass_count: u64 = levels.take(level_count).map(|level| level.stride).sum();
+        PASS_ROUNDS * pass_count.div_ceil(mailbox_count)
+    }
+
     /// Returns the last round in which `client`, fetching from `start` on, may read a message that needs the cells that
     /// were delivered through `delivered`. The result is at most `read`, the round in which it did.
     fn find_deadline(&self, client: usize, delivered: u64, start: u64, read: u64) -> u64 {
@@ -116,9 +162,10 @@ impl<'a> Deadlines<'a> {
         let is_overflowed = count_cells_through(start) >= MAILBOX_ELEMENTS as u64;
         let page_count = if is_overflowed { self.count_rows(oldest_round..=start) / MIN_PAGE_ROWS + 2 } else { 0 };
         let mailbox_count = inbox.fetch_counts.get(&start).copied().unwrap_or(1);
-        let owed_rounds = PASS_ROUNDS * if mailbox_count > 1 { MAX_PASSES } else { ORDINARY_PASSES };
+        let duplicate_rounds = DUPLICATE_ROUNDS[usize::from(mailbox_count > 1)];
         let duplicates = inbox.resends.iter().filter(|&&(round, _)| {
-            round <= delivered && (round >= oldest_round || self.count_fetch_rounds(client, round..start) < owed_rounds)
+            round <= delivered
+                && (round >= oldest_round || self.count_fetch_rounds(client, round..start) < duplicate_rounds)
         });
         let overhead_cell_count = duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
             + inbox.receipt_counts.range(start + 1..=read).map(|(_, count)| count).sum::<u64>();
@@ -133,7 +180,8 @@ impl<'a> Deadlines<'a> {
                 let lost_count = self.count_lost_fetches(first_round.saturating_sub(1)..=*end);
                 end - lossless_deadline >= lost_count.saturating_sub(1).min(max_fault_rounds)
             };
-            (lossless_deadline..read).find(is_sufficient).unwrap_or(read)
+            let deadline = (lossless_deadline..read).find(is_sufficient).unwrap_or(read);
+            read.min(deadline + self.count_stride_rounds(client, mailbox_count, [oldest_round, delivered], deadline))
         };
         let backlog = unread.iter().filter(|message| message.queued <= start);
         let mut read_rounds = Vec::from_iter(backlog.map(|message| message.read.unwrap_or(u64::MAX)));
@@ -149,14 +197,7 @@ impl<'a> Deadlines<'a> {
                 .then(|| add_passes(round, cell_count.saturating_sub(1), MAX_FAULT_ROUNDS))
         });
         let earlier_cell_count = compute_upper_quantile(other_cell_count, 1.0 / COLUMN_COUNT as f64);
-        let deadline = remainder_deadlines.fold(add_passes(start, earlier_cell_count, u64::MAX), u64::min);
-        if self.count_rows(oldest_round..=deadline) <= MIN_WINDOW_ROWS {
-            return deadline;
-        }
-        let window_end = start + owed_rounds.saturating_sub(self.count_fetch_rounds(client, oldest_round..start));
-        read.min(
-            deadline + deadline.saturating_sub(window_end).next_multiple_of(PASS_ROUNDS) * (SWEEP_PERIOD_PASSES - 1),
-        )
+        remainder_deadlines.fold(add_passes(start, earlier_cell_count, u64::MAX), u64::min)
     }
 
     /// Returns the deadline that `client` missed although it could fetch in every round up to it, if there is one. A fault

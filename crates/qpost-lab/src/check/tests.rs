@@ -18,6 +18,7 @@ fn build_history(texts: &[&str], reads: &[&str]) -> History {
     entries.extend((0..20).flat_map(build_round));
     History {
         header: Header {
+            round_millis: None,
             servers: 20,
             clients: 3,
             send_cells: 1,

@@ -3,7 +3,7 @@
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::poll::FetchHeader;
 
-use super::published::ArrivalEvidence;
+use super::published::{ArrivalEvidence, find_window_start};
 use super::scenario::{Grid, REPLY_PROBABILITY, Trial, find_reply_round, iter_online_rounds};
 use super::view::{Prior, View};
 
@@ -174,8 +174,8 @@ impl<'a> FeatureExtractor<'a> {
                 center_headers(|header, _| header.is_upper_half.into()),
                 center_headers(|header, previous| (header.is_upper_half == previous.is_upper_half).into()),
                 center_headers(|header, _| header.is_narrow.into()),
-                center_headers(|header, _| header.window.end.abs_diff(header.window.start)),
-                center_headers(|header, previous| header.window.start.abs_diff(previous.window.start)),
+                center_headers(|header, _| header.window.end.abs_diff(find_window_start(&header))),
+                center_headers(|header, previous| find_window_start(&header).abs_diff(find_window_start(&previous))),
             ],
             arrivals: ArrivalEvidence { markers, exclusion: center_evidence(exclusion) },
             ordered_columns: probabilities.iter().map(list_columns).collect(),

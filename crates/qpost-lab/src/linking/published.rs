@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 
 use super::scenario::Grid;
@@ -43,18 +44,24 @@ pub(super) struct ArrivalEvidence {
     pub exclusion: Grid<f64>,
 }
 
+/// Returns the oldest lagging row of `header`, or 0.
+pub(super) fn find_window_start(header: &FetchHeader) -> u64 {
+    header.window.iter_lagging_rows().map(|rows| rows.start).min().unwrap_or(0)
+}
+
 impl ArrivalEvidence {
-    /// Assumes that a fetch leads to its client's oldest waiting cell: the window starts at its row, and has its column.
+    /// Assumes that each lagging range leads to a waiting cell: it starts at its row, and the fetch has its column.
     pub fn from_view(view: &View) -> Self {
         let mut evidence = Self { markers: view.prior.create_grid(0.0), exclusion: view.prior.create_grid(0.0) };
         let mut marker_rounds = BTreeMap::new();
-        for (client, header) in view.fetches.iter().flat_map(|clients| clients.iter().enumerate()) {
-            let Some((header, round)) =
-                header.and_then(|header| Some((header, view.published.find_round(header.window.start)?)))
-            else {
-                continue;
-            };
-            let find_recipient = |column| view.published.own_cells.get(&Position { row: header.window.start, column });
+        let fetches = view.fetches.iter().flat_map(|clients| clients.iter().enumerate());
+        let fetches = fetches.filter_map(|(client, header)| Some((client, header.as_ref()?)));
+        let rows = fetches.flat_map(|(client, header)| {
+            header.window.iter_lagging_rows().map(move |rows| (client, header, rows.start))
+        });
+        for (client, header, row) in rows {
+            let Some(round) = view.published.find_round(row) else { continue };
+            let find_recipient = |column| view.published.own_cells.get(&Position { row, column });
             let recipients = Vec::from_iter(header.get_columns().filter_map(find_recipient).copied());
             if recipients.contains(&client) {
                 marker_rounds.insert(client, round);

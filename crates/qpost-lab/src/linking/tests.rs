@@ -99,8 +99,10 @@ fn marker_dates_the_next_fetch_and_own_cells_weaken_its_evidence() {
         [(31, 2, 1), (45, 0, 3), (45, 1, 3), (45, 2, 3)].map(|(row, column, to)| (Position { row, column }, to)),
     );
     for (round, start) in [(6, 31), (7, 45)] {
-        view.fetches[round][1] =
-            Some(FetchHeader { window: Window::from(start..60), is_upper_half: false, is_narrow: false });
+        view.fetches[round][1] = Some(FetchHeader {
+            window: Window::from_end(60).with_lagging_rows(start..60, 0),
+            ..FetchHeader::default()
+        });
     }
     let published::ArrivalEvidence { markers, exclusion } = published::ArrivalEvidence::from_view(&view);
     assert_eq!(

@@ -83,7 +83,7 @@ pub fn measure_poll_design(options: &PollOptions) -> Result<PollCost> {
         (0.01..=1.0).contains(&online_fraction),
         "--online-fraction is {online_fraction}, but must be from 0.01 to 1"
     );
-    let mut network = Network::new(servers, options.seed);
+    let mut network = Network::new(servers, options.clients as usize, options.seed);
     let traffic = generate_fetches(options, &network.epoch, &mut network.rng)?;
     network.store_polled_rows(&traffic.fetches);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
@@ -100,7 +100,7 @@ pub fn measure_poll_design(options: &PollOptions) -> Result<PollCost> {
     let exchanged_bytes: u64 = counters.bytes_by_step.values().sum();
     Ok(PollCost {
         fetch_count: traffic.fetches.len(),
-        long_fetch_count: traffic.fetches.iter().filter(|fetch| network.scheme.is_long(fetch.header.window)).count(),
+        long_fetch_count: traffic.fetches.iter().filter(|fetch| fetch.header.window.is_long()).count(),
         verified_cell_count: counters.verified_cell_count,
         bytes_by_step: counters.bytes_by_step.iter().map(|(&step, bytes)| (step, bytes / servers)).collect(),
         server_sent_bytes: (exchanged_bytes + counters.reply_sizes.iter().sum::<usize>() as u64) / servers,
@@ -126,16 +126,16 @@ mod tests {
                         servers: 120,
                         clients: 2000,
                         online_fraction,
-                        session_rounds: 10,
+                        session_rounds: 30,
                         fetch_stride: 7,
                         seed: 1,
                     };
                     measure_poll_design(&options).unwrap()
                 });
             let expected_count = reshared.verified_cell_count;
-            assert!(expected_count > 0 && reshared.long_fetch_count > 0, "{reshared:?}");
+            assert!(expected_count > 0 && (reshared.long_fetch_count > 0) == (online_fraction < 1.0), "{reshared:?}");
             assert_eq!([secret_points.verified_cell_count, shared_batches.verified_cell_count], [expected_count; 2]);
-            assert!(secret_points.client_bytes > 3 * reshared.client_bytes, "{secret_points:?}");
+            assert!(secret_points.client_bytes > 2 * reshared.client_bytes, "{secret_points:?}");
             assert!(shared_batches.server_sent_bytes > reshared.server_sent_bytes, "{shared_batches:?}");
         }
     }

@@ -12,8 +12,8 @@ use qpost_protocol::code::Code;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, Parameters, get_input_lanes, get_threshold};
-use qpost_protocol::poll::{FetchScheme, Window};
-use qpost_protocol::window::get_entry_pair;
+use qpost_protocol::poll::FetchScheme;
+use qpost_protocol::selector::get_entry_pair;
 use qpost_protocol::{ServerId, ServerSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -61,7 +61,7 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub fn new(server_count: u16, seed: u64) -> Self {
+    pub fn new(server_count: u16, client_count: usize, seed: u64) -> Self {
         let (mut rng, servers) =
             (ChaCha20Rng::seed_from_u64(seed), ServerSet::from_iter((0..server_count).map(ServerId)));
         let (count, threshold, key) = (servers.len(), get_threshold(servers.len()), ExchangeKey([0; 32]));
@@ -79,7 +79,7 @@ impl Network {
             holders: servers.iter().map(create_holder).collect(),
             parameters: organizer.sign_value(
                 organizer.get_verifying_key(),
-                Parameters::derive_defaults(count, 1, Duration::from_secs(60), 0),
+                Parameters::derive_defaults(count, client_count, Duration::from_secs(60), 0),
             ),
         };
         Self {
@@ -136,16 +136,17 @@ pub(super) async fn run_servers<T>(
 pub(super) struct CodeShares(pub BTreeMap<u64, Matrix>);
 
 impl CodeShares {
-    /// Adds `selector[a] selector[b] row[a, b]` for each row of `window` to the `reply` of `server`.
-    pub fn scan_window(&self, server: usize, window: Window, selector: &[Fp], reply: &mut [Fp]) {
-        for (row, shares) in self.0.range(window.get_rows()) {
-            let [low_index, high_index] = get_entry_pair(row - window.start);
+    /// Adds `selector[a] selector[b] row[a, b]` for each row of the window of `fetch` to the `reply` of `server`.
+    pub fn scan_window(&self, server: usize, fetch: &Fetch, selector: &[Fp], reply: &mut [Fp]) {
+        for (&row, shares) in &self.0 {
+            let Some([low_index, high_index]) = fetch.find_entry(row).map(get_entry_pair) else { continue };
             add_scaled(reply, selector[low_index] * selector[high_index], shares.row(server));
         }
     }
 }
 
-/// Returns element `index` of the selector of `row` in `window`, which is zero for a dummy.
-pub(super) fn get_selector_element(window: Window, row: Option<u64>, index: usize) -> Fp {
-    Fp::new(row.is_some_and(|row| get_entry_pair(row - window.start).contains(&index)).into())
+/// Returns element `index` of the selector of `poll` in `fetch`, which is zero for a dummy.
+pub(super) fn get_selector_element(fetch: &Fetch, poll: usize, index: usize) -> Fp {
+    let entry = fetch.rows[poll].and_then(|row| fetch.find_entry(row));
+    Fp::new(entry.is_some_and(|entry| get_entry_pair(entry).contains(&index)).into())
 }

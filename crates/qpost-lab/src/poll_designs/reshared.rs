@@ -54,10 +54,11 @@ pub(super) async fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> 
     }
 
     let planned = Vec::from_iter(uploads.iter().map(|(_, secrets)| PlannedFetch::from_context(secrets.get_context())));
+    let row_count = fetches.iter().map(|fetch| fetch.header.window.end).max().unwrap_or(0);
     let scanned = BTreeSet::from_iter(fetches.iter().filter(|fetch| fetch.is_scanned).map(|fetch| fetch.id));
     let replies = run_servers(channels, servers, async |session| {
         let server = usize::from(session.get_config().own_id.0);
-        let plan = PollPlan::new(session.get_config(), code, 0..1 << 48, planned.clone(), u64::MAX);
+        let plan = PollPlan::new(session.get_config(), code, 0..row_count, planned.clone(), u64::MAX);
         let shares = shares[server].iter().map(Option::as_ref).collect();
         let selectors =
             share_selectors(session, &plan, FetchInputs { holders: servers.clone(), dealers: servers.clone(), shares })

@@ -21,11 +21,11 @@ fn generate_streams(keys: &[LinkKey], fetch: &Fetch, purpose: &str, length: usiz
 
 /// Returns the selector shares of all servers but the first t, which derive theirs from their keys.
 fn deal_selectors(network: &Network, fetch: &Fetch, seeded_shares: &Matrix) -> Matrix {
-    let (code, window) = (network.scheme.code, fetch.header.window);
+    let code = network.scheme.code;
     let lanes = fetch.header.get_columns().flat_map(|column| code.get_column_lanes(column));
     let lane_points = Vec::from_iter(lanes.map(get_lane_point));
     let selectors = Matrix::from_fn(lane_points.len(), seeded_shares.column_count(), |lane, index| {
-        get_selector_element(window, fetch.rows[lane / code.get_stripe_lanes()], index)
+        get_selector_element(fetch, lane / code.get_stripe_lanes(), index)
     });
     let (seeded_points, other_points) = network.points.split_at(network.scheme.threshold);
     PackedDealer::from_lane_points(&lane_points, seeded_points, other_points).deal(&selectors, seeded_shares)
@@ -42,7 +42,7 @@ pub(super) fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> Result
     // The gateway does not know the columns, so it interpolates to all lanes.
     let interpolation = compute_interpolation_matrix(&network.points[..quorum], &get_lane_points(code.get_lanes()));
     for fetch in fetches {
-        let length = fetch.header.window.get_selector_length(code);
+        let length = scheme.get_selector_length(&fetch.header.window);
         let seeded_shares = generate_streams(&network.keys[..scheme.threshold], fetch, "selector", length);
         let upload = deal_selectors(network, fetch, &seeded_shares);
         let (counters, upload_bytes) = (&mut network.counters, count_dense_bytes(upload.as_slice().len()));
@@ -57,7 +57,7 @@ pub(super) fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> Result
         let pads = generate_streams(&network.keys[..quorum], fetch, "pad", code.get_row_elements());
         let mut replies = pads.clone();
         for (server, selector) in seeded_shares.iter_rows().chain(upload.iter_rows()).take(quorum).enumerate() {
-            code_shares.scan_window(server, fetch.header.window, selector, replies.row_mut(server));
+            code_shares.scan_window(server, fetch, selector, replies.row_mut(server));
         }
         let (padded_lanes, pad_lanes) = (interpolation.multiply(&replies), interpolation.multiply(&pads));
         network.verify_cells(fetch, |poll, index| {

@@ -48,14 +48,14 @@ fn assign_slots(fetches: &[Fetch], code: RepeatedCode) -> Vec<Option<&Fetch>> {
     copies.flat_map(|copy| [lower.get(copy).copied(), upper.get(copy).copied()]).collect()
 }
 
-/// Answers the fetches of recent rows on one common window, without samples, and the others as `qpost` does.
+/// Answers the fetches that have the common window in batches, and the others as `qpost` does.
 pub(super) async fn answer_fetches(network: &mut Network, traffic: &Traffic) -> Result<()> {
     let (scheme @ FetchScheme { threshold, holder_count, .. }, code) =
         (network.scheme, RepeatedCode::new(&network.scheme)?);
     let end = traffic.stored_rows.end - traffic.rows_per_round;
-    let window = Window::from(end.saturating_sub(scheme.get_max_short_rows())..end);
+    let window = Window::from_end(end);
     let (recent_fetches, other_fetches): (Vec<_>, Vec<_>) =
-        traffic.fetches.iter().cloned().partition(|fetch| fetch.header.window.start >= window.start);
+        traffic.fetches.iter().cloned().partition(|fetch| fetch.header.window == window);
     reshared::answer_fetches(network, &other_fetches).await?;
 
     let (lanes, codeword_count) = (code.get_lanes(), code.inner.get_row_elements());
@@ -71,13 +71,13 @@ pub(super) async fn answer_fetches(network: &mut Network, traffic: &Traffic) -> 
     let (stripe_lanes, batch_size) = (code.inner.get_stripe_lanes(), 2 * code.copy_count);
     let (slot_lanes, batch_count) = (FETCH_CELLS * stripe_lanes, slots.len() / batch_size);
     let input_layout = Layout::new(
-        [batch_count, lanes, window.get_selector_length(scheme.code)],
+        [batch_count, lanes, scheme.get_selector_length(&window)],
         scheme.input_lanes,
         scheme.get_input_degree(),
     );
     let inputs = &share_tensor(input_layout, &network.servers, &mut network.rng, |batch, lane, index| {
         let fetch = slots[batch * batch_size + lane / slot_lanes];
-        get_selector_element(window, fetch.and_then(|fetch| fetch.rows[lane % slot_lanes / stripe_lanes]), index)
+        fetch.map_or(Fp::ZERO, |fetch| get_selector_element(fetch, lane % slot_lanes / stripe_lanes, index))
     });
 
     // A gateway can correct t wrong shares of a sharing with this many lanes.
@@ -92,10 +92,10 @@ pub(super) async fn answer_fetches(network: &mut Network, traffic: &Traffic) -> 
         let products = selectors.map(|selectors| {
             let mut products = Tensor::zeros(product_layout);
             for (batch, fetches) in slots.chunks(batch_size).enumerate() {
-                if fetches.iter().flatten().any(|fetch| fetch.is_scanned) {
+                if let Some(fetch) = fetches.iter().flatten().find(|fetch| fetch.is_scanned) {
                     code_shares.scan_window(
                         server.0.into(),
-                        window,
+                        fetch,
                         selectors.get_plane(0, batch),
                         products.get_plane_mut(0, batch),
                     );

@@ -71,6 +71,7 @@ impl Record {
             send_cells: SEND_CELLS,
             fetch_cells: FETCH_CELLS,
             retention_rounds,
+            round_millis: self.timeline.round_millis.try_into().ok(),
             mailbox_counts: self.header.mailbox_counts.clone(),
         };
         History { header, entries: entries.into_iter().map(|(_, entry)| entry).collect() }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use qpost_field::Fp;
 use qpost_protocol::parameters::{FETCH_CELLS, get_lanes};
 use qpost_protocol::poll::LONG_POLL_ELEMENTS;
-use qpost_protocol::window::multiply_digits;
+use qpost_protocol::selector::multiply_digits;
 
 use super::merging::Transposition;
 use super::plan::PollPlan;
@@ -45,8 +45,8 @@ impl Expansion {
         inputs.sort_by_key(|input| Reverse(get_length(input)));
         let scheme = plan.fetches[inputs.first()?.1].scheme;
         let max_lanes = get_expansion_lanes(config.member_count, config.participants.len(), config.threshold);
-        // With all input lanes, a layer's check needs more shares than remain if `threshold` receivers withhold theirs.
-        let output_lanes = scheme.input_lanes.div_ceil(if config.is_robust { 2 } else { 1 });
+        // With all lanes, a layer's check needs more shares than remain if `threshold` receivers withhold theirs.
+        let output_lanes = scheme.get_long_lanes().div_ceil(if config.is_robust { 2 } else { 1 });
         let (lanes, mut tiles) = (balance_lanes(inputs.len(), max_lanes), Vec::new());
         for (fetch_tile, inputs) in inputs.chunks(lanes).enumerate() {
             tiles.extend((0..get_length(&inputs[0]).div_ceil(output_lanes)).map(|index| [fetch_tile, index]));

@@ -1,9 +1,9 @@
-//! Deals two tiles of selectors as one sharing.
+//! Deals two or three tiles of selectors as one sharing.
 //!
-//! Even clients share at the first L lane points, and odd ones at the next L. A sharing times the vanishing polynomial of
-//! the other L points is zero there, so the sum of two such products holds both selectors. It needs t + 2L dealers instead
-//! of twice t + L. The later check of the values uses the separate sharings, so neither client can alter the other's lanes.
-//! The tiles of long selectors alternate between the two sets of points too.
+//! Consecutive clients share at consecutive sets of L lane points. A sharing times the vanishing polynomial of the other
+//! sets is zero there, so the sum of g such products holds g selectors. It needs t + gL dealers instead of g times t + L.
+//! The later check of the values uses the separate sharings, so no client can alter another's lanes. The tiles of long
+//! selectors alternate between two sets of points too.
 
 use qpost_field::{Fp, add_scaled, batch_invert};
 
@@ -25,48 +25,56 @@ impl Transposition {
     }
 }
 
-/// Groups `transpositions` into adjacent pairs that can be merged and single ones. There are no pairs unless that saves
-/// bytes, and the dealers suffice without the light servers and after the loss of 3t / 4.
+/// Groups `transpositions` into runs that can be merged. Each is alone unless merging saves bytes, and the dealers
+/// suffice without the light servers and after the loss of 3t / 4.
 pub(super) fn group_transpositions<'a>(
     config: &SessionConfig,
     transpositions: &'a [Transposition],
 ) -> Vec<&'a [Transposition]> {
-    let can_merge = |even: &Transposition, odd: &Transposition| {
-        let (layout, dealers) =
-            (even.source.get_layout(), even.source.get_holders().intersection(&config.participants));
-        let required_count = layout.degree + layout.lanes + 1;
-        (even.first_lane, even.lanes, layout.first_lane) == (odd.first_lane, odd.lanes, 0)
-            && Layout { plane_count: 0, first_lane: layout.lanes, ..layout }
-                == Layout { plane_count: 0, ..odd.source.get_layout() }
+    let can_merge = |group: &[Transposition]| {
+        let (first, layout) = (&group[0], group[0].source.get_layout());
+        let is_adjacent = |(index, other): (usize, &Transposition)| {
+            (first.first_lane, first.lanes) == (other.first_lane, other.lanes)
+                && Layout { plane_count: 0, first_lane: index * layout.lanes, ..layout }
+                    == Layout { plane_count: 0, ..other.source.get_layout() }
+        };
+        let holders = group.iter().map(|each| each.source.get_holders());
+        let dealers = holders.fold(config.participants.clone(), |dealers, holders| dealers.intersection(holders));
+        let required_count = get_merged_layout(group).degree + 1;
+        group.iter().enumerate().all(is_adjacent)
             && dealers.len() >= required_count + (3 * config.threshold).div_ceil(4)
             && dealers.difference(&config.light_servers).len()
                 >= required_count + get_spare_count(config.participants.len())
             && !config.is_robust
     };
+    let (mut merged_groups, mut remaining) = (Vec::new(), transpositions);
+    while !remaining.is_empty() {
+        let length = (2..=remaining.len()).take_while(|&length| can_merge(&remaining[..length])).last().unwrap_or(1);
+        merged_groups.extend(remaining.split_off(..length));
+    }
     // Every dealer of a layer deals all of its requests.
     let count_dealings = |groups: &Vec<&[Transposition]>| {
         let layouts = groups.iter().map(|group| get_merged_layout(group));
         layouts.clone().map(|layout| layout.degree + 1).max().unwrap_or(0)
             * layouts.map(|layout| layout.plane_count).sum::<usize>()
     };
-    std::cmp::min_by_key(
-        transpositions.chunks(1).collect(),
-        transpositions.chunk_by(can_merge).collect(),
-        count_dealings,
-    )
+    std::cmp::min_by_key(transpositions.chunks(1).collect(), merged_groups, count_dealings)
 }
 
 fn get_merged_layout(group: &[Transposition]) -> Layout {
     let layout = group[0].source.get_layout();
-    let [_, odd] = group else { return layout };
-    let shape = [layout.plane_count.max(odd.source.get_layout().plane_count), layout.row_count, 2 * layout.lanes];
-    Layout::new(shape, 2 * layout.lanes, layout.degree + layout.lanes)
+    if group.len() == 1 {
+        return layout;
+    }
+    let plane_count = group.iter().map(|each| each.source.get_layout().plane_count).fold(0, usize::max);
+    let lanes = group.len() * layout.lanes;
+    Layout::new([plane_count, layout.row_count, lanes], lanes, layout.degree + lanes - layout.lanes)
 }
 
-/// Evaluates the polynomial that vanishes at the lanes of the partner of a source with `layout`.
-fn evaluate_scale(layout: Layout, point: Fp) -> Fp {
-    let first_lane = layout.lanes - layout.first_lane;
-    evaluate_vanishing_polynomial(first_lane..first_lane + layout.lanes, point)
+/// Evaluates the polynomial that vanishes at the lanes of `group` other than those of the source with `layout`.
+fn evaluate_scale(group: &[Transposition], layout: Layout, point: Fp) -> Fp {
+    evaluate_vanishing_polynomial(0..layout.first_lane, point)
+        * evaluate_vanishing_polynomial(layout.first_lane + layout.lanes..group.len() * layout.lanes, point)
 }
 
 /// Returns the one transposition that stands for `group`.
@@ -77,7 +85,7 @@ pub(super) fn merge_sources(group: &[Transposition], own_point: Fp) -> Transposi
         }
         let mut merged = Tensor::zeros(get_merged_layout(group));
         for source in sources {
-            let (shares, scale) = (source.get_shares(), evaluate_scale(source.get_layout(), own_point));
+            let (shares, scale) = (source.get_shares(), evaluate_scale(group, source.get_layout(), own_point));
             add_scaled(&mut merged.get_shares_mut()[..shares.len()], scale, shares);
         }
         merged
@@ -90,7 +98,7 @@ pub(super) fn split_result(group: &[Transposition], merged: Shared) -> Vec<Share
     let extract_result = |transposition: &Transposition| {
         let source @ Layout { plane_count, lanes, first_lane, .. } = transposition.source.get_layout();
         let mut factors =
-            Vec::from_iter(source.list_lane_points().into_iter().map(|point| evaluate_scale(source, point)));
+            Vec::from_iter(source.list_lane_points().into_iter().map(|point| evaluate_scale(group, source, point)));
         batch_invert(&mut factors);
         merged.as_ref().map(|merged| {
             let layout = Layout { plane_count, row_count: lanes, ..merged.get_layout() };

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use qpost_protocol::SubmissionId;
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{get_dealer_quorum, get_product_quorum};
-use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, select_deferred_fetches};
+use qpost_protocol::parameters::{get_dealer_quorum, get_degree, get_product_quorum};
+use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, PriorityLimit, select_deferred_fetches};
 use serde::Serialize;
 
 use crate::SessionConfig;
@@ -28,11 +28,11 @@ impl PlannedFetch {
     }
 
     pub(super) fn is_long(&self) -> bool {
-        self.scheme.is_long(self.header.window)
+        self.header.window.is_long()
     }
 
     pub(super) fn get_selector_length(&self) -> usize {
-        self.header.window.get_selector_length(self.scheme.code)
+        self.scheme.get_selector_length(&self.header.window)
     }
 }
 
@@ -45,10 +45,11 @@ pub struct PollPlan {
     /// These rows read as zeros too, even at a server that has not overwritten them yet.
     pub voided_rows: Vec<Range<u64>>,
     pub(super) fetches: Vec<PlannedFetch>,
+    pub(super) priority_limit: PriorityLimit,
 }
 
 impl PollPlan {
-    /// Keeps those of `fetches` that suit `code` and the session, and fit `long_budget`.
+    /// Keeps those of `fetches` that suit `code`, `rows` and the session, and fit `long_budget`.
     pub fn new(
         config: &SessionConfig,
         code: Code,
@@ -57,16 +58,25 @@ impl PollPlan {
         long_budget: u64,
     ) -> Self {
         let can_multiply = config.participants.len() >= get_product_quorum(config.threshold, 1);
-        fetches.retain(|fetch| {
-            fetch.scheme.code == code
-                && get_dealer_quorum(config.threshold, fetch.scheme.get_input_degree()) <= config.participants.len()
-                && fetch.header.window.is_valid()
-                && (can_multiply || !fetch.is_long())
+        fetches.retain(|PlannedFetch { scheme, header: FetchHeader { window, .. }, .. }| {
+            let lanes = if window.is_long() { scheme.get_long_lanes() } else { scheme.input_lanes };
+            scheme.code == code
+                && get_dealer_quorum(config.threshold, get_degree(scheme.threshold, lanes)) <= config.participants.len()
+                && window.is_valid(&scheme.levels)
+                && window.is_current(&scheme.levels, rows.end)
+                && (can_multiply || !window.is_long())
         });
-        let costs = Vec::from_iter(fetches.iter().map(|fetch| (fetch.id, fetch.scheme.get_fetch_cost(&fetch.header))));
-        let deferred = select_deferred_fetches(&costs, long_budget);
+        let requests = fetches.iter().map(|fetch| fetch.scheme.get_next_demand(fetch.id, &fetch.header));
+        let priority_limit = PriorityLimit::from_requests(requests, long_budget);
+        let demands = fetches.iter().map(|fetch| fetch.scheme.get_demand(fetch.id, &fetch.header));
+        let deferred = select_deferred_fetches(demands, long_budget);
         fetches.retain(|fetch| !deferred.contains(&fetch.id));
-        Self { code, rows, voided_rows: Vec::new(), fetches }
+        Self { code, rows, voided_rows: Vec::new(), fetches, priority_limit }
+    }
+
+    /// Returns the limit that the fetches' requests for the next round get.
+    pub fn get_priority_limit(&self) -> PriorityLimit {
+        self.priority_limit
     }
 
     /// Returns the code in which the fetches are answered.

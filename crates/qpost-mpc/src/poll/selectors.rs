@@ -29,7 +29,7 @@ impl FetchInputs<'_> {
     /// Pads all sharings to the longest with rows of zeros, so that one correction covers them.
     fn collect_group(&self, plan: &PollPlan, group: &InputGroup) -> ClientInputs {
         let planned = group.fetches.iter().map(|&fetch| plan.fetches[fetch]);
-        let row_count = planned.map(|fetch| fetch.scheme.get_input_rows(fetch.header.window)).max().unwrap_or(0);
+        let row_count = planned.map(|fetch| fetch.scheme.get_input_rows(&fetch.header.window)).max().unwrap_or(0);
         let pad_share = |share: &FetchShare| {
             Vec::from_iter(share.shares.iter().copied().chain(std::iter::repeat(Fp::ZERO)).take(row_count))
         };

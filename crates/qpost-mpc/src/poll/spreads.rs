@@ -20,7 +20,8 @@ impl SelectorLayout {
     pub fn new(plan: &PollPlan, config: &SessionConfig) -> Self {
         let mut fetches_by_packing: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (index, fetch) in plan.fetches.iter().enumerate() {
-            fetches_by_packing.entry((fetch.scheme.input_lanes, fetch.scheme.threshold)).or_default().push(index);
+            let packing = (fetch.scheme.input_lanes, fetch.scheme.get_long_lanes(), fetch.scheme.threshold);
+            fetches_by_packing.entry(packing).or_default().push(index);
         }
         Self {
             groups: fetches_by_packing.into_values().map(|fetches| InputGroup::new(plan, fetches, config)).collect(),
@@ -102,8 +103,8 @@ impl InputGroup {
         let (long_inputs, short_inputs) =
             fetches.iter().copied().enumerate().partition(|&(_, fetch)| plan.fetches[fetch].is_long());
         let get_input_lane = |tile: &SelectorTile| {
-            let PlannedFetch { id, header, .. } = plan.fetches[tile.fetch];
-            scheme.get_first_input_lane(id.client, header.window)
+            let PlannedFetch { id, header, scheme } = &plan.fetches[tile.fetch];
+            scheme.get_first_input_lane(id.client, &header.window)
         };
         let expansion = Expansion::new(plan, long_inputs, config).map(|expansion| {
             let get_first_lane = |tile: &SelectorTile| expansion.get_first_lane(tile.input, tile.index);

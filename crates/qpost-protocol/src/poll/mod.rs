@@ -1,6 +1,6 @@
 //! A fetch on its way from the client, through its gateway, to the key holders.
 
-mod budget;
+mod admission;
 mod gateways;
 mod scheme;
 #[cfg(test)]
@@ -11,9 +11,11 @@ use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-pub use self::budget::{SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_fetches};
+pub use self::admission::{
+    Demand, LongRequest, PriorityLimit, SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_fetches,
+};
 pub use self::gateways::list_gateways;
-pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch};
+pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length};
 use crate::SubmissionId;
 use crate::codec::hash_value;
 use crate::epoch::Epoch;
@@ -22,12 +24,14 @@ pub use crate::input::{NONCE_ELEMENTS, Nonce};
 use crate::keys::LinkKey;
 use crate::parameters::FETCH_CELLS;
 use crate::reply::PadSyndromes;
+use crate::selector::{get_entry_pair, write_digits};
 pub use crate::window::Window;
-use crate::window::{get_entry_pair, write_digits};
 
 /// 31 bits. A holder verifies one part per client, candidate gateway and attempt. A right guess gives that holder a
 /// wrong share, which any client can do to its own fetch, and whose effect does not depend on the polled row.
 pub const FETCH_MAC_ELEMENTS: usize = 1;
+/// The most bytes of an encoded [`FetchHeader`], valid or not.
+pub const MAX_HEADER_BYTES: usize = 112;
 
 /// What one poll reads from its column. It is secret.
 #[derive(Clone, Copy, PartialEq, Eq, Zeroize)]
@@ -101,15 +105,13 @@ pub(crate) struct PollSecret {
 impl PollSecret {
     /// Writes the selector, or its digits, to the zeros in `elements`.
     fn write_selector(&self, context: &FetchContext, elements: &mut [Fp]) {
-        let (scheme, window) = (context.scheme, context.header.window);
+        let (scheme, window) = (&context.scheme, &context.header.window);
         let entry = match self.target {
-            PollTarget::Cell(row) => window.find_row_entry(scheme.code, context.id.round, row),
-            PollTarget::IndexPage(row) => {
-                window.get_rows().contains(&row).then(|| window.get_page_entry(scheme.code, row))
-            }
+            PollTarget::Cell(row) => window.find_row_entry(&scheme.levels, context.id.round, row),
+            PollTarget::IndexPage(row) => window.find_page_entry(scheme, row),
         };
         let entry = entry.expect("the row of a target must be in header.window");
-        if scheme.is_long(window) {
+        if window.is_long() {
             write_digits(entry, self.factors, elements);
         } else {
             get_entry_pair(entry).into_iter().zip(self.factors).for_each(|(index, factor)| elements[index] = factor);
@@ -134,13 +136,13 @@ pub fn split_fetch(
     targets: &[Option<PollTarget>; FETCH_CELLS],
     rng: &mut impl CryptoRng,
 ) -> (FetchUpload, FetchSecrets) {
-    assert!(header.window.is_valid(), "header.window {:?} is invalid", header.window);
     let context = FetchContext { id, nonce: generate_nonce(rng), scheme: FetchScheme::from_epoch(epoch), header };
+    assert!(header.window.is_valid(&context.scheme.levels), "header.window {:?} is invalid", header.window);
     let polls = targets.map(|target| {
         let factors = std::array::from_fn(|_| Fp::random_nonzero(rng));
         target.map(|target| PollSecret { target, factors })
     });
-    let packing = context.scheme.get_packing(header.window);
+    let packing = context.scheme.get_packing(&header.window);
     let poll_length = packing.segment_count * packing.segment_length / FETCH_CELLS;
     let mut elements = Zeroizing::new(vec![Fp::ZERO; FETCH_CELLS * poll_length]);
     for (poll, elements) in polls.iter().zip(elements.chunks_mut(poll_length)) {
@@ -180,14 +182,14 @@ impl FetchUpload {
         challenge_seed: [u8; 32],
     ) -> Self {
         let FetchContext { id, nonce, scheme, header } = *context;
-        let secrets = Zeroizing::new(scheme.get_packing(header.window).pack_elements(elements));
+        let secrets = Zeroizing::new(scheme.get_packing(&header.window).pack_elements(elements));
         let sharing = describe_sharing(epoch, id, secrets.column_count());
         let mut envelopes = sharing.seal_envelopes(
             keys,
             &nonce,
             context,
             &secrets,
-            scheme.get_first_input_lane(id.client, header.window),
+            scheme.get_first_input_lane(id.client, &header.window),
         );
         envelopes.resize(describe_sharing(epoch, id, scheme.get_max_input_rows()).get_total_length(), Fp::ZERO);
         let pad_syndromes = PadSyndromes::new(epoch, context, keys, challenge_seed);
@@ -198,7 +200,7 @@ impl FetchUpload {
     pub fn is_well_formed(&self, epoch: &Epoch, id: SubmissionId) -> bool {
         let scheme = FetchScheme::from_epoch(epoch);
         self.envelopes.len() == describe_sharing(epoch, id, scheme.get_max_input_rows()).get_total_length()
-            && self.header.window.is_valid()
+            && self.header.window.is_valid(&scheme.levels)
             && self.pad_syndromes.is_well_formed(&scheme)
     }
 
@@ -209,7 +211,8 @@ impl FetchUpload {
 
     /// Returns the part of one holder, without the padding. Unless the upload is well formed, the part may not open.
     pub fn get_part(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize) -> FetchPart {
-        let row_count = FetchScheme::from_epoch(epoch).get_input_rows(self.header.window);
+        let (scheme, window) = (FetchScheme::from_epoch(epoch), &self.header.window);
+        let row_count = if window.is_valid(&scheme.levels) { scheme.get_input_rows(window) } else { 0 };
         let envelope = self.envelopes.get(describe_sharing(epoch, id, row_count).get_envelope_range(holder_index));
         FetchPart { nonce: self.nonce, header: self.header, envelope: envelope.unwrap_or_default().to_vec().into() }
     }
@@ -219,8 +222,8 @@ impl FetchPart {
     /// Verifies the window and the MAC, and decrypts the holder's share.
     pub fn open_part(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize, key: &LinkKey) -> Option<FetchShare> {
         let (nonce, header, scheme) = (self.nonce, self.header, FetchScheme::from_epoch(epoch));
-        let context = header.window.is_valid().then_some(FetchContext { id, nonce, scheme, header })?;
-        let sharing = describe_sharing(epoch, id, scheme.get_input_rows(header.window));
+        let context = header.window.is_valid(&scheme.levels).then_some(FetchContext { id, nonce, scheme, header })?;
+        let sharing = describe_sharing(epoch, id, scheme.get_input_rows(&header.window));
         Some(FetchShare {
             context,
             shares: sharing.open_envelope(holder_index, key, &nonce, &context, &self.envelope)?,
@@ -228,21 +231,21 @@ impl FetchPart {
     }
 }
 
-/// Encodes the rows of a header in 8 bytes each, so that the size of an upload does not depend on them.
+/// Pads a header to [`MAX_HEADER_BYTES`], so that the size of an upload does not depend on it.
 mod fixed_width_header {
+    use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{FetchHeader, Window};
+    use super::{FetchHeader, MAX_HEADER_BYTES};
+    use crate::codec::encode;
 
     pub fn serialize<S: Serializer>(header: &FetchHeader, serializer: S) -> Result<S::Ok, S::Error> {
-        let FetchHeader { window, is_upper_half, is_narrow } = header;
-        (window.start.to_le_bytes(), window.end.to_le_bytes(), window.has_sample, is_upper_half, is_narrow)
-            .serialize(serializer)
+        let mut bytes = encode(header);
+        bytes.resize(bytes.len().max(MAX_HEADER_BYTES), 0);
+        bytes.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<FetchHeader, D::Error> {
-        let (start, end, has_sample, is_upper_half, is_narrow) = Deserialize::deserialize(deserializer)?;
-        let window = Window { start: u64::from_le_bytes(start), end: u64::from_le_bytes(end), has_sample };
-        Ok(FetchHeader { window, is_upper_half, is_narrow })
+        postcard::from_bytes(&Vec::deserialize(deserializer)?).map_err(D::Error::custom)
     }
 }

@@ -4,18 +4,25 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::LongRequest;
 use crate::ClientId;
 use crate::code::Code;
 use crate::epoch::Epoch;
-use crate::index::get_page_length;
 use crate::input::Packing;
-use crate::parameters::{FETCH_CELLS, get_degree};
-use crate::window::{COMMON_INDICES, DIGIT_LENGTH, Window};
+use crate::parameters::{FETCH_CELLS, Parameters, get_degree};
+use crate::selector::{DIGIT_LENGTH, get_selector_length};
+use crate::window::{
+    Levels, MIN_STRIDED_LEVELS, PLANNED_STRIDED_LEVELS, Window, count_required_entries, derive_level_entries,
+};
 
 /// The elements of a poll on a long window: one digit for each nonzero element of its selector.
 pub const LONG_POLL_ELEMENTS: usize = 2 * DIGIT_LENGTH;
 /// Selectors of this length, which cover 7,000 rows, fit an upload in every network.
 const MIN_SHORT_SELECTOR_LENGTH: usize = 120;
+/// The common window of a longer selector would not fit a long one, beside the lagging ranges and their pages.
+const MAX_SHORT_SELECTOR_LENGTH: usize = 460;
+/// One entry of a short window in this many is reserved for pages.
+const ENTRIES_PER_PAGE: u64 = 20;
 
 /// What a client chooses in public. It must not depend on the client's mail.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,6 +33,8 @@ pub struct FetchHeader {
     pub is_upper_half: bool,
     /// Whether a batch has so few columns that the gateway corrects t wrong shares. It costs up to six times as much.
     pub is_narrow: bool,
+    /// The client's claim on the budget of long fetches.
+    pub request: LongRequest,
 }
 
 impl FetchHeader {
@@ -47,6 +56,12 @@ pub struct FetchScheme {
     pub input_lanes: usize,
     /// The number of key holders.
     pub holder_count: usize,
+    /// The clients whose short selectors have disjoint lane points, so that servers can reshare them at once.
+    pub merged_client_count: usize,
+    /// The most rows of a client's sharing. Every upload is padded to them.
+    max_input_rows: usize,
+    /// The dimensions of the common window.
+    pub levels: Levels,
 }
 
 /// The polls of a fetch whose selectors share one sharing, and whose replies share one codeword.
@@ -60,20 +75,68 @@ pub struct PollBatch {
     pub lanes: Range<usize>,
 }
 
+/// Returns the most lanes of a sharing that 70% of the key holders check. A reply needs about as many.
+fn get_max_lanes(threshold: usize, holder_count: usize) -> usize {
+    (7 * holder_count / 10).saturating_sub(2 * threshold).max(1)
+}
+
+/// Returns the entries that a short selector of `length` elements names.
+fn count_short_entries(length: usize) -> u64 {
+    let length = length.min(MAX_SHORT_SELECTOR_LENGTH) as u64;
+    length * (length - 1) / 2
+}
+
+/// Returns those of [`count_short_entries`] that are not reserved for pages.
+fn count_short_rows(length: usize) -> u64 {
+    count_short_entries(length) - count_short_entries(length) / ENTRIES_PER_PAGE
+}
+
+/// Returns the length of the shortest short selector whose window has `strided_count` strided levels.
+fn get_required_length(parameters: &Parameters, strided_count: usize) -> usize {
+    let row_count = count_required_entries(derive_level_entries(parameters), strided_count);
+    get_selector_length(row_count + row_count.div_ceil(ENTRIES_PER_PAGE - 1))
+        .clamp(MIN_SHORT_SELECTOR_LENGTH, MAX_SHORT_SELECTOR_LENGTH)
+}
+
+/// Returns the length that the tiles of a short selector must reach while all members hold keys.
+pub fn derive_selector_length(parameters: &Parameters) -> usize {
+    get_required_length(parameters, PLANNED_STRIDED_LEVELS)
+}
+
 impl FetchScheme {
-    /// Returns the scheme in which 70% of the key holders check a client's sharing. A reply needs about as many.
-    pub fn new(threshold: usize, code: Code, holder_count: usize) -> Self {
-        Self {
-            threshold,
-            code,
-            input_lanes: (7 * holder_count / 10).saturating_sub(2 * threshold).max(1),
-            holder_count,
-        }
+    /// Returns the scheme of an epoch.
+    ///
+    /// A short selector normally fills the lanes of one sharing, and two clients are merged. If that leaves a large network
+    /// too few levels, a selector has several tiles of two thirds of those lanes, and three clients are merged. That choice
+    /// assumes 5t key holders, so that departures enlarge no fetch until the window has its fewest levels.
+    pub fn new(parameters: &Parameters, threshold: usize, code: Code, holder_count: usize) -> Self {
+        let (min_length, required_length) =
+            (get_required_length(parameters, MIN_STRIDED_LEVELS), derive_selector_length(parameters));
+        let planned_max_lanes = get_max_lanes(threshold, 5 * threshold);
+        let ordinary_length = planned_max_lanes.max(MIN_SHORT_SELECTOR_LENGTH);
+        let is_lengthened = required_length > ordinary_length;
+        let merged_client_count = if is_lengthened && ordinary_length == planned_max_lanes { 3 } else { 2 };
+        let [planned_lanes, input_lanes] = [planned_max_lanes, get_max_lanes(threshold, holder_count)]
+            .map(|lanes| (2 * lanes / merged_client_count).max(1));
+        let planned_tile_count = if is_lengthened { required_length.div_ceil(planned_lanes) } else { 1 };
+        let tile_count = planned_tile_count.max(min_length.div_ceil(input_lanes));
+        let max_input_rows = (FETCH_CELLS * LONG_POLL_ELEMENTS).div_ceil(input_lanes).max(FETCH_CELLS * tile_count);
+        let [planned_rows, row_count] =
+            [ordinary_length.max(planned_tile_count * planned_lanes), max_input_rows / FETCH_CELLS * input_lanes]
+                .map(count_short_rows);
+        let levels = Levels::derive(parameters, code, planned_rows, row_count);
+        Self { threshold, code, input_lanes, holder_count, merged_client_count, max_input_rows, levels }
     }
 
     /// Returns the scheme of the fetches of `epoch`.
     pub fn from_epoch(epoch: &Epoch) -> Self {
-        Self::new(epoch.threshold, epoch.get_code(), epoch.holders.len())
+        Self::new(&epoch.parameters.value, epoch.threshold, epoch.get_code(), epoch.holders.len())
+    }
+
+    /// Returns the scheme of a new network of `server_count` servers.
+    pub fn from_parameters(parameters: &Parameters, server_count: usize) -> Self {
+        let threshold = parameters.min_threshold;
+        Self::new(parameters, threshold, Code::from_membership(server_count, threshold), server_count)
     }
 
     /// Returns the degree of a client's sharing.
@@ -81,45 +144,48 @@ impl FetchScheme {
         get_degree(self.threshold, self.input_lanes)
     }
 
+    /// Returns the most lanes of a tile of a long selector.
+    pub fn get_long_lanes(&self) -> usize {
+        get_max_lanes(self.threshold, self.holder_count)
+    }
+
     /// Returns the most rows of a client's sharing. Every upload is padded to them.
     pub fn get_max_input_rows(&self) -> usize {
-        (FETCH_CELLS * LONG_POLL_ELEMENTS)
-            .div_ceil(self.input_lanes)
-            .max(FETCH_CELLS * MIN_SHORT_SELECTOR_LENGTH.div_ceil(self.input_lanes))
+        self.max_input_rows
     }
 
-    /// Returns the most rows of a short window, whose selectors fit an upload.
-    pub fn get_max_short_rows(&self) -> u64 {
-        // Above `COMMON_INDICES`, not every pair names an entry.
-        let selector_length = (self.get_max_input_rows() / FETCH_CELLS * self.input_lanes).min(COMMON_INDICES) as u64;
-        let (entry_count, page_length) = (selector_length * (selector_length - 1) / 2, get_page_length(self.code));
-        // A window can end in two partial pages.
-        (entry_count - 2) * page_length / (page_length + 1)
+    /// Returns the most entries of a short window, whose selectors fit an upload.
+    pub fn get_max_short_entries(&self) -> u64 {
+        count_short_entries(self.max_input_rows / FETCH_CELLS * self.input_lanes)
     }
 
-    /// Returns whether a client shares digits instead of selectors for `window`.
-    pub fn is_long(&self, window: Window) -> bool {
-        window.count_covered_rows() > self.get_max_short_rows()
+    /// Returns the most pages of a short window.
+    pub fn get_page_capacity(&self) -> u64 {
+        self.get_max_short_entries() / ENTRIES_PER_PAGE
     }
 
-    /// Returns the index of the first lane point of a client's sharing. The short selectors of even and odd clients have
-    /// disjoint points, so that servers can reshare two at once.
-    pub fn get_first_input_lane(&self, client: ClientId, window: Window) -> usize {
-        if self.is_long(window) { 0 } else { client.0 as usize % 2 * self.input_lanes }
+    /// Returns the number of elements of a selector for `window`.
+    pub fn get_selector_length(&self, window: &Window) -> usize {
+        get_selector_length(window.count_row_entries(&self.levels) + window.count_pages(self))
+    }
+
+    /// Returns the index of the first lane point of a client's sharing.
+    pub fn get_first_input_lane(&self, client: ClientId, window: &Window) -> usize {
+        if window.is_long() { 0 } else { client.0 as usize % self.merged_client_count * self.input_lanes }
     }
 
     /// Each selector of a short window starts a new row. The digits of a long window are contiguous.
-    pub(crate) fn get_packing(&self, window: Window) -> Packing {
-        let (segment_count, segment_length) = if self.is_long(window) {
+    pub(crate) fn get_packing(&self, window: &Window) -> Packing {
+        let (segment_count, segment_length) = if window.is_long() {
             (1, FETCH_CELLS * LONG_POLL_ELEMENTS)
         } else {
-            (FETCH_CELLS, window.get_selector_length(self.code))
+            (FETCH_CELLS, self.get_selector_length(window))
         };
         Packing { segment_count, segment_length, lanes: self.input_lanes }
     }
 
     /// Returns the rows of a client's sharing for `window`.
-    pub fn get_input_rows(&self, window: Window) -> usize {
+    pub fn get_input_rows(&self, window: &Window) -> usize {
         self.get_packing(window).get_row_count()
     }
 
@@ -152,7 +218,11 @@ impl FetchScheme {
 
     /// Returns the length of a server's share of a reply: one element for each batch and codeword of a group.
     pub fn get_reply_share_length(&self, is_narrow: bool) -> usize {
-        FETCH_CELLS / self.get_batch_columns(is_narrow) * self.code.get_group_codewords()
+        self.get_batch_count(is_narrow) * self.code.get_group_codewords()
+    }
+
+    pub(super) fn get_batch_count(&self, is_narrow: bool) -> usize {
+        FETCH_CELLS / self.get_batch_columns(is_narrow)
     }
 
     /// Returns the batches of a fetch, in the order of their polls.
@@ -172,23 +242,41 @@ impl FetchScheme {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
-    use crate::fixtures::Fixture;
     use crate::parameters::MIN_SERVERS;
-    use crate::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS};
+    use crate::selector::MAX_SELECTOR_LENGTH;
+    use crate::window::MAX_LAGGING_ENTRIES;
+
+    fn create_scheme(server_count: usize, client_count: usize) -> FetchScheme {
+        let parameters = Parameters::derive_defaults(server_count, client_count, Duration::from_secs(60), 0);
+        FetchScheme::from_parameters(&parameters, server_count)
+    }
 
     #[test]
     fn every_size_survives_a_fifth_down_or_wrong_and_fits_its_longest_windows() {
         for holder_count in (MIN_SERVERS..200).chain((200..3000).step_by(50)) {
-            let scheme = FetchScheme::from_epoch(&Fixture::new(holder_count).epoch);
-            assert!(scheme.get_reply_quorum(false) + scheme.threshold <= holder_count, "{holder_count}");
-            assert!(scheme.get_reply_quorum(true) + 2 * scheme.threshold <= holder_count, "{holder_count}");
-            for start in 0..get_page_length(scheme.code) {
-                let short_window = Window::from(start..start + scheme.get_max_short_rows());
-                assert!(scheme.get_input_rows(short_window) <= scheme.get_max_input_rows(), "{holder_count}");
-                let long_window = Window { start, end: start + MAX_WINDOW_ROWS, has_sample: true };
-                assert!(long_window.get_selector_length(scheme.code) <= MAX_SELECTOR_LENGTH, "{holder_count}");
+            for scheme in [1, 5000, 1 << 16].map(|client_count| create_scheme(holder_count, client_count)) {
+                assert!(scheme.get_reply_quorum(false) + scheme.threshold <= holder_count, "{scheme:?}");
+                assert!(scheme.get_reply_quorum(true) + 2 * scheme.threshold <= holder_count, "{scheme:?}");
+                for end in (1 << 30..).step_by(7).take(200) {
+                    let window = Window::from_end(end);
+                    assert!(scheme.get_input_rows(&window) <= scheme.get_max_input_rows(), "{scheme:?}");
+                    let long_window = window.with_lagging_rows(end - MAX_LAGGING_ENTRIES..end, 0);
+                    assert!(scheme.get_selector_length(&long_window) <= MAX_SELECTOR_LENGTH, "{scheme:?}");
+                }
             }
         }
+    }
+
+    #[test]
+    fn only_a_network_with_too_few_levels_merges_three_clients() {
+        let describe_scheme = |scheme: FetchScheme| {
+            let tile_count = scheme.get_input_rows(&Window::from_end(1 << 30)) / FETCH_CELLS;
+            (scheme.input_lanes, tile_count, scheme.merged_client_count)
+        };
+        let schemes = [create_scheme(500, 5000), create_scheme(1000, 5000), create_scheme(1000, 50_000)];
+        assert_eq!(schemes.map(describe_scheme), [(150, 1, 2), (300, 1, 2), (200, 2, 3)]);
     }
 }

@@ -1,13 +1,17 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::*;
-use crate::code::Code;
 use crate::codec::encode;
-use crate::fixtures::{Fixture, ID, SHORT_HEADER, TARGETS};
-use crate::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, multiply_digits};
+use crate::fixtures::{Fixture, ID, TARGETS, create_short_header};
+use crate::parameters::Parameters;
+use crate::selector::{MAX_SELECTOR_LENGTH, multiply_digits};
+use crate::window::{Depth, LaggingRange, MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES};
 
-const LONG_HEADER: FetchHeader =
-    FetchHeader { window: Window { start: 9, end: 9 + MAX_WINDOW_ROWS, has_sample: true }, ..SHORT_HEADER };
+fn create_long_header(entry_count: u64) -> FetchHeader {
+    let window = Window::from_end(9 + entry_count).with_lagging_rows(9..9 + entry_count, 0);
+    FetchHeader { window, ..create_short_header() }
+}
 
 fn expand_digits(digits: &[Fp]) -> Vec<Fp> {
     (0..MAX_SELECTOR_LENGTH).map(|index| multiply_digits(digits, index)).collect()
@@ -15,10 +19,13 @@ fn expand_digits(digits: &[Fp]) -> Vec<Fp> {
 
 #[test]
 fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
-    for (holder_count, header) in [10, 20, 60, 500].into_iter().flat_map(|n| [(n, SHORT_HEADER), (n, LONG_HEADER)]) {
+    for (holder_count, header) in [10, 20, 60, 500]
+        .into_iter()
+        .flat_map(|n| [(n, create_short_header()), (n, create_long_header(MAX_LAGGING_ENTRIES))])
+    {
         let mut fixture = Fixture::new(holder_count);
         let (upload, secrets) = split_fetch(&fixture.epoch, ID, &fixture.keys, header, &TARGETS, &mut fixture.rng);
-        let (Fixture { epoch, keys, .. }, scheme, window) = (&fixture, secrets.context.scheme, header.window);
+        let (Fixture { epoch, keys, .. }, scheme, window) = (&fixture, secrets.context.scheme, &header.window);
         assert!(upload.is_well_formed(epoch, ID));
         let open_share = |index| upload.get_part(epoch, ID, index).open_part(epoch, ID, index, &keys[index]);
         let shares: Vec<_> = (0..holder_count).map(|index| open_share(index).unwrap().shares).collect();
@@ -29,13 +36,13 @@ fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
             first_lane,
         ));
         for (poll, elements) in secrets.polls.iter().zip(elements.chunks(elements.len() / FETCH_CELLS)) {
-            let selector = if scheme.is_long(window) { expand_digits(elements) } else { elements.to_vec() };
+            let selector = if window.is_long() { expand_digits(elements) } else { elements.to_vec() };
             let expected = poll.iter().flat_map(|poll| {
                 let entry = match poll.target {
-                    PollTarget::Cell(row) => row - window.start,
-                    PollTarget::IndexPage(row) => window.get_page_entry(scheme.code, row),
+                    PollTarget::Cell(row) => window.find_row_entry(&scheme.levels, ID.round, row),
+                    PollTarget::IndexPage(row) => window.find_page_entry(&scheme, row),
                 };
-                get_entry_pair(entry).into_iter().zip(poll.factors)
+                get_entry_pair(entry.unwrap()).into_iter().zip(poll.factors)
             });
             assert!(selector.into_iter().enumerate().filter(|&(_, element)| element != Fp::ZERO).eq(expected));
         }
@@ -46,17 +53,21 @@ fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
 fn upload_has_one_size_for_every_header() {
     for holder_count in [10, 60, 500] {
         let Fixture { epoch, keys, mut rng } = Fixture::new(holder_count);
-        let headers = [FetchHeader::default(), SHORT_HEADER, FetchHeader { is_narrow: true, ..LONG_HEADER }];
+        let headers = [
+            FetchHeader::default(),
+            create_short_header(),
+            FetchHeader { is_narrow: true, ..create_long_header(MAX_LAGGING_ENTRIES) },
+        ];
         let sizes = headers.map(|header| encode(&split_fetch(&epoch, ID, &keys, header, &[None; 6], &mut rng).0).len());
         assert_eq!(BTreeSet::from(sizes).len(), 1, "{sizes:?}");
-        assert!(sizes[0] <= 14_500, "{holder_count} holders: {sizes:?}");
+        assert!(sizes[0] <= 14_600, "{holder_count} holders: {sizes:?}");
     }
 }
 
 #[test]
 fn invalid_window_is_refused_despite_a_valid_mac() {
     let Fixture { epoch, keys, .. } = Fixture::new(10);
-    let header = FetchHeader { window: Window::from(0..MAX_WINDOW_ROWS + 1), ..SHORT_HEADER };
+    let header = create_long_header(MAX_LAGGING_ENTRIES + 1);
     let context = FetchContext { id: ID, nonce: Nonce::default(), scheme: FetchScheme::from_epoch(&epoch), header };
     let upload = FetchUpload::new(&epoch, &context, &keys, &[Fp::ZERO; FETCH_CELLS * LONG_POLL_ELEMENTS], [0; 32]);
     assert!(!upload.is_well_formed(&epoch, ID));
@@ -66,7 +77,7 @@ fn invalid_window_is_refused_despite_a_valid_mac() {
 #[test]
 fn truncated_upload_is_refused() {
     let Fixture { epoch, keys, mut rng } = Fixture::new(10);
-    let (mut upload, _) = split_fetch(&epoch, ID, &keys, SHORT_HEADER, &TARGETS, &mut rng);
+    let (mut upload, _) = split_fetch(&epoch, ID, &keys, create_short_header(), &TARGETS, &mut rng);
     upload.envelopes.truncate(1);
     assert!(!upload.is_well_formed(&epoch, ID));
     assert!(upload.get_part(&epoch, ID, 0).open_part(&epoch, ID, 0, &keys[0]).is_none());
@@ -75,8 +86,8 @@ fn truncated_upload_is_refused() {
 #[test]
 fn fuzz_part_opens_only_unmodified_and_under_its_own_code() {
     let Fixture { epoch, keys, mut rng } = Fixture::new(500);
-    let part = split_fetch(&epoch, ID, &keys, SHORT_HEADER, &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
-    assert!(encode(&part).len() <= 44);
+    let part = split_fetch(&epoch, ID, &keys, create_short_header(), &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
+    assert!(encode(&part).len() <= 48);
     qpost_simulation::fuzz_values(std::slice::from_ref(&part), 2000, |mutated| {
         assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
     });
@@ -86,9 +97,18 @@ fn fuzz_part_opens_only_unmodified_and_under_its_own_code() {
 #[test]
 fn longest_short_window_fits_the_upload_of_a_large_network() {
     for holder_count in [1000, 4900, 5000, 10_000] {
-        let scheme =
-            FetchScheme::new(holder_count / 5, Code::from_membership(holder_count, holder_count / 5), holder_count);
-        let input_rows = scheme.get_input_rows(Window::from(0..scheme.get_max_short_rows()));
+        let parameters = Parameters::derive_defaults(holder_count, 50_000, Duration::from_secs(60), 0);
+        let scheme = FetchScheme::from_parameters(&parameters, holder_count);
+        let input_rows = scheme.get_input_rows(&Window::from_end(1 << 40));
         assert!(input_rows <= scheme.get_max_input_rows(), "holder_count {holder_count} needs {input_rows} rows");
     }
+}
+
+#[test]
+fn largest_header_fits_its_padding() {
+    let range = LaggingRange { distance: u32::MAX, row_count: u32::MAX, level: u8::MAX };
+    let lagging_ranges = [range; MAX_LAGGING_RANGES].into();
+    let window = Window { end: u64::MAX, depth: Depth::Full, phase: u8::MAX, repeat_lag: u8::MAX, lagging_ranges };
+    let header = FetchHeader { window, request: LongRequest::new(u64::MAX, u8::MAX), ..FetchHeader::default() };
+    assert!(encode(&header).len() <= MAX_HEADER_BYTES);
 }

@@ -12,7 +12,10 @@ use crate::epoch::Epoch;
 use crate::index::{IndexEntry, get_page_rows, read_entries};
 use crate::keys::LinkKey;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS};
-use crate::poll::{FetchContext, FetchHeader, FetchScheme, FetchSecrets, FetchUpload, PollSecret, PollTarget};
+use crate::poll::{
+    FetchContext, FetchHeader, FetchScheme, FetchSecrets, FetchUpload, PollSecret, PollTarget, PriorityLimit,
+};
+use crate::window::intersect_rows;
 
 /// One of the independent sets of pads, syndromes and checksum seeds of a fetch. Each answers at most one attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +54,8 @@ impl PollFormat {
 pub struct PollReply {
     /// The gateway's report.
     pub outcome: PollOutcome,
+    /// The gateway's answer to the fetch's request for the next round.
+    pub priority_limit: PriorityLimit,
     /// The format of the attempt that has answered.
     pub format: PollFormat,
     /// One bit for each key holder, which is set if its share was interpolated.
@@ -109,6 +114,7 @@ impl PollReply {
         let values = vec![Fp::ZERO; FETCH_CELLS * get_cell_length(epoch.get_code())].into();
         Self {
             outcome,
+            priority_limit: PriorityLimit::Unknown,
             format: PollFormat::default(),
             holder_bits: encode_holders(epoch, &ServerSet::default()),
             values,
@@ -165,6 +171,7 @@ impl PollReply {
                 agreeing_count: if has_syndromes { correct.len() } else { quorum },
                 wrong_count: checksums.len() - correct.len(),
             },
+            priority_limit: PriorityLimit::Unknown,
             format,
             holder_bits: encode_holders(epoch, &servers),
             values: interpolate_cells(&scheme, &header, &servers, &selected).into(),
@@ -242,8 +249,8 @@ impl FetchSecrets {
                 cell.iter().any(|&element| element != Fp::ZERO).then_some(Polled::Cell(cell))
             }
             PollTarget::IndexPage(row) => {
-                let entries =
-                    read_entries(code, &cell, self.context.header.window.intersect_rows(&get_page_rows(code, row)));
+                let indexed_rows = self.context.header.window.get_indexed_rows(&self.context.scheme);
+                let entries = read_entries(code, &cell, intersect_rows(&indexed_rows, &get_page_rows(code, row)));
                 (!entries.is_empty()).then_some(Polled::IndexPage(entries))
             }
         }

@@ -2,7 +2,7 @@ use qpost_field::{Matrix, PackedDealer, get_lane_point};
 
 use super::*;
 use crate::codec::{decode, encode};
-use crate::fixtures::{Fixture, ID, SHORT_HEADER, generate_elements};
+use crate::fixtures::{Fixture, ID, create_short_header, generate_elements};
 use crate::input::Packing;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS};
 use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
@@ -32,8 +32,8 @@ struct Exchange {
 
 impl Exchange {
     fn new(holder_count: usize, is_narrow: bool) -> Self {
-        let (mut fixture, header) = (Fixture::new(holder_count), FetchHeader { is_narrow, ..SHORT_HEADER });
-        let targets = [Some(PollTarget::Cell(header.window.start)); FETCH_CELLS];
+        let (mut fixture, header) = (Fixture::new(holder_count), FetchHeader { is_narrow, ..create_short_header() });
+        let targets = [Some(PollTarget::Cell(header.window.end - 1)); FETCH_CELLS];
         let (upload, secrets) = split_fetch(&fixture.epoch, ID, &fixture.keys, header, &targets, &mut fixture.rng);
         let bodies = std::array::from_fn(|_| generate_elements(&mut fixture.rng, BODY_ELEMENTS));
         Self { format: PollFormat::from_threshold(fixture.epoch.threshold), fixture, upload, secrets, bodies }

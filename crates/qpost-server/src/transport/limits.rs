@@ -11,8 +11,10 @@ use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{
     COLUMN_COUNT, FETCH_CELLS, MAX_PENDING_SUBMISSIONS, MIN_SERVERS, Parameters, get_input_lanes,
 };
-use qpost_protocol::poll::{FetchScheme, LONG_POLL_ELEMENTS, SELECTOR_ELEMENT_COST, get_long_budget};
-use qpost_protocol::window::MAX_SELECTOR_LENGTH;
+use qpost_protocol::poll::{
+    FetchScheme, LONG_POLL_ELEMENTS, SELECTOR_ELEMENT_COST, derive_selector_length, get_long_budget,
+};
+use qpost_protocol::selector::MAX_SELECTOR_LENGTH;
 use qpost_protocol::wire::{MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES};
 
 use super::Topic;
@@ -33,7 +35,8 @@ const QUEUE_POOL_BYTES: usize = 256 << 20;
 /// Returns a bound on the elements that one server deals to another in a layer of the polls.
 fn get_max_dealing_elements(parameters: &Parameters, fetch_lanes: usize) -> usize {
     let long_elements = (get_long_budget(parameters) / SELECTOR_ELEMENT_COST) as usize + MAX_SELECTOR_LENGTH;
-    let poll_elements = parameters.client_capacity * LONG_POLL_ELEMENTS + long_elements;
+    let short_elements = derive_selector_length(parameters).max(LONG_POLL_ELEMENTS);
+    let poll_elements = parameters.client_capacity * short_elements + long_elements;
     // The factor covers partly filled sharings, and the halved lanes of a robust attempt.
     3 * FETCH_CELLS * poll_elements / fetch_lanes.min(LONG_POLL_ELEMENTS)
 }
@@ -196,7 +199,7 @@ mod tests {
     use qpost_mpc::cost::Traffic;
     use qpost_protocol::codec::encode;
     use qpost_protocol::parameters::{MAILBOX_ELEMENTS, get_round_quorum, get_threshold};
-    use qpost_protocol::poll::list_gateways;
+    use qpost_protocol::poll::{MAX_HEADER_BYTES, list_gateways};
     use qpost_protocol::reply::{PollOutcome, PollReply};
     use qpost_protocol::submission::SUBMISSION_MAC_ELEMENTS;
     use qpost_protocol::wire::MAX_RESPONSE_BYTES;
@@ -313,9 +316,9 @@ mod tests {
                 element_count.div_ceil(get_input_lanes(holder_count, threshold)) + SUBMISSION_MAC_ELEMENTS;
             assert!(holder_count * envelope_elements * ELEMENT_BYTES <= MAX_REQUEST_BYTES, "{holder_count} holders");
 
-            let scheme = FetchScheme::new(threshold, Code::from_lanes(1), holder_count);
+            let scheme = FetchScheme::new(&parameters, threshold, Code::from_lanes(1), holder_count);
             let fetch_count = (4 * parameters.client_capacity.div_ceil(holder_count)).min(parameters.client_capacity);
-            let batch_bytes = fetch_count * (scheme.get_max_input_rows() * ELEMENT_BYTES + 64);
+            let batch_bytes = fetch_count * (scheme.get_max_input_rows() * ELEMENT_BYTES + 45 + MAX_HEADER_BYTES);
             assert!(batch_bytes <= get_batch_budget(&parameters, holder_count), "{holder_count} holders");
         }
     }
@@ -349,10 +352,14 @@ mod tests {
             let threshold = get_threshold(server_count);
             let limits =
                 derive_limits(&parameters, server_count, threshold, Code::from_membership(server_count, threshold));
-            let plan = compute_plan(server_count, client_count, Duration::from_secs(60), Usage::default()).unwrap();
-            for step in [Step::PollSelectors, Step::PollProducts] {
+            // Only clients that have been away send long fetches.
+            for (step, online_fraction) in [(Step::PollSelectors, 1.0), (Step::PollProducts, 0.2)] {
+                let usage = Usage { online_fraction, ..Usage::default() };
+                let plan = compute_plan(server_count, client_count, Duration::from_secs(60), usage).unwrap();
                 // The plan has the mean over all servers, of which at least half deal.
-                let sent_bytes = 2 * plan.cost.server_bytes_per_round.by_step[step.get_name()] as usize;
+                let sent_bytes =
+                    2 * *plan.cost.server_bytes_per_round.by_step.get(step.get_name()).unwrap_or(&0) as usize;
+                assert!(sent_bytes > 0 || client_count < 5000, "{step:?} is absent with {server_count} servers");
                 let frame_bytes = sent_bytes / (server_count - threshold - 1);
                 let max_bytes = limits.frame_bytes[&(Topic::Poll as u8)];
                 assert!(frame_bytes <= max_bytes, "{step:?} with {server_count} servers: {frame_bytes} > {max_bytes}");

@@ -15,7 +15,7 @@ use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{IdentitySeed, LinkKey, NetworkId, Secret};
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, FETCH_CELLS};
 use qpost_protocol::poll::{
-    FetchContext, FetchHeader, FetchScheme, FetchUpload, LONG_POLL_ELEMENTS, Nonce, list_gateways,
+    FetchContext, FetchHeader, FetchScheme, FetchUpload, LONG_POLL_ELEMENTS, Nonce, Window, list_gateways,
 };
 use qpost_protocol::submission::{SubmissionUpload, split_submission};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Request, Response, ShareSource};
@@ -56,7 +56,7 @@ pub enum Malformation {
 struct Envelopes(#[serde(with = "qpost_field::dense")] Elements);
 
 /// The nonce, the header, the pad syndromes and the envelopes of a fetch.
-type FetchFields = (Nonce, [u8; 19], ([u8; 32], Envelopes), Envelopes);
+type FetchFields = (Nonce, Vec<u8>, ([u8; 32], Envelopes), Envelopes);
 
 struct Crafter<'a> {
     epoch: &'a Epoch,
@@ -129,12 +129,13 @@ impl Crafter<'_> {
     /// The windows of odd clients are long, and the fetches of every third are narrow.
     fn create_fetch(&mut self, keys: &[LinkKey], is_upper_half: bool) -> FetchUpload {
         let (scheme, ClientId(client)) = (FetchScheme::from_epoch(self.epoch), self.id.client);
-        let window = (0..u64::from(client) + u64::from(client % 2) * scheme.get_max_short_rows()).into();
-        let header = FetchHeader { window, is_upper_half, is_narrow: client % 3 == 0 };
+        let end = u64::from(client) + u64::from(client % 2) * scheme.get_max_short_entries();
+        let window = Window { end, ..Window::default() };
+        let window = if client % 2 == 1 { window.with_lagging_rows(0..end, 0) } else { window };
+        let header = FetchHeader { window, is_upper_half, is_narrow: client % 3 == 0, ..FetchHeader::default() };
         let context =
             FetchContext { id: self.id, nonce: std::array::from_fn(|_| Fp::random(&mut self.rng)), scheme, header };
-        let poll_length =
-            if scheme.is_long(window) { LONG_POLL_ELEMENTS } else { window.get_selector_length(scheme.code) };
+        let poll_length = if window.is_long() { LONG_POLL_ELEMENTS } else { scheme.get_selector_length(&window) };
         let mut elements = [vec![Fp::ZERO; FETCH_CELLS * poll_length], self.draw_elements(FETCH_CELLS * poll_length)];
         elements.rotate_left(usize::from(self.malformation == Malformation::RandomSelectors));
         let [own, other] = elements.map(|elements| FetchUpload::new(self.epoch, &context, keys, &elements, [0; 32]));

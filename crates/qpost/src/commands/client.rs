@@ -21,7 +21,7 @@ use qpost_runtime::Environment;
 use serde::Serialize;
 
 use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
-use super::reading::{ProfileName, describe_reading, run_profile};
+use super::reading::describe_reading;
 use crate::logging::{LogFormat, init_logging};
 use crate::output::{print_fields, print_json, print_line, print_remark};
 
@@ -95,18 +95,6 @@ pub enum ClientCommand {
         /// The file that `qpost client backup` wrote
         file: PathBuf,
     },
-    /// Show or set how far back the client searches for mail
-    #[command(after_help = qpost_client::ReadingProfile::DISCLOSURE)]
-    Profile {
-        /// The client's directory
-        #[arg(long = "dir", value_name = "DIRECTORY")]
-        directory: PathBuf,
-        /// The new profile
-        name: Option<ProfileName>,
-        /// Accept what the long profile reveals
-        #[arg(long)]
-        yes: bool,
-    },
     /// Show the connection, the backlog and whether it is safe to go offline
     Status {
         /// The client's directory
@@ -163,7 +151,6 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
                 directory.display()
             ))
         }
-        ClientCommand::Profile { directory, name, yes } => run_profile(&directory, name, yes),
         ClientCommand::Status { directory, json } => {
             let status = &open_client(&directory).get_status()?;
             let epoch = status.network.as_ref().and_then(|network| network.epoch);

@@ -63,8 +63,11 @@ fn print_plan(plan: &Plan) -> Result<()> {
         (
             "dropbox",
             format!(
-                "{} columns, {} code lanes, short windows of {} rows",
-                plan.column_count, plan.code_lanes, plan.window_rows
+                "{} columns, {} code lanes, short windows of {} rows with strides up to {}",
+                plan.column_count,
+                plan.code_lanes,
+                plan.window_rows,
+                plan.window_strides.last().unwrap_or(&1)
             ),
         ),
         ("mailbox", format!("{} field elements", plan.mailbox_elements)),

@@ -1,16 +1,13 @@
-//! `qpost client profile`, and the status of waiting mail.
+//! The status of waiting mail.
 
 use crate::localnet::NetworkDirectory;
-use crate::support::{assert_failure, lock_network, query_json, run_qpost, wait_until};
+use crate::support::{lock_network, query_json, run_qpost, wait_until};
 
 #[test]
-fn long_profile_needs_consent_and_the_status_predicts_the_expiry_of_waiting_mail() {
+fn status_predicts_the_expiry_of_waiting_mail() {
     let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
     let (root, recipient) = (directory.0.path(), "--dir net/clients/client1");
     run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
-    assert_failure(root, &format!("client profile {recipient} long"), "Every server sees");
-    assert_eq!(run_qpost(root, &format!("client profile {recipient}")), "standard\n");
-    run_qpost(root, &format!("client profile {recipient} long --yes"));
 
     run_qpost(root, &format!("send --dir net/clients/client0 client1 {}", "x".repeat(20_000)));
     wait_until("the status shows a waiting cell", || {
@@ -19,7 +16,6 @@ fn long_profile_needs_consent_and_the_status_predicts_the_expiry_of_waiting_mail
     run_qpost(root, &format!("inbox {recipient} --wait-count 1 --timeout 60"));
     run_qpost(root, "localnet stop --dir net --client client1");
     let status = query_json(root, &format!("client status {recipient}"));
-    assert_eq!(status["reading_profile"], "long");
     // The storage budget decides between the two limits.
     let retention_days = status["forecast"]["retention_seconds"].as_u64().unwrap() / (24 * 3600);
     assert!((7..=30).contains(&retention_days), "retention_days is {retention_days}");

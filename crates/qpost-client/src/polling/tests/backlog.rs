@@ -1,14 +1,12 @@
 use qpost_field::Fp;
 use qpost_protocol::ClientId;
-use qpost_protocol::code::Code;
 use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::MAILBOX_ELEMENTS;
-use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 
 use super::model::*;
 use crate::MailboxHealth;
-use crate::polling::{Backlog, Extent, MailboxReading, Poll, ReadingProfile};
+use crate::polling::{Backlog, Extent, MailboxReading, Poll};
 
 const POSITION: Position = Position { row: 3, column: 5 };
 
@@ -23,7 +21,7 @@ fn create_backlog() -> Backlog {
 fn undecryptable_cell_is_removed_only_when_its_body_repeats() {
     let mut backlog = create_backlog();
     for (element, is_pending) in [(None, true), (None, true), (Some(2), true), (Some(3), true), (Some(3), false)] {
-        backlog.record_failure(POSITION, element.map(Fp::new).as_ref().map(std::slice::from_ref));
+        backlog.record_failure(POSITION, element.map(Fp::new).as_ref().map(std::slice::from_ref), 0);
         assert_eq!(backlog.is_pending(POSITION), is_pending);
     }
 }
@@ -106,7 +104,6 @@ fn junk_that_was_tried_once_does_not_delay_new_mail() {
 #[test]
 fn expired_cells_of_an_overflow_are_counted_and_do_not_hide_the_others() {
     let mut model = Model::start_online(1, 1, 6);
-    model.inputs.profile = ReadingProfile::Long;
     model.publish_rounds(1000, 900, 0);
     model.publish_rounds(RETENTION_ROUNDS, 0, 0);
     model.publish_rounds(1000, 700, 0);
@@ -131,10 +128,9 @@ fn cells_from_before_a_reset_of_the_mailboxes_are_found() {
 fn altered_cell_of_a_small_backlog_precedes_later_cells_for_two_retries() {
     let (mut backlog, later) = (create_backlog(), Position { row: 4, ..POSITION });
     backlog.add_cells([later]);
-    let header = FetchHeader { window: (0..100).into(), ..FetchHeader::default() };
     for (element, expected) in [(1, POSITION), (2, POSITION), (3, later)] {
-        backlog.record_failure(POSITION, Some(&[Fp::new(element)]));
-        assert!(backlog.choose_polls(0, header, Code::from_lanes(1), &[])[5] == Some(Poll::Cell(expected)));
+        backlog.record_failure(POSITION, Some(&[Fp::new(element)]), 0);
+        assert!(backlog.choose_polls(&create_forecast(100), &[])[5] == Some(Poll::Cell(expected)));
     }
 }
 
@@ -157,12 +153,12 @@ fn cell_waits_for_no_cell_of_a_later_commit() {
 
 #[test]
 fn dummy_reads_the_stamps_only_if_a_later_cell_may_be_in_the_commit_of_a_polled_one() {
-    let (header, code) = (FetchHeader { window: (0..120).into(), ..FetchHeader::default() }, Code::from_lanes(1));
+    let scans = create_forecast(120);
     for (later_row, expected) in [(99, Some(Poll::Page { column: 0, rows: 0..120 })), (100, None)] {
         let mut backlog = create_backlog();
         backlog.add_cells([Position { row: later_row, ..POSITION }]);
-        let mut polls = backlog.choose_polls(0, header, code, &[]);
-        backlog.add_stamp_polls(&mut polls, header, code);
+        let mut polls = backlog.choose_polls(&scans, &[]);
+        backlog.add_stamp_polls(&mut polls, &scans);
         assert!(polls == [expected, None, None, None, None, Some(Poll::Cell(POSITION))], "later_row is {later_row}");
     }
 }
@@ -170,7 +166,7 @@ fn dummy_reads_the_stamps_only_if_a_later_cell_may_be_in_the_commit_of_a_polled_
 #[test]
 fn only_a_mailbox_that_was_read_before_a_reset_reports_the_expiry_of_its_search() {
     for (mut backlog, expected_count) in [(Backlog::default(), 0), (create_backlog(), 1)] {
-        backlog.remove_cell(POSITION);
+        backlog.remove_cell(POSITION, 0);
         backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&[]), rows: 200..300 }));
         for first_row in [150, 250] {
             backlog.record_extent(Extent { first_row, row_count: 300, retention_rounds: 10 });
@@ -248,7 +244,7 @@ fn only_unread_cells_count_as_expired_after_the_readings_are_forgotten() {
         backlog.extent.first_row = 1;
         backlog.apply_reading(ClientId(0), create_reading(cell_count / 2));
         backlog.apply_reading(ClientId(0), create_reading(cell_count));
-        positions[expected_count as usize..].iter().for_each(|&position| backlog.remove_cell(position));
+        positions[expected_count as usize..].iter().for_each(|&position| backlog.remove_cell(position, 0));
         backlog.forget_readings();
         backlog.apply_reading(ClientId(0), create_reading(cell_count));
         assert!(backlog.count_waiting_cells(u64::MAX) > 0);
@@ -266,10 +262,9 @@ fn count_cells_missed_by_rescan(cell_count: usize) -> usize {
     model.run_round(0);
     let elements = Vec::from_iter(model.tagged.keys().map(|position| position.to_element()));
     let reading = MailboxReading { sums: compute_power_sums(&elements), rows: 0..model.row_count };
-    // The schedule owes these rows no pass when the rescan starts.
     let unread_cells = std::mem::take(&mut model.unread);
     rescan_backlog.start_rescan(&model.backlog, model.inputs.mailbox, &reading);
-    model.run_rounds(2 * WARM_UP_ROUNDS);
+    model.forget_scans();
     (model.backlog.cells, model.backlog.gaps, model.unread) = (rescan_backlog.cells, rescan_backlog.gaps, unread_cells);
     model.drain_backlog(0);
     model.unread.len()

@@ -1,14 +1,12 @@
 //! The rounds until mail is read, with 5,000 clients online. `--nocapture` prints the figures of the documentation.
 
 use super::model::*;
-use crate::polling::ReadingProfile;
 
 /// About five times the share of fetches whose gateway leaves, at 10% churn an hour.
 const CHURN_LOSS_PROBABILITY: f64 = 0.01;
 
 struct Case {
     mailbox_count: usize,
-    profile: ReadingProfile,
     rows_per_round: u64,
     /// With 0, all cells arrive in one round while the client is online.
     absent_rounds: u64,
@@ -19,7 +17,6 @@ struct Case {
 
 const SINGLE_CELL: Case = Case {
     mailbox_count: 1,
-    profile: ReadingProfile::Standard,
     rows_per_round: ROWS_PER_ROUND,
     absent_rounds: 0,
     cell_count: 1,
@@ -32,7 +29,6 @@ fn measure_rounds(name: &str, case: &Case, trial_count: u64) -> (f64, u64, u64) 
     let mut rounds = Vec::from_iter((0..trial_count).map(|seed| {
         let mut model = Model::start_online(case.mailbox_count, case.rows_per_round, seed);
         (model.loss_probability, model.alteration_probability) = (case.loss_probability, case.alteration_probability);
-        model.inputs.profile = case.profile;
         let burst_count = if case.absent_rounds == 0 { case.cell_count } else { 0 };
         model.publish_rounds(case.absent_rounds, case.cell_count - burst_count, 0);
         let round_count = model.drain_backlog(burst_count);
@@ -64,25 +60,54 @@ fn reporter_reads_30_cells_in_15_rounds_after_three_days() {
 fn editor_reads_a_burst_of_600_within_15_rounds_and_5000_after_three_days_within_100() {
     let burst = Case { mailbox_count: 12, cell_count: 600, ..SINGLE_CELL };
     assert!(measure_rounds("editor, burst of 600", &burst, 50).2 <= 15);
-    assert!(measure_rounds("editor, burst of 5000", &Case { cell_count: 5000, ..burst }, 5).2 <= 100);
+    assert!(measure_rounds("editor, burst of 5000", &Case { cell_count: 5000, ..burst }, 5).2 <= 90);
     let absence = Case { absent_rounds: 3 * DAY_ROUNDS, cell_count: 5000, ..burst };
     assert!(measure_rounds("editor, 5000 after 3 days", &absence, 10).2 <= 100);
 }
 
 #[test]
-fn full_mailbox_is_read_at_the_full_rate_after_an_absence_or_with_the_long_profile() {
+fn bursts_of_100_and_400_take_a_mean_of_at_most_50_and_250_rounds() {
+    measure_rounds("burst of 40", &Case { cell_count: 40, ..SINGLE_CELL }, 200);
+    assert!(measure_rounds("burst of 100", &Case { cell_count: 100, ..SINGLE_CELL }, 100).0 <= 50.0);
+    assert!(measure_rounds("burst of 400", &Case { cell_count: 400, ..SINGLE_CELL }, 20).0 <= 250.0);
+}
+
+#[test]
+fn full_mailbox_is_read_at_the_full_rate_after_an_absence_or_while_few_clients_are_online() {
     let burst = Case { cell_count: 400, ..SINGLE_CELL };
-    measure_rounds("burst of 40", &Case { cell_count: 40, ..burst }, 200);
-    measure_rounds("burst of 300, 400 online", &Case { cell_count: 300, rows_per_round: 35, ..burst }, 5);
-    assert!(measure_rounds("burst of 400, long", &Case { profile: ReadingProfile::Long, ..burst }, 20).2 <= 120);
+    assert!(measure_rounds("burst of 400, 400 online", &Case { rows_per_round: 35, ..burst }, 20).2 <= 120);
     assert!(measure_rounds("400 after 3 days", &Case { absent_rounds: 3 * DAY_ROUNDS, ..burst }, 20).2 <= 120);
 }
 
 #[test]
+fn one_mailbox_reads_5000_cells_through_index_pages_at_the_full_rate_with_400_clients_online() {
+    let case = Case { absent_rounds: 35, cell_count: 5000, rows_per_round: 35, ..SINGLE_CELL };
+    assert!(measure_rounds("5000 in 35 rounds, 400 online", &case, 2).2 <= 1200);
+}
+
+#[test]
+#[should_panic(expected = "cells expired")]
 fn one_mailbox_reads_5000_cells_through_index_pages() {
-    let case = Case { absent_rounds: 35, cell_count: 5000, profile: ReadingProfile::Long, ..SINGLE_CELL };
-    assert!(measure_rounds("5000 in 35 rounds, long", &case, 2).2 <= 1200);
-    measure_rounds("5000 in a day, long", &Case { absent_rounds: DAY_ROUNDS, ..case }, 1);
+    let case = Case { absent_rounds: 35, cell_count: 5000, ..SINGLE_CELL };
+    measure_rounds("5000 in 35 rounds", &case, 2);
+    measure_rounds("5000 in a day", &Case { absent_rounds: DAY_ROUNDS, ..case }, 1);
+}
+
+#[test]
+fn cell_that_was_named_just_before_an_absence_is_read_in_the_first_pass_after_it() {
+    for seed in 0..8 {
+        let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+        model.run_round(1);
+        model.publish_rounds(DAY_ROUNDS, 0, 0);
+        assert!(model.drain_backlog(0) <= 2);
+    }
+}
+
+#[test]
+fn absence_with_more_rows_than_one_window_holds_is_read_in_parts() {
+    let mut model = Model::start_online(1, 4 * ROWS_PER_ROUND, 3);
+    model.publish_rounds(RETENTION_ROUNDS - 200, 30, 0);
+    assert!(model.drain_backlog(0) <= 128 && model.unread.is_empty());
 }
 
 #[test]
@@ -107,18 +132,7 @@ fn reporter_who_is_online_for_10_minutes_a_day_misses_none_of_20_daily_cells() {
     println!("at most {max_unread_count} cells wait for the next day");
 }
 
-#[test]
-fn burst_that_outlasts_the_sweeps_is_read_after_a_switch_to_the_long_profile() {
-    let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
-    model.run_round(400);
-    model.run_rounds(DAY_ROUNDS);
-    println!("the standard profile leaves {} of 400 cells unread", model.unread.len());
-    assert_eq!(model.backlog.count_waiting_cells(u64::MAX), model.unread.len() as u64);
-    model.inputs.profile = ReadingProfile::Long;
-    assert!(model.drain_backlog(0) <= 80 && model.unread.is_empty());
-}
-
-/// Returns the rounds until a standard mailbox has read `cell_count` cells that arrive over `arrival_rounds`, and how many
+/// Returns the rounds until one mailbox has read `cell_count` cells that arrive over `arrival_rounds`, and how many
 /// expire.
 fn read_burst(cell_count: usize, arrival_rounds: usize, loss_probability: f64, seed: u64) -> (u64, usize) {
     let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
@@ -130,7 +144,7 @@ fn read_burst(cell_count: usize, arrival_rounds: usize, loss_probability: f64, s
 }
 
 #[test]
-fn standard_profile_reads_every_cell_of_a_burst_that_fits_its_mailbox() {
+fn one_mailbox_reads_every_cell_of_a_burst_that_fits_its_mailbox() {
     for (cell_count, arrival_rounds) in [(400, 1), (511, 1), (511, 5), (511, 20)] {
         for seed in 0..5 {
             let (_, expired_count) = read_burst(cell_count, arrival_rounds, CHURN_LOSS_PROBABILITY, seed);
@@ -140,18 +154,18 @@ fn standard_profile_reads_every_cell_of_a_burst_that_fits_its_mailbox() {
 }
 
 #[test]
-fn standard_profile_reads_every_cell_of_a_round_that_overflows_its_mailbox() {
+fn one_mailbox_reads_every_cell_of_a_round_that_overflows_its_mailbox() {
     assert_eq!([600, 2000].map(|cell_count| read_burst(cell_count, 1, 0.0, 1).1), [0, 0]);
 }
 
 #[test]
-fn cells_that_the_standard_profile_cannot_read_are_reported_as_expired() {
-    assert!(read_burst(511, 1, 0.6, 1).1 > 0);
+fn cells_that_cannot_be_read_are_reported_as_expired() {
+    assert!(read_burst(2000, 200, 0.9, 1).1 > 0);
 }
 
 #[test]
 #[ignore = "a measurement that takes minutes"]
-fn measure_bursts_with_the_standard_profile() {
+fn measure_bursts() {
     for (cell_count, arrival_rounds, loss_probability, trial_count) in [
         (100, 1, 0.01, 200),
         (400, 1, 0.01, 200),
@@ -174,18 +188,22 @@ fn measure_bursts_with_the_standard_profile() {
 }
 
 #[test]
-fn standard_profile_reads_a_burst_of_511_although_a_fifth_of_the_replies_are_dropped() {
+fn one_mailbox_reads_a_burst_of_511_although_a_fifth_of_the_replies_are_dropped() {
     assert_eq!([0, 1, 2, 3].map(|seed| read_burst(511, 1, 0.2, seed).1), [0; 4]);
 }
 
 #[test]
-fn standard_profile_reads_a_burst_of_5000() {
+fn one_mailbox_reads_a_burst_of_5000() {
     assert_eq!(read_burst(5000, 25, 0.001, 0).1, 0, "cells expired although the fixed rate suffices");
 }
 
 /// The fixed rate reads 60,480 cells within retention.
 #[test]
-#[should_panic(expected = "cells expired although the fixed rate suffices")]
-fn standard_profile_reads_a_burst_of_10000() {
+fn one_mailbox_reads_a_burst_of_10000() {
     assert_eq!(read_burst(10_000, 50, 0.001, 0).1, 0, "cells expired although the fixed rate suffices");
+}
+
+#[test]
+fn one_mailbox_reads_a_burst_of_5000_although_a_fifth_of_the_replies_are_dropped() {
+    assert_eq!([0, 1].map(|seed| read_burst(5000, 100, 0.2, seed).1), [0; 2]);
 }

@@ -1,8 +1,8 @@
 mod backlog;
-mod budget;
+mod headers;
 mod latency;
+mod mass_return;
 mod model;
 mod resends;
-mod schedule;
 
 pub use model::Model;

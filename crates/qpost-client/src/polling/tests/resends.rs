@@ -12,7 +12,7 @@ use super::model::{DAY_ROUNDS, Model, RETENTION_ROUNDS, ROWS_PER_ROUND};
 const SENDER_COUNT: usize = 1000;
 
 /// All senders are online in the same round of each hour. They get no receipts, so all of them resend. The recipient is
-/// online for 4 hours a day, and thus misses most samples of the burst's rows.
+/// online for 4 hours a day, and thus misses most scans of the burst's rows.
 #[test]
 fn every_message_of_a_burst_of_1000_is_read_after_one_resend() {
     let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);

@@ -10,7 +10,7 @@ use qpost_protocol::poll::{FetchContext, FetchShare, FetchUpload};
 use qpost_protocol::reply::{
     MailboxFormat, MailboxReply, PaddedShares, PollFormat, PollReply, pad_mailbox_share, pad_poll_share,
 };
-use qpost_protocol::window::get_entry_pair;
+use qpost_protocol::selector::get_entry_pair;
 use qpost_protocol::{ServerId, SubmissionId};
 
 use super::servers::{Fault, Servers, reconstruct_elements};
@@ -36,7 +36,7 @@ impl<'a> OpenedFetch<'a> {
         let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key).unwrap();
         let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
         let context = shares[0].context;
-        let first_lane = context.scheme.get_first_input_lane(context.id.client, context.header.window);
+        let first_lane = context.scheme.get_first_input_lane(context.id.client, &context.header.window);
         let selectors = reconstruct_elements(
             shares.into_iter().map(|share| share.shares).collect(),
             context.scheme.input_lanes,
@@ -80,17 +80,20 @@ impl<'a> OpenedFetch<'a> {
 
     /// `rows` has the bodies of the dropbox.
     pub fn build_poll_reply(&self, rows: &[Vec<Vec<Fp>>]) -> PollReply {
-        let (header, code, mut cells) = (self.context.header, self.epoch.get_code(), Vec::new());
+        let (FetchContext { id, scheme, header, .. }, code, mut cells) =
+            (self.context, self.epoch.get_code(), Vec::new());
         for (column, selector) in header.get_columns().zip(self.selectors.chunks(self.selectors.len() / FETCH_CELLS)) {
-            let get_weight =
-                |entry| get_entry_pair(entry).into_iter().fold(Fp::ONE, |product, index| product * selector[index]);
+            let get_weight = |entry: Option<u64>| {
+                entry.map(get_entry_pair).map_or(Fp::ZERO, |[low, high]| selector[low] * selector[high])
+            };
             let mut cell = vec![Fp::ZERO; BODY_ELEMENTS];
-            for (row, bodies) in (0..).zip(rows).filter(|(row, _)| header.window.get_rows().contains(row)) {
-                let (body, weight) = (&bodies[column], get_weight(row - header.window.start));
+            for (row, bodies) in (0..).zip(rows).filter(|(row, _)| *row < header.window.end) {
+                let (body, weight) =
+                    (&bodies[column], get_weight(header.window.find_row_entry(&scheme.levels, id.round, row)));
                 (0..BODY_ELEMENTS).for_each(|index| cell[(index + 1) % BODY_ELEMENTS] += weight * body[index]);
                 let entry = &mut cell[2 * (row % get_page_length(code)) as usize..];
                 for (element, index) in entry.iter_mut().zip([STAMP_INDEX, TAG_INDEX]) {
-                    *element += get_weight(header.window.get_page_entry(code, row)) * body[index];
+                    *element += get_weight(header.window.find_page_entry(&scheme, row)) * body[index];
                 }
             }
             cells.extend(cell);

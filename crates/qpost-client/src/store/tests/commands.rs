@@ -84,21 +84,6 @@ fn draft_keeps_its_recipients_and_is_neither_overwritten_nor_sent_twice() {
 }
 
 #[test]
-fn abandoned_profile_change_is_shown() {
-    let client = Party::create(0).client;
-    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
-    let status = runtime.block_on(async {
-        // The only blocking thread is busy until the future is dropped.
-        let (sender, receiver) = std::sync::mpsc::channel::<()>();
-        tokio::task::spawn_blocking(move || receiver.recv());
-        assert!(futures::FutureExt::now_or_never(client.set_reading_profile(ReadingProfile::Long)).is_none());
-        drop(sender);
-        client.get_status().await
-    });
-    assert_eq!(status.unwrap().reading_profile, ReadingProfile::Long);
-}
-
-#[test]
 fn end_of_a_released_block_repeats_no_earlier_message() {
     let [alice, bob] = [0, 1].map(Party::create);
     alice.receive_cell(&bob, &bob.send_message(&alice, "first", 1), None);

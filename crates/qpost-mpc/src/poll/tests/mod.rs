@@ -5,12 +5,11 @@ use std::ops::Range;
 
 use qpost_field::{Fp, get_party_point};
 use qpost_protocol::poll::{FetchHeader, FetchScheme, PollTarget};
-use qpost_protocol::window::{
-    MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, SAMPLE_ROWS, SAMPLE_STRIDES, Window, get_entry_pair,
-};
+use qpost_protocol::selector::{MAX_SELECTOR_LENGTH, get_entry_pair};
+use qpost_protocol::window::{Depth, MAX_LAGGING_ENTRIES, Window};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 
-use self::scenario::{RowFault, STORED_ROWS, Scenario};
+use self::scenario::{RowFault, STORED_ROWS, Scenario, create_long_window};
 use super::layers::WRONG_DEALERS;
 use super::{PlannedFetch, PollPlan, RowSource, SelectorShares, scan_windows};
 use crate::Step;
@@ -56,7 +55,7 @@ async fn robust_attempt_reads_all_although_a_fifth_withholds_every_share_of_a_ch
         let mut scenario = Scenario::with_mixed_fetches(server_count);
         // Seven fetches would fill the lanes of an ordinary correction among 38 servers.
         for _ in 0..2 {
-            scenario.add_fetch(FetchHeader { window: (0..1_000_000).into(), ..FetchHeader::default() });
+            scenario.add_fetch(FetchHeader { window: create_long_window(0..1_000_000), ..FetchHeader::default() });
         }
         add_share_error(&mut scenario, 0, 0);
         scenario.participants = scenario.participants.iter().take(live_count).collect();
@@ -113,8 +112,8 @@ async fn both_checks_of_long_selectors_find_an_error_in_one_lane_of_a_layer_with
     ] {
         let mut scenario = Scenario::with_mixed_fetches(60);
         for index in 0..6 {
-            let window = (0..1_000_000).into();
-            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 2 == 0, is_narrow: false });
+            let window = create_long_window(0..1_000_000);
+            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 2 == 0, ..FetchHeader::default() });
         }
         scenario.participants = scenario.participants.iter().take(participant_count).collect();
         WRONG_DEALERS.set((0..60).step_by(5).filter_map(|id| Some((wrong_step?, ServerId(id)))).collect());
@@ -138,29 +137,41 @@ fn expansion_keeps_several_lanes_after_the_loss_of_a_fifth() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sampled_row_is_read_through_short_and_long_windows_from_the_servers_that_hold_it() {
-    let (mut scenario, row) = (Scenario::new(20), STORED_ROWS.start + 5);
-    let first_window = Window { start: row + 1, end: row + 1, has_sample: true };
-    let round = (0..2 * SAMPLE_STRIDES[0]).find(|&round| first_window.get_sample(round).has_row(row)).unwrap();
-    let last_start = row + SAMPLE_ROWS * SAMPLE_STRIDES[0];
-    for (start, row_count) in [(row + 1, 10), (row + 5000, 50_000), (last_start, 300), (last_start + 1, 300)] {
-        let window = Window { start, end: start + row_count, has_sample: true };
-        let mut targets = [(start <= last_start).then_some(PollTarget::Cell(row)); 6];
-        targets[1] = STORED_ROWS.contains(&start).then_some(PollTarget::IndexPage(start));
-        targets[2] = STORED_ROWS.contains(&start).then_some(PollTarget::Cell(start));
-        scenario.add_polls(round, FetchHeader { window, ..FetchHeader::default() }, targets);
+async fn row_is_read_through_each_level_a_phase_a_repeat_and_a_lagging_range_from_the_servers_that_hold_it() {
+    let (row, levels) = (STORED_ROWS.start + 5, FetchScheme::from_epoch(&Scenario::new(20).epoch).levels);
+    for (index, level) in levels.iter_levels().enumerate() {
+        let (mut scenario, common) = (Scenario::new(20), Window::from_end(row + level.distances.end));
+        let window = match index {
+            9 => Window { repeat_lag: 3, ..common },
+            0 | 1 | 3.. => Window { phase: 7, ..common },
+            2 => Window { depth: Depth::Dense, ..common }.with_lagging_rows(9..row + 1, index),
+        };
+        let round = (100..).find(|&round| window.find_row_entry(&levels, round, row).is_some()).unwrap();
+        scenario.rows.end = window.end;
+        scenario.add_polls(round, FetchHeader { window, ..FetchHeader::default() }, [Some(PollTarget::Cell(row)); 6]);
+        scenario.row_faults = [(ServerId(3), RowFault::Missing(row)), (ServerId(4), RowFault::Damaged(row))].into();
+        scenario.answer_fetches().await;
+        scenario.assert_all_read();
+        assert_eq!([3, 4, 5].map(|server| scenario.list_answered_fetches(server).len()), [0, 0, 1]);
     }
-    scenario.row_faults = [(ServerId(3), RowFault::Missing(row)), (ServerId(4), RowFault::Damaged(row))].into();
+}
+
+#[tokio::test(start_paused = true)]
+async fn outdated_end_is_answered_only_without_strided_levels() {
+    let mut scenario = Scenario::new(10);
+    for depth in [Depth::Dense, Depth::Recent, Depth::Full] {
+        let window = Window { end: 20_000, depth, ..Window::default() };
+        scenario.add_polls(1, FetchHeader { window, ..FetchHeader::default() }, [None; 6]);
+    }
     scenario.answer_fetches().await;
-    scenario.assert_all_read();
-    assert_eq!([3, 4].map(|server| scenario.list_answered_fetches(server)), [[3], [3]]);
+    assert_eq!(scenario.list_answered_fetches(0), [0]);
 }
 
 fn create_short_scenario(server_count: usize) -> Scenario {
     let mut scenario = Scenario::new(server_count);
     for index in 0..9 {
-        let window = (50_000 + 100 * index..STORED_ROWS.end).into();
-        scenario.add_fetch(FetchHeader { window, is_upper_half: index < 4, is_narrow: false });
+        let window = Window::from_end(STORED_ROWS.end + 100 * index);
+        scenario.add_fetch(FetchHeader { window, is_upper_half: index < 4, ..FetchHeader::default() });
     }
     scenario
 }
@@ -176,6 +187,20 @@ async fn selectors_of_two_clients_are_dealt_together_while_enough_servers_deal()
         byte_counts.push(scenario.count_sent_bytes(Step::PollSelectors));
     }
     assert!(10 * byte_counts[0] < 9 * byte_counts[1], "{byte_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn selectors_of_two_tiles_are_dealt_for_three_clients_at_once() {
+    let mut scenario = Scenario::new(400);
+    let FetchScheme { threshold, input_lanes, merged_client_count, .. } = FetchScheme::from_epoch(&scenario.epoch);
+    assert_eq!((input_lanes, merged_client_count), (80, 3));
+    (0..3).for_each(|_| {
+        scenario.add_fetch(FetchHeader { window: Window::from_end(STORED_ROWS.end), ..Default::default() })
+    });
+    scenario.answer_fetches().await;
+    scenario.assert_all_read();
+    let dealers = scenario.network.get_sent_bytes().into_keys().filter(|&(_, step)| step == Step::PollSelectors);
+    assert!(dealers.count() >= threshold + 3 * input_lanes && scenario.count_sent_bytes(Step::InputShares) == 0);
 }
 
 /// The client's shares have no low degree, but its part of the merged sharing has, and is 1 in all lanes.
@@ -222,28 +247,36 @@ async fn server_with_an_inconsistent_selector_share_does_not_reply_from_it() {
 async fn server_does_not_reply_for_a_window_with_a_missing_or_damaged_row() {
     let mut scenario = Scenario::with_mixed_fetches(20);
     scenario.row_faults = [(ServerId(1), RowFault::Missing(56_110)), (ServerId(2), RowFault::Damaged(56_095))].into();
+    // The other windows all share a block with the damaged row.
+    let window = Window { end: STORED_ROWS.end + 1_000_000, ..Window::default() };
+    scenario.add_polls(1, FetchHeader { window, ..FetchHeader::default() }, [None; 6]);
     scenario.answer_fetches().await;
     scenario.assert_all_read();
-    assert_eq!([1, 2].map(|server| scenario.list_answered_fetches(server)), [&[0, 3, 4][..], &[3]]);
+    assert_eq!([1, 2].map(|server| scenario.list_answered_fetches(server)), [&[0, 3, 4, 5][..], &[5]]);
 }
 
 #[test]
 fn scan_weights_each_row_by_its_pair_throughout_the_longest_window() {
-    let (mut plan, mut selectors, source) = create_constant_scan(500, 1, MAX_WINDOW_ROWS);
+    let (mut plan, mut selectors, source) = create_constant_scan(500, 1, create_long_window(0..MAX_LAGGING_ENTRIES));
+    let first_entry = plan.fetches[0].scheme.levels.get_dense_rows();
     let selector = Vec::from_iter((0..MAX_SELECTOR_LENGTH as u32).map(|index| Fp::new(index).pow(7)));
     selectors.fetches[0][0] = selector.clone();
-    for start in (0..MAX_WINDOW_ROWS - 187).step_by(187 * 11) {
+    for start in (0..MAX_LAGGING_ENTRIES - 187).step_by(187 * 11) {
         // The last element of the reply has no entry of an index page.
         plan.rows = start..start + 186;
-        let expected: Fp =
-            plan.rows.clone().map(get_entry_pair).map(|[low, high]| selector[low] * selector[high]).sum();
+        let expected: Fp = plan
+            .rows
+            .clone()
+            .map(|row| get_entry_pair(first_entry + row))
+            .map(|[low, high]| selector[low] * selector[high])
+            .sum();
         assert_eq!(scan_windows(&plan, &selectors, |_| true, &source)[0].as_ref().unwrap()[186], Fp::new(3) * expected);
     }
 }
 
 #[test]
 fn voided_rows_read_as_zeros_whatever_the_server_stores() {
-    let (mut plan, selectors, source) = create_constant_scan(500, 1, 10);
+    let (mut plan, selectors, source) = create_constant_scan(500, 1, Window::from_end(10));
     plan.voided_rows = vec![0..2, 7..20];
     let voided = scan_windows(&plan, &selectors, |_| true, &source);
     (plan.rows, plan.voided_rows) = (2..7, Vec::new());
@@ -282,9 +315,10 @@ async fn inconsistent_and_partly_delivered_fetches_harm_no_other() {
 async fn fetches_of_other_epochs_are_answered_unless_they_name_another_code() {
     let mut scenario = Scenario::with_mixed_fetches(20);
     let epoch = scenario.epoch.clone();
-    for (threshold, code_lanes, start) in [(3, 2, 0), (3, 2, 56_000), (5, 2, 0), (4, 1, 0)] {
+    let (long, short) = (create_long_window(0..STORED_ROWS.end), Window::from_end(STORED_ROWS.end));
+    for (threshold, code_lanes, window) in [(3, 2, long), (3, 2, short), (5, 2, long), (4, 1, long)] {
         scenario.epoch = qpost_protocol::epoch::Epoch { threshold, code_lanes, ..epoch.clone() };
-        scenario.add_fetch(FetchHeader { window: (start..STORED_ROWS.end).into(), ..FetchHeader::default() });
+        scenario.add_fetch(FetchHeader { window, ..FetchHeader::default() });
     }
     scenario.epoch = epoch;
     scenario.answer_fetches().await.into_values().for_each(Result::unwrap);
@@ -304,12 +338,13 @@ async fn exhausted_budget_defers_only_long_fetches_and_an_empty_plan_completes()
 #[tokio::test(start_paused = true)]
 #[ignore = "a measurement, which needs minutes and 10 GB"]
 async fn measures_selector_bytes_on_the_reference_network() {
-    for (fetch_count, row_count) in [(80, MAX_WINDOW_ROWS), (5000, 11_000)] {
+    for (fetch_count, window) in
+        [(80, create_long_window(0..MAX_LAGGING_ENTRIES)), (5000, Window::from_end(STORED_ROWS.end))]
+    {
         let mut scenario = Scenario::new(500);
-        scenario.rows = 0..0;
+        scenario.rows = STORED_ROWS.end..STORED_ROWS.end;
         for index in 0..fetch_count {
-            let window = (STORED_ROWS.start..STORED_ROWS.start + row_count).into();
-            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 4 < 2, is_narrow: false });
+            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 4 < 2, ..FetchHeader::default() });
         }
         assert!(scenario.answer_fetches().await.values().all(Result::is_ok));
         let mut bytes_by_step = BTreeMap::<_, u64>::new();
@@ -317,7 +352,7 @@ async fn measures_selector_bytes_on_the_reference_network() {
             *bytes_by_step.entry(step).or_default() += bytes;
         }
         bytes_by_step.values_mut().for_each(|bytes| *bytes /= 500);
-        println!("{fetch_count} fetches of {row_count} rows, mean bytes per server: {bytes_by_step:?}");
+        println!("{fetch_count} fetches of {window:?}, mean bytes per server: {bytes_by_step:?}");
     }
 }
 
@@ -336,14 +371,18 @@ impl RowSource for ConstantRows {
 fn create_constant_scan(
     server_count: usize,
     fetch_count: usize,
-    row_count: u64,
+    window: Window,
 ) -> (PollPlan, SelectorShares, ConstantRows) {
     let (scheme, id) =
         (FetchScheme::from_epoch(&Scenario::new(server_count).epoch), SubmissionId { round: 0, client: ClientId(0) });
-    let fetch =
-        PlannedFetch { id, scheme, header: FetchHeader { window: (0..row_count).into(), ..FetchHeader::default() } };
-    let plan =
-        PollPlan { code: scheme.code, rows: 0..row_count, voided_rows: Vec::new(), fetches: vec![fetch; fetch_count] };
+    let fetch = PlannedFetch { id, scheme, header: FetchHeader { window, ..FetchHeader::default() } };
+    let plan = PollPlan {
+        code: scheme.code,
+        rows: 0..window.end,
+        voided_rows: Vec::new(),
+        priority_limit: Default::default(),
+        fetches: vec![fetch; fetch_count],
+    };
     let selectors = SelectorShares {
         fetches: vec![vec![vec![Fp::new(5); fetch.get_selector_length()]]; fetch_count],
         holders: ServerSet::default(),
@@ -354,12 +393,14 @@ fn create_constant_scan(
 #[test]
 #[ignore = "a measurement"]
 fn measures_the_scan_on_the_reference_network() {
-    for (server_count, fetch_count, row_count) in
-        [(500, 5000, 11_000), (500, 1, MAX_WINDOW_ROWS), (500, 80, MAX_WINDOW_ROWS), (1000, 50_000, 44_000)]
+    let (short, long) = (Window::from_end(MAX_LAGGING_ENTRIES), create_long_window(0..MAX_LAGGING_ENTRIES));
+    for (server_count, fetch_count, window) in
+        [(500, 5000, short), (500, 1, long), (500, 80, long), (1000, 50_000, short)]
     {
         let ((plan, selectors, source), start) =
-            (create_constant_scan(server_count, fetch_count, row_count), std::time::Instant::now());
+            (create_constant_scan(server_count, fetch_count, window), std::time::Instant::now());
         scan_windows(&plan, &selectors, |_| true, &source);
+        let row_count = window.count_row_entries(&plan.fetches[0].scheme.levels);
         println!("{server_count} servers, {fetch_count} fetches of {row_count} rows: {:?}", start.elapsed());
     }
 }

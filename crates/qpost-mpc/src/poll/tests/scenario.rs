@@ -15,6 +15,7 @@ use qpost_protocol::parameters::{
 };
 use qpost_protocol::poll::{FetchHeader, FetchSecrets, FetchShare, FetchUpload, PollTarget, split_fetch};
 use qpost_protocol::reply::{PaddedShares, PollFormat, PollOutcome, PollReply, Polled, pad_poll_share};
+use qpost_protocol::window::{Window, intersect_rows};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -27,6 +28,11 @@ use crate::{MpcError, Step};
 
 /// They span the boundary of an index page in every code of these tests.
 pub const STORED_ROWS: Range<u64> = 56_080..56_120;
+
+/// Returns the long window that covers `rows` through a lagging range.
+pub fn create_long_window(rows: Range<u64>) -> Window {
+    Window { end: rows.end + 10_000, ..Window::default() }.with_lagging_rows(rows, 0)
+}
 
 fn generate_cells(row: u64) -> Vec<Fp> {
     Prf::new(&[0; 32], &row.to_le_bytes()).take_elements(COLUMN_COUNT * BODY_ELEMENTS)
@@ -63,8 +69,12 @@ impl RowSource for Store {
     fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
         let has_fault =
             matches!(self.fault, Some(RowFault::Missing(row) | RowFault::Damaged(row)) if rows.contains(&row));
-        let cells = Vec::from_iter(rows.flat_map(generate_cells));
-        (!has_fault).then(|| self.code.encode_cells(&cells, &[get_party_point(self.id.0)]).into_vec())
+        // The rows after `STORED_ROWS` have zeros.
+        let cells = Vec::from_iter(intersect_rows(&rows, &STORED_ROWS).flat_map(generate_cells));
+        let encode_cells = || self.code.encode_cells(&cells, &[get_party_point(self.id.0)]).into_vec();
+        let mut elements = if cells.is_empty() { Vec::new() } else { encode_cells() };
+        elements.resize(rows.count() * self.code.get_row_elements(), Fp::ZERO);
+        (!has_fault).then_some(elements)
     }
 }
 
@@ -122,13 +132,19 @@ impl Scenario {
     /// Has short and long, wide and narrow fetches of both halves, whose windows start and end in and beyond the dropbox.
     pub fn with_mixed_fetches(server_count: usize) -> Self {
         let mut scenario = Self::new(server_count);
-        for (index, rows) in
-            [56_090..56_110, 55_000..56_200, 0..56_120, 56_119..56_120, 30_000..56_101].into_iter().enumerate()
-        {
+        let windows = [
+            Window::from_end(56_110),
+            Window::from_end(56_200),
+            create_long_window(0..56_120),
+            Window { end: 56_081, ..Window::default() },
+            Window::from_end(56_101).with_lagging_rows(30_000..56_101, 0),
+        ];
+        for (index, window) in windows.into_iter().enumerate() {
             scenario.add_fetch(FetchHeader {
-                window: rows.into(),
+                window,
                 is_upper_half: index % 2 == 0,
                 is_narrow: index % 3 == 1,
+                ..FetchHeader::default()
             });
         }
         scenario
@@ -136,7 +152,7 @@ impl Scenario {
 
     /// Polls the first, the last and a random stored row of the window, two index pages, and a dummy.
     pub fn add_fetch(&mut self, header: FetchHeader) {
-        let rows = header.window.intersect_rows(&STORED_ROWS);
+        let rows = intersect_rows(&(0..header.window.end), &STORED_ROWS);
         let cells = [rows.start, rows.end - 1, self.rng.random_range(rows.clone())].map(PollTarget::Cell);
         let pages = [rows.start, rows.end - 1].map(PollTarget::IndexPage);
         let targets = [Some(cells[0]), Some(pages[0]), None, Some(cells[1]), Some(pages[1]), Some(cells[2])];
@@ -214,7 +230,7 @@ impl Scenario {
             target.map(|target| match target {
                 PollTarget::Cell(row) => Polled::Cell(get_body(row)),
                 PollTarget::IndexPage(row) => {
-                    let rows = header.window.intersect_rows(&get_page_rows(self.epoch.get_code(), row));
+                    let rows = intersect_rows(&(0..header.window.end), &get_page_rows(self.epoch.get_code(), row));
                     let rows = rows.filter(|row| STORED_ROWS.contains(row));
                     Polled::IndexPage(rows.map(|row| IndexEntry::from_body(row, &get_body(row))).collect())
                 }

@@ -5,85 +5,81 @@
 
 use qpost_mpc::{Channel, MpcError, Session, broadcast_digits};
 use qpost_protocol::ServerId;
-use qpost_protocol::poll::{FetchHeader, Window};
+use qpost_protocol::codec::encode;
+use qpost_protocol::poll::{FetchHeader, MAX_HEADER_BYTES};
 
-const HEADER_DIGITS: usize = 3;
-const DIGIT_BITS: usize = 30;
 /// A header names its epoch modulo this. Only the latest few epochs accept fetches.
 pub const EPOCH_PERIOD: u64 = 1 << 12;
-/// The widths of the fields: present, upper half, narrow, sample, epoch, row count and first row.
-const FIELD_BITS: [usize; 7] = [1, 1, 1, 1, EPOCH_PERIOD.ilog2() as usize, 23, 48];
+/// The most bytes of an encoded [`EpochHeader`].
+const MAX_EPOCH_HEADER_BYTES: usize = MAX_HEADER_BYTES + 2;
 
 /// The number of a fetch's epoch modulo [`EPOCH_PERIOD`], and its header.
 pub type EpochHeader = (u64, FetchHeader);
 
-fn encode_header(header: Option<EpochHeader>) -> [u32; HEADER_DIGITS] {
-    let fields = header.map_or([0; 7], |(epoch, FetchHeader { window, is_upper_half, is_narrow })| {
-        [
-            1,
-            is_upper_half.into(),
-            is_narrow.into(),
-            window.has_sample.into(),
-            epoch,
-            window.get_row_count(),
-            window.start,
-        ]
-    });
-    let bits = fields.into_iter().zip(FIELD_BITS).rfold(0, |bits, (field, width)| bits << width | u128::from(field));
-    std::array::from_fn(|index| ((bits >> (index * DIGIT_BITS)) % (1 << DIGIT_BITS)) as u32)
+/// Returns the bytes that `headers` add to a broadcast.
+pub fn count_header_bytes(headers: impl Iterator<Item = EpochHeader>) -> usize {
+    headers.map(|header| encode(&header).len()).sum()
 }
 
-/// The window of the result may be invalid.
-fn decode_header(digits: &[u32; HEADER_DIGITS]) -> Option<EpochHeader> {
-    let mut bits = digits.iter().rfold(0, |bits, &digit| bits << DIGIT_BITS | u128::from(digit));
-    let [present, upper_half, narrow, sample, epoch, row_count, start] = FIELD_BITS.map(|width| {
-        let field = (bits % (1 << width)) as u64;
-        bits >>= width;
-        field
-    });
-    let window = Window { start, end: start + row_count, has_sample: sample == 1 };
-    (present == 1).then_some((epoch, FetchHeader { window, is_upper_half: upper_half == 1, is_narrow: narrow == 1 }))
+/// Returns the first `byte_count` bytes of `headers` and then of missing ones.
+fn encode_headers(headers: &[Option<EpochHeader>], byte_count: usize) -> Vec<u32> {
+    headers.iter().flat_map(encode).chain(std::iter::repeat(0)).take(byte_count).map(u32::from).collect()
 }
 
-/// Returns the `own_headers` of `source`.
+/// Returns `header_count` headers, whose windows may be invalid. A malformed one and all that follow it are missing.
+fn decode_headers(digits: &[u32], header_count: usize) -> Vec<Option<EpochHeader>> {
+    let bytes = Vec::from_iter(digits.iter().map(|&digit| digit as u8));
+    let mut unread = &bytes[..];
+    let decode_header = |_| {
+        let header;
+        (header, unread) = postcard::take_from_bytes(unread).unwrap_or_default();
+        header
+    };
+    (0..header_count).map(decode_header).collect()
+}
+
+/// Returns the `own_headers` of `source`, which has reported that all of its headers have `header_bytes`.
 pub async fn broadcast_headers<C: Channel>(
     session: &mut Session<C>,
     source: ServerId,
+    header_bytes: usize,
     own_headers: &[Option<EpochHeader>],
 ) -> Result<Vec<Option<EpochHeader>>, MpcError> {
-    let encode_headers = || Vec::from_iter(own_headers.iter().copied().flat_map(encode_header));
-    let own_digits = (session.get_config().own_id == source).then(encode_headers);
-    let digit_count = own_headers.len() * HEADER_DIGITS;
-    let digits = broadcast_digits(session, source, digit_count, 1 << DIGIT_BITS, own_digits.as_deref()).await?;
-    Ok(digits.as_chunks().0.iter().map(decode_header).collect())
+    let byte_count = own_headers.len() + header_bytes.min(own_headers.len() * MAX_EPOCH_HEADER_BYTES);
+    let own_digits = (session.get_config().own_id == source).then(|| encode_headers(own_headers, byte_count));
+    let digits = broadcast_digits(session, source, byte_count, 1 << u8::BITS, own_digits.as_deref()).await?;
+    Ok(decode_headers(&digits, own_headers.len()))
 }
 
 #[cfg(test)]
 mod tests {
-    use qpost_protocol::window::MAX_WINDOW_ROWS;
+    use qpost_protocol::poll::Window;
 
     use super::*;
 
+    fn create_headers() -> [Option<EpochHeader>; 4] {
+        let window = Window::from_end(1 << 40).with_lagging_rows((1 << 40) - 5_000_000..(1 << 40) - 9, 3);
+        let long_header = FetchHeader { window, is_upper_half: true, ..FetchHeader::default() };
+        [None, Some((0, FetchHeader::default())), Some((EPOCH_PERIOD - 1, long_header)), None]
+    }
+
     #[test]
-    fn missing_smallest_and_largest_headers_round_trip() {
-        let window = Window { start: (1 << 48) - 1 - MAX_WINDOW_ROWS, end: (1 << 48) - 1, has_sample: true };
-        let largest = FetchHeader { window, is_upper_half: true, is_narrow: false };
-        for header in [None, Some((0, FetchHeader::default())), Some((EPOCH_PERIOD - 1, largest))] {
-            assert_eq!(decode_header(&encode_header(header)), header);
+    fn headers_round_trip_with_their_reported_size_or_more_and_a_truncated_one_is_missing() {
+        let headers = create_headers();
+        let byte_count = headers.len() + count_header_bytes(headers.into_iter().flatten());
+        for (count, expected) in
+            [(byte_count, headers), (byte_count + 50, headers), (byte_count - 2, [None, headers[1], None, None])]
+        {
+            assert_eq!(decode_headers(&encode_headers(&headers, count), 4), expected);
         }
     }
 
-    proptest::proptest! {
-        #![proptest_config(proptest::test_runner::Config {
-            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
-            failure_persistence: None,
-            ..Default::default()
-        })]
-
-        #[test]
-        fn any_digits_decode_to_a_header_that_round_trips(digits in proptest::array::uniform3(0..1u32 << DIGIT_BITS)) {
-            let header = decode_header(&digits);
-            assert_eq!(decode_header(&encode_header(header)), header);
-        }
+    #[test]
+    fn fuzz_any_digits_decode_to_headers_that_round_trip() {
+        qpost_simulation::fuzz_parser(&[encode(&create_headers())], 2000, |input| {
+            let headers = decode_headers(&Vec::from_iter(input.iter().copied().map(u32::from)), 4);
+            assert_eq!(decode_headers(&encode_headers(&headers, input.len()), 4), headers);
+            headers[2].is_some()
+        });
     }
 }

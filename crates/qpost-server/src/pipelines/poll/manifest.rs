@@ -12,6 +12,7 @@ use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
+use super::headers::count_header_bytes;
 use crate::attempt::{Attempt, AttemptId};
 use crate::inputs::{
     Holdings, InputComparison, InputManifest, InputQuorum, InputReport, ManifestFault, Selection, iter_holdings,
@@ -29,6 +30,8 @@ pub type PollReport = InputReport<FetchSummary>;
 pub struct FetchSummary {
     /// The hash of the fetches and their headers.
     pub digest: Digest,
+    /// The size of those headers in a broadcast.
+    header_bytes: usize,
     /// The stored code that the most of them name. The leader may have no key of their epoch, and so hold none.
     pub code_lanes: Option<usize>,
     /// The pads of the latest transcript of this round that the server has endorsed.
@@ -49,6 +52,8 @@ pub struct PollDetails {
     pub source: Option<ServerId>,
     /// The reported digest of the source. Servers with the same one keep their headers, whatever it broadcasts.
     pub header_digest: Digest,
+    /// The reported size of the source's headers.
+    pub header_bytes: usize,
     pub rows: Range<u64>,
     /// The leader's choice, since servers learn of a change of the polled code at different times.
     pub code_lanes: usize,
@@ -71,7 +76,8 @@ pub fn build_report(
     let holdings = Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default());
     let code_lanes =
         select_code(codes, opened.fetches.values().map(|fetch| fetch.share.context.scheme.code.get_lanes()));
-    let details = FetchSummary { digest: hash_value("fetches", &headers), code_lanes, used_pad_set };
+    let header_bytes = count_header_bytes(headers.iter().map(|&(_, header)| header));
+    let details = FetchSummary { digest: hash_value("fetches", &headers), header_bytes, code_lanes, used_pad_set };
     PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details }
 }
 
@@ -134,8 +140,9 @@ pub fn select_poll_inputs(
     let reports = Vec::from_iter(reports.iter().map(|(&id, report)| (id, report)));
     let source = select_source(attempt, &reports, &selection.inputs);
     // A server whose headers differ from the source's treats those shares as missing.
-    let digest =
-        reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.details.digest);
+    let summary =
+        reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| &own.details);
+    let (digest, header_bytes) = (summary.map(|own| own.digest), summary.map_or(0, |own| own.header_bytes));
     let matching: ServerSet =
         reports.iter().filter(|(_, own)| Some(own.details.digest) == digest).map(|&(id, _)| id).collect();
     selection.dealers = select_dealers(selection.dealers.intersection(&matching), &selection.holders, quorum);
@@ -144,7 +151,8 @@ pub fn select_poll_inputs(
     let count_users =
         |&pad_set: &PadSet| reports.iter().filter(|(_, report)| report.details.used_pad_set == Some(pad_set)).count();
     let pad_set = PadSet::ALL.into_iter().min_by_key(count_users).unwrap_or_default();
-    let details = PollDetails { source, header_digest: digest.unwrap_or_default(), rows, code_lanes, pad_set };
+    let details =
+        PollDetails { source, header_digest: digest.unwrap_or_default(), header_bytes, rows, code_lanes, pad_set };
     InputManifest { selections: [(FETCH_GROUP, selection)].into(), details }
 }
 
@@ -200,6 +208,7 @@ mod tests {
         let create_report = |(clients, digest): (Range<u32>, u8)| {
             let details = FetchSummary {
                 digest: [digest; 32],
+                header_bytes: 0,
                 code_lanes: (!clients.is_empty()).then_some(2),
                 used_pad_set: None,
             };

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::poll::{FetchUpload, list_gateways};
+use qpost_protocol::poll::{FetchUpload, PriorityLimit, list_gateways};
 use qpost_protocol::reply::PadSet;
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{Round, ServerId, SubmissionId};
@@ -114,6 +114,13 @@ impl Polls {
             .fetches
             .insert(id.client, Arc::new(RelayedFetch::new(id, Arc::clone(accepting_epoch), upload, responses)));
         Ok(())
+    }
+
+    /// Sets the limit that this gateway's replies to the fetches of `round` state.
+    fn record_priority_limit(&self, round: Round, limit: PriorityLimit) {
+        for fetch in self.rounds.lock().get(&round).iter().flat_map(|relayed| relayed.fetches.values()) {
+            *fetch.priority_limit.lock() = limit;
+        }
     }
 
     /// Handles a message of [`Topic::Reply`].

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::poll::{FetchScheme, FetchUpload};
+use qpost_protocol::poll::{FetchScheme, FetchUpload, PriorityLimit};
 use qpost_protocol::reply::{ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollOutcome, PollReply};
 use qpost_protocol::wire::Response;
 use qpost_protocol::{ServerId, ServerSet, SubmissionId};
@@ -32,6 +32,8 @@ pub struct RelayedFetch {
     pub upload: FetchUpload,
     /// The connection on which the fetch arrived.
     pub responses: mpsc::Sender<Response>,
+    /// That of this server's latest plan for the round.
+    pub priority_limit: Mutex<PriorityLimit>,
     sent_polls: Mutex<SentPolls>,
 }
 
@@ -45,7 +47,14 @@ enum SentPolls {
 
 impl RelayedFetch {
     pub fn new(id: SubmissionId, epoch: Arc<Epoch>, upload: FetchUpload, responses: mpsc::Sender<Response>) -> Self {
-        Self { id, epoch, upload, responses, sent_polls: Mutex::new(SentPolls::Nothing) }
+        Self {
+            id,
+            epoch,
+            upload,
+            responses,
+            priority_limit: Mutex::default(),
+            sent_polls: Mutex::new(SentPolls::Nothing),
+        }
     }
 
     /// Returns whether a reply of `kind` is useless, because another attempt has answered the polls.
@@ -54,8 +63,9 @@ impl RelayedFetch {
     }
 
     /// Sends `response`, unless it is a reply to the polls that is no better than an earlier one.
-    fn send_response(&self, response: Response) {
-        if let Response::Polls { reply, .. } = &response {
+    fn send_response(&self, mut response: Response) {
+        if let Response::Polls { reply, .. } = &mut response {
+            reply.priority_limit = *self.priority_limit.lock();
             let has_cells = matches!(reply.outcome, PollOutcome::Decoded { .. });
             let (mut best, sent) =
                 (self.sent_polls.lock(), if has_cells { SentPolls::Cells } else { SentPolls::Failure });

@@ -32,8 +32,8 @@ pub struct Scan {
 
 /// Returns 0 for a short window, and at most 4.
 fn get_tier(fetch: &PlannedFetch) -> u32 {
-    let ratio = fetch.header.window.count_covered_rows().saturating_sub(1) / fetch.scheme.get_max_short_rows();
-    ratio.checked_ilog(TIER_RATIO).map_or(0, |exponent| exponent + 1)
+    let ratio = fetch.header.window.count_lagging_entries(&fetch.scheme.levels) / fetch.scheme.get_max_short_entries();
+    u32::from(fetch.header.window.is_long()) + ratio.max(1).ilog(TIER_RATIO)
 }
 
 /// Records that this server has answered the polls of `round`, unless their clients no longer wait.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use qpost_mpc::poll::{Endorsements, PlannedFetch, PollPlan, Readiness, UnendorsedSelectors};
+use qpost_mpc::poll::{Endorsements, PlannedFetch, PollPlan, Readiness, UnendorsedSelectors, has_window_rows};
 use qpost_protocol::ServerSet;
 
 /// A server is ready although it does not answer one of this many fetches.
@@ -20,11 +20,12 @@ pub fn assess_readiness(
     has_rows: impl Fn(Range<u64>) -> bool,
 ) -> Readiness {
     let indices = BTreeMap::from_iter(plan.get_fetches().iter().enumerate().map(|(index, fetch)| (fetch.id, index)));
-    let assess_fetch = |PlannedFetch { id, scheme, header }| {
-        let has_window = |rows| has_rows(header.window.intersect_rows(rows));
+    let assess_fetch = |fetch @ PlannedFetch { id, scheme, header }| {
+        let has_window = |rows| has_window_rows(&fetch, rows, &has_rows);
         match indices.get(&id) {
-            // The budget defers long fetches.
-            None => (!scheme.is_long(header.window)).then_some(Readiness::Obstructed),
+            // An honest leader's plan can defer these too.
+            None if header.window.is_long() || !header.window.is_current(&scheme.levels, ledger_rows.end) => None,
+            None => Some(Readiness::Obstructed),
             Some(index) if selectors.unreceived_fetches.contains(index) => Some(Readiness::Obstructed),
             Some(_) if has_window(plan.get_rows()) => Some(Readiness::Ready),
             Some(_) if has_window(ledger_rows) => Some(Readiness::Obstructed),
@@ -70,16 +71,20 @@ impl SufficiencyRule {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use qpost_protocol::ServerId;
-    use qpost_protocol::code::Code;
-    use qpost_protocol::parameters::get_threshold;
+    use qpost_protocol::parameters::{Parameters, get_threshold};
     use qpost_protocol::poll::FetchScheme;
 
     use super::*;
 
     fn create_rule(server_count: usize, has_spare_capacity: bool) -> SufficiencyRule {
         let threshold = get_threshold(server_count);
-        let scheme = FetchScheme::new(threshold, Code::from_membership(server_count, threshold), server_count);
+        let scheme = FetchScheme::from_parameters(
+            &Parameters::derive_defaults(server_count, 1, Duration::from_secs(60), 0),
+            server_count,
+        );
         let (transcript_quorum, reply_quorum) = ((server_count + threshold) / 2 + 1, scheme.get_reply_quorum(false));
         SufficiencyRule { threshold, transcript_quorum, reply_quorum, has_spare_capacity }
     }

@@ -1,0 +1,124 @@
+//! The modelled network: its rows, and the real schedules of the clients that compete for the budget of long fetches.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_protocol::parameters::Parameters;
+use qpost_protocol::poll::{Demand, FetchScheme, PriorityLimit, get_long_budget, select_deferred_fetches};
+use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
+
+/// The rounds for which a modelled client has been online, so that its newest rows have their own ages.
+pub const WARM_UP_ROUNDS: u64 = 140;
+/// The first identifier of a returning client. Those of measured clients are lower.
+const FIRST_RETURNING_ID: u32 = 1 << 30;
+
+/// A network with a full dropbox, which commits the same number of rows in every round.
+#[derive(Clone, Copy)]
+pub struct ModelNetwork {
+    /// That of every epoch.
+    pub scheme: FetchScheme,
+    /// The budget of each round's long fetches.
+    pub long_budget: u64,
+    /// The rows of a commit.
+    pub rows_per_round: u64,
+    /// The rounds for which a row is kept.
+    pub retention_rounds: u64,
+}
+
+impl ModelNetwork {
+    /// Returns a network of `server_count` servers, which all hold keys.
+    pub fn new(parameters: &Parameters, server_count: usize, rows_per_round: u64, retention_rounds: u64) -> Self {
+        let scheme = FetchScheme::from_parameters(parameters, server_count);
+        Self { scheme, long_budget: get_long_budget(parameters), rows_per_round, retention_rounds }
+    }
+
+    /// Returns the rows within retention before the commit of `round`.
+    pub fn get_rows(&self, round: Round) -> Range<u64> {
+        round.saturating_sub(self.retention_rounds) * self.rows_per_round..round * self.rows_per_round
+    }
+
+    /// Returns the inputs of a client with one mailbox.
+    pub fn create_inputs(&self, round: Round, mailbox: ClientId) -> PublicInputs {
+        PublicInputs { round, mailbox, mailbox_index: 0, mailbox_count: 1, scheme: self.scheme, is_narrow: false }
+    }
+
+    /// Returns the schedule of a mailbox that has always been online before `end_round`.
+    pub fn create_online_schedule(&self, end_round: Round) -> Schedule {
+        let first_round = end_round - WARM_UP_ROUNDS;
+        let row_count = self.get_rows(first_round).end;
+        let mut schedule = Schedule::from_unscanned_rows(row_count..row_count, first_round - 1);
+        for inputs in (first_round..end_round).map(|round| self.create_inputs(round, ClientId(0))) {
+            schedule.choose_header(&inputs);
+            schedule.record_rows(inputs.round, self.get_rows(inputs.round + 1));
+            schedule.record_reply(&inputs, ReplySummary { has_cells: true, ..ReplySummary::default() });
+        }
+        schedule
+    }
+}
+
+/// The long fetches of one round, and the limit that its replies state.
+#[derive(Default)]
+pub struct RoundAdmission {
+    /// They include those that the budget defers.
+    pub demands: Vec<Demand>,
+    /// It is unknown if no client competes.
+    pub priority_limit: PriorityLimit,
+}
+
+/// Clients that return in the same round after the same absence, and then stay online.
+pub struct MassReturn {
+    network: ModelNetwork,
+    return_round: Round,
+    state: Mutex<MassReturnState>,
+}
+
+struct MassReturnState {
+    /// Those of the clients that still have lagging rows.
+    schedules: Vec<(ClientId, Schedule)>,
+    /// The rounds since the return that some model has asked for.
+    rounds: Vec<Arc<RoundAdmission>>,
+}
+
+impl MassReturn {
+    /// Returns `client_count` clients that are away in the `absence`.
+    pub fn new(network: ModelNetwork, client_count: usize, absence: Range<Round>) -> Self {
+        let schedules = std::iter::repeat_n(network.create_online_schedule(absence.start), client_count);
+        let schedules = (FIRST_RETURNING_ID..).map(ClientId).zip(schedules).collect();
+        Self { network, return_round: absence.end, state: MassReturnState { schedules, rounds: Vec::new() }.into() }
+    }
+
+    /// Runs the clients through `round`, unless that has been done.
+    pub fn compute_admission(&self, round: Round) -> Arc<RoundAdmission> {
+        let (Some(offset), mut state) = (round.checked_sub(self.return_round), self.state.lock()) else {
+            return Arc::default();
+        };
+        while state.rounds.len() as u64 <= offset && !state.schedules.is_empty() {
+            let admission = self.run_round(self.return_round + state.rounds.len() as u64, &mut state.schedules);
+            state.rounds.push(admission.into());
+        }
+        state.rounds.get(offset as usize).cloned().unwrap_or_default()
+    }
+
+    fn run_round(&self, round: Round, schedules: &mut Vec<(ClientId, Schedule)>) -> RoundAdmission {
+        let network @ ModelNetwork { scheme, long_budget, .. } = &self.network;
+        let fetches = Vec::from_iter(schedules.iter_mut().map(|&mut (client, ref mut schedule)| {
+            (SubmissionId { round, client }, schedule.choose_header(&network.create_inputs(round, client)))
+        }));
+        let long_fetches = fetches.iter().filter(|(_, header)| header.window.is_long());
+        let demands = Vec::from_iter(long_fetches.map(|(id, header)| scheme.get_demand(*id, header)));
+        let requests = fetches.iter().map(|(id, header)| scheme.get_next_demand(*id, header));
+        let priority_limit = PriorityLimit::from_requests(requests, *long_budget);
+        let deferred = select_deferred_fetches(demands.iter().copied(), *long_budget);
+        for ((id, _), (_, schedule)) in fetches.iter().zip(&mut *schedules) {
+            schedule.record_rows(round, network.get_rows(round + 1));
+            let reply = ReplySummary { has_cells: !deferred.contains(id), priority_limit, ..ReplySummary::default() };
+            schedule.record_reply(&network.create_inputs(round, id.client), reply);
+        }
+        if fetches.iter().all(|(_, header)| header.request.size == 0) && demands.is_empty() {
+            schedules.clear();
+        }
+        RoundAdmission { demands, priority_limit }
+    }
+}

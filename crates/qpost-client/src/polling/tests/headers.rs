@@ -1,0 +1,16 @@
+use super::model::*;
+
+#[test]
+fn headers_are_the_same_when_idle_reading_flooded_and_overflowed() {
+    let [idle, others @ ..] = [(0, 0), (30, 0), (30, 400), (5000, 5000)].map(|(mail_count, junk_count)| {
+        let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
+        (model.loss_probability, model.alteration_probability) = (0.2, 0.2);
+        // The last case exceeds the limit of gaps, so its snapshot stops advancing.
+        let run_session = |_| {
+            model.publish_rounds(100, mail_count, junk_count);
+            model.run_rounds(20)
+        };
+        Vec::from_iter((0..18).flat_map(run_session))
+    });
+    assert!(others.iter().all(|headers| *headers == idle));
+}

@@ -1,0 +1,149 @@
+//! `model-reading`: the real client's schedule and backlog, and the real admission, against a modelled network.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use qpost_admin::plan::{Usage, compute_plan};
+use qpost_client::lab::{MassReturn, Model, ModelNetwork};
+use qpost_protocol::parameters::Parameters;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use serde::Serialize;
+
+/// The cells per mailbox up to which a burst arrives in one round, if the clients can send them.
+const MAX_ROUND_CELLS: usize = 500;
+/// The cells per mailbox and round of a larger burst. A mailbox still decodes after three lost replies.
+const BURST_ROUND_CELLS: usize = 125;
+/// The default number of trials is this divided by the cells, within [`DEFAULT_TRIAL_LIMITS`].
+const DEFAULT_TRIAL_CELLS: usize = 40_000;
+const DEFAULT_TRIAL_LIMITS: [usize; 2] = [3, 401];
+
+/// The arguments of `model-reading`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReadingOptions {
+    /// The number of servers
+    #[arg(long, default_value_t = 500)]
+    pub servers: usize,
+    /// The number of mailboxes, each of which sends one cell per round
+    #[arg(long, default_value_t = 5000)]
+    pub clients: usize,
+    /// The cells that the measured client must read
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    pub cells: u32,
+    /// The rounds of its absence, in which the cells arrive; with 0 they are a burst while it is online
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    pub away_rounds: u64,
+    /// The clients that return from that absence at once, including the measured one
+    #[arg(long, default_value_t = 1)]
+    pub returning_clients: usize,
+    /// The mailboxes of the measured client
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub mailboxes: u8,
+    /// The percentage of its fetches that get no reply
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(..=90))]
+    pub loss_percent: u8,
+    /// The length of a round, from which retention, the strides and the budget follow
+    #[arg(long, default_value_t = 60)]
+    pub round_seconds: u64,
+    /// The independent trials [default: 3 to 401, fewer for more cells]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub trials: Option<u16>,
+    /// The seed of the positions and the losses
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// The rounds from the queuing of the first cell, or from the return, until the last cell is read or has expired.
+#[derive(Debug, Serialize)]
+pub struct ReadingReport {
+    /// The number of trials.
+    pub trial_count: usize,
+    /// Over the trials.
+    pub median_rounds: u64,
+    /// Likewise.
+    pub mean_rounds: f64,
+    /// Likewise.
+    pub max_rounds: u64,
+    /// The rounds within which 95% of all cells are read, unless more than 5% expire.
+    pub p95_cell_rounds: Option<u64>,
+    /// The cells that expired unread, in all trials together.
+    pub expired_cell_count: usize,
+}
+
+impl fmt::Display for ReadingReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { trial_count, median_rounds, mean_rounds, max_rounds, p95_cell_rounds, expired_cell_count } = self;
+        writeln!(
+            formatter,
+            "rounds until the last cell: median {median_rounds}, mean {mean_rounds:.1}, max {max_rounds}"
+        )?;
+        p95_cell_rounds.iter().try_for_each(|rounds| writeln!(formatter, "rounds until 95% of the cells: {rounds}"))?;
+        writeln!(formatter, "expired cells in {trial_count} trials: {expired_cell_count}")
+    }
+}
+
+/// Returns the rounds until no cell waits, and those after which each cell was read.
+fn run_trial(options: &ReadingOptions, mut model: Model) -> (u64, Vec<u64>) {
+    let (cell_count, mailbox_count) = (options.cells as usize, usize::from(options.mailboxes));
+    let start_round = model.inputs.round + options.away_rounds;
+    if options.away_rounds > 0 {
+        model.publish_rounds(options.away_rounds, cell_count, 0);
+    } else {
+        let is_single_round = cell_count <= (MAX_ROUND_CELLS * mailbox_count).min(options.clients);
+        let round_cells = if is_single_round { cell_count } else { BURST_ROUND_CELLS * mailbox_count };
+        let round_count = cell_count.div_ceil(round_cells.min(options.clients));
+        (0..round_count).for_each(|index| _ = model.run_round((cell_count + index) / round_count));
+    }
+    model.finish_reading();
+    (model.inputs.round - start_round, model.read_rounds.iter().map(|round| round - start_round).collect())
+}
+
+/// Runs the trials of `options` in parallel.
+pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
+    let &ReadingOptions { servers, clients, cells, away_rounds, returning_clients, mailboxes, .. } = options;
+    let round_duration = Duration::from_secs(options.round_seconds);
+    let cost = compute_plan(servers, clients, round_duration, Usage::default())?.cost;
+    ensure!(
+        returning_clients <= clients,
+        "--returning-clients is {returning_clients}, but --clients is only {clients}"
+    );
+    ensure!(usize::from(mailboxes) <= clients, "--mailboxes is {mailboxes}, but --clients is only {clients}");
+    ensure!(
+        away_rounds == 0 || u64::from(cells) <= away_rounds * clients as u64,
+        "--cells is {cells}, but {clients} clients send fewer in {away_rounds} --away-rounds"
+    );
+    let parameters = Parameters::derive_defaults(servers, clients, round_duration, 0);
+    let network = ModelNetwork::new(&parameters, servers, cost.rows_per_round, cost.retained_rounds);
+
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let [min_trials, max_trials] = DEFAULT_TRIAL_LIMITS;
+    let default_trials = (DEFAULT_TRIAL_CELLS / cells as usize).clamp(min_trials, max_trials) | 1;
+    let trial_count = options.trials.map_or(default_trials, usize::from);
+    let mut draw_trial = || (network.retention_rounds + rng.random_range(1000..5000), rng.random());
+    let trials = Vec::<(u64, u64)>::from_iter((0..trial_count).map(|_| draw_trial()));
+    let absence = trials[0].0..trials[0].0 + away_rounds;
+    let mass_return = (returning_clients > 1 && away_rounds > 0)
+        .then(|| Arc::new(MassReturn::new(network, returning_clients - 1, absence.clone())));
+    let results = trials.into_par_iter().map(|(first_round, seed)| {
+        let first_round = if mass_return.is_some() { absence.start } else { first_round };
+        let mut model = Model::join_network(network, mailboxes.into(), first_round - 1, seed);
+        model.skip_stored_rows();
+        (model.mass_return, model.loss_probability) = (mass_return.clone(), f64::from(options.loss_percent) / 100.0);
+        run_trial(options, model)
+    });
+    let (mut trial_rounds, cell_rounds): (Vec<_>, Vec<_>) = results.unzip();
+    let (mut cell_rounds, cell_count) = (cell_rounds.concat(), trial_count * cells as usize);
+    trial_rounds.sort_unstable();
+    cell_rounds.sort_unstable();
+    Ok(ReadingReport {
+        trial_count,
+        median_rounds: trial_rounds[trial_count / 2],
+        mean_rounds: trial_rounds.iter().sum::<u64>() as f64 / trial_count as f64,
+        max_rounds: trial_rounds[trial_count - 1],
+        p95_cell_rounds: cell_rounds.get((19 * cell_count).div_ceil(20) - 1).copied(),
+        expired_cell_count: cell_count - cell_rounds.len(),
+    })
+}

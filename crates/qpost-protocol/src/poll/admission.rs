@@ -1,0 +1,223 @@
+//! The public limit on the work that the long fetches of one round cause.
+//!
+//! Servers fill the budget in the order of each fetch's *priority*. They do the same with the requests for the next round,
+//! and tell all clients the resulting [`PriorityLimit`]. A client above it sends a short fetch, and so keeps reading new mail.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+use super::{FetchHeader, FetchScheme};
+use crate::SubmissionId;
+use crate::codec::hash_value;
+use crate::parameters::Parameters;
+use crate::selector::get_selector_length;
+use crate::window::{MAX_LAGGING_ENTRIES, PASS_ROUNDS};
+
+/// The budget for each millisecond of a round. It is 6% of one core at the 25e9 multiplications per second of the kernels.
+const MULTIPLICATIONS_PER_MILLISECOND: u64 = 1_500_000;
+/// The multiplications that count as much as the 9 bytes which each server sends for one element of a selector.
+pub const SELECTOR_ELEMENT_COST: u64 = 90_000;
+/// 2^16 divided by the golden ratio. Its multiples spread a client's low priorities evenly over the passes.
+const GOLDEN_FRACTION: u16 = 40_503;
+/// The entries in one unit of [`LongRequest::size`].
+const REQUEST_UNIT_ENTRIES: u64 = 128;
+
+/// What a header states for admission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LongRequest {
+    /// The lagging entries of the client's next fetch, in units of 128.
+    pub size: u16,
+    /// The priority of both fetches is multiplied by one more than this. A client raises it as its lagging rows get scanned,
+    /// which leaves the budget to the first scans of others.
+    pub niceness: u8,
+}
+
+impl LongRequest {
+    /// Returns the request for `entry_count` lagging entries.
+    pub fn new(entry_count: u64, niceness: u8) -> Self {
+        Self { size: entry_count.min(MAX_LAGGING_ENTRIES).div_ceil(REQUEST_UNIT_ENTRIES) as u16, niceness }
+    }
+}
+
+/// The lowest priority that the next round's budget refuses. Its encoding has a fixed width.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "[u8; 8]", into = "[u8; 8]")]
+pub enum PriorityLimit {
+    /// The gateway has not taken part in the round's polls.
+    #[default]
+    Unknown,
+    /// Lower priorities are admitted.
+    Below(NonZeroU64),
+}
+
+impl From<[u8; 8]> for PriorityLimit {
+    fn from(bytes: [u8; 8]) -> Self {
+        NonZeroU64::new(u64::from_le_bytes(bytes)).map_or(Self::Unknown, Self::Below)
+    }
+}
+
+impl From<PriorityLimit> for [u8; 8] {
+    fn from(limit: PriorityLimit) -> Self {
+        match limit {
+            PriorityLimit::Unknown => [0; 8],
+            PriorityLimit::Below(priority) => priority.get().to_le_bytes(),
+        }
+    }
+}
+
+impl PriorityLimit {
+    /// Returns the limit under which `requests` fit `budget`, less a sixteenth for the fetches that differ from their request.
+    /// It admits at least one.
+    pub fn from_requests(requests: impl IntoIterator<Item = Demand>, budget: u64) -> Self {
+        let mut used_budget = 0_u64;
+        let first_refused = sort_demands(requests).into_iter().find(|(_, demand)| {
+            let is_first = used_budget == 0;
+            used_budget = used_budget.saturating_add(demand.cost);
+            !is_first && used_budget > budget - budget / 16
+        });
+        Self::Below(first_refused.map_or(NonZeroU64::MAX, |(priority, _)| priority))
+    }
+
+    /// Returns whether the budget is expected to admit `demand`. It does under an unknown limit.
+    pub fn admits_demand(self, demand: Demand) -> bool {
+        match self {
+            Self::Below(limit) if demand.cost > 0 => demand.compute_priority() < limit,
+            _ => true,
+        }
+    }
+}
+
+/// The claim of one fetch on the budget of its round.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    /// The round and the client.
+    pub id: SubmissionId,
+    /// In multiplications. It is 0 for a short fetch.
+    pub cost: u64,
+    niceness: u8,
+}
+
+impl Demand {
+    /// Returns the cost times a fraction that differs among clients and passes. So every client can expect a similar part
+    /// of the budget, or all that it asks for, whatever other clients of the same niceness ask for.
+    fn compute_priority(&self) -> NonZeroU64 {
+        let [low_byte, high_byte, ..] = hash_value("long fetch order", &self.id.client);
+        let offset = ((self.id.round / PASS_ROUNDS) as u16).wrapping_mul(GOLDEN_FRACTION);
+        let fraction = u16::from_le_bytes([low_byte, high_byte]).wrapping_add(offset);
+        let factor = (1 + u64::from(fraction)) * (1 + u64::from(self.niceness));
+        NonZeroU64::MIN.saturating_add(self.cost.saturating_mul(factor))
+    }
+}
+
+/// Returns those of `demands` that have a cost, with their priorities, in ascending order.
+fn sort_demands(demands: impl IntoIterator<Item = Demand>) -> Vec<(NonZeroU64, Demand)> {
+    let demands = demands.into_iter().filter(|demand| demand.cost > 0);
+    let mut demands = Vec::from_iter(demands.map(|demand| (demand.compute_priority(), demand)));
+    demands.sort_unstable_by_key(|&(priority, demand)| (priority, demand.id));
+    demands
+}
+
+/// Returns the total [cost](Demand::cost) of the fetches that servers answer in one round.
+pub fn get_long_budget(parameters: &Parameters) -> u64 {
+    parameters.round_millis.saturating_mul(MULTIPLICATIONS_PER_MILLISECOND)
+}
+
+impl FetchScheme {
+    /// Returns the cost of a fetch with `lagging_count` lagging entries. A short one has none.
+    pub fn get_fetch_cost(&self, lagging_count: u64, is_narrow: bool) -> u64 {
+        if lagging_count == 0 {
+            return 0;
+        }
+        let entry_count = lagging_count + self.get_max_short_entries();
+        let scan_cost = entry_count * self.code.get_group_codewords() as u64;
+        let selector_cost = get_selector_length(entry_count) as u64 * SELECTOR_ELEMENT_COST;
+        self.get_batch_count(is_narrow) as u64 * (scan_cost + selector_cost)
+    }
+
+    /// Returns the demand of the fetch `id`, whose window must be valid.
+    pub fn get_demand(&self, id: SubmissionId, header: &FetchHeader) -> Demand {
+        // Empty lagging ranges still make a fetch long.
+        let lagging_count = header.window.count_lagging_entries(&self.levels).max(header.window.is_long().into());
+        let entry_count = lagging_count.next_multiple_of(REQUEST_UNIT_ENTRIES);
+        Demand { id, cost: self.get_fetch_cost(entry_count, header.is_narrow), niceness: header.request.niceness }
+    }
+
+    /// Returns the demand that the fetch `id` announces for the next round.
+    pub fn get_next_demand(&self, id: SubmissionId, header: &FetchHeader) -> Demand {
+        let LongRequest { size, niceness } = header.request;
+        let cost = self.get_fetch_cost(u64::from(size) * REQUEST_UNIT_ENTRIES, header.is_narrow);
+        Demand { id: SubmissionId { round: id.round.saturating_add(1), ..id }, cost, niceness }
+    }
+}
+
+/// Returns those of `demands` that exceed `budget`, and are not answered. At least one with a nonzero cost is answered.
+pub fn select_deferred_fetches(demands: impl IntoIterator<Item = Demand>, mut budget: u64) -> BTreeSet<SubmissionId> {
+    let mut deferred = BTreeSet::new();
+    for (rank, (_, Demand { id, cost, .. })) in sort_demands(demands).into_iter().enumerate() {
+        if rank == 0 || cost <= budget {
+            budget = budget.saturating_sub(cost);
+        } else {
+            deferred.insert(id);
+        }
+    }
+    deferred
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClientId;
+
+    const COSTS: [u64; 12] = [0, 10, 100, 100, 200, 200, 300, 300, 300, 300, 300, 300];
+
+    fn create_demands(round: u64, costs: &[u64]) -> Vec<Demand> {
+        let ids = (0..).map(|client| SubmissionId { round, client: ClientId(client) });
+        ids.zip(costs).map(|(id, &cost)| Demand { id, cost, niceness: 0 }).collect()
+    }
+
+    #[test]
+    fn clients_get_similar_parts_of_the_budget_whatever_they_ask_for() {
+        let (costs, mut totals) = (COSTS.repeat(10), [0; 120]);
+        for round in 0..1000 {
+            let demands = create_demands(round, &costs);
+            let deferred = select_deferred_fetches(demands.clone(), 7000);
+            let answered = demands.iter().filter(|demand| !deferred.contains(&demand.id));
+            let used_budget: u64 = answered.clone().map(|demand| demand.cost).sum();
+            assert!(used_budget <= 7000);
+            assert!(
+                deferred.iter().all(|id| used_budget + costs[id.client.0 as usize] > 7000),
+                "a deferred fetch fits"
+            );
+            answered.for_each(|demand| totals[demand.id.client.0 as usize] += demand.cost);
+        }
+        for totals in totals.chunks(COSTS.len()) {
+            assert!(totals[1] > 9900 && totals[2..].iter().all(|total| (50_000..95_000).contains(total)), "{totals:?}");
+        }
+    }
+
+    #[test]
+    fn fetches_below_the_limit_are_not_deferred_and_come_in_whole_passes_at_regular_intervals() {
+        let mut admitted_rounds = vec![Vec::new(); 100];
+        for round in 0..400 {
+            let mut demands = create_demands(round, &[100; 100]);
+            let limit = PriorityLimit::from_requests(demands.clone(), 1100);
+            demands.retain(|&demand| limit.admits_demand(demand));
+            assert!(demands.len() == 10 && select_deferred_fetches(demands.clone(), 1100).is_empty());
+            demands.iter().for_each(|demand| admitted_rounds[demand.id.client.0 as usize].push(round));
+        }
+        for rounds in admitted_rounds {
+            assert!(rounds.chunks(2).all(|pass| pass[0] % 2 == 0 && pass[1] == pass[0] + 1), "{rounds:?}");
+            assert!(rounds[0] < 70 && rounds.windows(2).all(|pair| pair[1] - pair[0] < 70), "{rounds:?}");
+        }
+    }
+
+    #[test]
+    fn fetch_that_exceeds_the_whole_budget_is_admitted_and_answered_alone() {
+        let demands = create_demands(1, &[900, 900]);
+        let limit = PriorityLimit::from_requests(demands.clone(), 700);
+        assert_eq!(demands.iter().filter(|&&demand| limit.admits_demand(demand)).count(), 1);
+        assert_eq!(select_deferred_fetches(demands, 700).len(), 1);
+    }
+}

@@ -1,0 +1,92 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::fixtures::Fixture;
+use crate::poll::FetchScheme;
+use crate::selector::{MAX_SELECTOR_LENGTH, get_entry_pair};
+
+const ROUND_ROWS: u64 = 430;
+
+fn create_scheme() -> FetchScheme {
+    FetchScheme::from_epoch(&Fixture::new(500).epoch)
+}
+
+#[test]
+fn every_level_scans_every_row_in_both_rounds_of_a_pass_before_it_expires() {
+    let (levels, rows) = (create_scheme().levels, 1_000_000..1_003_000);
+    let mut round_counts = vec![vec![0; levels.get_level_count()]; 3000];
+    for round in rows.start / ROUND_ROWS..rows.end / ROUND_ROWS + 10_250 {
+        for (level, range) in Window::from_end(round * ROUND_ROWS).iter_ranges(&levels, round).enumerate() {
+            for index in intersect_rows(&range.indices, &range.class.get_indices(&rows)) {
+                round_counts[(range.class.get_row(index) - rows.start) as usize][level] += 1;
+            }
+        }
+    }
+    for (row, counts) in rows.zip(round_counts) {
+        assert!(counts.iter().all(|&count| count >= PASS_ROUNDS), "row {row} has {counts:?}");
+    }
+}
+
+#[test]
+fn repeat_has_the_old_rows_of_the_earlier_pass_and_the_same_length() {
+    let (levels, window) = (create_scheme().levels, Window::from_end(9_000_000));
+    let repeat = Window { repeat_lag: 3, ..window };
+    assert_eq!(repeat.count_row_entries(&levels), window.count_row_entries(&levels));
+    for round in [94, 100] {
+        for range in window.iter_ranges(&levels, round).skip(levels.get_level_count() - REPEATED_LEVEL_COUNT) {
+            let mut rows = range.indices.map(|index| range.class.get_row(index));
+            assert!(rows.all(|row| repeat.find_row_entry(&levels, 100, row).is_some()));
+        }
+    }
+}
+
+#[test]
+fn phases_have_distinct_classes_only_in_the_first_levels() {
+    let levels = create_scheme().levels;
+    for (index, Level { stride, .. }) in levels.iter_levels().enumerate() {
+        let get_class =
+            |phase| Window { phase, ..Window::from_end(0) }.iter_ranges(&levels, 7).nth(index).unwrap().class;
+        let expected_count = if stride <= MAX_PHASED_STRIDE { stride.min(PHASE_COUNT.into()) } else { 1 };
+        assert_eq!(BTreeSet::from_iter((0..PHASE_COUNT).map(get_class)).len() as u64, expected_count);
+    }
+}
+
+#[test]
+fn fuzz_valid_window_gives_its_rows_and_pages_distinct_entries_within_its_selector() {
+    let (scheme, common) = (create_scheme(), Window::from_end(9_000_000));
+    let long = common.with_lagging_rows(4_000_000..8_400_000, 0).with_lagging_rows(5..4_000_000, 6);
+    let windows = [Window::default(), Window::from_end(3000), Window { repeat_lag: 2, phase: 5, ..common }, long];
+    qpost_simulation::fuzz_values(&windows, 2000, |window| {
+        if !window.is_valid(&scheme.levels) {
+            return;
+        }
+        let mut end_entry = 0;
+        for range in window.iter_ranges(&scheme.levels, 77).filter(|range| !range.indices.is_empty()) {
+            let last_row = range.class.get_row(range.indices.end - 1);
+            assert!(range.first_entry >= end_entry && last_row < window.end);
+            end_entry = range.find_entry(last_row).unwrap() + 1;
+        }
+        assert!(end_entry <= window.count_row_entries(&scheme.levels));
+        let length = scheme.get_selector_length(&window);
+        assert!(get_entry_pair(end_entry)[1] < length && length <= MAX_SELECTOR_LENGTH);
+        assert!(scheme.get_input_rows(&window) <= scheme.get_max_input_rows());
+    });
+}
+
+#[test]
+fn window_with_a_field_beyond_its_limit_is_invalid() {
+    let (levels, window) = (create_scheme().levels, Window::from_end(9_000_000));
+    let longest = window.with_lagging_rows(0..MAX_LAGGING_ENTRIES, 0);
+    assert!(longest.is_valid(&levels));
+    for invalid in [
+        longest.with_lagging_rows(0..1, 3),
+        window.with_lagging_rows(0..1, levels.get_level_count()),
+        Window { end: window.end - 1, ..longest },
+        Window::from_end(1 << ROW_BITS),
+        Window::from_end(1 << DISTANCE_BITS).with_lagging_rows(0..1, 0),
+        Window { phase: PHASE_COUNT, ..window },
+        Window { repeat_lag: MAX_REPEAT_LAG + 1, ..window },
+    ] {
+        assert!(!invalid.is_valid(&levels), "{invalid:?}");
+    }
+}

@@ -1,0 +1,46 @@
+//! Keeps new mail readable while too few servers hold the old rows. A server replies only if it has every row of a window.
+
+use qpost_protocol::window::{Depth, PASS_ROUNDS};
+
+/// The consecutive failures of full windows from which each is followed by recent ones.
+const MAX_FAILURES: u32 = 3;
+/// The passes of recent windows after that failure and after each later one.
+const BACKOFF_PASSES: [u64; 4] = [1, 2, 4, 7];
+/// One pass in this many has recent windows while few servers reply to full ones.
+const FEW_REPLIERS_PERIOD_PASSES: u64 = 3;
+
+#[derive(Clone, Default)]
+pub struct OldRowBackoff {
+    /// The full windows since the latest success, including those that wait for their reply.
+    failure_count: u32,
+    /// The next fetches, which must have recent windows.
+    remaining_count: u64,
+    was_suspended: bool,
+    has_few_repliers: bool,
+}
+
+impl OldRowBackoff {
+    /// Returns the depth of the next fetch, which is in `pass`.
+    pub fn choose_depth(&mut self, pass: u64, is_latest_fetch_lost: bool) -> Depth {
+        if std::mem::replace(&mut self.was_suspended, self.remaining_count > 0) && is_latest_fetch_lost {
+            // Old rows are not the cause, so full windows should resume soon after the outage.
+            self.failure_count = self.failure_count.saturating_sub(1);
+        }
+        if self.remaining_count > 0 {
+            self.remaining_count -= 1;
+            return Depth::Recent;
+        }
+        if self.has_few_repliers && pass.is_multiple_of(FEW_REPLIERS_PERIOD_PASSES) {
+            return Depth::Recent;
+        }
+        self.failure_count = (self.failure_count + 1).min(MAX_FAILURES + BACKOFF_PASSES.len() as u32 - 1);
+        let index = self.failure_count.checked_sub(MAX_FAILURES);
+        self.remaining_count = index.map_or(0, |index| PASS_ROUNDS * BACKOFF_PASSES[index as usize]);
+        Depth::Full
+    }
+
+    /// Records that a full window has succeeded.
+    pub fn record_success(&mut self, has_few_repliers: bool) {
+        *self = Self { has_few_repliers, ..Self::default() };
+    }
+}

@@ -1,0 +1,131 @@
+//! The fetches of a client that will probably scan a row.
+//!
+//! A *slot* is one poll of a column. Slot 0 is in the current fetch, and the later ones follow pass by pass, with one for
+//! each mailbox. The forecast assumes that the client stays online, and that every fetch is admitted and answered.
+
+use std::ops::Range;
+
+use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::window::{Level, PASS_ROUNDS, StridedRange, get_phase_offset, get_residue_step};
+
+use super::own_ages::{CATCH_UP_SCANS, OwnAges, find_lag};
+use super::{PublicInputs, get_phase};
+
+/// What one fetch covers, and what the later ones of its half will.
+#[derive(Clone)]
+pub struct ScanForecast {
+    /// Those of the fetch.
+    pub inputs: PublicInputs,
+    header: FetchHeader,
+    ranges: Vec<StridedRange>,
+    /// The rows that each pass adds.
+    pass_rows: u64,
+    own_ages: OwnAges,
+    cycles: Vec<Cycle>,
+}
+
+/// The order in which a level scans its residues.
+#[derive(Clone)]
+struct Cycle {
+    level: Level,
+    /// The pass, modulo the stride, that has residue 1.
+    unit_pass: u64,
+    /// By mailbox.
+    phase_offsets: Vec<u64>,
+}
+
+/// Returns the inverse of `value` modulo the prime `modulus`.
+fn invert_value(value: u64, modulus: u64) -> u64 {
+    if value <= 1 { value } else { (modulus - modulus / value) * invert_value(modulus % value, modulus) % modulus }
+}
+
+impl Cycle {
+    /// Returns the passes from `pass` to the next one that has the residue of `row`.
+    fn count_waiting_passes(&self, row: u64, pass: u64) -> u64 {
+        let stride = self.level.stride;
+        (row % stride * self.unit_pass + stride - pass % stride) % stride
+    }
+}
+
+impl ScanForecast {
+    pub(super) fn new(inputs: PublicInputs, header: FetchHeader, pass_rows: u64, own_ages: OwnAges) -> Self {
+        let (levels, mailbox_count) = (&inputs.scheme.levels, inputs.mailbox_count as u64);
+        let create_cycle = |level: Level| Cycle {
+            unit_pass: invert_value(get_residue_step(level.stride), level.stride),
+            phase_offsets: (0..mailbox_count)
+                .map(|index| get_phase_offset(level.stride, get_phase(index, mailbox_count)))
+                .collect(),
+            level,
+        };
+        let ranges = header.window.iter_ranges(levels, inputs.round).collect();
+        Self { inputs, header, ranges, pass_rows, own_ages, cycles: levels.iter_levels().map(create_cycle).collect() }
+    }
+
+    /// Returns the forecast for another `header` than the schedule's.
+    #[cfg(feature = "lab")]
+    pub fn replace_header(self, header: FetchHeader) -> Self {
+        Self::new(self.inputs, header, self.pass_rows, self.own_ages)
+    }
+
+    /// Returns the header of the fetch.
+    pub fn get_header(&self) -> &FetchHeader {
+        &self.header
+    }
+
+    /// Returns whether the fetch covers `row`. This is exact.
+    pub fn has_row(&self, row: u64) -> bool {
+        self.ranges.iter().any(|range| range.find_entry(row).is_some())
+    }
+
+    /// Returns the first slot after `slot` that covers `row`, if there is one.
+    pub fn find_next_slot(&self, row: u64, slot: u64) -> Option<u64> {
+        // The other methods count slots from the first mailbox's in this pass.
+        let own_slot = self.inputs.mailbox_index as u64;
+        let slots = [self.find_common_slot(row, own_slot + slot + 1), self.find_lagging_slot(row, own_slot + slot + 1)];
+        slots.into_iter().flatten().min().map(|slot| slot - own_slot)
+    }
+
+    fn get_pass(&self) -> u64 {
+        self.inputs.round / PASS_ROUNDS
+    }
+
+    /// Returns the slots from `first_slot` on in the `passes`, which count from the current one.
+    fn get_slots(&self, [start, end]: [u64; 2], first_slot: u64) -> Range<u64> {
+        let mailbox_count = self.inputs.mailbox_count as u64;
+        first_slot.max(start * mailbox_count)..end * mailbox_count
+    }
+
+    fn find_common_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
+        let (end, mailbox_count) = (self.header.window.end, self.inputs.mailbox_count as u64);
+        let first_end = end + first_slot / mailbox_count * self.pass_rows;
+        let mut cycles = self.cycles.iter().skip_while(|cycle| row + cycle.level.distances.end < first_end);
+        cycles.find_map(|cycle @ Cycle { level: Level { distances, stride }, .. }| {
+            let count_passes = |distance: u64| (row + distance + 1).saturating_sub(end).div_ceil(self.pass_rows);
+            let slots = self.get_slots([distances.start, distances.end].map(count_passes), first_slot);
+            let (pass, first_index) = (slots.start / mailbox_count, slots.start % mailbox_count);
+            let common_wait = cycle.count_waiting_passes(row, self.get_pass() + pass);
+            let mailbox_slots = (0..).zip(&cycle.phase_offsets).map(|(index, &offset)| {
+                let is_past = (common_wait, index) < (offset, first_index);
+                (pass + common_wait + u64::from(is_past) * stride - offset) * mailbox_count + index
+            });
+            mailbox_slots.min().filter(|slot| slots.contains(slot))
+        })
+    }
+
+    fn find_lagging_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
+        let (levels, mailbox_count) = (&self.inputs.scheme.levels, self.inputs.mailbox_count as u64);
+        let distance = self.header.window.end.checked_sub(row + 1).filter(|_| self.header.request.size > 0)?;
+        let own_age = u64::from(self.own_ages.find_age(row)?);
+        let slot = self.cycles.iter().find_map(|cycle @ Cycle { level: Level { distances, .. }, .. }| {
+            let count_passes = |distance: u64| {
+                (distance * CATCH_UP_SCANS).div_ceil(levels.get_level_entries()).saturating_sub(own_age)
+            };
+            let slots = self.get_slots([distances.start, distances.end].map(count_passes), first_slot);
+            let pass = slots.start / mailbox_count;
+            let scan_pass = pass + cycle.count_waiting_passes(row, self.get_pass() + pass);
+            Some(slots.start.max(scan_pass * mailbox_count)).filter(|slot| slots.contains(slot))
+        })?;
+        let pass = slot / mailbox_count;
+        (distance + pass * self.pass_rows >= find_lag(levels, own_age + pass)?.1).then_some(slot)
+    }
+}

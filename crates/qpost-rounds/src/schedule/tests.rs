@@ -1,0 +1,214 @@
+use std::time::Duration;
+
+use qpost_protocol::codec::encode;
+use qpost_protocol::parameters::Parameters;
+
+use super::*;
+
+const ROUND_ROWS: u64 = 430;
+const RETENTION_ROUNDS: u64 = 10_500;
+const FIRST_ROUND: Round = 2 * RETENTION_ROUNDS;
+const SUCCESS: ReplySummary = ReplySummary {
+    has_cells: true,
+    is_failure: false,
+    has_few_repliers: false,
+    priority_limit: PriorityLimit::Unknown,
+};
+
+/// One mailbox of the reference network.
+#[derive(Clone)]
+struct Mailbox {
+    inputs: PublicInputs,
+    schedule: Schedule,
+}
+
+impl Mailbox {
+    /// Returns a mailbox that has no lagging rows.
+    fn new(mailbox_index: usize, mailbox_count: usize) -> Self {
+        let scheme =
+            FetchScheme::from_parameters(&Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0), 500);
+        let inputs = PublicInputs {
+            round: FIRST_ROUND,
+            mailbox: ClientId(0),
+            mailbox_index,
+            mailbox_count,
+            scheme,
+            is_narrow: false,
+        };
+        let row_count = FIRST_ROUND * ROUND_ROWS;
+        let mut mailbox =
+            Self { inputs, schedule: Schedule::from_unscanned_rows(row_count..row_count, FIRST_ROUND - 1) };
+        mailbox.run_rounds(20, |_, _| Some(SUCCESS));
+        mailbox
+    }
+
+    /// Returns the headers of `round_count` rounds. Each gets its mailbox, and the reply that `get_reply` returns.
+    fn run_rounds(
+        &mut self,
+        round_count: usize,
+        get_reply: impl Fn(usize, &FetchHeader) -> Option<ReplySummary>,
+    ) -> Vec<FetchHeader> {
+        let run_round = |index| {
+            let (header, end) = (self.schedule.choose_header(&self.inputs), (self.inputs.round + 1) * ROUND_ROWS);
+            let levels = &self.inputs.scheme.levels;
+            assert!(header.window.is_valid(levels) && header.window.is_current(levels, end), "{header:?}");
+            self.schedule.record_rows(self.inputs.round, end - RETENTION_ROUNDS * ROUND_ROWS..end);
+            get_reply(index, &header).inspect(|&reply| self.schedule.record_reply(&self.inputs, reply));
+            self.inputs.round += 1;
+            header
+        };
+        (0..round_count).map(run_round).collect()
+    }
+}
+
+fn list_indices(headers: &[FetchHeader], predicate: impl Fn(&FetchHeader) -> bool) -> Vec<usize> {
+    (0..headers.len()).filter(|&index| predicate(&headers[index])).collect()
+}
+
+#[test]
+fn online_client_has_no_long_window_and_no_request_although_a_fifth_of_its_fetches_are_lost() {
+    let mut mailbox = Mailbox::new(0, 1);
+    let headers = mailbox.run_rounds(12_000, |index, _| (index % 5 > 0).then_some(SUCCESS));
+    assert_eq!(list_indices(&headers, |header| header.window.is_long() || header.request.size > 0), [0; 0]);
+}
+
+#[test]
+fn outage_of_the_network_causes_no_long_window() {
+    let Mailbox { mut inputs, mut schedule } = Mailbox::new(0, 1);
+    for index in 0..20 {
+        inputs.round += if index == 0 { 1000 } else { 1 };
+        assert!(!schedule.choose_header(&inputs).window.is_long());
+        schedule.record_rows(inputs.round, 0..schedule.version + ROUND_ROWS * if index == 0 { 4 } else { 1 });
+        schedule.record_reply(&inputs, SUCCESS);
+    }
+}
+
+#[test]
+fn half_repeats_after_a_lost_reply_but_not_while_all_replies_are_late() {
+    let list_repeats = |headers: Vec<FetchHeader>| {
+        Vec::from_iter((1..12).filter(|&index| headers[index].is_upper_half == headers[index - 1].is_upper_half))
+    };
+    assert_eq!(list_repeats(Mailbox::new(0, 1).run_rounds(12, |index, _| (index != 4).then_some(SUCCESS))), [5]);
+    let mut mailbox = Mailbox::new(0, 1);
+    let run_late_round = |_| {
+        let header = mailbox.run_rounds(1, |_, _| None)[0];
+        mailbox.schedule.record_reply(&PublicInputs { round: mailbox.inputs.round - 2, ..mailbox.inputs }, SUCCESS);
+        header
+    };
+    assert_eq!(list_repeats((0..12).map(run_late_round).collect()), [1]);
+}
+
+#[test]
+fn both_halves_scan_the_last_levels_of_every_pass_although_a_quarter_of_the_fetches_are_lost() {
+    let (mut mailbox, is_answered) = (Mailbox::new(0, 1), |index| index % 8 > 1);
+    let first_pass = mailbox.inputs.round / PASS_ROUNDS;
+    let headers = mailbox.run_rounds(200, |index, _| is_answered(index).then_some(SUCCESS));
+    let answered = headers.iter().enumerate().filter(|&(index, _)| is_answered(index));
+    let scans = BTreeSet::from_iter(answered.flat_map(|(index, header)| {
+        let pass = first_pass + index as u64 / PASS_ROUNDS;
+        [pass, pass - u64::from(header.window.repeat_lag)].map(|pass| (pass, header.is_upper_half))
+    }));
+    assert_eq!(scans.range((first_pass, false)..(first_pass + 90, false)).count(), 2 * 90);
+}
+
+#[test]
+fn full_windows_back_off_to_one_pass_in_eight_while_they_fail_and_resume_after_a_success() {
+    let is_full = |header: &FetchHeader| header.window.depth == Depth::Full;
+    for failure in [None, Some(ReplySummary { is_failure: true, ..SUCCESS }), Some(ReplySummary::default())] {
+        let get_reply = |index, header: &_| if is_full(header) && index < 40 { failure } else { Some(SUCCESS) };
+        let headers = Mailbox::new(0, 1).run_rounds(52, get_reply);
+        assert_eq!(list_indices(&headers, is_full), [0, 1, 2, 5, 10, 19, 34, 49, 50, 51]);
+        assert_ne!(headers[3].is_upper_half, headers[4].is_upper_half);
+    }
+}
+
+#[test]
+fn full_windows_resume_within_a_pass_after_an_outage_of_all_polls() {
+    for outage_rounds in 1..40 {
+        let headers = Mailbox::new(0, 1).run_rounds(50, |index, _| (index >= outage_rounds).then_some(SUCCESS));
+        assert!(headers[outage_rounds + 2..].iter().all(|header| header.window.depth == Depth::Full));
+    }
+}
+
+#[test]
+fn every_third_pass_omits_old_and_lagging_rows_while_few_servers_reply() {
+    let mut mailbox = Mailbox::new(0, 1);
+    mailbox.inputs.round += 598;
+    let headers = mailbox.run_rounds(16, |_, _| Some(ReplySummary { has_few_repliers: true, ..SUCCESS }));
+    assert_eq!(list_indices(&headers, |header| header.window.depth == Depth::Recent), [6, 7, 12, 13]);
+    assert_eq!(list_indices(&headers, |header| !header.window.is_long()), [0, 6, 7, 12, 13]);
+}
+
+#[test]
+fn refused_client_sends_short_fetches_whose_lagging_rows_do_not_age() {
+    let (mut mailbox, absent_rounds) = (Mailbox::new(0, 1), 4320);
+    let (first_row, levels) = (mailbox.schedule.version, mailbox.inputs.scheme.levels);
+    mailbox.inputs.round += absent_rounds;
+    let get_reply = |limit: u64| Some(ReplySummary { priority_limit: limit.to_le_bytes().into(), ..SUCCESS });
+    for header in mailbox.run_rounds(300, |_, _| get_reply(1)) {
+        let requested_count = u64::from(header.request.size) * 128;
+        assert!(
+            !header.window.is_long() && requested_count.abs_diff(absent_rounds * ROUND_ROWS) < 10_000,
+            "{header:?}"
+        );
+    }
+    let headers = mailbox.run_rounds(2000, |_, _| get_reply(u64::MAX));
+    let is_dense = |header: &FetchHeader| {
+        (0..4).all(|round| header.window.find_row_entry(&levels, round, first_row + 5000).is_some())
+    };
+    assert_eq!(list_indices(&headers, is_dense), Vec::from_iter(1..29));
+    assert!(!headers[1999].window.is_long());
+}
+
+#[test]
+fn forecast_names_exactly_the_later_fetches_that_cover_a_row() {
+    for (mailbox_count, absent_rounds) in [(1, 0), (5, 0), (1, 4320), (3, 4320)] {
+        let mut mailboxes = Vec::from_iter((0..mailbox_count).map(|index| Mailbox::new(index, mailbox_count)));
+        for mailbox in &mut mailboxes {
+            mailbox.inputs.round += absent_rounds;
+            mailbox.run_rounds(2, |_, _| Some(SUCCESS));
+        }
+        let Mailbox { inputs, mut schedule } = mailboxes[mailbox_count / 2].clone();
+        let header = schedule.choose_header(&inputs);
+        let forecast = schedule.forecast_scans(&inputs, header);
+        let headers = Vec::from_iter(mailboxes.iter_mut().map(|mailbox| mailbox.run_rounds(600, |_, _| Some(SUCCESS))));
+        let slot_count = (299 * mailbox_count) as u64;
+        for row in (1..40).map(|index: u64| header.window.end - index.pow(4) / 2 - 1) {
+            let is_covered = |&slot: &u64| {
+                let slot = slot as usize + inputs.mailbox_index;
+                let (offset, headers) = (2 * (slot / mailbox_count), &headers[slot % mailbox_count]);
+                headers[offset]
+                    .window
+                    .find_row_entry(&inputs.scheme.levels, inputs.round + offset as u64, row)
+                    .is_some()
+            };
+            let slots =
+                std::iter::successors(forecast.find_next_slot(row, 0), |&slot| forecast.find_next_slot(row, slot));
+            let expected = Vec::from_iter((1..slot_count).filter(is_covered));
+            assert_eq!(Vec::from_iter(slots.take_while(|&slot| slot < slot_count)), expected, "row is {row}");
+            assert_eq!(forecast.has_row(row), is_covered(&0));
+        }
+    }
+}
+
+#[test]
+fn stored_state_stays_small_after_many_refused_sessions() {
+    let mut mailbox = Mailbox::new(0, 1);
+    for session in 0..300 {
+        mailbox.inputs.round += 10 + session % 37;
+        let priority_limit = (session % 2 * (u64::MAX - 1) + 1).to_le_bytes().into();
+        mailbox.run_rounds(1 + session as usize % 9, |_, _| Some(ReplySummary { priority_limit, ..SUCCESS }));
+        assert!(encode(&mailbox.schedule).len() < 600);
+    }
+}
+
+#[test]
+fn rows_that_a_restart_uses_again_lag_anew() {
+    let mut mailbox = Mailbox::new(0, 1);
+    mailbox.run_rounds(100, |_, _| Some(SUCCESS));
+    let row_count = mailbox.schedule.version - 20_000;
+    mailbox.schedule.truncate_rows(row_count);
+    mailbox.inputs.round += 10;
+    let window = mailbox.run_rounds(2, |_, _| Some(SUCCESS))[1].window;
+    assert!((row_count..window.end).all(|row| window.find_row_entry(&mailbox.inputs.scheme.levels, 0, row).is_some()));
+}
