@@ -3,6 +3,7 @@
 //! A run has several phases. In each, the organizer reaches one part of the servers, and the others are stopped or cut
 //! off. Each seed enables a random subset of the fault kinds, and aims them at a few fixed groups of servers.
 
+use qpost_protocol::parameters::get_threshold;
 use rand::seq::{IndexedRandom, index};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -236,6 +237,7 @@ pub fn generate_plan(seed: u64) -> Plan {
     let server_count = if is_large { LARGE_NETWORK_SERVERS } else { 2 * MIN_RESTART_SERVERS };
     let header = Header {
         servers: server_count,
+        min_threshold: None,
         epoch_rounds: rng.random_bool(0.3).then_some(5),
         retention_rounds: (is_large && rng.random_bool(0.2)).then_some(SHORT_RETENTION_ROUNDS),
     };
@@ -270,5 +272,9 @@ pub fn generate_plan(seed: u64) -> Plan {
         generator.add_phase(&reached, phase == phase_count);
     }
     generator.add_merge_without_clients();
+    // The large part then decides blocks, but commits no round. If it is to be revoked, it must be able to continue.
+    if is_large && generator.probabilities.server_revocation == 0.0 && generator.rng.random_bool(0.5) {
+        generator.header.min_threshold = Some(get_threshold(server_count) + 1);
+    }
     Plan { header: generator.header, events: generator.events }
 }

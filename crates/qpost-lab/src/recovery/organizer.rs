@@ -40,13 +40,13 @@ impl OrganizerMachines {
     pub fn found_network(
         online: Environment,
         (servers, clients): (&[ServerHost], &[Environment]),
-        &Header { epoch_rounds, retention_rounds, .. }: &Header,
+        &Header { min_threshold, epoch_rounds, retention_rounds, .. }: &Header,
         seed: u64,
     ) -> Result<Self> {
         let options = ProvisionOptions {
             start: StartTime::At(online.clock.get_unix_millis()),
             client_capacity: Some(clients.len()),
-            changes: ParameterChanges { epoch_rounds, retention_rounds, ..Default::default() },
+            changes: ParameterChanges { min_threshold, epoch_rounds, retention_rounds, ..Default::default() },
             seed: Some(seed),
             thread_count: 1,
             ..ProvisionOptions::new(ROUND)

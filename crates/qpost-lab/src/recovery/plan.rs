@@ -25,6 +25,7 @@ const MAX_RUN_ROUNDS: f64 = 1000.0;
 #[serde(tag = "type", rename = "header")]
 pub(super) struct Header {
     pub servers: usize,
+    pub min_threshold: Option<usize>,
     pub epoch_rounds: Option<u64>,
     pub retention_rounds: Option<u64>,
 }
