@@ -10,7 +10,7 @@ use qpost_server::lab::{LedgerFacts, LineageId};
 use super::ROUND;
 use super::checker::Checker;
 use super::cluster::Cluster;
-use super::outcome::Invariant;
+use super::outcome::{Invariant, TOO_FEW_SERVERS};
 use super::plan::{CORRESPONDENTS, Event, MIN_RESTART_SERVERS, RestartChoices, SEIZED_CLIENT, STOLEN_KEY_TARGET};
 
 /// The time without any delivery after which the organizer restarts the network.
@@ -184,7 +184,7 @@ pub(super) fn check_recovery(cluster: &mut Cluster) -> Check {
     let mut checker = healing.cluster.checker.lock();
     let has_ledger = healing.servers.iter().any(|&server| checker.disks[server].threshold.is_some());
     if healing.servers.len() < MIN_RESTART_SERVERS || !has_ledger {
-        checker.outcome.coverage.insert("too few servers to check the recovery");
+        checker.outcome.coverage.insert(TOO_FEW_SERVERS);
         return Ok(());
     }
     checker.outcome.coverage.insert("a restart after the healing");

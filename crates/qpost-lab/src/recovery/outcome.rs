@@ -47,6 +47,16 @@ pub struct Outcome {
     pub trace: String,
 }
 
+/// The entry of [`Outcome::coverage`] for a run that no restart could recover.
+pub(super) const TOO_FEW_SERVERS: &str = "too few servers to check the recovery";
+
+impl Outcome {
+    /// Returns whether enough servers have remained to check the invariants after the healing.
+    pub fn is_recovery_checked(&self) -> bool {
+        !self.coverage.contains(TOO_FEW_SERVERS)
+    }
+}
+
 impl fmt::Display for Outcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let violations = self.violations.iter().map(|(invariant, detail)| format!("violates {invariant:?}: {detail}"));

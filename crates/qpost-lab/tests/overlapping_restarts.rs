@@ -1,0 +1,50 @@
+//! Replays the reduced events of seeds of the scenario `overlapping-restarts` that have failed.
+
+use std::path::Path;
+
+use qpost_lab::json_lines::read_file;
+use qpost_lab::recovery::{Plan, simulate_plan};
+
+fn assert_invariants(name: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/restart_events/{name}.jsonl"));
+    let outcome = read_file(&path, Plan::parse_bytes).and_then(|plan| simulate_plan(&plan, 1));
+    let outcome = outcome.unwrap_or_else(|error| panic!("{error:#}"));
+    print!("{}", outcome.trace);
+    assert!(outcome.violations.is_empty(), "{outcome}");
+    assert!(outcome.is_recovery_checked(), "too few servers remain in {name}");
+}
+
+#[test]
+fn mail_and_a_revocation_survive_the_merge_of_two_restarted_halves() {
+    assert_invariants("two_halves");
+}
+
+#[test]
+#[should_panic(expected = "violates NoSplit")]
+fn halves_merge_although_an_old_directory_and_a_slow_clock_sign_the_second_order() {
+    assert_invariants("old_directory");
+}
+
+#[test]
+#[should_panic(expected = "violates NoSplit")]
+fn revoked_majority_stops_although_it_has_forgotten_the_restarted_servers() {
+    assert_invariants("forgotten_servers");
+}
+
+#[test]
+#[should_panic(expected = "violates NoStrandedClient")]
+fn client_of_a_lost_restart_follows_the_next_one() {
+    assert_invariants("lost_restart");
+}
+
+#[test]
+#[should_panic(expected = "violates NoRevocationIsUndone")]
+fn online_revocation_that_only_revoked_servers_hold_takes_effect() {
+    assert_invariants("revocation_in_revoked_majority");
+}
+
+#[test]
+#[should_panic(expected = "violates OneRestartSuffices")]
+fn rounds_continue_after_a_majority_that_has_run_longer_joins_a_restart() {
+    assert_invariants("late_merge");
+}
