@@ -81,13 +81,12 @@ pub fn restore_backup(
     [DATABASE_FILE, KEY_FILE].iter().chain(&PUBLIC_FILES).try_for_each(|name| environment.disk.remove_file(name))?;
     let identity = Arc::new(identity);
     let rounds = Rounds::open(environment.clone(), identity.clone(), create_dummy_body)?;
-    let incomplete_contacts =
-        Store::open(environment, &identity.storage_key, &rounds, Arc::new(()))?.update(|store| {
-            // The import sets this marker of the new store again if the backup has no proxy.
-            store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
-            store.import_records(records)?;
-            store.delete_conversations_without_texts(identity.get_id())
-        })?;
+    let incomplete_contacts = Store::open(environment, &identity, &rounds, Arc::new(()))?.update(|store| {
+        // The import sets this marker of the new store again if the backup has no proxy.
+        store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
+        store.import_records(records)?;
+        store.delete_conversations_without_texts()
+    })?;
     for (name, file) in PUBLIC_FILES.iter().zip(public_files) {
         file.map_or(Ok(()), |content| environment.disk.replace_file(name, &content))?;
     }

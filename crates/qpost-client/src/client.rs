@@ -59,7 +59,7 @@ impl Client {
     ) -> Result<Self> {
         identity.refuse_changed_file(&environment)?;
         let rounds = Arc::new(Rounds::open(environment.clone(), identity.clone(), create_dummy_body)?);
-        let store = Arc::new(Store::open(&environment, &identity.storage_key, &rounds, observer.clone())?);
+        let store = Arc::new(Store::open(&environment, &identity, &rounds, observer.clone())?);
         if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
             environment.disk.remove_file(RESTORE_MARKER_FILE)?;
         }
@@ -188,9 +188,8 @@ impl Client {
             self.store.read(|records| Ok((records.load_backlog_for_status()?, records.get(FORECAST, SINGLE_KEY)?)))?;
         let directory = self.open_directory()?;
         let cells_per_round = self.identity.iter_admissions().count() as u64;
-        let (counters, queue) = self
-            .store
-            .read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory, cells_per_round)?)))?;
+        let (counters, queue) =
+            self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory)?)))?;
         let (usage, round_millis) =
             self.store.read(|records| Ok((records.get_single(USAGE)?, records.get(ROUND_MILLIS, SINGLE_KEY)?)))?;
         let network = self.rounds.status.get_status();
@@ -202,9 +201,9 @@ impl Client {
             inbox_count: counters.inbox_count,
             outbox_count: counters.outbox_count,
             unsent_message_count,
-            undelivered_message_count: (unsent_message_count + queue.saved_message_count)
-                .max(queue.has_unresolved_erasure.into()),
+            undelivered_message_count: unsent_message_count + queue.saved_message_count,
             held_message_count: queue.held_message_count,
+            withheld_message_count: self.store.read(|records| records.count_withheld_messages())?,
             queued_cell_count: queue.cell_count,
             cells_per_round,
             round_millis,

@@ -79,6 +79,17 @@ pub enum ClientError {
         /// The message's state.
         state: MessageState,
     },
+    /// Later messages have left the device, and their recipient would wait for this one.
+    #[error(
+        "later messages to the same recipient have already left the device, and would wait for this one; cancel them \
+         together with it (`qpost cancel --with-successors {0}`), or send a correction"
+    )]
+    HasSentSuccessors(u64),
+    /// One of those can no longer be cancelled.
+    #[error(
+        "a later message to the same recipient is already saved, so this one cannot be cancelled; send a correction instead"
+    )]
+    HasSavedSuccessor,
     /// The text has no bytes.
     #[error("the text is empty")]
     EmptyText,
@@ -140,6 +151,8 @@ impl ClientError {
             | Self::BlockedRecipient(_)
             | Self::RevokedDevice
             | Self::DraftChanged
+            | Self::HasSentSuccessors(_)
+            | Self::HasSavedSuccessor
             | Self::NotCancellable { .. } => ErrorKind::Conflict,
             Self::EmptyDirectory => ErrorKind::Unavailable,
             Self::Io(error) | Self::Keystore(KeystoreError::Io(error)) | Self::Rounds(RoundsError::Io(error)) => {

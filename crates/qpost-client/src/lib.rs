@@ -31,6 +31,7 @@ pub use qpost_keystore::{
     change_passphrase, read_protected_identity,
 };
 pub use qpost_messaging::MessageState;
+pub use qpost_messaging::messages::{CancelScope, Cancellation};
 pub use qpost_protocol::contact::compute_name_key;
 pub use qpost_rounds::public_files::BOOTSTRAP_FILE;
 pub use qpost_rounds::{DIRECTORY_FILE, NetworkStatus, RoundsError, enable_reserve, encode_directory};

@@ -1,10 +1,13 @@
 //! The methods of [`Client`] that write, list, search and delete messages.
 
+use qpost_messaging::messages::{Cancellation, CompressedContent};
 use qpost_protocol::ClientId;
+use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::Serialize;
 
 use crate::contacts::{Contacts, SearchQuery};
+use crate::creation::derive_message_secret;
 use crate::error::{ClientError, Result};
 use crate::{Client, ConversationMessage, ConversationSummary, InboxMessage, OutboxMessage, SearchResult};
 
@@ -61,27 +64,34 @@ impl Client {
         let queue_all = move |client: &Client| {
             let contacts = Contacts::open(client)?;
             let recipients = contacts.list_recipients(resolve_ids(&contacts)?)?;
+            let content = CompressedContent::from_text(&text);
             client.store.update(|records| {
                 if let Some(expected_draft) = expected_draft
                     && records.load_draft(recipients[0].id)? != expected_draft
                 {
                     return Err(ClientError::DraftChanged);
                 }
-                records.queue_copies(recipients, &text)
+                records.queue_copies(recipients, &text, &content)
             })
         };
         self.run_blocking(queue_all).await
     }
 
     /// Erases message `id`, which must be `queued` or `resending`. Returns whether it may arrive nevertheless,
-    /// because a submission has already left the device.
+    /// because a submission has already left the device. It fails if a later message to the same recipient has left too.
     pub async fn cancel_message(&self, id: u64) -> Result<bool> {
+        Ok(self.cancel_messages(id, false).await?.may_arrive)
+    }
+
+    /// Like [`Client::cancel_message`]. With `includes_successors`, it also erases the later messages that have left the
+    /// device, unless one of them is saved.
+    pub async fn cancel_messages(&self, id: u64, includes_successors: bool) -> Result<Cancellation> {
         let cancel_message = move |client: &Client| {
             let peer = client
                 .store
                 .read(|records| records.get_recipient_id(id).map(Some))?
                 .ok_or(ClientError::UnknownMessage(id))?;
-            client.update_with_withdrawal(peer, |records| records.cancel_message(client.identity.get_id(), id))
+            client.update_with_withdrawal(peer, |records| records.cancel_messages(id, includes_successors))
         };
         self.run_blocking(cancel_message).await
     }
@@ -100,6 +110,18 @@ impl Client {
             Ok(client.store.update(|records| records.record_inbox_listing(start_index)).unwrap_or(messages))
         };
         self.run_blocking(list_inbox).await
+    }
+
+    /// Moves the messages from `peer` that wait for an earlier one to the inbox. That one is still shown if it arrives.
+    pub async fn reveal_messages(&self, peer: ClientId) -> Result<()> {
+        let reveal_messages = move |client: &Client| {
+            Contacts::open(client)?.get_contact(peer)?;
+            let is_revoked = client.rounds.files.open_directory()?.get_revoked().contains(get_ledger_id(peer));
+            client
+                .store
+                .update(|records| records.reveal_messages(&derive_message_secret(&client.identity), peer, is_revoked))
+        };
+        self.run_blocking(reveal_messages).await
     }
 
     /// Returns the messages of the outbox, in send order.
@@ -169,8 +191,7 @@ impl Client {
         let delete_messages = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;
             client.update_with_withdrawal(peer, |records| {
-                records.seal_unconfirmed_messages(&client.identity, peer, end_position)?;
-                let message_count = records.delete_conversation(client.identity.get_id(), peer, end_position)?;
+                let message_count = records.delete_conversation(peer, end_position)?;
                 records.remove_unused_draft_recipients(peer).map(|()| message_count)
             })
         };

@@ -49,7 +49,7 @@ impl std::ops::Deref for OutboxMessage {
 /// The details of a sent message's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
-    /// The number of parts of the text, each of up to 4,096 bytes.
+    /// The number of parts of the compressed text, each of which fills up to one cell.
     pub part_count: usize,
     /// The number of parts that the servers have saved.
     pub saved_part_count: usize,
@@ -66,6 +66,8 @@ pub struct Delivery {
     /// The number of times that the message was queued again after it had been saved.
     #[serde(default)]
     pub resend_count: u64,
+    /// What a cancellation of the message requires.
+    pub cancel_scope: crate::CancelScope,
 }
 
 /// A message in the inbox.
@@ -207,8 +209,9 @@ pub struct ClientStatus {
     pub undelivered_message_count: u64,
     /// The messages that are not sent, because their recipients are revoked, replaced or blocked.
     pub held_message_count: u64,
-    /// The cells that wait to be submitted, without those of held messages. A round that resends deleted messages counts with
-    /// all of its cells.
+    /// The received messages that are not shown yet, because an earlier one from their sender has not arrived.
+    pub withheld_message_count: usize,
+    /// The cells that wait to be submitted, without those of held messages.
     pub queued_cell_count: u64,
     /// The cells that the client sends in one round.
     pub cells_per_round: u64,

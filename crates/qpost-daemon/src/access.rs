@@ -7,14 +7,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use qpost_client::{
-    Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
+    Cancellation, Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
     PassphraseSource, SearchResult, check_text_length, read_protected_identity,
 };
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
 use crate::api::{ErrorResponse, ReloadRequest, SendRequest};
-use crate::command::{CancelResponse, Command, SendResponse, execute_command};
+use crate::command::{Command, SendResponse, execute_command};
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
 use crate::guard::PageLink;
@@ -81,9 +81,18 @@ impl LocalClient {
 
     /// See [`Client::cancel_message`].
     pub fn cancel_message(&self, id: u64) -> Result<bool> {
-        let response: CancelResponse =
-            self.call(&format!("outbox/{id}/cancel"), Some(&[]), Command::CancelMessage(id))?;
-        Ok(response.may_arrive)
+        Ok(self.cancel_messages(id, false)?.may_arrive)
+    }
+
+    /// See [`Client::cancel_messages`].
+    pub fn cancel_messages(&self, id: u64, includes_successors: bool) -> Result<Cancellation> {
+        let route = format!("outbox/{id}/cancel?with_successors={includes_successors}");
+        self.call(&route, Some(&[]), Command::CancelMessages { id, includes_successors })
+    }
+
+    /// See [`Client::reveal_messages`].
+    pub fn reveal_messages(&self, peer: ClientId) -> Result<()> {
+        self.call(&format!("conversations/{}/reveal", peer.0), Some(&[]), Command::RevealMessages(peer))
     }
 
     /// See [`Client::search_messages`].

@@ -54,6 +54,13 @@ struct InboxQuery {
     start_index: u64,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CancelQuery {
+    #[serde(default)]
+    with_successors: bool,
+}
+
 pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
     let guard = Guard::new(endpoint, &client);
     Router::new()
@@ -138,6 +145,10 @@ async fn queue_message(State(client): State<Client>, Json(request): Json<SendReq
     execute_command(&client, request.into()).await
 }
 
-async fn cancel_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Output> {
-    execute_command(&client, Command::CancelMessage(id)).await
+async fn cancel_message(
+    State(client): State<Client>,
+    Path(id): Path<u64>,
+    Query(query): Query<CancelQuery>,
+) -> Result<Output> {
+    execute_command(&client, Command::CancelMessages { id, includes_successors: query.with_successors }).await
 }

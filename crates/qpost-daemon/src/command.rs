@@ -20,7 +20,8 @@ pub enum Command {
     QueueMessages { names: Vec<String>, text: String },
     QueueMessagesById { ids: Vec<ClientId>, text: String },
     QueueDraft { peer: ClientId, draft: Draft },
-    CancelMessage(u64),
+    CancelMessages { id: u64, includes_successors: bool },
+    RevealMessages(ClientId),
     SearchMessages { query: String, limit: usize },
     ListConversations,
     ListMessages { peer: ClientId, end_position: u64, limit: usize },
@@ -58,11 +59,6 @@ impl SendResponse {
     pub fn from_ids(mut ids: Vec<u64>) -> Self {
         Self { id: ids.remove(0), other_ids: ids }
     }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct CancelResponse {
-    pub may_arrive: bool,
 }
 
 #[derive(Serialize)]
@@ -104,7 +100,10 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::QueueDraft { peer, draft } => {
             encode_json(SendResponse::from_ids(client.queue_draft(peer, &draft).await?))
         }
-        Command::CancelMessage(id) => encode_json(CancelResponse { may_arrive: client.cancel_message(id).await? }),
+        Command::CancelMessages { id, includes_successors } => {
+            encode_json(client.cancel_messages(id, includes_successors).await?)
+        }
+        Command::RevealMessages(peer) => client.reveal_messages(peer).await.map(encode_json)?,
         Command::SearchMessages { query, limit } => encode_json(client.search_messages(&query, limit).await?),
         Command::ListConversations => encode_json(list_conversations(client).await?),
         Command::ListMessages { peer, end_position, limit } => {

@@ -91,6 +91,7 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/conversations/{id}", delete(delete_conversation))
         .route("/v1/conversations/{id}/messages", get(list_messages).post(queue_message))
         .route("/v1/conversations/{id}/read", post(mark_read))
+        .route("/v1/conversations/{id}/reveal", post(reveal_messages))
         .route("/v1/conversations/{id}/draft", get(get_draft).put(store_draft))
         .route("/v1/messages", get(search_messages))
         .route("/v1/contacts", get(search_contacts))
@@ -167,6 +168,10 @@ async fn mark_read(
     Json(request): Json<ReadRequest>,
 ) -> Result<Output> {
     execute_command(&client, Command::MarkRead { peer, end_position: request.end_position }).await
+}
+
+async fn reveal_messages(State(client): State<Client>, Path(id): Path<ClientId>) -> Result<Output> {
+    execute_command(&client, Command::RevealMessages(id)).await
 }
 
 async fn search_contacts(State(client): State<Client>, Query(search): Query<SearchQuery>) -> Result<Output> {

@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+use std::io::{BufReader, Read};
 use std::time::Duration;
 
 use proptest::test_runner::{Config, RngSeed};
@@ -45,4 +46,15 @@ where
         checkpoint: None,
         bootstrap: Vec::new(),
     }
+}
+
+/// Returns a text of `byte_count` bytes that depends on `label`, and compresses by only a seventh. It is a valid argument of a
+/// command.
+pub fn create_random_text(label: impl std::fmt::Display, byte_count: usize) -> String {
+    let reader = blake3::Hasher::new().update(label.to_string().as_bytes()).finalize_xof();
+    let characters = BufReader::new(reader).bytes().map_while(Result::ok).map(|byte| char::from(byte & 0x7f));
+    characters
+        .filter(|character| !character.is_whitespace() && !matches!(character, '\0' | '-'))
+        .take(byte_count)
+        .collect()
 }

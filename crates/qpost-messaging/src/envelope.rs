@@ -40,7 +40,7 @@ type Representative = [u8; REPRESENTATIVE_BYTES];
 
 /// A client's private ristretto255 key of end-to-end encryption.
 pub struct MessageSecret {
-    scalar: Zeroizing<Scalar>,
+    pub(crate) scalar: Zeroizing<Scalar>,
     public_key: [u8; 32],
     network: NetworkId,
     id: ClientId,
@@ -103,7 +103,7 @@ impl MessageSecret {
         let recipient_point = decode_point(recipient.message_key);
         let pair_key = self.derive_pair_key(&recipient_point, self.id, recipient.id);
         let mut content = Zeroizing::new(encode(&(ENVELOPE_VERSION, self.id, frame)));
-        assert!(content.len() <= CONTENT_BYTES, "a fragment has at most CELL_TEXT_BYTES");
+        assert!(content.len() <= CONTENT_BYTES, "a payload has at most MAX_PAYLOAD_BYTES");
         content.resize(CONTENT_BYTES, 0);
 
         // A 31-bit chunk equals the modulus once in 2 million bodies. Redrawing keeps the rest uniform.
@@ -187,7 +187,7 @@ fn parse_content(content: &[u8]) -> Option<(ClientId, Frame)> {
 
 /// An invalid key or the identity becomes a point with an unknown discrete logarithm, so that such
 /// a contact can neither read nor be impersonated.
-fn decode_point(key: [u8; 32]) -> RistrettoPoint {
+pub(crate) fn decode_point(key: [u8; 32]) -> RistrettoPoint {
     let point = CompressedRistretto(key).decompress().filter(|point| *point != RistrettoPoint::default());
     point.unwrap_or_else(|| RistrettoPoint::map_to_curve(hash_value("invalid message key", &key)))
 }
@@ -247,11 +247,11 @@ pub fn bind_receiving_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -
 mod tests {
     use proptest::prelude::{prop_assert, proptest};
     use qpost_fixtures::{create_proptest_config, get_network};
-    use qpost_protocol::parameters::CELL_TEXT_BYTES;
     use rand::SeedableRng;
 
     use super::*;
-    use crate::conversation::{Fragment, MessageHeader, Payload, Ratchet, RatchetMessage, Receipt, SendOrder};
+    use crate::conversation::{Ratchet, RatchetMessage, SendOrder};
+    use crate::messages::MAX_PAYLOAD_BYTES;
 
     fn create_party(index: u8) -> (MessageSecret, Contact) {
         let id = ClientId(u32::MAX - u32::from(index));
@@ -261,21 +261,11 @@ mod tests {
     }
 
     fn create_largest_frame() -> Frame {
-        let header = MessageHeader {
-            sequence: u64::MAX,
-            id: u64::MAX,
-            previous_id: Some(u64::MAX),
-            fragment_count: 16,
-            sent_unix_millis: u64::MAX,
-        };
-        let payload = Payload {
-            round: u64::MAX,
-            floor: u64::MAX,
-            receipts: [Some(Receipt { id: u64::MAX, first_sequence: u64::MAX }); 2],
-            fragments: vec![Fragment { header, index: 15, bytes: vec![0; CELL_TEXT_BYTES] }],
-        };
-        let message =
-            Ratchet::default().encrypt_payload(payload, &Secret::from_bytes([0; 32]), &mut Rng::seed_from_u64(0));
+        let message = Ratchet::default().encrypt_payload(
+            &[0; MAX_PAYLOAD_BYTES],
+            &Secret::from_bytes([0; 32]),
+            &mut Rng::seed_from_u64(0),
+        );
         // The index in the chain takes up to 9 more bytes.
         let ciphertext = [&message.ciphertext[..], &[0; 9]].concat();
         Frame::Message(RatchetMessage {
@@ -301,7 +291,7 @@ mod tests {
         let cell = recipient.decrypt_body(&body).unwrap();
         assert_eq!(cell.claimed_sender, sender_contact.id);
         assert_eq!(encode(&recipient.authenticate_cell(cell, &sender_contact).unwrap()), encode(&frame));
-        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 3);
+        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 275);
     }
 
     #[test]

@@ -1,10 +1,10 @@
 //! All that the messages learn from reading, from the rounds and from a recovery of the network.
 
 use qpost_protocol::contact::Contact;
-use qpost_protocol::{ClientId, SubmissionId};
+use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-use crate::conversation::{Arrival, CellResult, FragmentIndex, Frame, Watermark};
+use crate::conversation::Frame;
 
 /// An input of the messages.
 #[expect(missing_docs, reason = "each variant describes its fields")]
@@ -33,15 +33,26 @@ pub enum CellOutcome {
     Failed,
 }
 
-impl From<CellOutcome> for CellResult {
-    fn from(outcome: CellOutcome) -> Self {
-        match outcome {
-            CellOutcome::Closed => Self::Closed,
-            CellOutcome::Saved => Self::Saved,
-            CellOutcome::Delivered { .. } => Self::Delivered,
-            CellOutcome::Failed => Self::Failed,
-        }
-    }
+/// When and where a cell was fetched.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The round of the fetch.
+    pub round: Round,
+    /// The dropbox row.
+    pub row: u64,
+}
+
+/// What decides whether a missing message can still arrive.
+#[derive(Clone, Copy)]
+pub struct Watermark {
+    /// The current round.
+    pub round: Round,
+    /// The retention period, with the outages during which the oldest retained row has not aged.
+    pub retention_rounds: u64,
+    /// The lowest dropbox row in which a cell for this client is still to be polled.
+    pub lowest_pending_row: Option<u64>,
+    /// The same, without the cells that wait for an index search, are outside the window or did not decrypt.
+    pub lowest_scheduled_row: Option<u64>,
 }
 
 /// What a real submission carries. The worker stores it until the submission's last outcome.
@@ -49,9 +60,9 @@ impl From<CellOutcome> for CellResult {
 pub struct SubmittedPayload {
     /// The recipient.
     pub peer: ClientId,
-    /// Empty if the cell has only receipts or a session request. Release 0.1.0 stores an `Option`, which has the
-    /// encoding of a list of at most one.
-    pub fragments: Vec<FragmentIndex>,
+    /// The output of [`crate::messages::Payload::list_part_keys`]. Releases up to 0.3.0 stored sequence numbers instead of
+    /// identifiers, and release 0.1.0 an `Option`, which has the encoding of a list of at most one.
+    pub part_keys: Vec<(u64, u16)>,
     /// Whether the cell is a session request.
     pub is_request: bool,
 }

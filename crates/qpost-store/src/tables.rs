@@ -31,13 +31,18 @@ pub const SINGLE_KEY: Key = (0, 0, 0);
 /// Every key.
 pub const ALL_KEYS: RangeInclusive<Key> = SINGLE_KEY..=(u64::MAX, u64::MAX, u64::MAX);
 
-/// The number of a table, and the type of its values.
-pub struct Table<Value>(pub u8, PhantomData<Value>);
+/// The number of a table, the version of its records, and the type of their values.
+pub struct Table<Value>(pub u8, u8, PhantomData<Value>);
 
 impl<Value> Table<Value> {
     /// Returns the table with `number`.
     pub const fn new(number: u8) -> Self {
-        Self(number, PhantomData)
+        Self::with_version(number, RECORD_VERSION)
+    }
+
+    /// Returns the table with `number`, whose records have a `version` of their own. They must not be erasable.
+    pub const fn with_version(number: u8, version: u8) -> Self {
+        Self(number, version, PhantomData)
     }
 
     /// Prefixes `key` with the table's number.
@@ -53,7 +58,11 @@ pub fn encode_value<Value: Serialize>(value: &Value) -> Vec<u8> {
 
 /// Reverses [`encode_value`].
 pub fn decode_value<Value: DeserializeOwned>(record: &[u8]) -> Result<Value> {
-    decode_record(RECORD_VERSION, record).map_err(|cause| StoreError::Damaged { name: DATABASE_FILE, cause })
+    decode_versioned_value(RECORD_VERSION, record)
+}
+
+fn decode_versioned_value<Value: DeserializeOwned>(version: u8, record: &[u8]) -> Result<Value> {
+    decode_record(version, record).map_err(|cause| StoreError::Damaged { name: DATABASE_FILE, cause })
 }
 
 /// The database's table within a snapshot.
@@ -90,7 +99,7 @@ impl<Raw: Readable> Tables<Raw> {
     /// Returns the value at `key`.
     pub fn get<Value: DeserializeOwned>(&self, table: Table<Value>, key: Key) -> Result<Option<Value>> {
         let record = self.raw.get(table.to_raw_key(key)).map_err(StoreError::from_database)?;
-        record.map(|record| decode_value(record.value())).transpose()
+        record.map(|record| decode_versioned_value(table.1, record.value())).transpose()
     }
 
     /// Iterates over the values in `keys`, which must have both bounds.
@@ -101,7 +110,16 @@ impl<Raw: Readable> Tables<Raw> {
     ) -> Result<impl DoubleEndedIterator<Item = Result<Value>>> {
         let [start, end] = [keys.start_bound(), keys.end_bound()].map(|bound| bound.map(|&key| table.to_raw_key(key)));
         let entries = self.raw.range((start, end)).map_err(StoreError::from_database)?;
-        Ok(entries.map(|entry| decode_value(entry.map_err(StoreError::from_database)?.1.value())))
+        Ok(entries
+            .map(move |entry| decode_versioned_value(table.1, entry.map_err(StoreError::from_database)?.1.value())))
+    }
+
+    /// Returns the keys of all records of `table`.
+    pub fn list_keys<Value>(&self, table: Table<Value>) -> Result<Vec<Key>> {
+        let keys = table.to_raw_key(*ALL_KEYS.start())..=table.to_raw_key(*ALL_KEYS.end());
+        let entries = self.raw.range(keys).map_err(StoreError::from_database)?;
+        let raw_keys = entries.map(|entry| Ok(entry.map_err(StoreError::from_database)?.0.value()));
+        raw_keys.map(|key| key.map(|(_, first, second, third)| (first, second, third))).collect()
     }
 
     /// Iterates over the records of all tables.
@@ -116,7 +134,7 @@ impl<Raw: Readable> Tables<Raw> {
 impl WriteTables<'_> {
     /// Stores `value` at `key`.
     pub fn insert<Value: Serialize>(&mut self, table: Table<Value>, key: Key, value: &Value) -> Result<()> {
-        self.insert_record(table.to_raw_key(key), &encode_value(value))
+        self.insert_record(table.to_raw_key(key), &encode_record(table.1, value))
     }
 
     /// Stores the encoded `record` at `key`.

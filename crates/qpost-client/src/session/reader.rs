@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_keystore::Identity;
+use qpost_messaging::Arrival;
 use qpost_messaging::MessageEvent;
-use qpost_messaging::conversation::{Arrival, Frame};
+use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::{MessageSecret, bind_receiving_mailbox};
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::index::{IndexEntry, STAMP_INDEX, TagKey, decode_stamp, find_tagged_rows};
@@ -440,6 +441,6 @@ impl Reader {
         let is_revoked = |id| Ok(self.files.open_directory()?.get_revoked().contains(get_ledger_id(id)));
         let watermark = records.compute_watermark(&self.backlog, round, view.get_parameters().retention_rounds)?;
         records.decrypt_cells(&self.secret, watermark)?;
-        records.read_messages(watermark, is_revoked)
+        records.read_messages(&self.secret, watermark, is_revoked)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A job may take any time or fail, because no request waits for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use qpost_field::Fp;
@@ -102,9 +102,6 @@ pub struct Worker {
     entropy: Entropy,
     secret: MessageSecret,
     mailboxes: BTreeMap<ClientId, Submissions>,
-    /// The rounds of the payloads that an earlier session has left. A result names a fragment by its round, so no further
-    /// mail is taken in them.
-    closed_rounds: BTreeSet<Round>,
     reader: Reader,
     pin_check: PinCheck,
 }
@@ -195,7 +192,7 @@ impl Worker {
         Ok(None)
     }
 
-    /// Loads the stored state, and requeues each submitted fragment that is not saved. A dummy may have replaced it before
+    /// Loads the stored state, and requeues each submitted part that is not saved. A dummy may have replaced it before
     /// a crash or a failed `FinishCell`, and that dummy's results must not count for it.
     pub(super) fn load(
         identity: &Arc<Identity>,
@@ -211,7 +208,6 @@ impl Worker {
             entropy: entropy.clone(),
             secret,
             mailboxes: BTreeMap::new(),
-            closed_rounds: BTreeSet::new(),
             reader,
             pin_check: PinCheck::default(),
         };
@@ -224,7 +220,6 @@ impl Worker {
                 worker.mailboxes.insert(client, Submissions { pending, ..Submissions::default() });
                 for round in rounds {
                     worker.record_outcome(records, SubmissionId { round, client }, CellOutcome::Closed)?;
-                    worker.closed_rounds.insert(round);
                 }
             }
             Ok(())
@@ -271,7 +266,6 @@ impl Worker {
         }
         // The clock was set back, or an earlier session ended before it had reserved the round.
         if unresolved_rounds.contains(&round) {
-            self.closed_rounds.insert(round);
             return self.record_outcome(records, id, CellOutcome::Closed).map(|()| None);
         }
 
@@ -293,8 +287,8 @@ impl Worker {
         // A mailbox that is refused could otherwise take the same failed cell in every round, before the others.
         let is_bypassed = self.get_mailbox(id).was_saved == Some(false)
             && self.mailboxes.values().any(|mailbox| mailbox.was_saved == Some(true));
-        let may_send_mail = is_directory_complete && !is_bypassed && !self.closed_rounds.contains(&round);
-        let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, slot_owner)? } else { None };
+        let may_send_mail = is_directory_complete && !is_bypassed;
+        let mail = if may_send_mail { records.take_frame(&self.secret, &directory, id, slot_owner)? } else { None };
         let unresolved = &mut self.get_mailbox(id).pending.unresolved;
         let Some((recipient, frame, submitted_payload)) = mail else {
             unresolved.insert(round, None);
@@ -313,7 +307,7 @@ impl Worker {
 
     fn replace_pinned_keys(&mut self, records: &mut Transaction, directory: &Directory, round: Round) -> Result<()> {
         for (id, message_key) in self.pin_check.list_replaced_keys(&self.rounds.files, records, directory, round)? {
-            records.replace_pinned_key(self.secret.get_id(), id, message_key)?;
+            records.replace_pinned_key(id, message_key)?;
             self.fail_unresolved_submissions(records)?;
         }
         Ok(())

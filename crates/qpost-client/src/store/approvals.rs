@@ -26,12 +26,13 @@ pub struct PeerFlags {
     pub is_blocked: bool,
     pub has_answered: bool,
     pub has_unreadable_mail: bool,
+    pub withheld_message_count: usize,
 }
 
 impl<Raw: Readable> Records<Raw> {
     /// Returns the contact of an existing conversation.
     pub fn find_contact(&self, id: ClientId) -> Result<Option<Contact>> {
-        Ok(self.get(PEERS, (id.0.into(), 0, 0))?.map(|peer| peer.contact))
+        Ok(self.find_peer(id)?.map(|peer| peer.contact))
     }
 
     pub(crate) fn find_id_holder(&self, id: ClientId) -> Result<Option<IdHolder>> {
@@ -43,7 +44,8 @@ impl<Raw: Readable> Records<Raw> {
 
     /// Returns the peers whose keys are pinned.
     pub fn list_known_contacts(&self) -> Result<Vec<ClientId>> {
-        Ok(self.list_values(PEERS, ALL_KEYS, usize::MAX)?.iter().map(|peer| peer.contact.id).collect())
+        let peers = self.list_values(PEERS, ALL_KEYS, usize::MAX)?;
+        Ok(peers.iter().map(|peer| peer.contact.id).chain(self.list_v1_contacts()?).collect())
     }
 
     pub fn get_peer_flags(&self, id: ClientId) -> Result<PeerFlags> {
@@ -52,7 +54,14 @@ impl<Raw: Readable> Records<Raw> {
         };
         let (is_accepted, is_blocked) = (peer.is_accepted(), peer.state.is_blocked);
         let has_unreadable_mail = !is_accepted && !is_blocked && self.load_ratchet(id)?.has_request();
-        Ok(PeerFlags { is_accepted, is_blocked, has_answered: peer.state.has_answered, has_unreadable_mail })
+        let withheld_message_count = if is_blocked { 0 } else { peer.conversation.incoming.count_withheld_messages() };
+        Ok(PeerFlags {
+            is_accepted,
+            is_blocked,
+            has_answered: peer.state.has_answered,
+            has_unreadable_mail,
+            withheld_message_count,
+        })
     }
 
     pub fn has_changed_key(&self, id: ClientId) -> Result<bool> {
@@ -81,7 +90,7 @@ impl Transaction<'_> {
 
     /// Pins `message_key`, with which `id` has joined after a restart discarded its first join. The peer's mail is held
     /// until the user approves that key.
-    pub fn replace_pinned_key(&mut self, own_id: ClientId, id: ClientId, message_key: [u8; 32]) -> Result<()> {
+    pub fn replace_pinned_key(&mut self, id: ClientId, message_key: [u8; 32]) -> Result<()> {
         let Some(mut peer) = self.find_peer(id)?.filter(|peer| peer.contact.message_key != message_key) else {
             return Ok(());
         };
@@ -95,9 +104,7 @@ impl Transaction<'_> {
         self.remove_sent_frames(id, u64::MAX)?;
         self.insert(CHANGED_KEYS, key, &())?;
         // The new device cannot decrypt these, and would wait for them.
-        let transitions =
-            self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.requeue_delivered_messages()))?;
-        self.apply_transitions(own_id, transitions.unwrap_or_default())
+        self.update_conversation(id, |conversation| conversation.outgoing.handle_rollback(0))
     }
 
     pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
@@ -150,7 +157,7 @@ impl Transaction<'_> {
             function(&mut peer.state);
             // An unblocking at any later time must not send a deleted text.
             if peer.state.is_blocked {
-                peer.conversation.sealed = Default::default();
+                peer.conversation.outgoing.abandon_deleted_messages();
             }
             Ok(())
         })?;

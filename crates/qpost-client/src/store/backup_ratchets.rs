@@ -1,6 +1,7 @@
 //! The ratchets of a restored backup, which decrypt the waiting mail even after a deletion has erased the snapshots.
 
-use qpost_messaging::conversation::{Ratchet, RatchetMessage, Watermark};
+use qpost_messaging::Watermark;
+use qpost_messaging::conversation::{Ratchet, RatchetMessage};
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
 use qpost_store::{Erasable, KeyKind};

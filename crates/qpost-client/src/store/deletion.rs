@@ -1,44 +1,61 @@
 //! The erasure of messages: a conversation, or one message that waits to be sent.
 
-use qpost_messaging::conversation::{MessageId, Outgoing, Payload};
+use std::collections::BTreeSet;
+
+use qpost_messaging::messages::{CancelScope, Cancellation, ReceivedPayload};
 use qpost_protocol::ClientId;
 use qpost_store::{Erasable, KeyKind};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::ratchets::RATCHET_SNAPSHOTS;
-use super::sending::REQUEUED_MESSAGES;
+use super::task_index::{Peer, PeerState};
 use super::timeline::{MessageReference, TimelineEntry};
-use super::{DRAFTS, FRAGMENTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
+use super::{DRAFTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
 use crate::error::{ClientError, Result};
-use crate::{MessageState, OutboxRecord};
 
-/// The outbox identifier after the last of the restored backup.
-pub(super) const RESTORED_OUTBOX_END: Table<u64> = Table::new(80);
 /// By peer: the highest identifier of its messages at the latest deletion.
-const HIGHEST_DELETED_IDS: Table<MessageId> = Table::new(81);
+const HIGHEST_DELETED_IDS: Table<u64> = Table::new(81);
+
+fn get_outbox_id(entry: &TimelineEntry) -> Option<u64> {
+    match entry.reference {
+        MessageReference::Inbox(_) => None,
+        MessageReference::Outbox(id) => Some(id),
+    }
+}
 
 impl Transaction<'_> {
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
-    pub fn delete_conversation(&mut self, _own_id: ClientId, peer: ClientId, end_position: u64) -> Result<u64> {
+    pub fn delete_conversation(&mut self, peer: ClientId, end_position: u64) -> Result<u64> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
-        self.erase_messages(peer, &entries)?;
-        let highest_id = self.find_peer(peer)?.map_or(0, |peer| peer.conversation.incoming.get_highest_id());
+        let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(get_outbox_id));
+        self.update_peer(peer, |records, Peer { conversation, state, .. }| {
+            conversation.outgoing.handle_deletion(|id| outbox_ids.contains(&id));
+            // This client can decrypt what is sealed for itself, and an unblocking must not send a deleted text.
+            if peer == records.mailbox_ids[0] || state.is_blocked {
+                conversation.outgoing.abandon_deleted_messages();
+            }
+            records.remove_entries(peer, state, &entries)
+        })?;
+        if self.find_peer(peer)?.is_some() {
+            self.rotate_text_key(peer)?;
+        }
+        let highest_id = self.find_peer(peer)?.map_or(0, |peer| peer.conversation.incoming.get_highest_id().0);
         self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id)?;
         Ok(entries.len() as u64)
     }
 
     /// Returns whether `payload` repeats a text of `peer` that may have been deleted.
-    pub(super) fn repeats_deleted_text(&self, peer: ClientId, payload: &Payload) -> Result<bool> {
+    pub(super) fn repeats_deleted_text(&self, peer: ClientId, payload: &ReceivedPayload) -> Result<bool> {
         let highest_id = match self.get(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0))? {
             Some(id) => id,
             // Releases up to 0.2.0 did not store it. Each of their deletions removed the first message.
-            None if self.list_last_entries(peer, 0..1, 1)?.is_empty() => MessageId::MAX,
+            None if self.list_last_entries(peer, 0..1, 1)?.is_empty() => u64::MAX,
             None => return Ok(false),
         };
-        for id in payload.fragments.iter().map(|fragment| fragment.header.id).filter(|&id| id <= highest_id) {
+        for id in payload.iter_part_ids().map(|id| id.0).filter(|&id| id <= highest_id) {
             if self.get(HISTORY, (peer.0.into(), id, 0))?.is_some() {
                 return Ok(true);
             }
@@ -46,74 +63,57 @@ impl Transaction<'_> {
         Ok(false)
     }
 
-    /// Returns whether an unsent message may have been submitted before. The original of a restored client may have sent it.
-    fn may_have_left(&self, record: &OutboxRecord) -> Result<bool> {
-        Ok(record.state == MessageState::Resending || record.id < self.get_single(RESTORED_OUTBOX_END)?)
-    }
-
-    /// Returns whether `outgoing` has a message of the restored backup that is not delivered. The original may have cancelled it.
-    pub(super) fn has_undelivered_restored_message(&self, outgoing: &Outgoing) -> Result<bool> {
-        let end_id = self.get_single(RESTORED_OUTBOX_END)?;
-        for (id, _) in outgoing.iter_progress().take_while(|&(id, _)| id < end_id) {
-            if self.get_outbox_record(id)?.state != MessageState::Delivered {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Erases message `id` unless it is saved. Returns whether each of its fragments may have been submitted.
-    pub fn cancel_message(&mut self, _own_id: ClientId, id: u64) -> Result<bool> {
+    /// Erases message `id` unless it is saved, and with `includes_successors` the later messages that name it.
+    pub fn cancel_messages(&mut self, id: u64, includes_successors: bool) -> Result<Cancellation> {
         let record = self.get_outbox_record(id)?;
         if !record.state.is_unsent() {
             return Err(ClientError::NotCancellable { id, state: record.state });
         }
-        let outgoing = self.get_peer(record.to_id)?.conversation.outgoing;
-        let is_queued = outgoing.iter_progress().any(|(outbox_id, progress)| outbox_id == id && progress.is_queued);
-        let mut entries = self.list_last_entries(record.to_id, 0..u64::MAX, usize::MAX)?;
-        entries.retain(|entry| entry.reference == MessageReference::Outbox(id));
-        // They decrypt only received cells, whose texts remain.
-        let snapshots = self.load_snapshots(record.to_id)?;
-        self.erase_messages(record.to_id, &entries)?;
-        if !snapshots.is_empty() {
-            self.insert_text(RATCHET_SNAPSHOTS, (record.to_id.0.into(), 0, 0), record.to_id, &snapshots)?;
-        }
-        Ok(self.may_have_left(&record)? || !is_queued)
+        let cancellation = self.update_peer(record.to_id, |records, Peer { conversation, state, .. }| {
+            let cancellation = match conversation.outgoing.handle_cancellation(id, includes_successors) {
+                Ok(cancellation) => cancellation,
+                Err(CancelScope::WithSuccessors) => return Err(ClientError::HasSentSuccessors(id)),
+                Err(_) => return Err(ClientError::HasSavedSuccessor),
+            };
+            let mut entries = records.list_last_entries(record.to_id, 0..u64::MAX, usize::MAX)?;
+            entries.retain(|entry| get_outbox_id(entry).is_some_and(|id| cancellation.outbox_ids.contains(&id)));
+            records.remove_entries(record.to_id, state, &entries).map(|()| cancellation)
+        })?;
+        self.erase_sent_texts(record.to_id)?;
+        cancellation.ok_or(ClientError::UnknownContact(record.to_id))
     }
 
-    /// Removes `entries`, of which the latest is first, and erases the key of their texts.
-    fn erase_messages(&mut self, id: ClientId, entries: &[TimelineEntry]) -> Result<()> {
-        self.update_peer(id, |records, peer| {
-            // The loop can remove delivered tombstones, and add new ones.
-            peer.conversation.sealed.add_tombstones(&peer.conversation.outgoing);
-            for entry in entries {
-                match entry.reference {
-                    MessageReference::Inbox(index) => records.remove_from_inbox(index)?,
-                    MessageReference::Outbox(outbox_id) => {
-                        let is_resending = records.may_have_left(&records.get_outbox_record(outbox_id)?)?;
-                        let was_saved = records.get(REQUEUED_MESSAGES, (outbox_id, 0, 0))?.is_some();
-                        peer.conversation.outgoing.remove_message(outbox_id, is_resending, was_saved);
-                        records.remove_from_outbox(outbox_id)?;
-                    }
-                }
-                records.remove(TIMELINE, (id.0.into(), entry.position, 0))?;
+    /// Removes the messages of `entries`. The caller then erases the key of their texts.
+    fn remove_entries(&mut self, peer: ClientId, state: &mut PeerState, entries: &[TimelineEntry]) -> Result<()> {
+        for entry in entries {
+            match entry.reference {
+                MessageReference::Inbox(index) => self.remove_from_inbox(index)?,
+                MessageReference::Outbox(id) => self.remove_from_outbox(id)?,
             }
-            peer.conversation.sealed.add_tombstones(&peer.conversation.outgoing);
-            peer.state.deleted_count += entries.len() as u64;
-            records.rotate_text_key(id)
-        })?;
+            self.remove(TIMELINE, (peer.0.into(), entry.position, 0))?;
+        }
+        state.deleted_count += entries.len() as u64;
         Ok(())
     }
 
-    /// Erases the text key of `peer`, and keeps its remaining messages, fragments, sealed texts and draft under the next.
+    /// Like [`Self::rotate_text_key`], but keeps the ratchet's snapshots. They decrypt only received cells, whose texts remain.
+    pub(super) fn erase_sent_texts(&mut self, peer: ClientId) -> Result<()> {
+        let snapshots = self.load_snapshots(peer)?;
+        self.rotate_text_key(peer)?;
+        if snapshots.is_empty() {
+            Ok(())
+        } else {
+            self.insert_text(RATCHET_SNAPSHOTS, (peer.0.into(), 0, 0), peer, &snapshots)
+        }
+    }
+
+    /// Erases the text key of `peer`, and keeps its remaining messages, chunks, sealed messages and draft under the next.
     pub(super) fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
-        let (peer_key, ephemeral_keys) = (u64::from(peer.0), self.load_ephemeral_keys(peer)?);
+        let (peer_key, encapsulated_keys) = (u64::from(peer.0), self.load_encapsulated_keys(peer)?);
         self.remove_sent_frames(peer, u64::MAX)?;
         self.rotate_key(peer, KeyKind::Text)?;
-        self.store_ephemeral_keys(peer, &ephemeral_keys)?;
-        for fragment in self.list_erasable(FRAGMENTS, (peer_key, 0, 0)..=(peer_key, u64::MAX, u64::MAX))? {
-            self.insert_text(FRAGMENTS, (peer_key, fragment.header.id, fragment.index.into()), peer, &fragment)?;
-        }
+        self.store_encapsulated_keys(peer, &encapsulated_keys)?;
+        self.reencrypt_chunks(peer)?;
         for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
             match entry.reference {
                 MessageReference::Inbox(index) => self.reencrypt_text(INBOX, (index, 0, 0), peer)?,

@@ -2,9 +2,9 @@
 
 use std::ops::RangeInclusive;
 
+use qpost_messaging::messages::CompressedContent;
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
-use rand::RngExt;
 
 use super::{DRAFTS, OUTBOX, Readable, Records, Table, Transaction};
 use crate::Draft;
@@ -45,12 +45,17 @@ impl Transaction<'_> {
         if self.get(DRAFTS, key)?.is_none() { self.remove(DRAFT_RECIPIENTS, key) } else { Ok(()) }
     }
 
-    /// Queues `text` for each of `recipients`, and returns the consecutive outbox identifiers.
-    pub fn queue_copies(&mut self, recipients: Vec<Contact>, text: &str) -> Result<Vec<u64>> {
+    /// Queues `text`, which compresses to `content`, for each of `recipients`, and returns the consecutive outbox identifiers.
+    pub fn queue_copies(
+        &mut self,
+        recipients: Vec<Contact>,
+        text: &str,
+        content: &CompressedContent,
+    ) -> Result<Vec<u64>> {
         let mut ids = Vec::new();
         for recipient in recipients {
-            let (peer, nonce) = (recipient.id, self.tables.rng.random());
-            ids.push(self.queue_message(recipient, text.to_owned(), nonce)?);
+            let peer = recipient.id;
+            ids.push(self.queue_message(recipient, text.to_owned(), content)?);
             self.remove_unused_draft_recipients(peer)?;
         }
         if let [first_id, .., last_id] = ids[..] {

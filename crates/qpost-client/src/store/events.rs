@@ -12,9 +12,9 @@ impl Transaction<'_> {
         match event {
             MessageEvent::CellRead { sender, frame, arrival } => self.record_frame(secret, sender, frame, arrival),
             MessageEvent::CellResolved { submission, payload, outcome } => {
-                self.record_result(secret.get_id(), submission, payload, outcome.into())
+                self.record_outcome(submission, payload, outcome)
             }
-            MessageEvent::Rollback { .. } => self.resend_delivered_messages(secret.get_id(), files),
+            MessageEvent::Rollback { first_lost_row } => self.resend_lost_messages(files, first_lost_row),
         }
     }
 }

@@ -7,16 +7,16 @@ use qpost_store::{Erasable, KeyKind, LOCAL_TABLES, RawKey, StoreError, decode_va
 use serde::{Deserialize, Serialize};
 
 use super::backup_ratchets::BACKUP_RATCHETS;
-use super::deletion::RESTORED_OUTBOX_END;
 use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES};
 use super::receiving::PENDING_INDEX_RAISE;
-use super::sealed_texts::{EPHEMERAL_KEYS, SEALED_TEXTS};
+use super::sealed_messages::{CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
+use super::v1_conversations::{V1_EPHEMERAL_KEYS, V1_SEALED_TEXTS};
 use super::{
-    COUNTERS, DUE_REQUESTS, INBOX, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RESTORED_REQUEST_STATE, Readable, Records,
-    SINGLE_KEY, Store, Table, Transaction, UNKNOWN_PROXY,
+    DUE_REQUESTS, INBOX, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RESTORED_REQUEST_STATE, Readable, Records, SINGLE_KEY,
+    Store, Table, Transaction, UNKNOWN_PROXY,
 };
 use crate::error::Result;
 
@@ -26,8 +26,10 @@ const OMITTED_TABLES: &[u8] = &[
     DUE_REQUESTS.0,
     SENT_FRAMES.0,
     RESTORED_RATCHETS.0,
-    SEALED_TEXTS.0,
-    EPHEMERAL_KEYS.0,
+    CIPHERTEXTS.0,
+    ENCAPSULATED_KEYS.0,
+    V1_SEALED_TEXTS.0,
+    V1_EPHEMERAL_KEYS.0,
     RATCHET_SNAPSHOTS.0,
     BACKUP_RATCHETS.0,
     PAGE_SESSIONS.0,
@@ -94,16 +96,10 @@ impl Transaction<'_> {
             let erasable: Erasable<()> = self.tables.encrypt_record(peer, KeyKind::Text, &record)?;
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
         })?;
+        self.migrate_conversations()?;
         self.import_backup_ratchets()?;
         self.restore_requests()?;
-        // If the original has cancelled a message since the backup, its recipient has erased the saved fragments.
-        for peer in self.list_known_contacts()? {
-            self.update_peer(peer, |_, peer| {
-                peer.conversation.outgoing.restart_unsaved_messages();
-                Ok(())
-            })?;
-        }
-        self.insert(RESTORED_OUTBOX_END, SINGLE_KEY, &self.get_single(COUNTERS)?.next_outbox_id)?;
+        self.restore_conversations()?;
         // A script can have any inbox index or outbox identifier of the original, or of an earlier restore of this backup.
         let unix_millis = self.local_unix_millis;
         self.update_counters(|counters| counters.next_outbox_id = counters.next_outbox_id.max(unix_millis))?;
@@ -117,7 +113,7 @@ impl Transaction<'_> {
 
     /// Deletes the conversations whose messages were imported without their texts, and returns the contacts' names.
     /// Up to release 0.2.0, a backup omitted all texts of a conversation in which a message was being cancelled.
-    pub fn delete_conversations_without_texts(&mut self, own_id: ClientId) -> Result<Vec<String>> {
+    pub fn delete_conversations_without_texts(&mut self) -> Result<Vec<String>> {
         let mut names = Vec::new();
         for peer in self.list_known_contacts()? {
             let is_complete = match self.list_last_entries(peer, 0..u64::MAX, 1)?.pop().map(|entry| entry.reference) {
@@ -126,7 +122,7 @@ impl Transaction<'_> {
                 None => true,
             };
             if !is_complete {
-                self.delete_conversation(own_id, peer, u64::MAX)?;
+                self.delete_conversation(peer, u64::MAX)?;
                 names.push(self.get_peer(peer)?.contact.name);
             }
         }

@@ -2,6 +2,7 @@
 
 mod approvals;
 mod backup_ratchets;
+mod chunks;
 mod deletion;
 mod drafts;
 mod events;
@@ -11,8 +12,9 @@ mod outbox;
 mod page_sessions;
 mod ratchets;
 mod receiving;
+mod resends;
 mod row_ages;
-mod sealed_texts;
+mod sealed_messages;
 mod sending;
 mod submissions;
 mod task_index;
@@ -21,12 +23,14 @@ mod tests;
 mod texts;
 mod timeline;
 mod transaction;
+mod v1_conversations;
 
-use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 pub use export::ExportedRecord;
 pub use page_sessions::StoredSession;
-use qpost_messaging::conversation::{Fragment, Ratchet, Receipt};
+use qpost_messaging::conversation::Ratchet;
+use qpost_messaging::messages::HistoryEntry;
 use qpost_protocol::{ClientId, Round};
 use qpost_rounds::RequestState;
 pub use qpost_store::{ALL_KEYS, Key, SINGLE_KEY, Table};
@@ -44,12 +48,13 @@ use crate::report::ReadingForecast;
 use crate::usage::UsageLog;
 use crate::{InboxMessage, OutboxRecord};
 
-// Tables 0 and 1 are in `migration`. Tables 15, 34, 35 and 95 are in `qpost-store`.
+// Tables 0 and 1 are in `migration`. Tables 15, 34, 35 and 95 are in `qpost-store`. `v1_conversations` has the
+// numbers that only earlier releases used.
 pub const COUNTERS: Table<Counters> = Table::new(2);
 /// By task, due value and peer.
 const TASK_INDEX: Table<ClientId> = Table::new(3);
 /// By peer.
-const PEERS: Table<Peer> = Table::new(4);
+const PEERS: Table<Peer> = Table::with_version(150, 1);
 /// By outbox identifier.
 const OUTBOX: Table<OutboxRecord> = Table::new(5);
 /// By outbox identifier.
@@ -57,9 +62,7 @@ const OUTBOX_TEXTS: Table<Erasable<String>> = Table::new(6);
 /// By inbox index.
 const INBOX: Table<Erasable<InboxMessage>> = Table::new(7);
 /// By peer and message identifier, for every message that has been read.
-const HISTORY: Table<Receipt> = Table::new(8);
-/// By peer, message identifier and fragment index, until the message is read.
-const FRAGMENTS: Table<Erasable<Fragment>> = Table::new(9);
+const HISTORY: Table<HistoryEntry> = Table::with_version(151, 1);
 /// By dropbox row and column.
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
 /// By the index of the mailbox.
@@ -71,8 +74,6 @@ pub const RESCAN_BACKLOG: Table<Backlog> = Table::new(140);
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.
 pub const PROXY_ADDRESS: Table<Option<String>> = Table::new(20);
-/// By outbox identifier: the mailbox that submitted each fragment, unless that is the first.
-const FRAGMENT_MAILBOXES: Table<BTreeMap<u8, ClientId>> = Table::new(21);
 /// By peer and position.
 const TIMELINE: Table<TimelineEntry> = Table::new(32);
 /// By peer.
@@ -92,8 +93,6 @@ const DRAFTS: Table<Erasable<String>> = Table::new(41);
 pub const USAGE: Table<UsageLog> = Table::new(42);
 /// The duration of the latest round, for estimates while the client is stopped.
 pub const ROUND_MILLIS: Table<u64> = Table::new(43);
-/// By outbox identifier, for each message in state `saved`.
-const SAVED_MESSAGES: Table<()> = Table::new(44);
 const SLOT_OWNERS: Table<Vec<ClientId>> = Table::new(50);
 /// The state from a backup. It counts only while [`qpost_rounds::REQUEST_FILE`] is absent.
 const RESTORED_REQUEST_STATE: Table<RequestState> = Table::new(60);
@@ -103,3 +102,8 @@ const REQUEST_STATE_KEY: Key = (2, 0, 0);
 pub const UNKNOWN_PROXY: Table<()> = Table::new(22);
 /// Whether the servers last refused this client as revoked.
 pub const IS_REVOKED: Table<bool> = Table::new(23);
+
+/// Returns the keys that start with `peer`.
+fn get_peer_keys(peer: ClientId) -> RangeInclusive<Key> {
+    (peer.0.into(), 0, 0)..=(peer.0.into(), u64::MAX, u64::MAX)
+}

@@ -4,30 +4,25 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
-use qpost_messaging::conversation::{Progress, count_fragments};
+use qpost_messaging::messages::{CancelScope, Progress};
 use qpost_protocol::ClientId;
 use qpost_rounds::Directory;
 
-use super::sealed_texts::SEALED_TEXTS;
-use super::sending::REQUEUED_MESSAGES;
+use super::resends::REQUEUED_MESSAGES;
+use super::sending::PART_COUNTS;
 use super::task_index::Task;
-use super::{ALL_KEYS, OUTBOX, Readable, Records, SAVED_MESSAGES, SINGLE_KEY, Table, Transaction};
+use super::{OUTBOX, Readable, Records};
 use crate::error::{ClientError, Result};
-use crate::{Delivery, MessageState, OutboxMessage, OutboxRecord};
-
-/// Whether [`SAVED_MESSAGES`] includes the messages that release 0.1.0 saved.
-const IS_SAVED_INDEX_COMPLETE: Table<bool> = Table::new(77);
+use crate::{Delivery, OutboxMessage, OutboxRecord};
 
 /// What waits to be delivered.
 #[derive(Default)]
 pub struct QueueSize {
-    /// Without those of held messages, and with all cells of the rounds that sealed resends take.
+    /// Without those of held messages.
     pub cell_count: u64,
     pub held_message_count: u64,
-    /// With the erased messages that are being resent, or for whose outcome a later message waits.
+    /// The messages in state `saved`, and the deleted ones that are not delivered.
     pub saved_message_count: u64,
-    /// Whether a peer that is not held waits for an erased message. Unlike the count, it includes tombstones.
-    pub has_unresolved_erasure: bool,
 }
 
 /// For each peer that a listing has met: whether its mail is held, and the progress by outbox identifier.
@@ -60,71 +55,41 @@ impl<Raw: Readable> Records<Raw> {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let peer = self.get_peer(record.to_id)?;
-                entry.insert((peer.is_held(cache.directory)?, peer.conversation.outgoing.iter_progress().collect()))
+                let messages = peer.conversation.outgoing.list_progress().into_iter();
+                let messages = messages.filter_map(|message| Some((message.outbox_id?, message)));
+                entry.insert((peer.is_held(cache.directory)?, messages.collect()))
             }
         };
-        let (progress, part_count) = (progress.get(&record.id), count_fragments(record.byte_count));
+        let progress = progress.get(&record.id);
+        let part_count = match progress {
+            Some(progress) => progress.part_count,
+            None => self.get(PART_COUNTS, (record.id, 0, 0))?.unwrap_or(1),
+        };
         let resends = self.get(REQUEUED_MESSAGES, (record.id, 0, 0))?.unwrap_or_default();
         Ok(Delivery {
             part_count,
-            saved_part_count: progress.map_or(part_count, |progress| progress.saved_count),
+            saved_part_count: progress.map_or(part_count, |progress| progress.saved_part_count),
             is_held: *is_held && progress.is_some_and(|progress| progress.is_queued),
             is_unconfirmed: progress
                 .is_some_and(|progress| progress.is_suspended || (*is_held && resends.has_timed_out)),
             is_receipt_overdue: progress.is_some_and(|progress| progress.is_suspended || resends.has_timed_out),
             resend_count: resends.resend_count,
+            cancel_scope: progress.map_or(CancelScope::None, |progress| progress.cancel_scope),
         })
     }
 
-    /// Returns the identifiers of the messages in state `saved`. It reads the whole outbox.
-    fn list_saved_ids(&self) -> Result<Vec<u64>> {
-        let records = self.list_values(OUTBOX, ALL_KEYS, usize::MAX)?.into_iter();
-        Ok(records.filter(|record| record.state == MessageState::Saved).map(|record| record.id).collect())
-    }
-
-    pub fn measure_queue(&self, directory: &Directory, cells_per_round: u64) -> Result<QueueSize> {
-        let saved_message_count = match self.get_single(IS_SAVED_INDEX_COMPLETE)? {
-            true => self.list_values(SAVED_MESSAGES, ALL_KEYS, usize::MAX)?.len() as u64,
-            false => self.list_saved_ids()?.len() as u64,
-        };
-        let mut size = QueueSize { saved_message_count, ..QueueSize::default() };
-        for id in self.list_due_peers(Task::SendFragment, u64::MAX)? {
+    pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
+        let mut size = QueueSize::default();
+        for id in [self.list_due_peers(Task::AwaitDelivery, u64::MAX)?, self.list_v1_contacts()?].concat() {
             let peer = self.get_peer(id)?;
-            let outgoing = &peer.conversation.outgoing;
-            if peer.is_held(directory)? {
-                let queued = outgoing.iter_progress().filter(|(_, progress)| progress.is_queued);
-                size.held_message_count += queued.count() as u64;
-            } else {
-                let get_byte_count = |id| self.get_outbox_record(id).map(|record| record.byte_count);
-                size.cell_count += outgoing.count_queued_cells(get_byte_count)?;
-                let get_sealed_byte_count = |outbox_id| {
-                    let text = self.get(SEALED_TEXTS, (id.0.into(), outbox_id, 0));
-                    text.map(|text| text.map_or(0, |(_, ciphertext)| ciphertext.len()))
-                };
-                size.cell_count +=
-                    peer.conversation.sealed.count_queued_cells(cells_per_round, get_sealed_byte_count)?;
-            }
-        }
-        for id in self.list_due_peers(Task::ResolveErasures, u64::MAX)? {
-            let peer = self.get_peer(id)?;
-            if !peer.is_held(directory)? {
-                size.saved_message_count +=
-                    peer.conversation.sealed.count_unresolved_erasures(&peer.conversation.outgoing, false);
-                size.has_unresolved_erasure = true;
+            let (outgoing, is_held) = (&peer.conversation.outgoing, peer.is_held(directory)?);
+            size.cell_count += if is_held { 0 } else { outgoing.count_queued_cells() };
+            for message in outgoing.list_progress().iter().filter(|message| !message.is_delivered) {
+                let is_deleted = message.outbox_id.is_none();
+                size.held_message_count += u64::from(is_held && message.is_queued && !is_deleted);
+                size.saved_message_count += u64::from(if is_deleted { !is_held } else { message.is_saved });
             }
         }
         Ok(size)
-    }
-}
-
-impl Transaction<'_> {
-    /// Adds the saved messages of release 0.1.0 to [`SAVED_MESSAGES`], unless that has been done. Returns whether this is
-    /// the first call since the store's creation or upgrade.
-    pub(super) fn complete_saved_index(&mut self) -> Result<bool> {
-        if self.get_single(IS_SAVED_INDEX_COMPLETE)? {
-            return Ok(false);
-        }
-        self.list_saved_ids()?.into_iter().try_for_each(|id| self.insert(SAVED_MESSAGES, (id, 0, 0), &()))?;
-        self.insert(IS_SAVED_INDEX_COMPLETE, SINGLE_KEY, &true).map(|()| true)
     }
 }

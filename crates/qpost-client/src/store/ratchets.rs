@@ -1,10 +1,9 @@
 //! The stored ratchets, and the cells that wait to be decrypted in their sender's order.
 
-use qpost_messaging::UnreadCells;
-use qpost_messaging::conversation::{
-    Arrival, FragmentIndex, Frame, Payload, Ratchet, RatchetMessage, SessionId, Watermark, push_bounded,
-};
+use qpost_messaging::conversation::{Frame, Ratchet, RatchetMessage, SessionId, get_payload_bytes, push_bounded};
 use qpost_messaging::envelope::MessageSecret;
+use qpost_messaging::messages::{Payload, ReceivedPayload};
+use qpost_messaging::{Arrival, UnreadCells, Watermark};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::contact::Contact;
 use qpost_protocol::keys::Secret;
@@ -13,13 +12,12 @@ use qpost_rounds::Directory;
 use qpost_store::{Erasable, KeyKind};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, Readable, Records, SEEN_FRAMES, Table, Transaction, WAITING_CELLS};
 use crate::Event;
 use crate::error::Result;
 
-/// By peer and first fragment, under the peer's text key, until the frame is delivered.
+/// By peer and first part, under the peer's text key, until the frame is delivered.
 pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
 /// By peer, under its text key: the ratchet before each of the latest receiving chains, oldest first. A sender that is
 /// restored from a plain copy repeats keys, which only these states still have. A restored client starts with those of its
@@ -44,10 +42,10 @@ pub struct SentFrame {
     message: RatchetMessage,
 }
 
-/// A frame without fragments sorts last.
-fn get_sent_frame_key(peer: ClientId, fragments: &[FragmentIndex]) -> Key {
-    let (sequence, index) = fragments.first().copied().unwrap_or((u64::MAX - 1, 0));
-    (peer.0.into(), sequence, index.into())
+/// A frame without parts sorts last.
+fn get_sent_frame_key(peer: ClientId, part_keys: &[(u64, u16)]) -> Key {
+    let (id, index) = part_keys.first().copied().unwrap_or((u64::MAX - 1, 0));
+    (peer.0.into(), id, index.into())
 }
 
 /// An authenticated cell that the ratchet has not decrypted yet.
@@ -125,20 +123,22 @@ impl Transaction<'_> {
         payload: Payload,
     ) -> Result<Frame> {
         let mut ratchet = self.load_ratchet(recipient.id)?;
-        let (key, round) = (get_sent_frame_key(recipient.id, &payload.list_fragment_indices()), payload.round);
-        let content = (ratchet.get_sending_context(), payload.floor, &payload.receipts, &payload.fragments);
-        let digest = hash_value("sent frame", &content);
+        let (key, round) = (get_sent_frame_key(recipient.id, &payload.list_part_keys()), payload.round);
+        let digest = hash_value("sent frame", &(ratchet.get_sending_context(), payload.get_content()));
         let is_retry = |frame: &SentFrame| {
             frame.digest == digest && round.checked_sub(frame.round).is_some_and(|age| age <= MAX_RETRY_INTERVAL_ROUNDS)
         };
         let previous_frame = self.get_unless_damaged(SENT_FRAMES, key)?.filter(is_retry);
-        self.remove_sent_frames(recipient.id, payload.floor)?;
+        self.remove_sent_frames(recipient.id, payload.floor.0)?;
         let message = match previous_frame {
             Some(frame) => frame.message,
             None => {
                 ratchet.record_run(self.run_id, round);
-                let message =
-                    ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.tables.rng);
+                let message = ratchet.encrypt_payload(
+                    &payload.to_bytes(),
+                    &secret.derive_outgoing_key(recipient),
+                    &mut self.tables.rng,
+                );
                 self.store_ratchet(recipient.id, &mut ratchet)?;
                 message
             }
@@ -148,14 +148,14 @@ impl Transaction<'_> {
         Ok(Frame::Message(frame.message))
     }
 
-    /// Removes the frame that carried `fragments`. The recipient would drop a resend of it as a replay, without a receipt.
-    pub(super) fn remove_sent_frame(&mut self, peer: ClientId, fragments: &[FragmentIndex]) -> Result<()> {
-        self.remove(SENT_FRAMES, get_sent_frame_key(peer, fragments))
+    /// Removes the frame that carried `part_keys`. The recipient would drop a resend of it as a replay, without a receipt.
+    pub(super) fn remove_sent_frame(&mut self, peer: ClientId, part_keys: &[(u64, u16)]) -> Result<()> {
+        self.remove(SENT_FRAMES, get_sent_frame_key(peer, part_keys))
     }
 
-    /// Removes the frames to `peer` whose first fragment precedes `end_sequence`.
-    pub(super) fn remove_sent_frames(&mut self, peer: ClientId, end_sequence: u64) -> Result<()> {
-        Ok(self.tables.remove_range(SENT_FRAMES, (peer.0.into(), 0, 0)..(peer.0.into(), end_sequence, 0))?)
+    /// Removes the frames to `peer` whose first part precedes `end_id`.
+    pub(super) fn remove_sent_frames(&mut self, peer: ClientId, end_id: u64) -> Result<()> {
+        Ok(self.tables.remove_range(SENT_FRAMES, (peer.0.into(), 0, 0)..(peer.0.into(), end_id, 0))?)
     }
 
     /// Schedules the session request for `peer`, if it is accepted and its ratchet has one.
@@ -262,9 +262,7 @@ impl Transaction<'_> {
                     return Ok(());
                 }
                 self.store_ratchet(sender.id, &mut ratchet)?;
-                let transitions =
-                    self.update_peer(sender.id, |_, peer| Ok(peer.conversation.resend_all(arrival.round)))?;
-                self.apply_transitions(secret.get_id(), transitions.unwrap_or_default())
+                self.update_conversation(sender.id, |conversation| conversation.handle_session_request(arrival.round))
             }
         }
     }
@@ -286,13 +284,10 @@ impl Transaction<'_> {
         while let Some(cell) = self.find_next_cell(sender.id, &ratchet, watermark)? {
             self.remove(WAITING_CELLS, cell.get_key())?;
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
-            match self.decrypt_cell(&mut ratchet, &cell, pair_key)? {
-                Some(plaintext) => {
-                    if let Some((mut payload, is_answer)) = Payload::decode_plaintext(&plaintext) {
-                        payload.unseal_fragments(secret, sender);
-                        self.record_payload(secret.get_id(), sender, &payload, is_answer, cell.arrival)?;
-                    }
-                }
+            let decode_payload =
+                |plaintext: &[u8]| ReceivedPayload::from_bytes(get_payload_bytes(plaintext), secret, sender);
+            match self.decrypt_cell(&mut ratchet, &cell, pair_key, decode_payload)? {
+                Some(payload) => self.record_payload(sender.id, payload, cell.arrival)?,
                 None => {
                     self.update_counters(|counters| counters.undecryptable_count += 1)?;
                     self.events.push(Event::CellsMissed);
@@ -302,14 +297,15 @@ impl Transaction<'_> {
         pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &mut ratchet))
     }
 
-    /// Returns the plaintext of `cell`. If `ratchet` lacks its key, requests a new session, and tries the backup ratchets
+    /// Returns the payload of `cell`. If `ratchet` lacks its key, requests a new session, and tries the backup ratchets
     /// and the snapshots. If the cell repeats a deleted text, no snapshot keeps its key.
     fn decrypt_cell(
         &mut self,
         ratchet: &mut Ratchet,
         cell: &WaitingCell,
         pair_key: &Secret,
-    ) -> Result<Option<Zeroizing<Vec<u8>>>> {
+        decode_payload: impl Fn(&[u8]) -> Option<ReceivedPayload>,
+    ) -> Result<Option<ReceivedPayload>> {
         let (message, key) = (&cell.message, (cell.sender.0.into(), 0, 0));
         let mut snapshots = self.load_snapshots(cell.sender)?;
         let snapshot = (snapshots.is_empty() || !ratchet.has_receiving_chain(message)).then(|| ratchet.clone());
@@ -324,8 +320,9 @@ impl Transaction<'_> {
             });
         }
         let mut has_erased_key = false;
-        if let Some((payload, _)) = plaintext.as_ref().and_then(|plaintext| Payload::decode_plaintext(plaintext))
-            && self.repeats_deleted_text(cell.sender, &payload)?
+        let payload = plaintext.and_then(|plaintext| decode_payload(&plaintext));
+        if let Some(payload) = &payload
+            && self.repeats_deleted_text(cell.sender, payload)?
         {
             // A decryption erases the key of this cell, and keeps those of the other cells of its chain.
             for snapshot in &mut snapshots {
@@ -340,7 +337,7 @@ impl Transaction<'_> {
             snapshot.into_iter().for_each(|snapshot| push_bounded(&mut snapshots, snapshot, MAX_RATCHET_SNAPSHOTS));
             self.insert_text(RATCHET_SNAPSHOTS, key, cell.sender, &snapshots)?;
         }
-        Ok(plaintext)
+        Ok(payload)
     }
 
     fn find_next_cell(&self, sender: ClientId, ratchet: &Ratchet, watermark: Watermark) -> Result<Option<WaitingCell>> {

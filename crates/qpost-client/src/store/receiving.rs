@@ -1,28 +1,25 @@
-//! The inbox: fragments, their assembly in send order, and the receipts that arrive with them.
+//! The inbox: the payloads that arrive, and the messages that they complete.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Elements;
-use qpost_messaging::UnreadCells;
-use qpost_messaging::conversation::{Arrival, MessageHeader, Payload, Step, Watermark, count_fragments};
+use qpost_messaging::envelope::MessageSecret;
+use qpost_messaging::messages::{Action, History, ReceivedPayload, ShownMessage};
+use qpost_messaging::{Arrival, UnreadCells, Watermark};
 use qpost_protocol::contact::Contact;
-use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::approvals::FIRST_HIDDEN_INDICES;
+use super::chunks::StoredChunk;
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
-use super::{
-    ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, Readable, Records, SINGLE_KEY, Table, Transaction,
-};
+use super::{ALL_KEYS, DEFERRED_CELLS, HISTORY, INBOX, Key, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
 use crate::polling::Backlog;
 use crate::{Event, InboxMessage};
 
-/// By peer and message identifier, for each tombstone in [`HISTORY`]: its submission round.
-const TOMBSTONE_ROUNDS: Table<Round> = Table::new(101);
 /// The inbox index after the highest that has been listed. The messages of release 0.2.0 count as listed.
 const LISTED_END_INDEX: Table<u64> = Table::new(102);
 /// Present from a restore or the replacement of a store until the next message arrives. A follower can have any index of an
@@ -59,6 +56,12 @@ impl<Raw: Readable> Records<Raw> {
     pub fn is_listing_recorded(&self, start_index: u64, messages: &[InboxMessage]) -> Result<bool> {
         Ok(get_end_index(messages) <= self.get_listed_end_index()?
             && self.find_passed_indices(start_index, messages)?.is_empty())
+    }
+
+    /// Returns the number of messages that wait for an earlier one, without those of blocked contacts.
+    pub fn count_withheld_messages(&self) -> Result<usize> {
+        let ids = self.list_due_peers(Task::CheckGaps, u64::MAX)?;
+        ids.into_iter().map(|id| Ok(self.get_peer_flags(id)?.withheld_message_count)).sum()
     }
 
     fn get_listed_end_index(&self) -> Result<u64> {
@@ -125,83 +128,77 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Applies the receipts of an authenticated `payload`, and stores its new fragments. `is_answer` states that
-    /// `sender` has accepted this client.
+    /// Applies the receipts of an authenticated `payload`, and stores its new chunks.
     pub(super) fn record_payload(
         &mut self,
-        own_id: ClientId,
-        sender: &Contact,
-        payload: &Payload,
-        is_answer: bool,
+        sender: ClientId,
+        payload: ReceivedPayload,
         arrival: Arrival,
     ) -> Result<()> {
-        let sender_key = u64::from(sender.id.0);
-        // A sender that is restored from before a cancellation submits the text after its tombstone, and expects it to be read.
-        for fragment in payload.fragments.iter().filter(|fragment| fragment.has_text()) {
-            let key = (sender_key, fragment.header.id, 0);
-            if self.get(TOMBSTONE_ROUNDS, key)?.is_some_and(|round| round < payload.round) {
-                self.remove(TOMBSTONE_ROUNDS, key)?;
-                self.remove(HISTORY, key)?;
-            }
+        let mut history = History::new();
+        for id in payload.iter_named_ids() {
+            history.extend(self.get(HISTORY, (sender.0.into(), id.0, 0))?.map(|entry| (id, entry)));
         }
-        self.update_peer(sender.id, |records, Peer { conversation, state, .. }| {
-            // A receipt can cover the tombstone of a restored message, or the successor that took its sequence number. The
-            // recipient answers that message with another receipt.
-            let receipts = if records.has_undelivered_restored_message(&conversation.outgoing)? {
-                [None; 2]
-            } else {
-                payload.receipts
-            };
-            let receipts = Vec::from_iter(receipts.into_iter().flatten());
-            conversation.sealed.apply_receipts(&receipts, &conversation.outgoing);
-            let transitions = conversation.outgoing.apply_receipts(receipts);
-            records.apply_transitions(own_id, transitions)?;
-            if is_answer {
-                state.has_answered = true;
-                records.apply_transitions(own_id, conversation.outgoing.resume_messages())?;
-            }
-            let find_in_history = |id| records.get(HISTORY, (sender_key, id, 0));
-            for new in conversation.incoming.record_payload(payload, arrival, find_in_history)? {
-                records.insert_text(FRAGMENTS, (sender_key, new.header.id, new.index.into()), sender.id, new)?;
-            }
-            Ok(())
+        self.update_peer(sender, |records, Peer { conversation, state, .. }| {
+            state.has_answered |= payload.is_answer;
+            let (transitions, actions) = conversation.handle_payload(payload, arrival, &history);
+            records.apply_transitions(transitions)?;
+            records.apply_actions(sender, actions)
         })?;
         Ok(())
     }
 
-    /// Moves every message that is complete, and whose predecessor is read or unavailable, to the inbox.
+    /// Moves every complete message that need not wait any longer to the inbox.
     pub fn read_messages(
         &mut self,
+        secret: &MessageSecret,
         unread_cells: impl UnreadCells,
         is_revoked: impl Fn(ClientId) -> Result<bool>,
     ) -> Result<()> {
         for id in self.list_due_peers(Task::CheckGaps, u64::MAX)? {
-            let watermark = unread_cells.get_watermark(id);
             self.update_peer(id, |records, Peer { contact, conversation, .. }| {
-                let find_in_history = |records: &Self, message_id| records.get(HISTORY, (id.0.into(), message_id, 0));
-                while let Some(step) = conversation.incoming.take_step(watermark, |id| find_in_history(records, id))? {
-                    records.apply_step(contact, is_revoked(id)?, step)?;
+                let (messages, actions) = conversation.poll_messages(unread_cells.get_watermark(id));
+                for message in messages {
+                    records.append_to_inbox(secret, contact, is_revoked(id)?, message)?;
                 }
-                Ok(())
+                records.apply_actions(id, actions)
             })?;
         }
         Ok(())
     }
 
-    fn apply_step(&mut self, sender: &Contact, is_sender_revoked: bool, step: Step) -> Result<()> {
-        let (header, receipt, missing_count) = match step {
-            Step::Read { header, receipt, missing_count } => (header, receipt, missing_count),
-            Step::Keep => return Ok(()),
-            Step::Discard(header) => return self.take_text(sender.id, header).map(drop),
-            Step::Cancel { receipt, submission_round } => {
-                self.insert(TOMBSTONE_ROUNDS, (sender.id.0.into(), receipt.id, 0), &submission_round)?;
-                for index in 0..count_fragments(MAX_TEXT_BYTES) as u64 {
-                    self.remove(FRAGMENTS, (sender.id.0.into(), receipt.id, index))?;
-                }
-                return self.insert(HISTORY, (sender.id.0.into(), receipt.id, 0), &receipt);
+    /// Moves every complete message from `sender` to the inbox.
+    pub fn reveal_messages(&mut self, secret: &MessageSecret, sender: ClientId, is_revoked: bool) -> Result<()> {
+        self.update_peer(sender, |records, Peer { contact, conversation, .. }| {
+            let (messages, actions) = conversation.handle_reveal();
+            messages
+                .into_iter()
+                .try_for_each(|message| records.append_to_inbox(secret, contact, is_revoked, message))?;
+            records.apply_actions(sender, actions)
+        })?;
+        Ok(())
+    }
+
+    fn apply_actions(&mut self, sender: ClientId, actions: Vec<Action>) -> Result<()> {
+        actions.into_iter().try_for_each(|action| match action {
+            Action::StoreChunk { chunks, index, bytes } => {
+                self.store_chunk(sender, &StoredChunk { chunks, index, bytes })
             }
-        };
-        let text = self.take_text(sender.id, header)?;
+            Action::DiscardChunks(chunks) => self.remove_chunks(sender, chunks),
+            Action::RecordHistory(id, entry) => self.insert(HISTORY, (sender.0.into(), id.0, 0), &entry),
+        })
+    }
+
+    fn append_to_inbox(
+        &mut self,
+        secret: &MessageSecret,
+        sender: &Contact,
+        is_sender_revoked: bool,
+        ShownMessage { chunks, sent_unix_millis, missing_count }: ShownMessage,
+    ) -> Result<()> {
+        let bytes = self.take_chunks(sender.id, chunks)?;
+        // Only a deviating sender writes a malformed message. The user sees that it has sent one.
+        let text = secret.open_message(sender, chunks, &bytes).unwrap_or_else(|| char::REPLACEMENT_CHARACTER.into());
         let index = self.allocate_inbox_index()?;
         self.remove(PENDING_INDEX_RAISE, SINGLE_KEY)?;
         self.update_counters(|counters| counters.inbox_count += 1)?;
@@ -209,10 +206,9 @@ impl Transaction<'_> {
             self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?;
         }
         self.append_to_timeline(sender, MessageReference::Inbox(index))?;
-        let (from, from_id, sent_unix_millis) = (sender.name.clone(), sender.id, header.sent_unix_millis);
+        let (from, from_id) = (sender.name.clone(), sender.id);
         let message = InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert_text(INBOX, (index, 0, 0), from_id, &message)?;
-        self.insert(HISTORY, (from_id.0.into(), header.id, 0), &receipt)?;
         self.events.push(Event::Read { from: from_id, text: message.text, missing_count });
         Ok(())
     }
@@ -228,16 +224,5 @@ impl Transaction<'_> {
     pub(super) fn remove_from_inbox(&mut self, index: u64) -> Result<()> {
         self.update_counters(|counters| counters.inbox_count = counters.inbox_count.saturating_sub(1))?;
         self.remove(INBOX, (index, 0, 0))
-    }
-
-    /// Removes the fragments of a message, and returns their concatenation with invalid UTF-8 replaced.
-    fn take_text(&mut self, sender: ClientId, header: MessageHeader) -> Result<String> {
-        let mut bytes = Vec::new();
-        for index in 0..header.fragment_count {
-            let key = (sender.0.into(), header.id, index.into());
-            bytes.extend(self.get_erasable(FRAGMENTS, key)?.map(|fragment| fragment.bytes).unwrap_or_default());
-            self.remove(FRAGMENTS, key)?;
-        }
-        Ok(String::from_utf8_lossy(&bytes).into_owned())
     }
 }

@@ -1,6 +1,6 @@
 //! The stored conversations, and an index of their due tasks, so that no round visits all of them.
 
-use qpost_messaging::conversation::Conversation;
+use qpost_messaging::messages::{Conversation, Transition};
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
 use qpost_rounds::Directory;
@@ -26,7 +26,7 @@ pub struct PeerState {
     pub is_blocked: bool,
     /// Whether the peer has sent a cell, and thus sends receipts.
     pub has_answered: bool,
-    /// Of the peers with queued fragments, the one with the lowest value gets the next cell.
+    /// Of the peers with queued parts, the one with the lowest value gets the next cell.
     pub last_turn: u64,
     /// The messages that have been removed from the timeline.
     pub deleted_count: u64,
@@ -38,19 +38,17 @@ pub struct PeerState {
 /// Work that a conversation can have, ordered by a due value.
 #[derive(Clone, Copy)]
 pub enum Task {
-    /// By outbox identifier.
-    SendFragment = 0,
-    /// By the round of the oldest submission, unless a fragment is queued. Repeating a long message would otherwise keep
-    /// the next one from ever being sent.
-    CheckRetention = 2,
-    /// Always due.
+    /// By the outbox identifier of the first queued message. A deleted one precedes all others.
+    SendPart = 0,
+    /// By the round from which the first timeout counts, without the messages that are backing off.
+    CheckTimeouts = 1,
+    /// A message is backing off or deleted. It is checked only a few times in a retention period.
+    ScanOutbox = 2,
+    /// A received message waits for a part or a predecessor.
     CheckGaps = 3,
-    /// Always due. The client must stay online until the outcome of an erased message is known.
-    ResolveErasures = 4,
+    /// A message is not delivered.
+    AwaitDelivery = 5,
 }
-
-/// The task under which release 0.1.0 indexed due receipts.
-const V1_RECEIPT_TASK: u64 = 1;
 
 impl Peer {
     /// Returns whether the user allows receipts and session requests to the peer.
@@ -66,26 +64,19 @@ impl Peer {
             || directory.find_replacement(&self.contact)?.is_some())
     }
 
-    fn is_scheduled(&self, task: Task) -> bool {
-        match task {
-            Task::CheckRetention => self.conversation.outgoing.find_queued_message().is_none(),
-            Task::SendFragment | Task::CheckGaps | Task::ResolveErasures => true,
-        }
-    }
-
-    fn list_task_keys(&self, is_selected: impl Fn(Task) -> bool) -> Vec<Key> {
-        let Conversation { outgoing, incoming, sealed } = &self.conversation;
+    fn list_task_keys(&self) -> Vec<Key> {
+        let Conversation { outgoing, incoming, .. } = &self.conversation;
+        let messages = outgoing.list_progress();
+        let first_queued = messages.iter().find(|message| message.is_queued);
+        let needs_scan = outgoing.is_backing_off() || messages.iter().any(|message| message.outbox_id.is_none());
         let tasks = [
-            (Task::SendFragment, outgoing.find_queued_message().or(sealed.find_queued_message())),
-            (Task::CheckRetention, outgoing.find_oldest_round()),
-            (Task::CheckGaps, incoming.has_timeouts().then_some(0)),
-            (Task::ResolveErasures, (sealed.count_unresolved_erasures(outgoing, true) > 0).then_some(0)),
+            (Task::SendPart, first_queued.map(|message| message.outbox_id.unwrap_or(0))),
+            (Task::CheckTimeouts, outgoing.find_timeout_start()),
+            (Task::ScanOutbox, needs_scan.then_some(0)),
+            (Task::CheckGaps, incoming.has_messages().then_some(0)),
+            (Task::AwaitDelivery, messages.iter().any(|message| !message.is_delivered).then_some(0)),
         ];
-        tasks
-            .into_iter()
-            .filter(|&(task, _)| is_selected(task))
-            .filter_map(|(task, due)| Some((task as u64, due?, self.contact.id.0.into())))
-            .collect()
+        tasks.into_iter().filter_map(|(task, due)| Some((task as u64, due?, self.contact.id.0.into()))).collect()
     }
 }
 
@@ -96,7 +87,8 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     pub(super) fn find_peer(&self, id: ClientId) -> Result<Option<Peer>> {
-        let peer = self.get(PEERS, (id.0.into(), 0, 0))?;
+        let peer =
+            self.get(PEERS, (id.0.into(), 0, 0))?.map_or_else(|| self.find_v1_peer(id), |peer| Ok(Some(peer)))?;
         peer.map(|peer| Ok(Peer { state: self.get_peer_state(id)?, ..peer })).transpose()
     }
 
@@ -130,16 +122,15 @@ impl Transaction<'_> {
         id: ClientId,
         function: impl FnOnce(&mut Self, &mut Peer) -> Result<T>,
     ) -> Result<Option<T>> {
-        let key = (id.0.into(), 0, 0);
         let Some(mut peer) = self.find_peer(id)? else { return Ok(None) };
         let (old_conversation, old_state) = (peer.conversation.clone(), peer.state);
-        let (old_keys, was_accepted) = (peer.list_task_keys(|_| true), peer.is_accepted());
+        let (old_keys, was_accepted) = (peer.list_task_keys(), peer.is_accepted());
         let output = function(self, &mut peer)?;
+        self.apply_transitions(peer.conversation.outgoing.poll_transitions())?;
         if peer.conversation != old_conversation || peer.state != old_state {
-            self.replace_tasks(id, old_keys, peer.list_task_keys(|task| peer.is_scheduled(task)))?;
-            self.insert(PEERS, key, &peer)?;
-            self.insert(PEER_STATES, key, &peer.state)?;
-            self.erase_sealed_texts(id, &old_conversation.sealed, &peer.conversation.sealed)?;
+            old_keys.into_iter().try_for_each(|key| self.remove(TASK_INDEX, key))?;
+            self.store_peer(&peer)?;
+            self.erase_sealed_messages(id, &old_conversation.outgoing, &peer.conversation.outgoing)?;
         }
         if peer.is_accepted() && !was_accepted {
             let mut owners = self.load_slot_owners()?;
@@ -152,26 +143,33 @@ impl Transaction<'_> {
         Ok(Some(output))
     }
 
-    /// Returns the peers that have slots for receipts: all that were ever accepted, in that order. For a store of release
-    /// 0.1.0, the list replaces the index of due receipts.
+    /// Returns the peers that have slots for receipts: all that were ever accepted, in that order.
     pub fn load_slot_owners(&mut self) -> Result<Vec<ClientId>> {
         if let Some(owners) = self.get(SLOT_OWNERS, SINGLE_KEY)? {
             return Ok(owners);
         }
         let mut owners = Vec::new();
         for id in self.list_known_contacts()? {
-            let peer = self.get_peer(id)?;
-            owners.extend(peer.is_accepted().then_some(id));
-            if let Some(due_round) = peer.conversation.incoming.get_receipt_due_round() {
-                self.remove(TASK_INDEX, (V1_RECEIPT_TASK, due_round, id.0.into()))?;
-            }
+            owners.extend(self.get_peer(id)?.is_accepted().then_some(id));
         }
         self.insert(SLOT_OWNERS, SINGLE_KEY, &owners)?;
         Ok(owners)
     }
 
-    fn replace_tasks(&mut self, id: ClientId, old_keys: Vec<Key>, new_keys: Vec<Key>) -> Result<()> {
-        old_keys.into_iter().try_for_each(|key| self.remove(TASK_INDEX, key))?;
-        new_keys.into_iter().try_for_each(|key| self.insert(TASK_INDEX, key, &id))
+    /// Like [`Self::update_peer`], for an event whose only output is transitions.
+    pub(super) fn update_conversation(
+        &mut self,
+        id: ClientId,
+        handle_event: impl FnOnce(&mut Conversation) -> Vec<Transition>,
+    ) -> Result<()> {
+        self.update_peer(id, |records, peer| records.apply_transitions(handle_event(&mut peer.conversation))).map(drop)
+    }
+
+    /// Stores `peer` and its tasks. The index must have none of its earlier tasks.
+    pub(super) fn store_peer(&mut self, peer: &Peer) -> Result<()> {
+        let id = peer.contact.id;
+        peer.list_task_keys().into_iter().try_for_each(|key| self.insert(TASK_INDEX, key, &id))?;
+        self.insert(PEERS, (id.0.into(), 0, 0), peer)?;
+        self.insert(PEER_STATES, (id.0.into(), 0, 0), &peer.state)
     }
 }

@@ -8,11 +8,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use super::{DRAFTS, FRAGMENTS, INBOX, Key, OUTBOX_TEXTS, Readable, Records, Table, Transaction};
+use super::chunks::CHUNKS;
+use super::v1_conversations::V1_FRAGMENTS;
+use super::{DRAFTS, INBOX, Key, OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::Result;
 
 /// The tables whose records are encrypted again at each rotation of the text key.
-pub(super) const TEXT_TABLES: [u8; 4] = [DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, FRAGMENTS.0];
+pub(super) const TEXT_TABLES: [u8; 5] = [DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, CHUNKS.0, V1_FRAGMENTS.0];
 
 impl<Raw: Readable> Records<Raw> {
     /// See [`Self::list_erasable`].
@@ -45,7 +47,7 @@ impl<Raw: Readable> Records<Raw> {
         let peer_key = u64::from(peer.0);
         Ok(!self.list_last_entries(peer, 0..u64::MAX, 1)?.is_empty()
             || self.get(DRAFTS, (peer_key, 0, 0))?.is_some()
-            || !self.list_values(FRAGMENTS, (peer_key, 0, 0)..=(peer_key, u64::MAX, u64::MAX), 1)?.is_empty())
+            || !self.list_values(CHUNKS, get_peer_keys(peer), 1)?.is_empty())
     }
 }
 

@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use qpost_keystore::KeyRing;
+use qpost_keystore::Identity;
+use qpost_protocol::ClientId;
 use qpost_rounds::{NetworkClock, Rounds};
 use qpost_runtime::{Environment, has_file};
 use qpost_store::{EncryptedStore, RawRecord, ReadOnly, StoreError, Tables, Writable, encode_value};
@@ -25,6 +26,8 @@ pub struct Records<Raw> {
     /// The same by the device's clock.
     pub(super) local_unix_millis: u64,
     pub(super) run_id: u64,
+    /// The first is the identifier of the client.
+    pub(super) mailbox_ids: Arc<[ClientId]>,
     pub(super) events: Vec<Event>,
 }
 
@@ -38,6 +41,7 @@ impl<Raw: Readable> Records<Raw> {
             unix_millis: store.clock.get_corrected_clock().get_unix_millis(),
             local_unix_millis: store.clock.local.get_unix_millis(),
             run_id: store.run_id,
+            mailbox_ids: store.mailbox_ids.clone(),
             events: Vec::new(),
         }
     }
@@ -70,6 +74,11 @@ impl Transaction<'_> {
     pub fn remove<Value>(&mut self, table: Table<Value>, key: Key) -> Result<()> {
         Ok(self.tables.remove(table, key)?)
     }
+
+    pub(super) fn remove_values<Value>(&mut self, table: Table<Value>, keys: RangeInclusive<Key>) -> Result<()> {
+        self.remove(Table::<Value>::new(table.0), *keys.end())?;
+        Ok(self.tables.remove_range(table, *keys.start()..*keys.end())?)
+    }
 }
 
 /// The encrypted store, and the observer of its commits.
@@ -78,6 +87,7 @@ pub struct Store {
     clock: Arc<NetworkClock>,
     /// Random, and new at each opening.
     run_id: u64,
+    mailbox_ids: Arc<[ClientId]>,
     observer: Arc<dyn Observer>,
 }
 
@@ -99,12 +109,12 @@ impl Store {
     /// Opens or creates the store, and locks it. Sets the clock of `rounds` to the stored offset.
     pub fn open(
         environment: &Environment,
-        key: &KeyRing,
+        identity: &Identity,
         rounds: &Rounds,
         observer: Arc<dyn Observer>,
     ) -> Result<Self> {
         let (reserve, mut is_new) = (rounds.files.reserve.clone(), false);
-        let encrypted = EncryptedStore::open(environment, key, || {
+        let encrypted = EncryptedStore::open(environment, &identity.storage_key, || {
             is_new = true;
             rounds.request_file.reset_schedules()?;
             list_initial_records(environment)
@@ -119,6 +129,7 @@ impl Store {
             encrypted: encrypted.with_update_hook(move || reserve.allocate_space()),
             clock: rounds.clock.clone(),
             run_id: environment.entropy.create_rng().random(),
+            mailbox_ids: identity.iter_admissions().map(|admission| admission.get_id()).collect(),
             observer,
         };
         // A damaged request file prevents a session, but not the reading of stored mail.
@@ -126,6 +137,12 @@ impl Store {
             Ok(Some(state)) => state.clock_offset_millis,
             _ => store.read(|records| records.load_pending_submissions(0))?.clock_offset_millis,
         });
+        if !store.read(|records| records.list_v1_contacts())?.is_empty()
+            && let Err(error) = store.update(|_| Ok(()))
+        {
+            // Reading must work on a read-only or full disk.
+            tracing::warn!("cannot convert the conversations of an earlier release yet: {error}");
+        }
         Ok(store)
     }
 
@@ -139,6 +156,7 @@ impl Store {
         let mut events = Vec::new();
         let result = self.encrypted.update(|tables| {
             let mut records = Records::new(tables, self);
+            records.migrate_conversations()?;
             let output = function(&mut records)?;
             events = records.events;
             Ok((records.tables, output))

@@ -14,6 +14,7 @@ import { sendRequest } from "./session.js";
  * @property {boolean} is_blocked
  * @property {boolean} has_answered
  * @property {boolean} has_unreadable_mail
+ * @property {number} withheld_message_count
  *
  * @typedef {object} Conversation
  * @property {Contact} contact
@@ -41,6 +42,7 @@ import { sendRequest } from "./session.js";
  * @property {number} outbox_count
  * @property {number} undelivered_message_count
  * @property {number} held_message_count
+ * @property {number} withheld_message_count
  * @property {number} queued_cell_count
  * @property {number} cells_per_round
  * @property {number | null} round_millis
@@ -73,11 +75,15 @@ export const searchMessages = (query, limit) =>
 export const queueMessage = (id, draft) =>
   sendRequest("POST", `conversations/${id}/messages`, { ...draft, is_draft: true });
 
-/** @type {(messageId: number) => Promise<{id: number, to: string, copy_ids: number[]}>} */
+/** @type {(messageId: number) => Promise<{id: number, to: string, copy_ids: number[], cancel_scope: string}>} */
 export const getOutboxMessage = (messageId) => sendRequest("GET", `outbox/${messageId}`);
 
-/** @type {(messageId: number) => Promise<{may_arrive: boolean}>} */
-export const cancelMessage = (messageId) => sendRequest("POST", `outbox/${messageId}/cancel`);
+/** @type {(messageId: number, withSuccessors: boolean) => Promise<{may_arrive: boolean}>} */
+export const cancelMessage = (messageId, withSuccessors) =>
+  sendRequest("POST", `outbox/${messageId}/cancel?with_successors=${withSuccessors}`);
+
+/** @type {(id: number) => Promise<void>} */
+export const revealMessages = (id) => sendRequest("POST", `conversations/${id}/reveal`);
 
 /** @type {(id: number) => Promise<Draft>} */
 export const getDraft = (id) => sendRequest("GET", `conversations/${id}/draft`);

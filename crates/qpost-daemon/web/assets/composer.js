@@ -92,7 +92,7 @@ export function renderEstimate() {
   const byteCount = new TextEncoder().encode(editor.value).length;
   const partCount = Math.ceil(byteCount / PART_BYTES) * new Set([recipientId, ...listFurtherRecipients()]).size;
   const estimate =
-    partCount > 1 ? `${partCount} parts. After sending, stay online${describeSendDuration(partCount)}.` : "";
+    partCount > 1 ? `Up to ${partCount} parts. After sending, stay online${describeSendDuration(partCount)}.` : "";
   const excess = `Too long by ${formatCount(byteCount - MAX_TEXT_BYTES, "byte")}. Split it into several messages.`;
   setText("send-estimate", byteCount > MAX_TEXT_BYTES ? excess : estimate);
 }

@@ -115,6 +115,7 @@ async function refreshPage() {
   const version = [
     status.inbox_count,
     status.outbox_count,
+    status.withheld_message_count,
     status.directory_length,
     status.network?.next_send_unix_millis,
   ].join();
@@ -122,8 +123,8 @@ async function refreshPage() {
   if (isOutdated) {
     conversations = await api.listConversations();
     unreadableSenders =
-      status.undecryptable_cell_count > 0
-        ? (await api.listNotices()).filter((contact) => contact.has_unreadable_mail)
+      status.undecryptable_cell_count + status.withheld_message_count > 0
+        ? (await api.listNotices()).filter((contact) => contact.has_unreadable_mail || contact.withheld_message_count)
         : [];
     listVersion = version;
   }
@@ -254,11 +255,11 @@ async function blockContact({ id }) {
 
 /**
  * Returns why `copy` may reach its recipient despite the cancellation, or "".
- * @param {{id: number, to: string}} copy
+ * @param {{id: number, to: string, cancel_scope: string}} copy
  */
-async function cancelCopy({ id, to }) {
+async function cancelCopy({ id, to, cancel_scope }) {
   try {
-    const { may_arrive: mayArrive } = await api.cancelMessage(id);
+    const { may_arrive: mayArrive } = await api.cancelMessage(id, cancel_scope === "with_successors");
     return mayArrive ? `Cancelled, but an attempt to send it to ${to} had already begun. It may still arrive.` : "";
   } catch (error) {
     if (!(error instanceof session.ApiError)) throw error;
@@ -271,6 +272,7 @@ async function cancelMessage(messageId) {
   const ids = new Set([messageId, ...(await api.getOutboxMessage(messageId)).copy_ids]);
   const copies = await Promise.all([...ids].map(api.getOutboxMessage));
   setText("cancellation-names", copies.map((copy) => copy.to).join(", "));
+  getElement("cancellation-successors").hidden = copies.every((copy) => copy.cancel_scope !== "with_successors");
   if (!(await showDialog("cancellation"))) return;
   setText("action-error", (await Promise.all(copies.map(cancelCopy))).filter(Boolean).join(" "));
 }
@@ -329,6 +331,7 @@ listenToButton("notice-action", (contact) => {
   const id = contact.replacement_id;
   return id === null ? compareFingerprints(ownId, contact) : selectThread(id);
 });
+listenToButton("reveal-messages", (contact) => api.revealMessages(contact.id));
 getElement("messages").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement) runThreadAction(() => cancelMessage(Number(target.value)));
 });

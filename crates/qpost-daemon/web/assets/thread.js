@@ -189,7 +189,9 @@ function renderContact(contact, messages) {
   setText("notice-action", notice?.action ?? "");
   getElement("notice-action").hidden = !notice?.action;
 
-  const hasMail = messages.length > 0 || contact.has_unreadable_mail;
+  getElement("withheld").hidden = contact.withheld_message_count === 0;
+  setText("withheld-count", formatCount(contact.withheld_message_count, "new message"));
+  const hasMail = messages.length > 0 || contact.has_unreadable_mail || contact.withheld_message_count > 0;
   getElement("request").hidden = Boolean(notice) || contact.is_accepted || !hasMail;
   getElement("request-unreadable").hidden = !contact.has_unreadable_mail;
   getElement("no-messages").hidden = hasMail || contact.is_blocked;

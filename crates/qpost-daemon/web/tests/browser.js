@@ -2,6 +2,7 @@
 // If SCREENSHOT_DIRECTORY is set, each view is saved there.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { join } from "node:path";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -101,4 +102,12 @@ export function checkErrorsAndRequests() {
     requestedUrls.filter((url) => url.hostname !== "127.0.0.1" || url.pathname === "/absent"),
     [],
   );
+}
+
+/**
+ * Returns `length` characters that compress by only a quarter, so that they fill many cells.
+ * @param {number} length
+ */
+export function createRandomText(length) {
+  return createHash("shake256", { outputLength: length }).digest("base64").replaceAll("/", " ").slice(0, length);
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, before, test } from "node:test";
-import { checkErrorsAndRequests, checkView, DESKTOP, network, openClientPage, retryUntilSuccess } from "./browser.js";
+import { checkErrorsAndRequests, checkView, createRandomText, DESKTOP, network, openClientPage, retryUntilSuccess } from "./browser.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -192,7 +192,7 @@ test("a draft that one tab has sent leaves the other tab", async () => {
 });
 
 test("a cancellation stops the copies for all recipients", async () => {
-  const [page, text] = [await openConversation("Ana"), "A long report. ".repeat(4000)];
+  const [page, text] = [await openConversation("Ana"), `A long report. ${createRandomText(60_000)}`];
   await writeDraft(page, text);
   for (const name of ["Ben", "Cem"]) await addRecipient(page, name);
   await sendDraft(page, "A long report.");

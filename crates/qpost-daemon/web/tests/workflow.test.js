@@ -8,6 +8,7 @@ import { before, test } from "node:test";
 import {
   checkErrorsAndRequests,
   checkView,
+  createRandomText,
   DESKTOP,
   network,
   openClientPage,
@@ -16,7 +17,7 @@ import {
   sendFromPage,
 } from "./browser.js";
 
-const STORY = "The ferry left at dawn. ".repeat(2700);
+const STORY = `The ferry left at dawn. ${createRandomText(64_776)}`;
 
 /** @type {import("playwright-core").Page} */
 let page;
@@ -146,7 +147,7 @@ test("a long text shows its progress, lets another recipient pass, and can be ca
   await getEditor().fill(STORY);
   await page.getByText(/16 parts. After sending, stay online for about 3\d seconds/).waitFor();
   await clickButton("Send");
-  await page.getByText(/[1-9] of 16 parts saved/).waitFor();
+  await page.getByText(/[1-9] of 1\d parts saved/).waitFor();
   await page.getByText(/Stay online for about \d+ seconds: 1 message not delivered yet/).waitFor();
   await network.runQpost("send --dir kiona Łukasz Urgent --wait saved --timeout 90");
   await checkView(page, "progress");

@@ -31,7 +31,7 @@ impl<R: Rng, F: FnMut(f64, Action)> RandomSchedule<'_, R, F> {
     /// Adds `count` messages of up to two cells in the first `round_count` rounds after `start`.
     fn add_sends(&mut self, from: usize, to: usize, count: usize, start: f64, round_count: f64) {
         for _ in 0..count {
-            let bytes = *[20, CELL_TEXT_BYTES, CELL_TEXT_BYTES + 20].choose(self.rng).unwrap_or(&20);
+            let bytes = *[20, CELL_TEXT_BYTES, CELL_TEXT_BYTES + 400].choose(self.rng).unwrap_or(&20);
             (self.add_event)(start + self.rng.random_range(0.0..round_count), Action::Send { from, to, bytes });
         }
     }

@@ -13,10 +13,11 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::Payload;
 use super::olm::{MAX_SKIPPED_KEYS, OlmSession, PublicKey, derive_public_key};
 use crate::Rng;
 
+/// Olm derives its IV from the message key, which a restored copy repeats. A random prefix makes the first block unique.
+const RANDOM_PREFIX_BYTES: usize = 15;
 const MAX_SESSIONS: usize = 4;
 const MAX_RETIRED_IDS: usize = 8 * MAX_SESSIONS;
 /// The least distance between two session requests to one peer.
@@ -62,7 +63,7 @@ impl SendOrder {
     }
 }
 
-/// An encrypted [`Payload`].
+/// An encrypted payload.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RatchetMessage {
     /// Its position among the sender's messages.
@@ -105,6 +106,11 @@ pub struct Ratchet {
 pub fn push_bounded<T>(values: &mut Vec<T>, value: T, max_length: usize) {
     values.push(value);
     values.drain(..values.len().saturating_sub(max_length));
+}
+
+/// Returns the payload within the `plaintext` of a ratchet message.
+pub fn get_payload_bytes(plaintext: &[u8]) -> &[u8] {
+    &plaintext[RANDOM_PREFIX_BYTES.min(plaintext.len())..]
 }
 
 fn derive_root_key(pair_key: &Secret, initiator_id: SessionId) -> Secret {
@@ -177,8 +183,9 @@ impl Ratchet {
     /// Encrypts `payload` in the most recent session. `pair_key` is that of the outgoing direction.
     ///
     /// If both sides have started a session, each thus continues in the other's, and both advance.
-    pub fn encrypt_payload(&mut self, payload: Payload, pair_key: &Secret, rng: &mut Rng) -> RatchetMessage {
-        let (plaintext, order) = (payload.encode_plaintext(rng), self.next_order);
+    pub fn encrypt_payload(&mut self, payload: &[u8], pair_key: &Secret, rng: &mut Rng) -> RatchetMessage {
+        let prefix: [u8; RANDOM_PREFIX_BYTES] = rng.random();
+        let (plaintext, order) = (Zeroizing::new([&prefix[..], payload].concat()), self.next_order);
         self.next_order = order.get_successor();
         let is_unanswered = self.expected_order == SendOrder::default() && self.retired_ids.is_empty();
         let is_exhausted = is_unanswered && order.serial.is_multiple_of(UNANSWERED_SESSION_MESSAGES);
@@ -296,21 +303,21 @@ mod tests {
     fn request_stays_pending_if_an_old_answer_follows_a_newer_failure() {
         let (pair_key, mut rng) = (Secret::from_bytes([1; 32]), Rng::seed_from_u64(1));
         let (mut sender, mut original) = (Ratchet::default(), Ratchet::default());
-        original.record_failure(sender.encrypt_payload(Payload::default(), &pair_key, &mut rng).session_id, &mut rng);
+        original.record_failure(sender.encrypt_payload(&[], &pair_key, &mut rng).session_id, &mut rng);
         assert!(sender.answer_request(&original.take_request(0).unwrap(), &pair_key, &mut rng));
         let mut copy = original.clone();
-        let answer = sender.encrypt_payload(Payload::default(), &pair_key, &mut rng);
+        let answer = sender.encrypt_payload(&[], &pair_key, &mut rng);
         original.decrypt_message(&answer, &pair_key).unwrap();
         assert!(!original.has_request());
-        sender.decrypt_message(&original.encrypt_payload(Payload::default(), &pair_key, &mut rng), &pair_key).unwrap();
+        sender.decrypt_message(&original.encrypt_payload(&[], &pair_key, &mut rng), &pair_key).unwrap();
 
-        let newer = sender.encrypt_payload(Payload::default(), &pair_key, &mut rng);
+        let newer = sender.encrypt_payload(&[], &pair_key, &mut rng);
         assert!(copy.decrypt_message(&newer, &pair_key).is_none());
         copy.record_failure(newer.session_id, &mut rng);
         copy.decrypt_message(&answer, &pair_key).unwrap();
         let request = copy.take_request(1).expect("the request for the newer message was cleared");
         assert!(sender.answer_request(&request, &pair_key, &mut rng));
-        copy.decrypt_message(&sender.encrypt_payload(Payload::default(), &pair_key, &mut rng), &pair_key).unwrap();
+        copy.decrypt_message(&sender.encrypt_payload(&[], &pair_key, &mut rng), &pair_key).unwrap();
         assert!(!copy.has_request());
     }
 }

@@ -116,7 +116,11 @@ fn observe_client(backlog_count: usize, is_sending: bool) -> Outcome {
     let mut cluster = Cluster::start_with_options(1, 10, ParameterChanges::default(), options);
     (0..2).for_each(|client| cluster.stop_client(client));
     for index in 0..SENDER_COUNT {
-        cluster.queue_text(2 + index, usize::from(index >= backlog_count), "x".repeat(MAX_TEXT_BYTES));
+        cluster.queue_text(
+            2 + index,
+            usize::from(index >= backlog_count),
+            qpost_fixtures::create_random_text("x", MAX_TEXT_BYTES),
+        );
     }
     cluster.run_rounds(18);
     (2..2 + SENDER_COUNT).for_each(|client| cluster.stop_client(client));
@@ -134,7 +138,7 @@ fn observe_client(backlog_count: usize, is_sending: bool) -> Outcome {
         Environment { sockets: Arc::new(RecordingSockets(environment.sockets.clone(), recorder)), ..environment }
     });
     if is_sending {
-        cluster.queue_text(0, 1, "x".repeat(MAX_TEXT_BYTES / 2));
+        cluster.queue_text(0, 1, qpost_fixtures::create_random_text("x", MAX_TEXT_BYTES / 2));
     }
     let mut has_overflowed = false;
     for round in RETURN_ROUND..RETURN_ROUND + 22 {

@@ -36,6 +36,9 @@ pub struct ContactsArgs {
     /// Undo --block, and show the messages that have arrived since
     #[arg(long, group = "action", requires = "name")]
     unblock: bool,
+    /// Show the contact's messages that wait for an earlier one, which has not arrived
+    #[arg(long, group = "action", requires = "name")]
+    reveal: bool,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
@@ -51,6 +54,17 @@ pub fn run_contacts(args: ContactsArgs) -> Result<()> {
         client.list_notices()?
     } else if args.block || args.unblock {
         vec![client.set_blocked(client.resolve_contact(&name)?.id, args.block)?]
+    } else if args.reveal {
+        let card = client.resolve_contact(&name)?;
+        // A revoked device of this name never resends what its messages wait for.
+        for sender in client
+            .list_notices()?
+            .iter()
+            .filter(|sender| sender.id == card.id || sender.replacement_id == Some(card.id))
+        {
+            client.reveal_messages(sender.id)?;
+        }
+        vec![client.get_contact(card.id)?]
     } else if args.accept || args.verify.is_some() {
         let card = client.resolve_contact(&name)?;
         let fingerprint = args.verify.map_or(card.fingerprint, |groups| groups.join(" "));
@@ -81,7 +95,7 @@ fn describe_key(card: &ContactCard) -> &'static str {
         _ if card.is_revoked => "REVOKED",
         _ if card.is_blocked => "BLOCKED",
         Trust::Changed => "KEY CHANGED",
-        _ if card.has_unreadable_mail => "MAIL WAITS",
+        _ if card.has_unreadable_mail || card.withheld_message_count > 0 => "MAIL WAITS",
         Trust::Unverified => "unverified",
         Trust::Accepted => "accepted",
         Trust::Verified => "verified",

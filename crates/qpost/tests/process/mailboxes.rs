@@ -24,7 +24,7 @@ fn a_restored_client_with_four_mailboxes_is_one_contact() {
     assert_eq!(query_json(root, "client status --dir editor")["cells_per_round"], 4);
     assert_eq!(list_strings(&query_json(root, &format!("contacts {reporter} editor")), "name"), ["editor"]);
 
-    let texts = Vec::from_iter((0..8).map(|index| index.to_string().repeat(4000)));
+    let texts = Vec::from_iter((0..8).map(|index| qpost_fixtures::create_random_text(index, 4000)));
     for text in &texts {
         run_qpost(root, &format!("send {reporter} editor {text}"));
         run_qpost(root, &format!("send --dir editor client0 {text}"));

@@ -9,7 +9,10 @@ fn status_predicts_the_expiry_of_waiting_mail() {
     let (root, recipient) = (directory.0.path(), "--dir net/clients/client1");
     run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
 
-    run_qpost(root, &format!("send --dir net/clients/client0 client1 {}", "x".repeat(20_000)));
+    run_qpost(
+        root,
+        &format!("send --dir net/clients/client0 client1 {}", qpost_fixtures::create_random_text("x", 20_000)),
+    );
     wait_until("the status shows a waiting cell", || {
         run_qpost(root, &format!("client status {recipient}")).contains("expires in about")
     });

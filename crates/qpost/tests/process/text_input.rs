@@ -115,7 +115,7 @@ fn wait_for_delivery_covers_earlier_messages_and_no_argument_has_the_login_link(
     let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
     let (root, sender) = (directory.0.path(), "--dir net/clients/client0");
     run_qpost(root, "localnet up --dir net --servers 10 --clients 3 --round-seconds 1");
-    run_qpost(root, &format!("send {sender} client1 {}", "x".repeat(40_000)));
+    run_qpost(root, &format!("send {sender} client1 {}", qpost_fixtures::create_random_text("x", 40_000)));
     run_qpost(root, &format!("send {sender} client2 short --wait delivered --timeout 120"));
     let undelivered_count = query_json(root, &format!("client status {sender}"))["undelivered_message_count"].as_u64();
 

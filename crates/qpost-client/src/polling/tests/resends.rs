@@ -1,11 +1,11 @@
 //! A burst that its recipient cannot read within retention, and the resends of its real senders.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 
-use qpost_messaging::conversation::{CellResult, Conversation, ResendTimeouts};
-use qpost_protocol::ClientId;
+use qpost_messaging::CellOutcome;
+use qpost_messaging::messages::{Conversation, ResendTimeouts, SealedMessage};
 use qpost_protocol::keys::{IdentitySeed, Secret};
+use qpost_protocol::{ClientId, SubmissionId};
 
 use super::model::{DAY_ROUNDS, Model, RETENTION_ROUNDS, ROWS_PER_ROUND};
 
@@ -17,7 +17,9 @@ const SENDER_COUNT: usize = 1000;
 fn every_message_of_a_burst_of_1000_is_read_after_one_resend() {
     let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
     let mut conversation = Conversation::default();
-    conversation.outgoing.queue_message(0, 0, 1, 0, 0);
+    let id = conversation.outgoing.allocate_id(0, 0);
+    let sealed_messages = BTreeMap::from([(id, SealedMessage { encapsulated_key: [0; 32], ciphertext: vec![0] })]);
+    conversation.outgoing.handle_new_message(id, 0, 0, &sealed_messages[&id]);
     let mut conversations = vec![conversation; SENDER_COUNT];
     let mut senders_by_position = BTreeMap::new();
     for round in 0..RETENTION_ROUNDS + DAY_ROUNDS {
@@ -25,10 +27,11 @@ fn every_message_of_a_burst_of_1000_is_read_after_one_resend() {
             let seed = IdentitySeed(Secret::from_bytes([0; 32]).derive_secret("sender", &sender));
             let timeouts = ResendTimeouts::derive_for_peer(&seed, ClientId(0), RETENTION_ROUNDS);
             let conversation = &mut conversations[sender];
-            conversation.outgoing.apply_retention(round, timeouts);
-            let Ok(payload) = conversation.take_payload(round, |_| Ok::<_, Infallible>("x".to_owned()));
-            conversation.record_result(&payload.list_fragment_indices(), round, CellResult::Delivered);
-            !payload.fragments.is_empty()
+            conversation.outgoing.handle_timeouts(round, timeouts);
+            let submission = SubmissionId { round, client: ClientId(1) };
+            let payload = conversation.poll_payload(submission, &sealed_messages);
+            conversation.handle_outcome(submission, CellOutcome::Delivered { row_count: 1 });
+            !payload.list_part_keys().is_empty()
         };
         let online = (0..SENDER_COUNT).filter(|_| round % 60 == 0);
         let (senders, first_row) = (Vec::from_iter(online.filter(submit_cell)), model.row_count);

@@ -168,7 +168,7 @@ fn stalled_worker_is_reported_and_no_dummy_confirms_its_cell_after_a_crash() {
 
 #[test]
 fn traffic_on_a_full_disk_is_that_of_an_idle_client_and_no_mail_is_lost() {
-    let text = "x".repeat(20_000);
+    let text = qpost_fixtures::create_random_text("x", 20_000);
     let observe_client = |has_mail: bool, free_bytes: Option<u64>| {
         let (mut network, case) = (create_network().0, format!("has_mail is {has_mail}, free_bytes is {free_bytes:?}"));
         let disk = network.simulation.get_disk(network.clients[1].host);
@@ -226,7 +226,9 @@ fn compare_traffic_after_a_restart_on_a_full_disk(offline_count: usize) {
         network.run_rounds(2.0);
         disk.set_capacity(is_full.then(|| disk.get_used_bytes()));
         for index in 0..3 {
-            let queue_text = async |client: &Client| client.queue_message("client0", &"x".repeat(2000)).await;
+            let queue_text = async |client: &Client| {
+                client.queue_message("client0", &qpost_fixtures::create_random_text("x", 2000)).await
+            };
             while is_full && network.call_client(1, queue_text).is_ok() {}
             network.start_epoch();
             network.add_client();

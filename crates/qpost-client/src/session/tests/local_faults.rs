@@ -87,7 +87,7 @@ fn a_client_reports_a_full_disk_and_resumes() {
     network.run_rounds(2.0);
     let disk = network.simulation.get_disk(network.clients[1].host);
     disk.set_capacity(Some(0));
-    let texts = Vec::from_iter((0..3).map(|index| index.to_string().repeat(MAX_TEXT_BYTES)));
+    let texts = Vec::from_iter((0..3).map(|index| qpost_fixtures::create_random_text(index, MAX_TEXT_BYTES)));
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     network.start_epoch();
     while network.call_client(1, async |client| client.queue_message("client0", &texts[0]).await).is_ok() {}

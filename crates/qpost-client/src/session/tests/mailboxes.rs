@@ -27,7 +27,7 @@ fn four_mailboxes_are_one_contact_that_sends_four_cells_per_round_in_order() {
     let cards = network.call_client(0, async |client| client.search_contacts("client1", 9).await).unwrap();
     assert!(matches!(&cards[..], [card] if card.id == ClientId(1) && card.replacement_id.is_none()));
 
-    let texts = Vec::from_iter((0..16).map(|index| format!("{index:CELL_TEXT_BYTES$}")));
+    let texts = Vec::from_iter((0..16).map(|index| qpost_fixtures::create_random_text(index, CELL_TEXT_BYTES)));
     for text in &texts {
         network.queue_message(0, 1, text);
         network.queue_message(1, 0, text);
@@ -100,7 +100,7 @@ fn mailbox_whose_submissions_are_refused_does_not_block_the_outbox() {
         network.servers.lock().outcomes.extend(submissions.map(|id| (id, Outcome::Lost)));
         network.start_client(create_editor);
         network.run_rounds(3.0);
-        let texts = Vec::from_iter((0..6).map(|index| format!("{index:CELL_TEXT_BYTES$}")));
+        let texts = Vec::from_iter((0..6).map(|index| qpost_fixtures::create_random_text(index, CELL_TEXT_BYTES)));
         texts.iter().for_each(|text| network.queue_message(1, 0, text));
         network.run_rounds(12.0);
         assert_eq!(network.count_events(1, |event| matches!(event, Event::Resend { .. })), 0, "{client:?} is refused");

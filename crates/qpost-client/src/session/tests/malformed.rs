@@ -1,6 +1,5 @@
 //! Mutated responses, files and backups. A panic on any host fails the simulation.
 
-use qpost_messaging::conversation::{Arrival, Conversation, Payload, Watermark};
 use qpost_rounds::public_files::EPOCH_FILE;
 use qpost_runtime::{Disk, Environment, MemoryDisk};
 use qpost_simulation::{TrackingAllocator, mutate_bytes};
@@ -71,30 +70,5 @@ fn mutated_backup_is_refused_and_creates_no_file() {
         assert!(restore_backup(&environment, &mutated, Passphrase::refuse_request).is_err());
         assert!(environment.disk.list_files("").unwrap().is_empty());
     }
-    assert_allocations_bounded();
-}
-
-#[test]
-fn mutated_payloads_of_a_peer_cause_no_panic() {
-    let (mut sender, mut recipient) = (Conversation::default(), Conversation::default());
-    let (mut rng, mut decoded_count) = (Simulation::new(1).create_rng(), 0);
-    for round in 0..3000 {
-        sender.outgoing.queue_message(round, round as u32, 4, 0, 0);
-        recipient.outgoing.queue_message(round, round as u32, 4, 0, 0);
-        let mut payload = sender.take_payload(round, |_| Ok::<_, ()>("text".to_owned())).unwrap();
-        payload.receipts[0] = Some(qpost_messaging::conversation::Receipt { id: round, first_sequence: 0 });
-        sender.record_result(&payload.list_fragment_indices(), round, qpost_messaging::conversation::CellResult::Saved);
-        sender.outgoing.remove_message(round, false, false);
-        let mut bytes = qpost_protocol::codec::encode(&payload);
-        mutate_bytes(&mut rng, &mut bytes);
-        let Some((payload, _)) = Payload::decode_plaintext(&[&[0; 15], &bytes[..]].concat()) else { continue };
-        decoded_count += 1;
-        payload.receipts.iter().flatten().for_each(|&receipt| drop(recipient.outgoing.apply_receipts([receipt])));
-        let find_in_history = |_| Ok::<_, ()>(None);
-        recipient.incoming.record_payload(&payload, Arrival { round, row: round }, find_in_history).unwrap();
-        let watermark = Watermark { round, retention_rounds: 8, lowest_pending_row: None, lowest_scheduled_row: None };
-        while recipient.incoming.take_step(watermark, find_in_history).unwrap().is_some() {}
-    }
-    assert!(decoded_count > 500, "decoded_count is {decoded_count}");
     assert_allocations_bounded();
 }

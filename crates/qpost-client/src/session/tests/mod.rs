@@ -179,7 +179,7 @@ impl Network {
 fn delivers_long_texts_in_order_with_receipts_across_epochs() {
     let mut network = Network::new(2);
     network.accept_contact(1, 0);
-    let texts = ["first".to_owned(), "é".repeat(MAX_TEXT_BYTES / 2), "last".to_owned()];
+    let texts = ["first".to_owned(), qpost_fixtures::create_random_text("x", MAX_TEXT_BYTES), "last".to_owned()];
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     network.queue_message(1, 1, "to myself");
     network.run_rounds(1.0);
@@ -201,7 +201,7 @@ fn delivers_long_texts_in_order_with_receipts_across_epochs() {
         34
     );
     assert_eq!(network.count_events(0, |event| matches!(event, Event::Resend { .. })), 0);
-    assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), 18);
+    assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), 17);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn resends_with_new_ciphertexts_after_refusals_and_losses() {
     ]);
     network.add_faults(&[(5, Fault::DropPollReplies), (6, Fault::CorruptReplies), (7, Fault::DropPollReplies)]);
     // Each text takes a cell of its own.
-    let texts = ["a", "b", "c", "d"].map(|letter| letter.repeat(3000));
+    let texts = ["a", "b", "c", "d"].map(|letter| qpost_fixtures::create_random_text(letter, 3000));
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     network.run_rounds(1.0);
     assert_eq!(network.list_states(0)[0], MessageState::Resending);
@@ -275,7 +275,8 @@ fn resends_after_retention_and_the_recipient_shows_it_once() {
 fn crashes_at_any_time_lose_and_repeat_nothing() {
     let mut network = Network::new(2);
     network.accept_contact(1, 0);
-    let texts: Vec<String> = (0..12).map(|index| index.to_string().repeat(1 + index % 3 * 2000)).collect();
+    let texts: Vec<String> =
+        (0..12).map(|index| qpost_fixtures::create_random_text(index, 1 + index % 3 * 2000)).collect();
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     for step in 0..50 {
         network.run_rounds(0.61);

@@ -30,7 +30,7 @@ fn traffic_is_the_same_when_idle_sending_reading_and_overflowing_also_when_polls
     let idle = observe_client(None, |_| {});
     let count_matches = |pattern| idle.iter().filter(|entry| entry.description.contains(pattern)).count();
     assert_eq!((count_matches("submit"), count_matches("fetch")), (400, 40));
-    let text = "x".repeat(MAX_TEXT_BYTES);
+    let text = qpost_fixtures::create_random_text("x", MAX_TEXT_BYTES);
     let send_backlog = |network: &Network| (1..3).for_each(|from| network.queue_message(from, 0, &text));
     assert_eq!(idle, observe_client(None, |network| network.queue_message(0, 1, &text)));
     assert_eq!(idle, observe_client(None, send_backlog));

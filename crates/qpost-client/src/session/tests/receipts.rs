@@ -31,7 +31,14 @@ fn list_answer_rounds(queue_other_mail: impl Fn(&Network)) -> (Vec<Round>, u64) 
 fn rounds_of_answers_depend_neither_on_messages_nor_on_receipts_to_other_contacts() {
     let idle_rounds = list_answer_rounds(|_| {});
     assert!(idle_rounds.0.len() >= 4 && idle_rounds.1 > 0, "idle_rounds is {idle_rounds:?}");
-    assert_eq!(idle_rounds, list_answer_rounds(|network| network.queue_message(0, 2, &"x".repeat(MAX_TEXT_BYTES))));
+    assert_eq!(
+        idle_rounds,
+        list_answer_rounds(|network| network.queue_message(
+            0,
+            2,
+            &qpost_fixtures::create_random_text("x", MAX_TEXT_BYTES)
+        ))
+    );
     let receive_other_mail = |network: &Network| {
         for index in [2, 3] {
             network.accept_contact(0, index as u32);

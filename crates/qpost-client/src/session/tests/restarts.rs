@@ -136,7 +136,7 @@ fn saved_messages_of_every_mailbox_are_resent_after_their_row_is_voided() {
     network.start_client(create_editor);
     network.run_rounds(6.0);
     network.add_faults(&Vec::from_iter((6..9).map(|round| (round, Fault::DropFetches))));
-    let texts = Vec::from_iter((0..4).map(|index| format!("{index:CELL_TEXT_BYTES$}")));
+    let texts = Vec::from_iter((0..4).map(|index| qpost_fixtures::create_random_text(index, CELL_TEXT_BYTES)));
     texts.iter().for_each(|text| network.queue_message(1, 0, text));
     network.run_rounds(3.4);
     assert_eq!(network.list_states(1), [MessageState::Saved; 4]);

@@ -1,7 +1,7 @@
 //! Whom a client answers, and what becomes of a message to a recipient that does not.
 
 use qpost_messaging::SubmittedPayload;
-use qpost_messaging::conversation::Payload;
+use qpost_messaging::messages::ReceivedPayload;
 
 use super::*;
 use crate::creation::NEW_CLIENT_FILE;
@@ -10,7 +10,7 @@ use crate::creation::NEW_CLIENT_FILE;
 fn pass_retention_periods(sender: &Party, recipient: Option<&Party>, count: u64) {
     for round in (1..=count).map(|period| period * 1000) {
         sender.apply_retention(round - 1);
-        if let Some((cell, recipient)) = sender.submit_cell(round, CellResult::Delivered).zip(recipient) {
+        if let Some((cell, recipient)) = sender.submit_cell(round, DELIVERED).zip(recipient) {
             recipient.receive_cell(sender, &cell, None);
         }
     }
@@ -84,9 +84,9 @@ fn sender_that_is_not_accepted_is_read_after_a_restore_at_either_end() {
     assert_eq!(bob.list_texts(), ["first", "second", "repeats a key"]);
 
     // More failed submissions than the 2,000 keys that the library skips.
-    alice.delete_conversation(&bob);
+    super::outbox::abandon_messages(&alice, &bob);
     alice.queue_message(&bob, "last");
-    (3..2100).for_each(|round| drop(alice.submit_cell(round, CellResult::Failed)));
+    (3..2100).for_each(|round| drop(alice.submit_cell(round, CellOutcome::Failed)));
     let bob = Party::open(bob_copy, 8);
     assert_eq!(exchange_cells(&alice, &bob, 2100..2150), 1);
     assert_eq!(bob.list_texts(), ["last"]);
@@ -152,10 +152,18 @@ fn blocking_hides_mail_and_holds_cells_until_it_is_undone() {
 fn payload_and_submission_of_release_0_1_0_decode() {
     let header = (5u64, 9u64, Some(8u64), 1u8, 1000u64);
     let receipts = [Some((3u64, 0u64)), None];
-    let plaintext = encode(&([0u8; 15], 7u64, 5u64, receipts, Some((header, 0u8, b"text".to_vec()))));
-    let (payload, is_answer) = Payload::decode_plaintext(&plaintext).unwrap();
-    assert_eq!((payload.list_fragment_indices(), &payload.fragments[0].bytes[..]), (vec![(5, 0)], &b"text"[..]));
-    assert!(!is_answer);
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let bytes = encode(&(7u64, 5u64, receipts, Some((header, 0u8, b"text".to_vec()))));
+    let payload = ReceivedPayload::from_bytes(&bytes, &bob.secret, &alice.contact).unwrap();
+    assert!(!payload.is_answer);
+    bob.accept_contact(&alice);
+    bob.update(|records| {
+        records.record_payload(alice.contact.id, payload, Arrival { round: 7, row: 7 })?;
+        let watermark =
+            Watermark { round: 7, retention_rounds: 99, lowest_pending_row: None, lowest_scheduled_row: None };
+        records.read_messages(&bob.secret, watermark, |_| Ok(false))
+    });
+    assert_eq!(bob.list_texts(), ["text"]);
     for fragment in [None, Some((5u64, 2u8))] {
         let bytes = encode(&(ClientId(1), fragment, false));
         assert_eq!(encode(&decode::<SubmittedPayload>(&bytes).unwrap()), bytes);

@@ -31,7 +31,7 @@ fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, bac
         }
         let watermark = records.compute_watermark(backlog, round, RETENTION_ROUNDS)?;
         records.decrypt_cells(&recipient.secret, watermark)?;
-        records.read_messages(watermark, |_| Ok(false))
+        records.read_messages(&recipient.secret, watermark, |_| Ok(false))
     });
 }
 

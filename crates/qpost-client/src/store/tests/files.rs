@@ -1,5 +1,4 @@
 use proptest::prelude::{prop, prop_assert, proptest};
-use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_runtime::Disk;
 
 use super::*;
@@ -52,7 +51,7 @@ fn pages_cover_both_directions_and_count_unread_messages() {
 fn deletion_erases_the_key_of_old_records_and_keeps_everything_else() {
     let ((alice, bob), carol) = (create_conversation(), Party::create(2));
     alice.receive_cell(&carol, &carol.send_message(&alice, "kept", 10), None);
-    let long_text = "x".repeat(CELL_TEXT_BYTES + 1);
+    let long_text = create_random_text("x", 6000);
     alice.receive_cell(&bob, &bob.send_message(&alice, &long_text, 10), None);
     alice.queue_message(&bob, "cancelled");
     let old_record = alice.update(|records| records.get(INBOX, (0, 0, 0))).unwrap();
@@ -64,7 +63,7 @@ fn deletion_erases_the_key_of_old_records_and_keeps_everything_else() {
     assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
     let status = run_call(alice.client.get_status());
     assert_eq!((status.inbox_count, status.outbox_count, status.unsent_message_count), (1, 0, 0));
-    alice.receive_cell(&bob, &bob.submit_cell(11, CellResult::Delivered).unwrap(), None);
+    alice.receive_cell(&bob, &bob.submit_cell(11, DELIVERED).unwrap(), None);
     assert_eq!(alice.list_texts(), ["kept", &long_text]);
     bob.receive_cell(&alice, &alice.send_message(&bob, "new", 12), None);
     assert_eq!(bob.list_texts(), ["secret question", "new"]);

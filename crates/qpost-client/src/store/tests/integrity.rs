@@ -21,8 +21,8 @@ fn create_conversation() -> (Party, Party) {
     (alice, bob)
 }
 
-fn cancel_message(store: &Store) -> Result<bool> {
-    store.update(|records| records.cancel_message(ClientId(0), 0))
+fn cancel_message(store: &Store) -> Result<crate::Cancellation> {
+    store.update(|records| records.cancel_messages(0, false))
 }
 
 fn open_client(disk: &MemoryDisk) -> Result<Client> {
@@ -186,9 +186,11 @@ impl File for FaultyFile {
 pub fn open_store(disk: &MemoryDisk, key: &KeyRing) -> Store {
     let (environment, other_environment) = (create_environment(disk, 7), create_environment(&MemoryDisk::new(), 0));
     create_client(&other_environment, 0);
-    let identity = Identity::unlock(&other_environment, Passphrase::refuse_request).unwrap();
-    let rounds = Rounds::open(other_environment, Arc::new(identity), create_dummy_body).unwrap();
-    Store::open(&environment, key, &rounds, Arc::new(())).unwrap()
+    let mut identity = Identity::unlock(&other_environment, Passphrase::refuse_request).unwrap();
+    identity.storage_key = key.clone();
+    let identity = Arc::new(identity);
+    let rounds = Rounds::open(other_environment, identity.clone(), create_dummy_body).unwrap();
+    Store::open(&environment, &identity, &rounds, Arc::new(())).unwrap()
 }
 
 /// Returns a copy of the store of `party`, and its database file.
@@ -247,7 +249,7 @@ fn restore_reports_the_conversations_that_a_released_backup_omitted() {
     let restored = Party::create(0);
     let names = restored.update(|store| {
         store.import_records(decode(&encode(&records)).unwrap())?;
-        store.delete_conversations_without_texts(alice.contact.id)
+        store.delete_conversations_without_texts()
     });
     assert_eq!(names, ["client1"]);
     assert!(restored.list_states().is_empty());

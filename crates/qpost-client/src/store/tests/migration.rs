@@ -41,15 +41,3 @@ fn released_positions_and_rows_keep_their_linear_indices() {
         Ok(())
     });
 }
-
-#[test]
-fn saved_message_of_release_0_1_0_counts_as_undelivered() {
-    let (sender, recipient) = (Party::create(0), Party::create(1));
-    sender.queue_message(&recipient, "text");
-    sender.submit_cell(0, CellResult::Saved);
-    // That release has no index of saved messages.
-    sender.update(|records| records.remove(SAVED_MESSAGES, (0, 0, 0)));
-    assert_eq!(run_call(sender.client.get_status()).undelivered_message_count, 1);
-    sender.update(|records| records.apply_timeouts(&sender.client.identity, &sender.client.rounds.files, 1, 1000));
-    assert_eq!(run_call(sender.client.get_status()).undelivered_message_count, 1);
-}

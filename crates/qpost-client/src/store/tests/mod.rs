@@ -3,6 +3,7 @@
 mod acceptance;
 mod backlog;
 mod commands;
+mod deleted_messages;
 mod disk_faults;
 mod files;
 mod integrity;
@@ -12,13 +13,16 @@ mod outbox;
 mod ratchets;
 mod resends;
 mod scale;
-mod sealed_texts;
+mod v1_conversations;
 
 use std::sync::Arc;
 
 use futures::executor::block_on;
-use qpost_messaging::conversation::{Arrival, CellResult, Watermark};
+use qpost_fixtures::create_random_text;
 use qpost_messaging::envelope::MessageSecret;
+use qpost_messaging::messages::CompressedContent;
+use qpost_messaging::{Arrival, CellOutcome, Watermark};
+use qpost_protocol::SubmissionId;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::keys::Secret;
@@ -30,6 +34,8 @@ use super::*;
 use crate::error::{ClientError, Result};
 use crate::testing::create_client;
 use crate::{Client, MessageState, enable_mirrors};
+
+const DELIVERED: CellOutcome = CellOutcome::Delivered { row_count: 1 };
 
 /// A client without a network.
 struct Party {
@@ -71,8 +77,7 @@ impl Party {
     fn queue_message(&self, to: &Party, text: &str) {
         self.update(|records| {
             records.unix_millis = 0;
-            let nonce = records.tables.rng.random();
-            records.queue_message(to.contact.clone(), text.to_owned(), nonce)
+            records.queue_message(to.contact.clone(), text.to_owned(), &CompressedContent::from_text(text))
         });
     }
 
@@ -82,10 +87,11 @@ impl Party {
     }
 
     fn delete_conversation(&self, peer: &Party) {
-        self.update(|records| {
-            records.seal_unconfirmed_messages(&self.client.identity, peer.contact.id, u64::MAX)?;
-            records.delete_conversation(self.contact.id, peer.contact.id, u64::MAX)
-        });
+        self.update(|records| records.delete_conversation(peer.contact.id, u64::MAX));
+    }
+
+    fn reveal_messages(&self, peer: &Party) {
+        run_call(self.client.reveal_messages(peer.contact.id));
     }
 
     fn list_states(&self) -> Vec<MessageState> {
@@ -93,33 +99,31 @@ impl Party {
     }
 
     fn apply_retention(&self, last_expired_round: Round) {
-        self.update(|records| records.apply_retention(&self.client.identity, last_expired_round, 0));
+        self.update(|records| {
+            records.apply_timeouts(&self.client.identity, &self.client.rounds.files, last_expired_round, 0)
+        });
     }
 
     /// Every round is a slot of one contact.
-    fn submit_cell(&self, round: Round, result: CellResult) -> Option<Cell> {
+    fn submit_cell(&self, round: Round, result: CellOutcome) -> Option<Cell> {
         let directory = self.client.open_directory().unwrap();
         self.update(|records| {
             let owners = records.load_slot_owners()?;
             let slot_owner = owners.get(round as usize % owners.len().max(1)).copied();
+            let submission = SubmissionId { round, client: self.contact.id };
             let Some((_, frame, submitted_payload)) =
-                records.take_frame(&self.secret, &directory, round, slot_owner)?
+                records.take_frame(&self.secret, &directory, submission, slot_owner)?
             else {
                 return Ok(None);
             };
-            records.record_result(
-                self.contact.id,
-                qpost_protocol::SubmissionId { round, client: self.contact.id },
-                &submitted_payload,
-                result,
-            )?;
+            records.record_outcome(submission, &submitted_payload, result)?;
             Ok(Some((round, encode(&frame))))
         })
     }
 
     fn send_message(&self, to: &Party, text: &str, round: Round) -> Cell {
         self.queue_message(to, text);
-        self.submit_cell(round, CellResult::Delivered).unwrap()
+        self.submit_cell(round, DELIVERED).unwrap()
     }
 
     fn receive_cell(&self, from: &Party, cell: &Cell, lowest_pending_row: Option<u64>) {
@@ -133,7 +137,7 @@ impl Party {
             let arrival = Arrival { round: cell.0, row: cell.0 };
             records.record_frame(&self.secret, &from.contact, decode(&cell.1).unwrap(), arrival)?;
             records.decrypt_cells(&self.secret, watermark)?;
-            records.read_messages(watermark, |_| Ok(false))
+            records.read_messages(&self.secret, watermark, |_| Ok(false))
         });
     }
 
@@ -152,7 +156,7 @@ impl Party {
 fn exchange_cells(first: &Party, second: &Party, rounds: std::ops::Range<Round>) -> usize {
     let mut cell_count = 0;
     for round in rounds {
-        let cells = [first, second].map(|party| party.submit_cell(round, CellResult::Delivered));
+        let cells = [first, second].map(|party| party.submit_cell(round, DELIVERED));
         for (cell, (from, to)) in cells.iter().zip([(first, second), (second, first)]) {
             cell.iter().for_each(|cell| to.receive_cell(from, cell, None));
         }

@@ -1,5 +1,5 @@
 use proptest::prelude::{any, prop_assert, proptest};
-use qpost_messaging::conversation::{Frame, Payload, RatchetMessage, SendOrder};
+use qpost_messaging::conversation::{Frame, RatchetMessage, SendOrder};
 use rand::seq::SliceRandom;
 
 use super::*;
@@ -108,9 +108,9 @@ fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
     bob.receive_cell(&alice, &alice.send_message(&bob, "fourth", 12), None);
     assert_eq!(bob.list_texts().len(), 3);
     assert_eq!(run_call(bob.client.get_status()).undecryptable_cell_count, 1);
-    bob.submit_cell(13, CellResult::Failed).unwrap();
-    alice.receive_cell(&bob, &bob.submit_cell(14, CellResult::Delivered).unwrap(), None);
-    let cell = alice.submit_cell(15, CellResult::Delivered).unwrap();
+    bob.submit_cell(13, CellOutcome::Failed).unwrap();
+    alice.receive_cell(&bob, &bob.submit_cell(14, DELIVERED).unwrap(), None);
+    let cell = alice.submit_cell(15, DELIVERED).unwrap();
     bob.receive_cell(&alice, &cell, None);
     assert!(!can_decrypt(&bob, &alice, &cell));
     assert_eq!(bob.list_texts(), ["first", "second", "third", "fourth"]);
@@ -120,9 +120,9 @@ fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
 fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "first", 0);
-    alice.queue_message(&bob, &"x".repeat(1000));
+    alice.queue_message(&bob, &create_random_text("x", 1000));
     let copies = [7, 8].map(|seed| Party::open(alice.disk.copy_contents(), seed));
-    let [left, right] = copies.each_ref().map(|copy| copy.submit_cell(1, CellResult::Delivered).unwrap().1);
+    let [left, right] = copies.each_ref().map(|copy| copy.submit_cell(1, DELIVERED).unwrap().1);
     let equal_count = left.iter().zip(&right).filter(|(left, right)| left == right).count();
     // The headers have about 50 bytes.
     assert!(left.len() > 1000 && equal_count < 64, "{equal_count} of {} bytes are equal", left.len());
@@ -198,12 +198,11 @@ fn a_seeded_exchange_repeats_exactly() {
             from.update(|records| {
                 // A message's identifier has the device's time.
                 (records.unix_millis, records.local_unix_millis) = (0, 0);
-                let nonce = records.tables.rng.random();
-                records.queue_message(to.contact.clone(), "text".to_owned(), nonce)
+                records.queue_message(to.contact.clone(), "text".to_owned(), &CompressedContent::from_text("text"))
             });
         }
-        bob.receive_cell(&alice, &alice.submit_cell(0, CellResult::Delivered).unwrap(), None);
-        bob.submit_cell(1, CellResult::Delivered).unwrap()
+        bob.receive_cell(&alice, &alice.submit_cell(0, DELIVERED).unwrap(), None);
+        bob.submit_cell(1, DELIVERED).unwrap()
     };
     assert_eq!(run_exchange(), run_exchange());
 }
@@ -238,7 +237,7 @@ proptest! {
                     _ => {}
                 }
                 let is_saved = rng.random_bool(0.8);
-                let cell = parties[side].submit_cell(round, if is_saved { CellResult::Delivered } else { CellResult::Failed });
+                let cell = parties[side].submit_cell(round, if is_saved { DELIVERED } else { CellOutcome::Failed });
                 in_transit[other].extend(cell.filter(|_| is_saved || rng.random()));
                 while !in_transit[side].is_empty() && rng.random_bool(0.4) {
                     let cell = in_transit[side].swap_remove(rng.random_range(0..in_transit[side].len()));
@@ -255,7 +254,7 @@ proptest! {
         for (party, expected) in parties.iter().zip(expected) {
             // A restore leaves gaps, which time out. No resend after retention has happened yet.
             let watermark = Watermark { round: 440, retention_rounds: 0, lowest_pending_row: None, lowest_scheduled_row: None };
-            party.update(|records| records.read_messages(watermark, |_| Ok(false)));
+            party.update(|records| records.read_messages(&party.secret, watermark, |_| Ok(false)));
             let texts = party.list_texts();
             prop_assert!(expected.iter().all(|text| texts.contains(text)), "{texts:?} lacks one of {expected:?}");
         }
@@ -274,8 +273,6 @@ proptest! {
     fn arbitrary_bytes_do_not_decrypt_or_panic(ciphertext in any::<Vec<u8>>(), session_id: u32) {
         let message = RatchetMessage { order: SendOrder { run_round: u32::MAX, serial: u32::MAX }, session_id, ciphertext };
         prop_assert!(Ratchet::default().decrypt_message(&message, &Secret::from_bytes([0; 32])).is_none());
-        let mut fragments = Payload::decode_plaintext(&message.ciphertext).into_iter().flat_map(|(payload, _)| payload.fragments);
-        prop_assert!(fragments.all(|fragment| fragment.index < fragment.header.fragment_count));
     }
 }
 
@@ -291,9 +288,9 @@ fn refused_submissions_use_one_key_and_an_earlier_cell_decrypts_after_them() {
     let (alice, bob) = create_answered_pair();
     let first_cell = alice.send_message(&bob, "first", 1);
     alice.queue_message(&bob, "second");
-    let frames = (2..2100).map(|round| alice.submit_cell(round, CellResult::Failed).unwrap().1);
+    let frames = (2..2100).map(|round| alice.submit_cell(round, CellOutcome::Failed).unwrap().1);
     let frame_count = std::collections::BTreeSet::from_iter(frames).len();
-    bob.receive_cell(&alice, &alice.submit_cell(2100, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &alice.submit_cell(2100, DELIVERED).unwrap(), None);
     bob.receive_cell(&alice, &(2101, first_cell.1), None);
     assert_eq!(bob.list_texts(), ["first", "second"]);
     assert_eq!(frame_count, 1);
@@ -305,8 +302,8 @@ fn run_with_a_slow_clock_sorts_after_the_previous_run() {
     let first_cell = alice.send_message(&bob, "first", 500);
     let alice = Party::open(alice.disk.copy_contents(), 7);
     alice.queue_message(&bob, "second");
-    (100..150).for_each(|round| drop(alice.submit_cell(round, CellResult::Failed)));
-    let second_cell = alice.submit_cell(501, CellResult::Delivered).unwrap();
+    (100..150).for_each(|round| drop(alice.submit_cell(round, CellOutcome::Failed)));
+    let second_cell = alice.submit_cell(501, DELIVERED).unwrap();
     bob.receive_cell(&alice, &second_cell, Some(500));
     bob.receive_cell(&alice, &first_cell, None);
     assert_eq!(bob.list_texts(), ["first", "second"]);
@@ -344,7 +341,7 @@ fn unreadable_row_does_not_hold_the_cell_after_a_failed_one() {
     let (mut alice, bob) = create_answered_pair();
     for round in [10, 20] {
         alice.queue_message(&bob, "first");
-        alice.submit_cell(round, CellResult::Failed);
+        alice.submit_cell(round, CellOutcome::Failed);
         if round == 20 {
             alice = Party::open(alice.disk.copy_contents(), 7);
         }
@@ -354,7 +351,7 @@ fn unreadable_row_does_not_hold_the_cell_after_a_failed_one() {
         bob.update(|records| {
             records.record_frame(&bob.secret, &alice.contact, decode(&frame).unwrap(), Arrival { round, row })?;
             records.decrypt_cells(&bob.secret, watermark)?;
-            records.read_messages(watermark, |_| Ok(false))
+            records.read_messages(&bob.secret, watermark, |_| Ok(false))
         });
     }
     assert_eq!(bob.list_texts(), ["first", "second", "first", "second"]);
@@ -370,7 +367,7 @@ pub(super) fn restore_from_backup(backup: &[u8], seed: u64) -> Party {
 fn sender_that_is_restored_after_a_refusal_encrypts_a_new_frame() {
     let (alice, bob) = create_answered_pair();
     alice.queue_message(&bob, "text");
-    alice.submit_cell(1, CellResult::Failed);
+    alice.submit_cell(1, CellOutcome::Failed);
     let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
     exchange_cells(&alice, &bob, 2..3);
     assert_eq!(bob.list_texts(), ["text"]);
@@ -463,7 +460,7 @@ fn no_snapshot_decrypts_the_resend_of_a_deleted_message() {
     let key = (alice.contact.id.0.into(), 0, 0);
     let old_record = bob.update(|records| records.get(RATCHET_SNAPSHOTS, key)).unwrap();
     alice.apply_retention(1);
-    let resend = alice.submit_cell(3, CellResult::Delivered).unwrap();
+    let resend = alice.submit_cell(3, DELIVERED).unwrap();
     alice.receive_cell(&bob, &bob.send_message(&alice, "reply", 4), None);
     // The cell of a new chain is decrypted in the same transaction.
     let later_cell = alice.send_message(&bob, "later", 5);
@@ -485,7 +482,7 @@ fn restored_recipient_decrypts_the_cell_after_the_resend_of_a_deleted_message() 
     bob.delete_conversation(&alice);
     let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
     alice.apply_retention(1);
-    bob.receive_cell(&alice, &alice.submit_cell(2, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &alice.submit_cell(2, DELIVERED).unwrap(), None);
     bob.receive_cell(&alice, &alice.send_message(&bob, "report", 3), None);
     assert_eq!(bob.list_texts(), ["report"]);
 }
@@ -496,7 +493,7 @@ fn resend_of_a_message_that_is_not_deleted_erases_no_snapshot() {
     bob.delete_conversation(&alice);
     bob.receive_cell(&alice, &alice.send_message(&bob, "kept", 1), None);
     alice.apply_retention(1);
-    bob.receive_cell(&alice, &alice.submit_cell(2, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &alice.submit_cell(2, DELIVERED).unwrap(), None);
     assert!(bob.update(|records| records.get_erasable(RATCHET_SNAPSHOTS, (alice.contact.id.0.into(), 0, 0))).is_some());
 }
 
@@ -545,19 +542,15 @@ fn create_greeted_pair() -> (Party, Party) {
 fn restored_message_is_shown_before_it_is_confirmed_although_the_original_has_cancelled_it() {
     for has_earlier_receipt in [false, true] {
         let (alice, bob) = create_greeted_pair();
-        let report = "x".repeat(6000);
+        let report = create_random_text("x", 6000);
         [&report, "later"].iter().for_each(|text| alice.queue_message(&bob, text));
         let backup = run_call(alice.client.create_backup());
         exchange_cells(&alice, &bob, 1..2);
         run_call(alice.client.cancel_message(1));
-        bob.receive_cell(&alice, &alice.submit_cell(2, CellResult::Delivered).unwrap(), None);
+        bob.receive_cell(&alice, &alice.submit_cell(2, DELIVERED).unwrap(), None);
         let alice = restore_from_backup(&backup, 7);
         if has_earlier_receipt {
-            alice.receive_cell(
-                &bob,
-                &(3..20).find_map(|round| bob.submit_cell(round, CellResult::Delivered)).unwrap(),
-                None,
-            );
+            alice.receive_cell(&bob, &(3..20).find_map(|round| bob.submit_cell(round, DELIVERED)).unwrap(), None);
         }
         exchange_cells(&alice, &bob, 20..80);
         assert!(bob.list_texts() == ["greeting", "later", &report], "has_earlier_receipt is {has_earlier_receipt}");
@@ -566,16 +559,16 @@ fn restored_message_is_shown_before_it_is_confirmed_although_the_original_has_ca
 }
 
 #[test]
-fn restored_message_replaces_its_tombstone_that_waits_for_a_predecessor() {
+fn restored_message_is_shown_although_its_replacement_waits_for_a_predecessor() {
     let (alice, bob) = create_answered_pair();
     let (_, late_frame) = alice.send_message(&bob, "first", 1);
     alice.queue_message(&bob, "second");
     let backup = run_call(alice.client.create_backup());
-    alice.submit_cell(2, CellResult::Failed);
+    alice.submit_cell(2, CellOutcome::Failed);
     run_call(alice.client.cancel_message(1));
     bob.receive_cell(&alice, &alice.send_message(&bob, "third", 3), None);
     let alice = restore_from_backup(&backup, 7);
-    bob.receive_cell(&alice, &alice.submit_cell(4, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &alice.submit_cell(4, DELIVERED).unwrap(), None);
     bob.receive_cell(&alice, &(5, late_frame), None);
     assert_eq!(bob.list_texts(), ["first", "second", "third"]);
 }
@@ -586,15 +579,15 @@ fn receipt_does_not_confirm_a_restored_message_whose_sequence_number_has_passed_
     ["first", "second"].iter().for_each(|text| alice.queue_message(&bob, text));
     let backup = run_call(alice.client.create_backup());
     run_call(alice.client.cancel_message(1));
-    bob.receive_cell(&alice, &alice.submit_cell(1, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &alice.submit_cell(1, DELIVERED).unwrap(), None);
     let alice = restore_from_backup(&backup, 7);
     // A receipt arrives while the restored messages are queued, and another while their cell is saved. That cell is lost.
     alice.receive_cell(&bob, &bob.send_message(&alice, "reply", 2), None);
     let (_, record_result) = super::outbox::take_cell(&alice, 3);
-    record_result(CellResult::Saved);
+    record_result(CellOutcome::Saved);
     alice.receive_cell(&bob, &bob.send_message(&alice, "second reply", 4), None);
     assert_eq!(alice.list_texts(), ["answer", "reply", "second reply"]);
-    record_result(CellResult::Failed);
+    record_result(CellOutcome::Failed);
     exchange_cells(&alice, &bob, 5..60);
     assert!(bob.list_texts() == ["greeting", "second", "first"] && alice.is_everything_read());
 }
@@ -635,7 +628,7 @@ fn restored_client_requests_no_session_from_a_peer_that_is_unaccepted_blocked_or
     alice.update(|records| records.set_blocked(&carol.contact, true));
     alice.accept_contact(&dave);
     let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
-    assert!((2..50).all(|round| alice.submit_cell(round, CellResult::Delivered).is_none()));
+    assert!((2..50).all(|round| alice.submit_cell(round, DELIVERED).is_none()));
     assert!(run_call(alice.client.list_notices()).iter().all(|card| !card.has_unreadable_mail));
 }
 
@@ -675,7 +668,7 @@ fn saved_cell_decrypts_after_a_plain_copy_has_used_its_key_and_the_recipient_has
 #[test]
 fn partly_saved_message_of_a_backup_is_shown_although_the_original_has_cancelled_it() {
     let (alice, bob) = create_answered_pair();
-    let report = "x".repeat(6000);
+    let report = create_random_text("x", 6000);
     [&report, "later"].iter().for_each(|text| alice.queue_message(&bob, text));
     exchange_cells(&alice, &bob, 1..2);
     let backup = run_call(alice.client.create_backup());
@@ -704,42 +697,23 @@ fn follower_of_the_original_gets_the_first_message_after_a_restore() {
 fn message_that_a_restored_sender_repeats_under_a_higher_sequence_number_is_shown_once() {
     for repeated_cell_count in [1, 2] {
         let (alice, bob) = create_answered_pair();
-        let report = "x".repeat(6000);
+        let report = create_random_text("x", 6000);
         let (_, late_frame) = alice.send_message(&bob, "first", 1);
         ["cancelled", &report].iter().for_each(|text| alice.queue_message(&bob, text));
         let backup = run_call(alice.client.create_backup());
         run_call(alice.client.cancel_message(1));
         exchange_cells(&alice, &bob, 2..4);
         let alice = restore_from_backup(&backup, 7);
-        let cells = Vec::from_iter((4..7).map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap()));
+        let cells = Vec::from_iter((4..7).map(|round| alice.submit_cell(round, DELIVERED).unwrap()));
         cells[..=repeated_cell_count].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
         bob.receive_cell(&alice, &(7, late_frame), None);
         cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
         bob.receive_cell(&alice, &alice.send_message(&bob, "last", 8), None);
-        assert!(
-            bob.list_texts() == ["first", &report, "cancelled", "last"],
-            "repeated_cell_count is {repeated_cell_count}"
-        );
+        // The last cell has the header that names the restored predecessor.
+        let mut expected = ["first", &report, "last"].to_vec();
+        expected.insert(3 - repeated_cell_count, "cancelled");
+        assert!(bob.list_texts() == expected, "repeated_cell_count is {repeated_cell_count}");
     }
-}
-
-#[test]
-fn backup_after_the_first_round_of_an_upgraded_store_requests_a_session() {
-    let (alice, bob) = (Party::create(0), Party::create(1));
-    bob.accept_contact(&alice);
-    bob.update(|records| {
-        let mut ratchet = Ratchet::default();
-        ratchet.encrypt_payload(
-            Payload::default(),
-            &bob.secret.derive_outgoing_key(&alice.contact),
-            &mut records.tables.rng,
-        );
-        records.insert_erasable(RATCHETS, (0, 0, 0), alice.contact.id, qpost_store::KeyKind::Ratchet, &ratchet)
-    });
-    bob.update(|records| records.apply_timeouts(&bob.client.identity, &bob.client.rounds.files, 1, 1000));
-    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
-    let frame = bob.submit_cell(2, CellResult::Delivered).map(|cell| decode(&cell.1).unwrap());
-    assert!(matches!(frame, Some(Frame::SessionRequest(_))), "the restored client sends no request");
 }
 
 #[test]
@@ -774,7 +748,7 @@ fn backup_ratchets_keep_the_keys_of_waiting_cells_and_none_of_read_cells() {
         bob.delete_conversation(&alice);
         assert!(!can_decrypt(&bob, &alice, &first_cell) && !can_decrypt(&bob, &alice, &cells[0]));
         bob.queue_message(&alice, "reply");
-        bob.submit_cell(5, CellResult::Delivered).unwrap();
+        bob.submit_cell(5, DELIVERED).unwrap();
         [2, 1].iter().for_each(|&index| bob.receive_cell(&alice, &cells[index], None));
         assert_eq!(bob.list_texts(), ["3", "4"]);
         assert!(cells.iter().all(|cell| !can_decrypt(&bob, &alice, cell)));
@@ -804,7 +778,7 @@ fn backup_ratchets_are_erased_once_a_cell_may_be_missed_and_the_waiting_mail_is_
         expire_ratchets(first_row, Some(10), false);
         assert!(!can_decrypt(&bob, &alice, &missed_cell));
         assert!(bob.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
-        let frame = bob.submit_cell(11, CellResult::Delivered).map(|cell| decode(&cell.1).unwrap());
+        let frame = bob.submit_cell(11, DELIVERED).map(|cell| decode(&cell.1).unwrap());
         assert!(matches!(frame, Some(Frame::SessionRequest(_))), "the restored client sends no request");
     }
 }
@@ -875,7 +849,7 @@ fn message_that_precedes_the_request_is_read_after_a_deletion_and_the_expiry_of_
 fn second_restore_gets_a_session_after_an_unanswered_request_and_a_deletion() {
     let (alice, bob, backup) = create_pair_with_stale_backup();
     let list_cells = |party: &Party, rounds: std::ops::Range<Round>| {
-        Vec::from_iter(rounds.filter_map(|round| party.submit_cell(round, CellResult::Delivered)))
+        Vec::from_iter(rounds.filter_map(|round| party.submit_cell(round, DELIVERED)))
     };
     let restored = restore_from_backup(&backup, 7);
     let mut requests = list_cells(&restored, 10..30);
@@ -894,7 +868,6 @@ fn second_restore_gets_a_session_after_an_unanswered_request_and_a_deletion() {
 }
 
 #[test]
-#[should_panic(expected = "the restored sender ignores the receipt")]
 fn restored_sender_accepts_a_receipt_during_a_timeout_resend() {
     let is_confirmed = |is_restored| {
         let (mut alice, bob) = create_greeted_pair();
@@ -908,7 +881,7 @@ fn restored_sender_accepts_a_receipt_during_a_timeout_resend() {
         });
         assert!(read_round.is_some() && !alice.is_everything_read());
         alice.apply_retention(100);
-        let receipt = (101..200).find_map(|round| bob.submit_cell(round, CellResult::Delivered));
+        let receipt = (101..200).find_map(|round| bob.submit_cell(round, DELIVERED));
         alice.receive_cell(&bob, &receipt.unwrap(), None);
         alice.is_everything_read()
     };

@@ -9,7 +9,7 @@ fn message_is_resent_for_as_long_as_its_recipient_answers() {
     for round in (1..=5).map(|period| period * 1000) {
         alice.receive_cell(&bob, &bob.send_message(&alice, "unrelated", round), None);
         alice.apply_retention(round);
-        assert!(alice.submit_cell(round, CellResult::Delivered).is_some(), "round is {round}");
+        assert!(alice.submit_cell(round, DELIVERED).is_some(), "round is {round}");
     }
     alice.apply_retention(6000);
     exchange_cells(&alice, &bob, 6000..6010);
@@ -23,7 +23,7 @@ fn gap_that_a_receipt_reveals_is_filled_at_once() {
     alice.send_message(&bob, "missed", 0);
     bob.receive_cell(&alice, &alice.send_message(&bob, "later", 1), None);
     let watermark = Watermark { round: 50, retention_rounds: 0, lowest_pending_row: None, lowest_scheduled_row: None };
-    bob.update(|records| records.read_messages(watermark, |_| Ok(false)));
+    bob.update(|records| records.read_messages(&bob.secret, watermark, |_| Ok(false)));
     // The cells are the receipt, the resend and its receipt.
     assert_eq!(exchange_cells(&alice, &bob, 50..100), 3);
     assert!(alice.is_everything_read() && bob.list_texts() == ["later", "missed"]);
@@ -38,7 +38,7 @@ pub(super) fn run_timeouts(sender: &Party, rounds: std::ops::Range<Round>) -> Ve
         sender.update(|records| {
             records.apply_timeouts(&sender.client.identity, &sender.client.rounds.files, round, RETENTION_ROUNDS)
         });
-        sender.submit_cell(round, CellResult::Delivered)
+        sender.submit_cell(round, DELIVERED)
     };
     rounds.filter_map(run_round).collect()
 }
@@ -89,7 +89,7 @@ fn resend_after_a_restart_follows_the_unblocking_of_its_recipient() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);
     run_call(alice.client.set_blocked(bob.contact.id, true));
-    alice.update(|records| records.resend_delivered_messages(alice.contact.id, &alice.client.rounds.files));
+    alice.update(|records| records.resend_lost_messages(&alice.client.rounds.files, 0));
     assert!(run_timeouts(&alice, 1..4).is_empty() && alice.list_states() == [MessageState::Delivered]);
     run_call(alice.client.set_blocked(bob.contact.id, false));
     assert_eq!(run_timeouts(&alice, 4..10).len(), 1);
@@ -100,30 +100,36 @@ fn deleted_message_is_resent_after_a_restart_discards_its_row() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);
     alice.delete_conversation(&bob);
-    alice.update(|records| records.resend_delivered_messages(alice.contact.id, &alice.client.rounds.files));
+    alice.update(|records| records.resend_lost_messages(&alice.client.rounds.files, 0));
     exchange_cells(&alice, &bob, 1..50);
     assert_eq!(bob.list_texts(), ["text"], "the delivered message is lost");
 }
 
 /// Two mailboxes submit in round 1, and the cancellation falls between their cells. Only the first cell is delivered.
 #[test]
-fn tombstone_does_not_take_the_result_of_the_cancelled_cell_of_its_round() {
+fn successor_does_not_take_the_result_of_the_cancelled_cell_of_its_round() {
     let (alice, bob) = (Party::create(0), Party::create(1));
-    let directory = alice.client.open_directory().unwrap();
-    let take_frame = || alice.update(|records| records.take_frame(&alice.secret, &directory, 1, None));
-    alice.queue_message(&bob, &"x".repeat(qpost_protocol::parameters::CELL_TEXT_BYTES + 1));
+    alice.queue_message(&bob, &create_random_text("x", 6000));
     alice.queue_message(&bob, "successor");
-    let (_, frame, first_payload) = take_frame().unwrap();
+    let (first_cell, record_first_result) = super::outbox::take_cell(&alice, 1);
     run_call(alice.client.cancel_message(0));
-    let second_payload = take_frame().map(|(.., payload)| payload);
-    for (payload, result) in [(Some(first_payload), CellResult::Delivered), (second_payload, CellResult::Failed)] {
-        let (Some(payload), client) = (payload, alice.contact.id) else { continue };
-        let submission = qpost_protocol::SubmissionId { round: 1, client };
-        alice.update(|records| records.record_result(client, submission, &payload, result));
-    }
-    bob.receive_cell(&alice, &(1, encode(&frame)), None);
+    let (_, record_second_result) = super::outbox::take_cell(&alice, 1);
+    record_first_result(DELIVERED);
+    record_second_result(CellOutcome::Failed);
+    bob.receive_cell(&alice, &first_cell, None);
     exchange_cells(&alice, &bob, 2..50);
     assert_eq!(bob.list_texts(), ["successor"]);
+}
+
+#[test]
+fn rollback_resends_only_the_messages_that_were_confirmed_after_its_first_lost_row() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    for row_count in [10, 11] {
+        alice.queue_message(&bob, "text");
+        alice.submit_cell(row_count, CellOutcome::Delivered { row_count });
+    }
+    alice.update(|records| records.resend_lost_messages(&alice.client.rounds.files, 10));
+    assert_eq!(alice.list_states(), [MessageState::Delivered, MessageState::Resending]);
 }
 
 #[test]

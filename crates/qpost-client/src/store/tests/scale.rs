@@ -1,4 +1,4 @@
-use qpost_messaging::conversation::{MessageHeader, Payload};
+use qpost_messaging::messages::{Conversation, ReceivedPayload, SealedMessage};
 
 use super::*;
 use crate::testing::create_invitation;
@@ -19,29 +19,23 @@ fn create_large_store() {
     let peers: Vec<Contact> = admissions[1..=500].iter().cloned().map(Contact::from).collect();
     environment.disk.replace_file(DIRECTORY_FILE, &encode_directory(&admissions)).unwrap();
     let party = Party::from_client(Client::open(environment, Arc::new(())).unwrap(), MemoryDisk::new());
+    let mut conversations = vec![Conversation::default(); peers.len()];
     for first_index in (0..message_count).step_by(1000) {
         party.update(|records| {
             for index in first_index..message_count.min(first_index + 1000) {
-                let (sender, sequence) = (&peers[index as usize % 500], index / 500);
-                let header = MessageHeader {
-                    sequence,
-                    id: sequence,
-                    previous_id: sequence.checked_sub(1),
-                    fragment_count: 1,
-                    sent_unix_millis: 0,
-                };
-                let payload = Payload {
-                    fragments: vec![Fragment {
-                        header,
-                        index: 0,
-                        bytes: format!("Report {index:06} {}", "x".repeat(186)).into_bytes(),
-                    }],
-                    ..Payload::default()
-                };
+                let (sender, conversation) = (&peers[index as usize % 500], &mut conversations[index as usize % 500]);
+                let content = CompressedContent::from_text(&format!("Report {index:06} {}", "x".repeat(186)));
+                let id = conversation.outgoing.allocate_id(0, 0);
+                let sealed = SealedMessage::seal_content(&party.contact, id, &content, &mut records.tables.rng);
+                conversation.outgoing.handle_new_message(id, index, 0, &sealed);
+                let payload =
+                    conversation.poll_payload(SubmissionId { round: 0, client: sender.id }, &[(id, sealed)].into());
+                let payload = ReceivedPayload::from_bytes(&payload.to_bytes(), &party.secret, sender).unwrap();
                 records.add_contact(sender)?;
                 records.insert(SEEN_FRAMES, (sender.id.0.into(), index.wrapping_mul(0x9e37_79b9_7f4a_7c15), 0), &())?;
-                records.record_payload(party.contact.id, sender, &payload, true, Arrival { round: 0, row: 0 })?;
+                records.record_payload(sender.id, payload, Arrival { round: 0, row: 0 })?;
                 records.read_messages(
+                    &party.secret,
                     Watermark { round: 0, retention_rounds: 1, lowest_pending_row: None, lowest_scheduled_row: None },
                     |_| Ok(false),
                 )?;

@@ -91,7 +91,12 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
     if let Some(warning) = client.get_status()?.describe_missed_cells() {
         print_remark(format!("Mail may be missing: {warning}."));
     }
-    for card in client.list_notices()?.iter().filter(|card| card.has_unreadable_mail) {
+    let notices = client.list_notices()?;
+    for card in notices.iter().filter(|card| card.withheld_message_count > 0) {
+        let name = escape_line(&card.name);
+        print_remark(format!("Mail from {name} waits for an earlier message. `qpost contacts --reveal` shows it now."));
+    }
+    for card in notices.iter().filter(|card| card.has_unreadable_mail) {
         let name = escape_line(&card.name);
         print_remark(format!(
             "Mail from {name} cannot be read until you accept that contact with `qpost contacts --accept`."

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::HumanDuration;
-use qpost_client::{ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord};
+use qpost_client::{Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord};
 
 use super::escape_line;
 use crate::commands::passphrase::open_client;
@@ -31,6 +31,9 @@ pub struct CancelArgs {
     directory: PathBuf,
     /// The id that `qpost send` and `qpost outbox` print
     id: u64,
+    /// Also cancel the later messages to the same recipient that have begun to leave, and would wait for this one
+    #[arg(long)]
+    with_successors: bool,
 }
 
 /// Prints each sent message and its state.
@@ -53,12 +56,14 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
 }
 
 /// Erases a message that is not saved yet.
-pub fn run_cancel(CancelArgs { directory, id }: CancelArgs) -> Result<()> {
-    print_line(match open_client(&directory).cancel_message(id)? {
-        true => format!("Cancelled message {id}. An attempt to send it had already begun, so it may still arrive."),
-        false => format!("Cancelled message {id}. It will not arrive."),
-    })
-    .with_context(|| format!("message {id} is cancelled, but the result cannot be printed"))
+pub fn run_cancel(CancelArgs { directory, id, with_successors }: CancelArgs) -> Result<()> {
+    let Cancellation { outbox_ids, may_arrive } = open_client(&directory).cancel_messages(id, with_successors)?;
+    let outcome = match may_arrive {
+        true => "An attempt to send it had already begun, so it may still arrive.",
+        false => "It will not arrive.",
+    };
+    let lines = Vec::from_iter(outbox_ids.iter().map(|id| format!("Cancelled message {id}. {outcome}")));
+    print_line(lines.join("\n")).with_context(|| format!("message {id} is cancelled, but the result cannot be printed"))
 }
 
 /// Returns what the user should know about `message` beside its state.

@@ -1,15 +1,16 @@
 //! Resends of saved messages that their sender has deleted.
 
+use qpost_messaging::messages::{ChunkSet, Sealing};
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 
-use super::outbox::{take_cell, try_take_cell};
+use super::outbox::{abandon_messages, take_cell, try_take_cell};
 use super::ratchets::{create_answered_pair, restore_from_backup};
 use super::resends::run_timeouts;
 use super::*;
-use crate::store::sealed_texts::{EPHEMERAL_KEYS, SEALED_TEXTS};
+use crate::store::sealed_messages::{CIPHERTEXTS, ENCAPSULATED_KEYS};
 
 fn count_sealed_texts(party: &Party) -> usize {
-    party.update(|records| records.list_values(SEALED_TEXTS, ALL_KEYS, usize::MAX)).len()
+    party.update(|records| records.list_values(CIPHERTEXTS, ALL_KEYS, usize::MAX)).len()
 }
 
 #[test]
@@ -19,9 +20,9 @@ fn deleted_messages_reach_a_restored_recipient_in_order_and_before_their_success
     bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
     alice.receive_cell(&bob, &bob.send_message(&alice, "question", 2), None);
     let bob = restore_from_backup(&backup, 7);
-    let texts = ["report".to_owned(), "é".repeat(MAX_TEXT_BYTES / 2), String::new(), "successor".to_owned()];
+    let texts = ["report".to_owned(), create_random_text("x", MAX_TEXT_BYTES), String::new(), "successor".to_owned()];
     texts[..3].iter().for_each(|text| alice.queue_message(&bob, text));
-    let cells = Vec::from_iter((10..30).filter_map(|round| alice.submit_cell(round, CellResult::Delivered)));
+    let cells = Vec::from_iter((10..30).filter_map(|round| alice.submit_cell(round, DELIVERED)));
     alice.delete_conversation(&bob);
     alice.send_message(&bob, &texts[3], 30);
     let alice = Party::open(alice.disk.copy_contents(), 9);
@@ -37,21 +38,22 @@ fn deleted_message_that_has_expired_is_resent_when_a_receipt_skips_it() {
     let (alice, bob) = create_answered_pair();
     alice.send_message(&bob, "expired", 1);
     alice.delete_conversation(&bob);
-    alice.queue_message(&bob, "next");
-    exchange_cells(&alice, &bob, 2..60);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "next", 2), None);
+    bob.reveal_messages(&alice);
+    exchange_cells(&alice, &bob, 3..60);
     assert_eq!((bob.list_texts(), count_sealed_texts(&alice)), (vec!["next".to_owned(), "expired".to_owned()], 0));
 }
 
 #[test]
 fn deleted_message_is_resent_twice_to_a_silent_recipient_and_shown_once() {
     let (alice, bob) = (Party::create(0), Party::create(1));
-    let text = "x".repeat(6000);
+    let text = create_random_text("x", 6000);
     bob.receive_cell(&alice, &alice.send_message(&bob, &text, 0), None);
-    alice.submit_cell(1, CellResult::Delivered);
+    alice.submit_cell(1, DELIVERED);
     alice.delete_conversation(&bob);
     let cells = run_timeouts(&alice, 2..300);
     assert_eq!(Vec::from_iter(cells.iter().map(|cell| cell.0)), [16, 17, 32, 33]);
-    // A sealed fragment completes the one that was sent before the deletion.
+    // A sealed part completes the one that was sent before the deletion.
     cells[1..].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
     assert!(bob.list_texts() == [text] && count_sealed_texts(&alice) == 0);
 }
@@ -62,16 +64,13 @@ fn sender_cannot_decrypt_a_sealed_text_and_erases_it_at_the_receipt() {
     let text = "the bridge is closed";
     let cell = alice.send_message(&bob, text, 0);
     alice.delete_conversation(&bob);
-    let old_record = alice.update(|records| records.get(EPHEMERAL_KEYS, (1, 0, 0))).unwrap();
-    assert_ne!(alice.update(|records| records.get(SEALED_TEXTS, (1, 0, 0))).unwrap().1, text.as_bytes());
-    for (party, is_readable) in [(&alice, false), (&bob, true)] {
-        let mut payload = alice.update(|records| {
-            let mut conversation = records.get_peer(bob.contact.id)?.conversation;
-            conversation.sealed.requeue_messages();
-            conversation.take_sealed_payload(1, |id| records.find_sealed_text(&bob.contact, id))
-        });
-        payload.unseal_fragments(&party.secret, &alice.contact);
-        assert_eq!(payload.fragments[0].bytes == text.as_bytes(), is_readable);
+    let old_record = alice.update(|records| records.get(ENCAPSULATED_KEYS, (1, 0, 0))).unwrap();
+    let id = alice.update(|records| records.get_peer(bob.contact.id)).conversation.outgoing.list_progress()[0].id;
+    let bytes = alice.update(|records| records.find_sealed_message(&bob.contact, id)).unwrap().to_bytes();
+    assert!(!bytes.windows(text.len()).any(|window| window == text.as_bytes()));
+    for (party, expected_text) in [(&alice, None), (&bob, Some(text))] {
+        let chunks = ChunkSet { id, sealing: Sealing::Hpke([0; 4]) };
+        assert_eq!(party.secret.open_message(&alice.contact, chunks, &bytes).as_deref(), expected_text);
     }
     bob.accept_contact(&alice);
     bob.receive_cell(&alice, &cell, None);
@@ -87,7 +86,7 @@ fn no_text_is_sealed_for_the_sender_itself_or_before_it_is_saved() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&alice, "note", 0);
     alice.queue_message(&bob, "refused");
-    alice.submit_cell(1, CellResult::Failed);
+    alice.submit_cell(1, CellOutcome::Failed);
     [&alice, &bob].into_iter().for_each(|peer| alice.delete_conversation(peer));
     assert!(count_sealed_texts(&alice) == 0 && run_timeouts(&alice, 2..100).is_empty());
 }
@@ -114,13 +113,13 @@ fn sealed_text_does_not_outlast_a_block_a_revocation_or_a_restore() {
 }
 
 #[test]
-fn full_sealed_fragment_fits_its_envelope() {
+fn full_sealed_part_fits_its_envelope() {
     let (alice, bob) = create_answered_pair();
     let round = (1 << 28) - 20;
-    alice.send_message(&bob, &"x".repeat(qpost_protocol::parameters::CELL_TEXT_BYTES), round);
+    alice.send_message(&bob, &create_random_text("x", qpost_protocol::parameters::CELL_TEXT_BYTES), round);
     alice.delete_conversation(&bob);
     alice.apply_retention(round);
-    let frame = decode(&alice.submit_cell(round + 1, CellResult::Delivered).unwrap().1).unwrap();
+    let frame = decode(&alice.submit_cell(round + 1, DELIVERED).unwrap().1).unwrap();
     let (submission, rng) =
         (qpost_protocol::SubmissionId { round, client: alice.contact.id }, &mut Rng::seed_from_u64(1));
     let body = alice.secret.seal_body(&bob.contact, bob.contact.id, submission, &frame, rng);
@@ -133,9 +132,9 @@ fn full_sealed_fragment_fits_its_envelope() {
 fn delivered_message_that_is_deleted_during_its_resend_arrives() {
     for resent_cell_count in [0, 1] {
         let (alice, bob) = create_answered_pair();
-        let text = "x".repeat(6000);
+        let text = create_random_text("x", 6000);
         alice.send_message(&bob, &text, 1);
-        alice.submit_cell(2, CellResult::Delivered);
+        alice.submit_cell(2, DELIVERED);
         alice.apply_retention(2);
         exchange_cells(&alice, &bob, 3..3 + resent_cell_count);
         assert_eq!(alice.list_states(), [MessageState::Resending]);
@@ -150,7 +149,7 @@ fn delivered_message_that_is_deleted_during_its_resend_arrives() {
 fn create_pair_with_sealed_resends(texts: &[String]) -> (Party, Party) {
     let (alice, bob) = create_answered_pair();
     texts.iter().for_each(|text| alice.queue_message(&bob, text));
-    (1..9).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+    (1..9).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
     alice.delete_conversation(&bob);
     alice.apply_retention(9);
     (alice, bob)
@@ -162,11 +161,11 @@ fn deliver_in_reversed_rows(sender: &Party, recipient: &Party, lost_index: Optio
     let (mut cell_indices, mut rows) = (0.., 10..);
     for round in 10..30 {
         let submissions = (0..4).filter_map(|_| try_take_cell(sender, round));
-        let submissions = Vec::from_iter(submissions.inspect(|(_, record_result)| record_result(CellResult::Saved)));
+        let submissions = Vec::from_iter(submissions.inspect(|(_, record_result)| record_result(CellOutcome::Saved)));
         for ((_, frame), record_result) in submissions.into_iter().rev() {
-            let outcome = if cell_indices.next() == lost_index { CellResult::Failed } else { CellResult::Delivered };
+            let outcome = if cell_indices.next() == lost_index { CellOutcome::Failed } else { DELIVERED };
             record_result(outcome);
-            if outcome == CellResult::Delivered {
+            if outcome == DELIVERED {
                 let row = rows.next().unwrap();
                 recipient.receive_cell(sender, &(row, frame), Some(row + 1));
             }
@@ -182,7 +181,7 @@ fn assert_inbox_has_no_gap(party: &Party, texts: &[String]) {
 
 #[test]
 fn sealed_resends_are_shown_in_order_although_their_rows_are_reversed() {
-    let texts = ["a", "b"].map(|letter| letter.repeat(3000));
+    let texts = ["a", "b"].map(|letter| create_random_text(letter, 3000));
     let (alice, bob) = create_pair_with_sealed_resends(&texts);
     deliver_in_reversed_rows(&alice, &bob, None);
     assert_inbox_has_no_gap(&bob, &texts);
@@ -190,7 +189,8 @@ fn sealed_resends_are_shown_in_order_although_their_rows_are_reversed() {
 
 #[test]
 fn sealed_resends_and_their_successor_are_shown_in_order_although_any_cell_is_lost() {
-    let texts = [("a", 9000), ("b", 10), ("c", 4000), ("d", 10)].map(|(letter, length)| letter.repeat(length));
+    let texts =
+        [("a", 9000), ("b", 10), ("c", 4000), ("d", 10)].map(|(letter, length)| create_random_text(letter, length));
     for lost_index in 0..5 {
         let (alice, bob) = create_pair_with_sealed_resends(&texts[..3]);
         alice.queue_message(&bob, &texts[3]);
@@ -201,16 +201,16 @@ fn sealed_resends_and_their_successor_are_shown_in_order_although_any_cell_is_lo
 
 #[test]
 fn delivered_successor_waits_for_the_resend_of_a_deleted_message_that_was_not_committed() {
-    let texts = ["a".repeat(9000), "b".to_owned()];
+    let texts = [create_random_text("a", 9000), "b".to_owned()];
     for lost_index in 0..4 {
         let (alice, bob) = create_answered_pair();
         alice.queue_message(&bob, &texts[0]);
         let submissions = [1, 2, 3].map(|round| take_cell(&alice, round));
         let record_results = |result| submissions.iter().for_each(|(_, record_result)| record_result(result));
-        record_results(CellResult::Saved);
+        record_results(CellOutcome::Saved);
         alice.delete_conversation(&bob);
         bob.receive_cell(&alice, &alice.send_message(&bob, &texts[1], 4), None);
-        record_results(CellResult::Failed);
+        record_results(CellOutcome::Failed);
         deliver_in_reversed_rows(&alice, &bob, Some(lost_index));
         assert_inbox_has_no_gap(&bob, &texts);
     }
@@ -224,34 +224,37 @@ fn receive_second_cell_last(sender: &Party, recipient: &Party, cells: &[Cell; 3]
 
 #[test]
 fn sealed_resend_waits_for_earlier_rows_although_its_floor_is_known() {
-    let texts = ["a", "b", "c"].map(|letter| letter.repeat(3000));
+    let texts = ["a", "b", "c"].map(|letter| create_random_text(letter, 3000));
     let (alice, bob) = create_pair_with_sealed_resends(&texts);
-    let cells = [10, 11, 12].map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap());
+    let cells = [10, 11, 12].map(|round| alice.submit_cell(round, DELIVERED).unwrap());
     receive_second_cell_last(&alice, &bob, &cells);
     assert_inbox_has_no_gap(&bob, &texts);
 }
 
 #[test]
-fn successor_of_a_tombstone_waits_for_the_rows_of_sealed_resends() {
-    let ((alice, bob), texts) = (create_answered_pair(), ["a".repeat(3000), "b".repeat(3000), "next".to_owned()]);
+fn successor_of_a_cancelled_message_waits_for_the_rows_of_sealed_resends() {
+    let ((alice, bob), texts) = (
+        create_answered_pair(),
+        [create_random_text("a", 3000), create_random_text("b", 3000), create_random_text("next", 3000)],
+    );
     (1..)
-        .zip([&texts[0], &texts[1], &"x".repeat(9000)])
+        .zip([&texts[0], &texts[1], &create_random_text("x", 9000)])
         .for_each(|(round, text)| drop(alice.send_message(&bob, text, round)));
     alice.delete_conversation(&bob);
     alice.apply_retention(9);
     alice.queue_message(&bob, &texts[2]);
-    let cells = [10, 11, 12].map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap());
+    let cells = [10, 11, 12].map(|round| alice.submit_cell(round, DELIVERED).unwrap());
     receive_second_cell_last(&alice, &bob, &cells);
     assert_inbox_has_no_gap(&bob, &texts);
 }
 
 #[test]
 fn sealed_resend_counts_as_undelivered_mail() {
-    let (alice, _) = create_pair_with_sealed_resends(&["a", "b"].map(|letter| letter.repeat(3000)));
+    let (alice, _) = create_pair_with_sealed_resends(&["a", "b"].map(|letter| create_random_text(letter, 3000)));
     let directory = alice.client.open_directory().unwrap();
     for (round, expected_count) in [(10, 2), (11, 1), (12, 0)] {
-        assert_eq!(alice.update(|records| records.measure_queue(&directory, 1)).saved_message_count, expected_count);
-        alice.submit_cell(round, CellResult::Delivered);
+        assert_eq!(alice.update(|records| records.measure_queue(&directory)).saved_message_count, expected_count);
+        alice.submit_cell(round, DELIVERED);
     }
 }
 
@@ -262,7 +265,7 @@ fn late_message_does_not_replace_the_receipt_of_its_successor() {
     alice.delete_conversation(&bob);
     let successor = alice.send_message(&bob, "next", 2);
     alice.apply_retention(1);
-    let resend = alice.submit_cell(3, CellResult::Delivered).unwrap();
+    let resend = alice.submit_cell(3, DELIVERED).unwrap();
     [successor, resend].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
     exchange_cells(&alice, &bob, 4..60);
     assert_eq!((alice.list_states(), count_sealed_texts(&alice)), (vec![MessageState::Read], 0));
@@ -271,14 +274,15 @@ fn late_message_does_not_replace_the_receipt_of_its_successor() {
 #[test]
 fn deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated() {
     let (alice, bob) = create_answered_pair();
-    let texts = vec!["x".repeat(MAX_TEXT_BYTES); 16];
+    let texts = vec![create_random_text("x", MAX_TEXT_BYTES); 16];
     texts.iter().for_each(|text| alice.queue_message(&bob, text));
-    (1..300).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+    (1..300).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
     let states = alice.list_states();
     alice.disk.set_capacity(Some(alice.disk.get_used_bytes()));
-    let error = run_call(async { Ok(alice.client.delete_conversation(bob.contact.id, u64::MAX).await) }).unwrap_err();
+    // The remaining texts are encrypted again, which needs space.
+    let error = run_call(async { Ok(alice.client.delete_conversation(bob.contact.id, 2).await) }).unwrap_err();
     assert!(error.to_string().contains(DATABASE_FILE), "{error}");
-    assert_eq!((alice.list_states(), count_sealed_texts(&alice)), (states, 0));
+    assert_eq!((alice.list_states(), count_sealed_texts(&alice)), (states, texts.len()));
     alice.disk.set_capacity(None);
     alice.delete_conversation(&bob);
     assert_eq!((alice.list_states().len(), count_sealed_texts(&alice)), (0, texts.len()));
@@ -286,22 +290,22 @@ fn deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated() {
 
 #[test]
 fn estimate_of_the_queue_includes_sealed_resends() {
-    let (alice, _) = create_pair_with_sealed_resends(&["a".repeat(20_000)]);
+    let (alice, _) = create_pair_with_sealed_resends(&[create_random_text("a", 20_000)]);
     let directory = alice.client.open_directory().unwrap();
-    let size = alice.update(|records| records.measure_queue(&directory, 1));
+    let size = alice.update(|records| records.measure_queue(&directory));
     assert!(size.cell_count >= 5, "cell_count omits the sealed resends");
 }
 
 #[test]
 fn estimate_of_the_queue_has_the_rounds_of_sealed_resends_for_any_mailbox_count() {
-    let texts = [10, 10, 9000, 10, 3000, 3000].map(|length| "a".repeat(length));
+    let texts = [10, 10, 9000, 10, 3000, 3000].map(|length| create_random_text("a", length));
     for mailbox_count in [1, 2, 4] {
         let (alice, _) = create_pair_with_sealed_resends(&texts);
         let directory = alice.client.open_directory().unwrap();
-        let cell_count = alice.update(|records| records.measure_queue(&directory, mailbox_count)).cell_count;
+        let cell_count = alice.update(|records| records.measure_queue(&directory)).cell_count;
         let run_round = |&round: &u64| {
             let submissions = Vec::from_iter((0..mailbox_count).filter_map(|_| try_take_cell(&alice, round)));
-            submissions.iter().for_each(|(_, record_result)| record_result(CellResult::Delivered));
+            submissions.iter().for_each(|(_, record_result)| record_result(DELIVERED));
             !submissions.is_empty()
         };
         let round_count = (10..).take_while(run_round).count() as u64;
@@ -312,59 +316,67 @@ fn estimate_of_the_queue_has_the_rounds_of_sealed_resends_for_any_mailbox_count(
 #[test]
 fn duplicate_does_not_replace_the_unsent_receipt_of_a_late_message() {
     let (alice, bob) = create_answered_pair();
-    alice.send_message(&bob, "expired", 1);
+    let [expired, next] = ["a", "b"].map(|letter| create_random_text(letter, 3000));
+    alice.send_message(&bob, &expired, 1);
     alice.delete_conversation(&bob);
-    bob.receive_cell(&alice, &alice.send_message(&bob, "next", 2), None);
+    bob.receive_cell(&alice, &alice.send_message(&bob, &next, 2), None);
+    bob.reveal_messages(&alice);
     alice.apply_retention(2);
-    let [_expired_resend, duplicate] = [3, 4].map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap());
+    let [_expired_resend, duplicate] = [3, 4].map(|round| alice.submit_cell(round, DELIVERED).unwrap());
     // The receipt of the successor crosses its resend, and makes the sender repeat the deleted message.
     alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 5), None);
-    let second_resend = alice.submit_cell(6, CellResult::Delivered).unwrap();
+    let second_resend = alice.submit_cell(6, DELIVERED).unwrap();
     [second_resend, duplicate].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
-    assert_eq!(bob.list_texts(), ["next", "expired"]);
+    assert_eq!(bob.list_texts(), [next, expired]);
     exchange_cells(&alice, &bob, 7..60);
     assert_eq!(count_sealed_texts(&alice), 0, "the late message has no receipt");
 }
 
 /// Returns a pair whose first party has delivered a report and a correction, between which it has submitted a part of a
-/// third text. With `is_cancelled`, it has cancelled that. No cell has been read.
+/// third text. With `is_cancelled`, it has cancelled that. Otherwise that was saved, and its first cell is lost.
+/// No cell has been read.
 fn create_pair_with_partial_message(is_cancelled: bool) -> (Party, Party) {
     let (alice, bob) = create_answered_pair();
     alice.send_message(&bob, "report", 1);
-    alice.queue_message(&bob, &"x".repeat(6000));
+    alice.queue_message(&bob, &create_random_text("x", 6000));
     let (_, record_result) = take_cell(&alice, 2);
     if is_cancelled {
-        record_result(CellResult::Delivered);
+        record_result(DELIVERED);
         let id = run_call(alice.client.list_outbox()).last().unwrap().id;
-        alice.update(|records| records.cancel_message(alice.contact.id, id));
+        alice.update(|records| records.cancel_messages(id, false));
     } else {
-        alice.submit_cell(3, CellResult::Delivered);
+        record_result(CellOutcome::Saved);
+        alice.submit_cell(3, DELIVERED);
     }
     alice.send_message(&bob, "correction", 4);
     if !is_cancelled {
-        record_result(CellResult::Failed);
+        record_result(CellOutcome::Failed);
     }
     drop(record_result);
     (alice, bob)
 }
 
+fn list_saved_texts(is_cancelled: bool) -> Vec<String> {
+    let long_text = (!is_cancelled).then(|| create_random_text("x", 6000));
+    [Some("report".to_owned()), long_text, Some("correction".to_owned())].into_iter().flatten().collect()
+}
+
 /// Queues every cell of `sender` again, as a session request of `recipient` does.
 fn requeue_messages(sender: &Party, recipient: &Party) {
     sender.update(|records| {
-        let transitions = records.update_peer(recipient.contact.id, |_, peer| Ok(peer.conversation.resend_all(0)))?;
-        records.apply_transitions(sender.contact.id, transitions.unwrap())
+        records.update_conversation(recipient.contact.id, |conversation| conversation.handle_session_request(0))
     });
 }
 
 #[test]
-fn sealed_resend_does_not_wait_for_a_tombstone_that_is_never_sent() {
+fn sealed_resend_after_a_session_request_waits_for_no_cancelled_message() {
     for is_cancelled in [true, false] {
         let (alice, bob) = create_pair_with_partial_message(is_cancelled);
         requeue_messages(&alice, &bob);
         alice.delete_conversation(&bob);
         exchange_cells(&alice, &bob, 5..40);
-        assert_inbox_has_no_gap(&bob, &["report", "correction"].map(str::to_owned));
-        assert!(alice.update(|records| records.get_peer(bob.contact.id)).conversation.sealed == Default::default());
+        assert_inbox_has_no_gap(&bob, &list_saved_texts(is_cancelled));
+        assert_eq!(count_sealed_texts(&alice), 0);
     }
 }
 
@@ -373,23 +385,22 @@ fn sealed_resend_reports_no_cancelled_message_as_missing() {
     for is_cancelled in [true, false] {
         let (alice, bob) = create_pair_with_partial_message(is_cancelled);
         alice.delete_conversation(&bob);
-        (5..9).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+        (5..9).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
         alice.apply_retention(9);
         deliver_in_reversed_rows(&alice, &bob, Some(0));
-        assert_inbox_has_no_gap(&bob, &["report", "correction"].map(str::to_owned));
+        assert_inbox_has_no_gap(&bob, &list_saved_texts(is_cancelled));
     }
 }
 
 #[test]
-fn delivered_tombstone_is_resent_with_a_message_that_follows_a_deletion() {
+fn cancellations_leave_no_gap_before_a_message_that_follows_a_deletion() {
     let (alice, bob) = create_answered_pair();
     alice.send_message(&bob, "report", 0);
     alice.queue_message(&bob, "refused");
-    alice.submit_cell(1, CellResult::Failed);
+    alice.submit_cell(1, CellOutcome::Failed);
     let id = run_call(alice.client.list_outbox()).last().unwrap().id;
-    alice.update(|records| records.cancel_message(alice.contact.id, id));
-    // The first fragment fills a cell, so the tombstone is sent alone.
-    alice.send_message(&bob, &"x".repeat(6000), 2);
+    alice.update(|records| records.cancel_messages(id, false));
+    alice.send_message(&bob, &create_random_text("x", 6000), 2);
     alice.delete_conversation(&bob);
     alice.send_message(&bob, "next", 3);
     alice.apply_retention(3);
@@ -398,25 +409,26 @@ fn delivered_tombstone_is_resent_with_a_message_that_follows_a_deletion() {
 }
 
 #[test]
-fn sealed_resend_does_not_wait_for_a_floor_update_that_is_never_sent() {
+fn sealed_resends_include_a_message_whose_cancellation_was_refused() {
     let (alice, bob) = create_answered_pair();
     (1..).zip(["first", "second", "third"]).for_each(|(round, text)| drop(alice.send_message(&bob, text, round)));
     alice.apply_retention(3);
     let id = run_call(alice.client.list_outbox()).iter().nth_back(1).unwrap().id;
-    alice.update(|records| records.cancel_message(alice.contact.id, id));
+    let result = alice.client.store.update(|records| records.cancel_messages(id, false));
+    assert!(matches!(result, Err(ClientError::HasSentSuccessors(_))));
     alice.delete_conversation(&bob);
-    bob.receive_cell(&alice, &alice.submit_cell(4, CellResult::Delivered).unwrap(), None);
-    assert_eq!(bob.list_texts(), ["first", "third"]);
+    bob.receive_cell(&alice, &alice.submit_cell(4, DELIVERED).unwrap(), None);
+    assert_eq!(bob.list_texts(), ["first", "second", "third"]);
 }
 
 #[test]
-fn message_does_not_wait_for_an_earlier_tombstone_that_has_expired() {
+fn message_does_not_wait_for_a_cancelled_message_that_has_expired() {
     let (alice, bob) = create_answered_pair();
     for round in [1, 3] {
-        alice.queue_message(&bob, &"x".repeat(20_000));
-        (round..round + 2).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+        alice.queue_message(&bob, &create_random_text("x", 20_000));
+        (round..round + 2).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
         let id = run_call(alice.client.list_outbox()).last().unwrap().id;
-        alice.update(|records| records.cancel_message(alice.contact.id, id));
+        alice.update(|records| records.cancel_messages(id, false));
     }
     alice.queue_message(&bob, "report");
     exchange_cells(&alice, &bob, 5..10);
@@ -427,13 +439,13 @@ fn message_does_not_wait_for_an_earlier_tombstone_that_has_expired() {
 fn consecutive_cancellations_are_not_reported_as_missing_after_their_cells_have_expired() {
     let (alice, bob) = create_answered_pair();
     for round in [1, 3, 5] {
-        alice.queue_message(&bob, &"x".repeat(20_000));
-        (round..round + 2).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+        alice.queue_message(&bob, &create_random_text("x", 20_000));
+        (round..round + 2).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
         let id = run_call(alice.client.list_outbox()).last().unwrap().id;
-        alice.update(|records| records.cancel_message(alice.contact.id, id));
+        alice.update(|records| records.cancel_messages(id, false));
     }
     let directory = alice.client.open_directory().unwrap();
-    let size = alice.update(|records| records.measure_queue(&directory, 1));
+    let size = alice.update(|records| records.measure_queue(&directory));
     assert_eq!((size.cell_count, size.saved_message_count, run_timeouts(&alice, 7..100).len()), (0, 0, 0));
     bob.receive_cell(&alice, &alice.send_message(&bob, "report", 100), None);
     assert_inbox_has_no_gap(&bob, &["report".to_owned()]);
@@ -441,11 +453,11 @@ fn consecutive_cancellations_are_not_reported_as_missing_after_their_cells_have_
 
 /// The recipient has no cell from which it could tell the cancelled message from the deleted one.
 #[test]
-#[should_panic(expected = "missing_count includes the cancelled message")]
-fn missing_count_omits_a_cancelled_message_whose_tombstone_has_expired_with_a_deleted_one() {
+fn missing_count_omits_a_cancelled_message_that_has_expired_with_a_deleted_one() {
     let (alice, bob) = create_pair_with_partial_message(true);
     alice.delete_conversation(&bob);
     bob.receive_cell(&alice, &alice.send_message(&bob, "next", 5), None);
+    bob.reveal_messages(&alice);
     let missing_count = run_call(bob.client.list_inbox(0))[0].missing_count;
     assert!(missing_count >= 2, "missing_count omits a lost message");
     assert_eq!(missing_count, 2, "missing_count includes the cancelled message");
@@ -453,16 +465,16 @@ fn missing_count_omits_a_cancelled_message_whose_tombstone_has_expired_with_a_de
 
 /// Delivers 2 cells of a long text that nobody reads, queues `successor_text`, and cancels both texts in that order.
 fn cancel_partial_message(sender: &Party, recipient: &Party, round: Round, successor_text: Option<&str>) {
-    sender.queue_message(recipient, &"x".repeat(20_000));
-    (round..round + 2).for_each(|round| drop(sender.submit_cell(round, CellResult::Delivered)));
+    sender.queue_message(recipient, &create_random_text("x", 20_000));
+    (round..round + 2).for_each(|round| drop(sender.submit_cell(round, DELIVERED)));
     successor_text.into_iter().for_each(|text| sender.queue_message(recipient, text));
     for message in run_call(sender.client.list_outbox()).iter().filter(|message| message.state.is_unsent()) {
-        sender.update(|records| records.cancel_message(sender.contact.id, message.id));
+        sender.update(|records| records.cancel_messages(message.id, false));
     }
 }
 
 #[test]
-fn message_does_not_wait_for_an_expired_tombstone_after_an_unsent_successor_is_cancelled() {
+fn message_does_not_wait_for_an_expired_cancelled_one_after_an_unsent_successor_is_cancelled() {
     let (alice, bob) = create_answered_pair();
     cancel_partial_message(&alice, &bob, 1, None);
     cancel_partial_message(&alice, &bob, 3, Some("unsent"));
@@ -471,7 +483,7 @@ fn message_does_not_wait_for_an_expired_tombstone_after_an_unsent_successor_is_c
 }
 
 #[test]
-fn message_does_not_wait_for_an_expired_tombstone_that_followed_an_unconfirmed_text() {
+fn message_does_not_wait_for_an_expired_cancelled_one_that_followed_an_unconfirmed_text() {
     let text_counts = [true, false].map(|has_receipt| {
         let (alice, bob) = create_answered_pair();
         bob.receive_cell(&alice, &alice.send_message(&bob, "first", 1), None);
@@ -486,44 +498,52 @@ fn message_does_not_wait_for_an_expired_tombstone_that_followed_an_unconfirmed_t
 }
 
 #[test]
-fn message_does_not_wait_for_an_expired_tombstone_after_its_predecessor_is_cancelled() {
+fn message_does_not_wait_for_an_expired_cancelled_one_after_its_predecessor_is_cancelled() {
     let (alice, bob) = create_answered_pair();
     cancel_partial_message(&alice, &bob, 1, None);
-    alice.queue_message(&bob, &"x".repeat(20_000));
-    (3..5).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+    alice.queue_message(&bob, &create_random_text("x", 20_000));
+    (3..5).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
     let id = run_call(alice.client.list_outbox()).last().unwrap().id;
     alice.queue_message(&bob, "report");
-    alice.update(|records| records.cancel_message(alice.contact.id, id));
-    bob.receive_cell(&alice, &alice.submit_cell(5, CellResult::Delivered).unwrap(), None);
+    alice.update(|records| records.cancel_messages(id, false));
+    bob.receive_cell(&alice, &alice.submit_cell(5, DELIVERED).unwrap(), None);
     assert_inbox_has_no_gap(&bob, &["report".to_owned()]);
 }
 
 #[test]
-fn message_does_not_wait_for_an_expired_tombstone_whose_outcome_was_unknown() {
+fn message_does_not_wait_for_an_expired_cancelled_one_whose_outcome_was_unknown() {
     let (alice, bob) = create_answered_pair();
     cancel_partial_message(&alice, &bob, 1, None);
-    alice.queue_message(&bob, &"x".repeat(20_000));
-    alice.submit_cell(3, CellResult::Saved);
+    alice.queue_message(&bob, &create_random_text("x", 20_000));
+    alice.submit_cell(3, CellOutcome::Saved);
     let id = run_call(alice.client.list_outbox()).last().unwrap().id;
-    alice.update(|records| records.cancel_message(alice.contact.id, id));
+    alice.update(|records| records.cancel_messages(id, false));
     bob.receive_cell(&alice, &alice.send_message(&bob, "report", 4), None);
     assert_inbox_has_no_gap(&bob, &["report".to_owned()]);
 }
 
-/// The first fragment of the text does not fit beside the tombstone, and only the cells from round 4 on are read.
+/// Every cell before the text's own has expired.
 #[test]
-#[should_panic(expected = "the text waits for the expired tombstone")]
-fn message_does_not_wait_for_an_expired_tombstone_that_has_left_in_its_own_cell() {
-    let (alice, bob) = create_answered_pair();
-    cancel_partial_message(&alice, &bob, 1, None);
-    alice.queue_message(&bob, &"x".repeat(6000));
-    let cells = Vec::from_iter((3..6).map(|round| alice.submit_cell(round, CellResult::Delivered).unwrap()));
-    cells[1..].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
-    assert_eq!(bob.list_texts().len(), 1, "the text waits for the expired tombstone");
+fn long_text_after_a_cancelled_one_needs_only_its_own_cells() {
+    for has_header_left in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        if has_header_left {
+            alice.queue_message(&bob, "refused");
+            alice.submit_cell(1, CellOutcome::Failed);
+            run_call(alice.client.cancel_message(0));
+        } else {
+            cancel_partial_message(&alice, &bob, 1, None);
+        }
+        let text = create_random_text("x", 6000);
+        alice.queue_message(&bob, &text);
+        let cells = Vec::from_iter((3..6).filter_map(|round| alice.submit_cell(round, DELIVERED)));
+        cells[cells.len() - 2..].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+        assert_inbox_has_no_gap(&bob, &[text]);
+    }
 }
 
 #[test]
-fn tombstones_do_not_add_to_the_count_of_undelivered_messages() {
+fn cancelled_messages_do_not_add_to_the_count_of_undelivered_messages() {
     let (alice, bob) = create_answered_pair();
     [1, 3, 5].into_iter().for_each(|round| cancel_partial_message(&alice, &bob, round, None));
     alice.queue_message(&bob, "report");
@@ -531,16 +551,15 @@ fn tombstones_do_not_add_to_the_count_of_undelivered_messages() {
 }
 
 #[test]
-#[should_panic(expected = "the late message counts itself as missing")]
-fn sealed_resend_that_is_read_after_a_later_tombstone_reports_no_gap() {
+fn sealed_resend_that_is_read_after_a_later_cancellation_reports_no_gap() {
     let (alice, bob) = create_answered_pair();
     alice.send_message(&bob, "deleted", 1);
     alice.delete_conversation(&bob);
     cancel_partial_message(&alice, &bob, 2, None);
-    bob.receive_cell(&alice, &alice.send_message(&bob, &"x".repeat(6000), 4), None);
-    (5..7).for_each(|round| drop(alice.submit_cell(round, CellResult::Delivered)));
+    bob.receive_cell(&alice, &alice.send_message(&bob, &create_random_text("x", 6000), 4), None);
+    (5..7).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
     alice.apply_retention(9);
-    bob.receive_cell(&alice, &alice.submit_cell(10, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &alice.submit_cell(10, DELIVERED).unwrap(), None);
     assert_eq!(bob.list_texts(), ["deleted"]);
     assert_eq!(run_call(bob.client.list_inbox(0))[0].missing_count, 0, "the late message counts itself as missing");
 }

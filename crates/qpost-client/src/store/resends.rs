@@ -1,0 +1,124 @@
+//! The timeouts and rollbacks after which messages are resent. Neither queues anything for a held peer, because that peer may
+//! have the messages, and they would be shown as not sent.
+
+use std::collections::BTreeSet;
+
+use qpost_keystore::Identity;
+use qpost_messaging::messages::ResendTimeouts;
+use qpost_protocol::{ClientId, Round};
+use qpost_rounds::PublicFiles;
+use serde::{Deserialize, Serialize};
+
+use super::task_index::Task;
+use super::{ALL_KEYS, SINGLE_KEY, Table, Transaction};
+use crate::error::Result;
+
+/// By outbox identifier, for each message that was queued again or has timed out after it had been saved.
+pub(super) const REQUEUED_MESSAGES: Table<ResendRecord> = Table::new(75);
+/// By peer, from a rollback until the peer is not held: the first row that any such rollback has lost.
+pub(super) const PENDING_ROLLBACKS: Table<(ClientId, u64)> = Table::with_version(156, 1);
+/// The latest round in which [`Task::ScanOutbox`] was due.
+const SCAN_ROUND: Table<Round> = Table::new(76);
+const SCANS_PER_RETENTION: u64 = 16;
+
+/// The resends of a message since it was first saved.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ResendRecord {
+    pub resend_count: u64,
+    /// Whether a timeout has ended while the message was delivered.
+    pub has_timed_out: bool,
+}
+
+impl Transaction<'_> {
+    /// Marks the messages whose timeout has ended in `round` as overdue, and resends or suspends them.
+    pub fn apply_timeouts(
+        &mut self,
+        identity: &Identity,
+        files: &PublicFiles,
+        round: Round,
+        retention_rounds: u64,
+    ) -> Result<()> {
+        self.apply_pending_rollbacks(files)?;
+        let mut ids = BTreeSet::new();
+        if let Some(last_start_round) = round.checked_sub(ResendTimeouts::get_min_timeout_rounds(retention_rounds)) {
+            ids.extend(self.list_due_peers(Task::CheckTimeouts, last_start_round)?);
+        }
+        if round.abs_diff(self.get_single(SCAN_ROUND)?) >= retention_rounds / SCANS_PER_RETENTION {
+            self.insert(SCAN_ROUND, SINGLE_KEY, &round)?;
+            ids.extend(self.list_due_peers(Task::ScanOutbox, u64::MAX)?);
+        }
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let directory = files.open_directory()?;
+        for id in ids {
+            let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
+            self.update_peer(id, |records, peer| {
+                for outbox_id in peer.conversation.outgoing.list_overdue_messages(round, timeouts) {
+                    records.update_resend_record(outbox_id, |record| record.has_timed_out = true)?;
+                }
+                if peer.is_held(&directory)? {
+                    // Whoever has a revoked device can decrypt the messages that are sealed for it.
+                    peer.conversation.outgoing.abandon_deleted_messages();
+                    return Ok(());
+                }
+                records.apply_transitions(peer.conversation.outgoing.handle_timeouts(round, timeouts))
+            })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn update_resend_record(
+        &mut self,
+        outbox_id: u64,
+        function: impl FnOnce(&mut ResendRecord),
+    ) -> Result<()> {
+        let old_record = self.get(REQUEUED_MESSAGES, (outbox_id, 0, 0))?.unwrap_or_default();
+        let mut record = old_record.clone();
+        function(&mut record);
+        if record == old_record { Ok(()) } else { self.insert(REQUEUED_MESSAGES, (outbox_id, 0, 0), &record) }
+    }
+
+    /// Resends the messages without a receipt that can have a cell in a row from `first_lost_row` on.
+    pub(super) fn resend_lost_messages(&mut self, files: &PublicFiles, first_lost_row: u64) -> Result<()> {
+        for id in self.list_known_contacts()? {
+            let earlier_row = self.get(PENDING_ROLLBACKS, (id.0.into(), 0, 0))?.map(|(_, row)| row);
+            let row = earlier_row.map_or(first_lost_row, |row| row.min(first_lost_row));
+            self.insert(PENDING_ROLLBACKS, (id.0.into(), 0, 0), &(id, row))?;
+        }
+        self.apply_pending_rollbacks(files)
+    }
+
+    fn apply_pending_rollbacks(&mut self, files: &PublicFiles) -> Result<()> {
+        let rollbacks = self.list_values(PENDING_ROLLBACKS, ALL_KEYS, usize::MAX)?;
+        if rollbacks.is_empty() {
+            return Ok(());
+        }
+        let directory = files.open_directory()?;
+        for (id, first_lost_row) in rollbacks {
+            let peer = self.get_peer(id)?;
+            if peer.conversation.outgoing.list_progress().is_empty() || !peer.is_held(&directory)? {
+                self.remove(PENDING_ROLLBACKS, (id.0.into(), 0, 0))?;
+                self.update_conversation(id, |conversation| conversation.outgoing.handle_rollback(first_lost_row))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that this store is a copy. The deleted messages that it lacks can no longer be resent.
+    pub(super) fn restore_conversations(&mut self) -> Result<()> {
+        for id in self.list_known_contacts()? {
+            self.update_peer(id, |records, peer| {
+                let (keys, outgoing) = (records.load_encapsulated_keys(id)?, &mut peer.conversation.outgoing);
+                for message in outgoing.list_progress() {
+                    if message.outbox_id.is_none() && !keys.contains_key(&message.id) {
+                        outgoing.abandon_message(message.id);
+                    }
+                }
+                outgoing.handle_restore();
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}

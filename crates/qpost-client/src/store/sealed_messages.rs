@@ -1,0 +1,104 @@
+//! The sealed form of each message without a receipt. It is separate from the text, so that a deletion does not stop a resend.
+//!
+//! A backup omits both tables, and so has no trace of a deleted text.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_messaging::messages::{CompressedContent, EncapsulatedKey, MessageId, Outgoing, SealedMessage};
+use qpost_protocol::ClientId;
+use qpost_protocol::contact::Contact;
+use qpost_store::Erasable;
+
+use super::task_index::Peer;
+use super::{OUTBOX_TEXTS, Readable, Records, Table, Transaction};
+use crate::error::{ClientError, Result};
+
+/// By peer and message identifier: the recipient's message key, and the ciphertext.
+pub(super) const CIPHERTEXTS: Table<([u8; 32], Vec<u8>)> = Table::with_version(153, 1);
+/// By peer, under its text key. Erasing an entry erases its ciphertext, which a deletion thus need not encrypt again.
+pub(super) const ENCAPSULATED_KEYS: Table<Erasable<EncapsulatedKeys>> = Table::new(154);
+
+type EncapsulatedKeys = BTreeMap<MessageId, EncapsulatedKey>;
+
+impl<Raw: Readable> Records<Raw> {
+    /// Returns message `id`, unless it is missing or damaged, or `recipient` has another key by now.
+    pub(super) fn find_sealed_message(&self, recipient: &Contact, id: MessageId) -> Result<Option<SealedMessage>> {
+        let record = self.get(CIPHERTEXTS, (recipient.id.0.into(), id.0, 0))?;
+        let ciphertext = record.filter(|(message_key, _)| *message_key == recipient.message_key).map(|record| record.1);
+        let fields = self.load_encapsulated_keys(recipient.id)?.remove(&id).zip(ciphertext);
+        Ok(fields.map(|(encapsulated_key, ciphertext)| SealedMessage { encapsulated_key, ciphertext }))
+    }
+
+    pub(super) fn load_encapsulated_keys(&self, peer: ClientId) -> Result<EncapsulatedKeys> {
+        Ok(self.get_unless_damaged(ENCAPSULATED_KEYS, (peer.0.into(), 0, 0))?.unwrap_or_default())
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn store_encapsulated_keys(&mut self, peer: ClientId, keys: &EncapsulatedKeys) -> Result<()> {
+        let key = (peer.0.into(), 0, 0);
+        if keys.is_empty() {
+            self.remove(ENCAPSULATED_KEYS, key)
+        } else {
+            self.insert_text(ENCAPSULATED_KEYS, key, peer, keys)
+        }
+    }
+
+    /// Seals `content` as message `id`, and stores the result.
+    pub(super) fn seal_message(
+        &mut self,
+        recipient: &Contact,
+        id: MessageId,
+        content: &CompressedContent,
+    ) -> Result<SealedMessage> {
+        let sealed = SealedMessage::seal_content(recipient, id, content, &mut self.tables.rng);
+        self.insert(
+            CIPHERTEXTS,
+            (recipient.id.0.into(), id.0, 0),
+            &(recipient.message_key, sealed.ciphertext.clone()),
+        )?;
+        let mut keys = self.load_encapsulated_keys(recipient.id)?;
+        keys.insert(id, sealed.encapsulated_key);
+        self.store_encapsulated_keys(recipient.id, &keys).map(|()| sealed)
+    }
+
+    /// Returns the messages of the next cell to `peer`. One without a usable sealed form is sealed again from its text, or is
+    /// abandoned if that is deleted.
+    pub(super) fn load_next_messages(&mut self, peer: &mut Peer) -> Result<BTreeMap<MessageId, SealedMessage>> {
+        let (mut messages, outgoing) = (BTreeMap::new(), &mut peer.conversation.outgoing);
+        while let Some((id, outbox_id)) = outgoing.poll_required_message(&messages) {
+            let sealed = match (self.find_sealed_message(&peer.contact, id)?, outbox_id) {
+                (Some(sealed), _) => sealed,
+                (None, Some(outbox_id)) => {
+                    let text = self.get_erasable(OUTBOX_TEXTS, (outbox_id, 0, 0))?;
+                    let content = CompressedContent::from_text(&text.ok_or(ClientError::UnknownMessage(outbox_id))?);
+                    self.seal_message(&peer.contact, id, &content)?
+                }
+                (None, None) => {
+                    outgoing.abandon_message(id);
+                    continue;
+                }
+            };
+            outgoing.handle_sealed_message(id, &sealed);
+            messages.insert(id, sealed);
+        }
+        Ok(messages)
+    }
+
+    /// Removes the messages of `peer` that are in `old` and not in `new`. If one was deleted, its key is erased too.
+    pub(super) fn erase_sealed_messages(&mut self, peer: ClientId, old: &Outgoing, new: &Outgoing) -> Result<()> {
+        let remaining_ids = BTreeSet::from_iter(new.list_progress().iter().map(|message| message.id));
+        let mut removed = old.list_progress();
+        removed.retain(|message| !remaining_ids.contains(&message.id));
+        if removed.is_empty() {
+            return Ok(());
+        }
+        let (mut keys, mut needs_rotation) = (self.load_encapsulated_keys(peer)?, false);
+        for message in removed {
+            self.remove(CIPHERTEXTS, (peer.0.into(), message.id.0, 0))?;
+            needs_rotation |= keys.remove(&message.id).is_some() && message.outbox_id.is_none();
+        }
+        self.store_encapsulated_keys(peer, &keys)?;
+        if needs_rotation { self.erase_sent_texts(peer) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,140 @@
+//! The messages with one peer: their order, cancellation, receipts and resends. docs/protocol/messages.md has the rules.
+//!
+//! A [`Conversation`] is a state machine. Its `handle_*` methods take events, and its `poll_*` methods return what is due. It
+//! holds only the messages that are on their way. The caller stores texts, chunks and the history, and passes in those that
+//! an event names.
+
+mod content;
+mod id;
+mod incoming;
+mod kem;
+mod outgoing;
+mod payload;
+mod receipts;
+mod resend_timeouts;
+mod sealing;
+#[cfg(test)]
+mod tests;
+mod transmission;
+mod unconfirmed;
+pub mod v1;
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::contact::Contact;
+use qpost_protocol::{Round, SubmissionId};
+use serde::{Deserialize, Serialize};
+
+pub use content::{CompressedContent, Content};
+pub use id::MessageId;
+pub use incoming::{Action, ChunkSet, History, HistoryEntry, Incoming, ShownMessage};
+pub use outgoing::{CancelScope, Cancellation, Outgoing, Progress};
+pub use payload::{CHUNK_BYTES, MAX_PAYLOAD_BYTES, Payload};
+pub use resend_timeouts::ResendTimeouts;
+pub use sealing::{EncapsulatedKey, SealedMessage, Sealing};
+pub use unconfirmed::{Transition, TransitionKind};
+
+use crate::envelope::MessageSecret;
+use crate::{Arrival, CellOutcome, Watermark};
+use receipts::Receipts;
+
+/// The payload of a cell of any release.
+pub struct ReceivedPayload {
+    payload: Payload,
+    /// Whether it shows that its sender has accepted the recipient. Release 0.1.0 answered everybody.
+    pub is_answer: bool,
+    /// Releases up to 0.3.0 stated a sequence number, from which only a lower bound of the floor follows.
+    is_floor_exact: bool,
+}
+
+impl ReceivedPayload {
+    /// Returns the payload that `sender` has encoded as `bytes`, if it is well-formed.
+    pub fn from_bytes(bytes: &[u8], secret: &MessageSecret, sender: &Contact) -> Option<Self> {
+        match bytes.strip_prefix(&payload::VERSION_MARKER) {
+            Some(bytes) => {
+                Some(Self { payload: Payload::from_versioned_bytes(bytes)?, is_answer: true, is_floor_exact: true })
+            }
+            None => v1::convert_payload(bytes, secret, sender),
+        }
+    }
+
+    /// Iterates over the identifier of each part.
+    pub fn iter_part_ids(&self) -> impl Iterator<Item = MessageId> {
+        self.payload.parts.iter().map(|part| part.id)
+    }
+
+    /// Iterates over the identifiers whose entries of the history [`Conversation::handle_payload`] needs.
+    pub fn iter_named_ids(&self) -> impl Iterator<Item = MessageId> {
+        self.iter_part_ids().chain(self.payload.parts.iter().filter_map(|part| part.header.as_ref()?.previous_id))
+    }
+}
+
+/// Both directions of a pair.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conversation {
+    /// The messages to the peer.
+    pub outgoing: Outgoing,
+    /// The messages from the peer.
+    pub incoming: Incoming,
+    receipts: Receipts,
+}
+
+impl Conversation {
+    /// Returns whether the receipts may take a cell of their own in `round`.
+    pub fn is_receipt_due(&self, round: Round) -> bool {
+        self.receipts.due_round.is_some_and(|due_round| due_round <= round)
+    }
+
+    /// Returns the payload of `submission`: as many of the first queued parts as fit, and then of the receipts.
+    /// `sealed_messages` must leave [`Outgoing::poll_required_message`] no result.
+    pub fn poll_payload(
+        &mut self,
+        submission: SubmissionId,
+        sealed_messages: &BTreeMap<MessageId, SealedMessage>,
+    ) -> Payload {
+        let parts = self.outgoing.poll_parts(submission, sealed_messages);
+        let payload =
+            Payload { round: submission.round, floor: self.outgoing.get_floor(), receipts: Vec::new(), parts };
+        let receipts =
+            self.receipts.poll_receipts(submission, payload.count_fitting_receipts(), payload.parts.is_empty());
+        Payload { receipts, ..payload }
+    }
+
+    /// Records what became of `submission`.
+    pub fn handle_outcome(&mut self, submission: SubmissionId, outcome: CellOutcome) -> Vec<Transition> {
+        self.receipts.handle_outcome(submission, outcome);
+        self.outgoing.handle_outcome(submission, outcome)
+    }
+
+    /// Applies the receipts of `received`, and records its parts. Payloads may repeat, and come in any order.
+    pub fn handle_payload(
+        &mut self,
+        received: ReceivedPayload,
+        arrival: Arrival,
+        history: &History,
+    ) -> (Vec<Transition>, Vec<Action>) {
+        let mut transitions = self.outgoing.handle_receipts(&received.payload.receipts);
+        if received.is_answer {
+            transitions.extend(self.outgoing.handle_answer());
+        }
+        self.incoming.handle_floor(&received.payload, received.is_floor_exact, arrival);
+        (transitions, self.incoming.handle_payload(received.payload, arrival, history, &mut self.receipts))
+    }
+
+    /// Queues every message and receipt again, because the peer could not decrypt a cell.
+    pub fn handle_session_request(&mut self, round: Round) -> Vec<Transition> {
+        self.receipts.handle_session_request(round);
+        self.outgoing.handle_session_request()
+    }
+
+    /// Shows each complete message that need not wait any longer. The caller polls in each round while
+    /// [`Incoming::has_messages`].
+    pub fn poll_messages(&mut self, watermark: Watermark) -> (Vec<ShownMessage>, Vec<Action>) {
+        self.incoming.poll_messages(watermark, &mut self.receipts)
+    }
+
+    /// Shows all complete messages, because the user does not want to wait for their predecessors.
+    pub fn handle_reveal(&mut self) -> (Vec<ShownMessage>, Vec<Action>) {
+        self.incoming.handle_reveal(&mut self.receipts)
+    }
+}

@@ -1,0 +1,192 @@
+//! The sending half of a conversation: one queue of the messages that have no receipt, deleted or not.
+
+mod cancellation;
+mod packing;
+mod resends;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_protocol::SubmissionId;
+use serde::{Deserialize, Serialize};
+
+pub use cancellation::{CancelScope, Cancellation};
+
+use super::id::{IdRange, MessageId};
+use super::payload::{Header, MAX_CANCELLED_RANGES, Receipt};
+use super::sealing::SealedMessage;
+use super::transmission::{Stage, Transmission};
+use super::unconfirmed::{HeaderState, Transition, TransitionKind, UnconfirmedMessage};
+use crate::CellOutcome;
+use crate::rules::is_rule_enabled;
+
+/// How far a message without a receipt has been sent.
+pub struct Progress {
+    /// The identifier that the recipient sees.
+    pub id: MessageId,
+    /// `None` if the user has deleted it.
+    pub outbox_id: Option<u64>,
+    /// The number of its parts.
+    pub part_count: usize,
+    /// The number of those that are saved.
+    pub saved_part_count: usize,
+    /// Whether a part waits to be submitted.
+    pub is_queued: bool,
+    /// Whether it is reported as delivered.
+    pub is_delivered: bool,
+    /// Whether it is reported as saved or delivered.
+    pub is_saved: bool,
+    /// Whether its resends back off until the peer answers.
+    pub is_suspended: bool,
+    /// What its cancellation requires.
+    pub cancel_scope: CancelScope,
+}
+
+/// What the next header that leaves states of the earlier messages.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ChainEnd {
+    /// The latest uncancelled message whose header has left.
+    pub last_id: Option<MessageId>,
+    pub next_sequence: u64,
+    /// The cancelled messages that may arrive, and that no uncancelled header lists.
+    pub cancelled_ids: BTreeSet<MessageId>,
+}
+
+impl ChainEnd {
+    /// Returns the header of message `id`, which becomes the last.
+    fn append_message(&mut self, id: MessageId, sent_unix_millis: u64) -> Header {
+        let mut cancelled_ids = IdRange::group_ids(&Vec::from_iter(self.cancelled_ids.extract_if(..id, |_| true)));
+        cancelled_ids.drain(..cancelled_ids.len().saturating_sub(MAX_CANCELLED_RANGES));
+        self.next_sequence += 1;
+        Header {
+            previous_id: self.last_id.replace(id),
+            sequence: self.next_sequence - 1,
+            sent_unix_millis,
+            cancelled_ids,
+        }
+    }
+}
+
+/// The messages to one peer that have no receipt. The caller stores their texts and their [`SealedMessage`]s.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outgoing {
+    /// Those whose header has left precede the others.
+    pub(super) messages: BTreeMap<MessageId, UnconfirmedMessage>,
+    pub(super) chain_end: ChainEnd,
+    /// No message has had a higher identifier.
+    pub(super) highest_id: MessageId,
+}
+
+impl Outgoing {
+    /// Returns the identifier of the next message. It follows the device's `local_unix_millis`, because a restore can undo
+    /// the correction of the clock. `run_tag` must be random, and new at each opening of the store.
+    pub fn allocate_id(&mut self, local_unix_millis: u64, run_tag: u32) -> MessageId {
+        self.highest_id = self.highest_id.create_successor(local_unix_millis, run_tag);
+        self.highest_id
+    }
+
+    /// Appends `sealed`, which has the latest allocated `id`.
+    pub fn handle_new_message(&mut self, id: MessageId, outbox_id: u64, sent_unix_millis: u64, sealed: &SealedMessage) {
+        let layout = sealed.get_layout();
+        let message = UnconfirmedMessage {
+            outbox_id: Some(outbox_id),
+            header: HeaderState::Unsent { sent_unix_millis },
+            layout,
+            parts: vec![Transmission::Queued; layout.count_parts()],
+            reported_stage: Stage::Queued,
+            was_saved: false,
+            timeout_count: 0,
+        };
+        self.messages.insert(id, message);
+    }
+
+    /// Returns whether a message has been queued, and not cancelled.
+    pub fn has_written(&self) -> bool {
+        self.chain_end.last_id.is_some() || !self.messages.is_empty()
+    }
+
+    /// Returns whether a part waits to be submitted.
+    pub fn has_queued_part(&self) -> bool {
+        self.messages.values().any(UnconfirmedMessage::is_queued)
+    }
+
+    /// Returns the progress of each message, oldest first.
+    pub fn list_progress(&self) -> Vec<Progress> {
+        let get_progress = |((&id, message), cancel_scope): ((_, &UnconfirmedMessage), _)| Progress {
+            id,
+            outbox_id: message.outbox_id,
+            part_count: message.parts.len(),
+            saved_part_count: message.parts.iter().filter(|part| part.get_stage() >= Stage::Saved).count(),
+            is_queued: message.is_queued(),
+            is_delivered: message.reported_stage == Stage::Delivered,
+            is_saved: message.reported_stage >= Stage::Saved,
+            is_suspended: message.is_suspended(),
+            cancel_scope,
+        };
+        self.messages.iter().zip(self.list_cancel_scopes()).map(get_progress).collect()
+    }
+
+    /// Returns the lowest identifier for which the recipient should wait. The resend of a suspended message counts only if
+    /// no later one is backing off, because the recipient would wait for that one too.
+    pub(super) fn get_floor(&self) -> MessageId {
+        let mut floor = None;
+        for (&id, message) in &self.messages {
+            floor = floor.or(Some(id)).filter(|_| !message.is_backing_off());
+            if !message.is_suspended() {
+                break;
+            }
+        }
+        floor.unwrap_or(MessageId(self.highest_id.0.saturating_add(1)))
+    }
+
+    pub(super) fn handle_outcome(&mut self, submission: SubmissionId, outcome: CellOutcome) -> Vec<Transition> {
+        let mut transitions = Vec::new();
+        if outcome == CellOutcome::Failed && !is_rule_enabled!(ResendAfterFailure) {
+            return transitions;
+        }
+        for message in self.messages.values_mut() {
+            for index in 0..message.parts.len() {
+                let old = message.parts[index];
+                message.parts[index] = old.apply_outcome(submission, outcome);
+                if old != Transmission::Queued && message.parts[index] == Transmission::Queued {
+                    transitions.extend(message.report_resend());
+                }
+            }
+        }
+        transitions
+    }
+
+    /// Removes the messages that `receipts` name. If one follows a gap, resends the delivered ones before it.
+    pub(super) fn handle_receipts(&mut self, receipts: &[Receipt]) -> Vec<Transition> {
+        let (mut transitions, mut gaps) = (Vec::new(), Vec::new());
+        for &Receipt { id, follows_gap } in receipts {
+            let Some(message) = self.messages.get(&id) else { continue };
+            gaps.extend(follows_gap.then(|| (id, message.iter_rounds().max())));
+            // Another copy has sent it. Unless it would skip a message, it can still be the next header's predecessor.
+            if !message.has_sent_header() && self.messages.range(..id).all(|(_, earlier)| earlier.has_sent_header()) {
+                self.chain_end.last_id = Some(id);
+                self.chain_end.next_sequence += 1;
+            }
+            let first_id = if is_rule_enabled!(ConfirmSingleMessage) { id } else { MessageId::default() };
+            for (_, message) in self.messages.extract_if(first_id..=id, |_, _| true) {
+                transitions
+                    .extend(message.create_transition(TransitionKind::Confirmed { part_count: message.parts.len() }));
+            }
+        }
+        for (successor_id, successor_round) in gaps {
+            transitions.extend(self.requeue_skipped_messages(successor_id, successor_round));
+        }
+        transitions
+    }
+
+    /// Reports the messages that are saved or delivered together with all of their predecessors. The caller polls after
+    /// each change.
+    pub fn poll_transitions(&mut self) -> Vec<Transition> {
+        let (mut stage, mut transitions) = (Stage::Delivered, Vec::new());
+        for message in self.messages.values_mut() {
+            let max_stage = if is_rule_enabled!(ReportWithPredecessors) { stage } else { Stage::Delivered };
+            stage = message.get_stage().min(max_stage);
+            message.report_progress(stage, &mut transitions);
+        }
+        transitions
+    }
+}

@@ -1,0 +1,94 @@
+//! The events after which whole messages are sent again.
+
+use qpost_protocol::Round;
+
+use super::Outgoing;
+use crate::messages::id::MessageId;
+use crate::messages::resend_timeouts::ResendTimeouts;
+use crate::messages::transmission::{Stage, Transmission};
+use crate::messages::unconfirmed::{Transition, UnconfirmedMessage};
+use crate::rules::is_rule_enabled;
+
+impl Outgoing {
+    fn requeue_messages(&mut self, is_selected: impl Fn(MessageId, &UnconfirmedMessage) -> bool) -> Vec<Transition> {
+        let messages = self.messages.iter_mut().filter(|(id, message)| is_selected(**id, message));
+        messages.filter_map(|(_, message)| message.requeue_parts()).collect()
+    }
+
+    /// Resends the delivered messages before the confirmed `successor_id` that were not submitted after `successor_round`.
+    pub(super) fn requeue_skipped_messages(
+        &mut self,
+        successor_id: MessageId,
+        successor_round: Option<Round>,
+    ) -> Vec<Transition> {
+        self.requeue_messages(|id, message| {
+            id < successor_id
+                && message.get_stage() == Stage::Delivered
+                && message.iter_rounds().max() <= successor_round
+                && is_rule_enabled!(ResendAfterGap)
+        })
+    }
+
+    pub(in crate::messages) fn handle_session_request(&mut self) -> Vec<Transition> {
+        self.requeue_messages(|_, message| {
+            message.iter_rounds().next().is_some() && is_rule_enabled!(ResendAfterSessionRequest)
+        })
+    }
+
+    /// Resets the timeouts, and resends the messages that are backing off, because the peer has answered.
+    pub(in crate::messages) fn handle_answer(&mut self) -> Vec<Transition> {
+        let transitions = self.requeue_messages(|_, message| message.is_backing_off());
+        self.messages.values_mut().for_each(|message| message.timeout_count = 0);
+        transitions
+    }
+
+    /// Resends each message that can have a delivered part in a row from `first_lost_row` on.
+    pub fn handle_rollback(&mut self, first_lost_row: u64) -> Vec<Transition> {
+        let first_lost_row = if is_rule_enabled!(KeepIntactDeliveries) { first_lost_row } else { 0 };
+        let is_lost = |part: &Transmission| matches!(*part, Transmission::Delivered { row_count, .. } if row_count > first_lost_row);
+        self.requeue_messages(|_, message| message.parts.iter().any(is_lost) && is_rule_enabled!(ResendAfterRollback))
+    }
+
+    /// Resends each message whose timeout has ended in `round`. It waits while a part is queued, because repeating a long
+    /// message could otherwise keep the next one from ever being sent.
+    ///
+    /// The timeout after the second resend only suspends a delivered message, and each later one resends it. Silence does
+    /// not show that it has expired: a peer that has read it may not have accepted the sender, or may have been offline in
+    /// each of the sender's slots. A deleted message is abandoned instead.
+    pub fn handle_timeouts(&mut self, round: Round, timeouts: ResendTimeouts) -> Vec<Transition> {
+        let mut transitions = Vec::new();
+        if self.has_queued_part() || !is_rule_enabled!(ResendAfterTimeout) {
+            return transitions;
+        }
+        for message in self.messages.values_mut().filter(|message| message.has_timed_out(round, timeouts)) {
+            let was_suspended = message.is_suspended();
+            message.timeout_count = message.timeout_count.saturating_add(1);
+            if was_suspended || !message.is_backing_off() {
+                transitions.extend(message.requeue_parts());
+            }
+        }
+        if is_rule_enabled!(AbandonDeletedMessage) {
+            self.messages.retain(|_, message| message.outbox_id.is_some() || !message.is_suspended());
+        }
+        transitions
+    }
+
+    /// Returns the outbox identifiers of the delivered messages whose timeout has ended in `round`.
+    pub fn list_overdue_messages(&self, round: Round, timeouts: ResendTimeouts) -> Vec<u64> {
+        let is_overdue = |message: &&UnconfirmedMessage| {
+            message.reported_stage == Stage::Delivered && message.has_timed_out(round, timeouts)
+        };
+        self.messages.values().filter(is_overdue).filter_map(|message| message.outbox_id).collect()
+    }
+
+    /// Returns the earliest round from which the timeout of a message counts that is not backing off.
+    pub fn find_timeout_start(&self) -> Option<Round> {
+        let messages = self.messages.values().filter(|message| !message.is_backing_off());
+        messages.filter_map(UnconfirmedMessage::find_timeout_start).min()
+    }
+
+    /// Returns whether a suspended message waits for its timeout.
+    pub fn is_backing_off(&self) -> bool {
+        self.messages.values().any(UnconfirmedMessage::is_backing_off)
+    }
+}

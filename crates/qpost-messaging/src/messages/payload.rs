@@ -1,0 +1,105 @@
+//! What one cell carries inside the ratchet: parts of messages, receipts and the floor.
+
+use qpost_protocol::Round;
+use qpost_protocol::codec::{decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::id::{IdRange, MessageId};
+use super::sealing::{MAX_SEALED_BYTES, Sealing};
+
+/// The length of each chunk of a sealed message but the last.
+pub const CHUNK_BYTES: usize = 3750;
+/// The length of the longest encoded [`Payload`]. It holds a full chunk with its header, and two receipts.
+pub const MAX_PAYLOAD_BYTES: usize = PAYLOAD_OVERHEAD_BYTES + 2 * RECEIPT_BYTES + PART_CAPACITY_BYTES;
+
+/// The space for the parts of one cell.
+pub(super) const PART_CAPACITY_BYTES: usize = PART_OVERHEAD_BYTES + MAX_HEADER_BYTES + CHUNK_BYTES;
+/// The most that the encoding of a [`Part`] adds to its chunk and its header.
+pub(super) const PART_OVERHEAD_BYTES: usize = 20;
+pub(super) const MAX_CANCELLED_RANGES: usize = 3;
+const MAX_HEADER_BYTES: usize = 30 + 16 * MAX_CANCELLED_RANGES;
+/// The most that the version, the round, the floor and the lengths of both lists take.
+const PAYLOAD_OVERHEAD_BYTES: usize = 24;
+const RECEIPT_BYTES: usize = 9;
+const MAX_PART_COUNT: usize = MAX_SEALED_BYTES.div_ceil(CHUNK_BYTES);
+/// An overlong encoding of 0, with which no payload of a release up to 0.3.0 starts.
+pub(super) const VERSION_MARKER: [u8; 2] = [0x80, 0];
+const PAYLOAD_VERSION: u8 = 3;
+
+/// The position of a message in its sender's order. It is fixed when it first leaves the device.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub previous_id: Option<MessageId>,
+    /// Counts the predecessors.
+    pub sequence: u64,
+    pub sent_unix_millis: u64,
+    /// The latest messages after `previous_id` that are cancelled, but may arrive.
+    pub cancelled_ids: Vec<IdRange>,
+}
+
+/// One chunk of a sealed message.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub id: MessageId,
+    pub sealing: Sealing,
+    pub index: u16,
+    pub count: u16,
+    /// The last part has it. A kind of message that is not ordered needs none.
+    pub header: Option<Header>,
+    pub chunk: Vec<u8>,
+}
+
+/// States that the recipient has shown message `id`.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub id: MessageId,
+    /// Whether its predecessor was missing then.
+    pub follows_gap: bool,
+}
+
+/// The authenticated content of a cell.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Payload {
+    /// The round of its first submission.
+    pub round: Round,
+    /// The recipient need not wait for a message with a lower identifier.
+    pub floor: MessageId,
+    pub(super) receipts: Vec<Receipt>,
+    pub(super) parts: Vec<Part>,
+}
+
+impl Payload {
+    /// Returns at most [`MAX_PAYLOAD_BYTES`].
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(VERSION_MARKER, PAYLOAD_VERSION, self))
+    }
+
+    /// Returns the payload of `bytes`, which follow the [`VERSION_MARKER`], if it is well-formed.
+    pub(super) fn from_versioned_bytes(bytes: &[u8]) -> Option<Self> {
+        let payload: Self = decode(bytes.strip_prefix(&[PAYLOAD_VERSION])?).ok()?;
+        let is_well_formed = |part: &Part| {
+            matches!(part.sealing, Sealing::Hpke(_))
+                && part.index < part.count
+                && usize::from(part.count) <= MAX_PART_COUNT
+                && part.chunk.len() <= CHUNK_BYTES
+                && part.header.as_ref().is_none_or(|header| header.cancelled_ids.len() <= MAX_CANCELLED_RANGES)
+        };
+        payload.parts.iter().all(is_well_formed).then_some(payload)
+    }
+
+    /// Returns all but the round.
+    pub fn get_content(&self) -> impl Serialize {
+        (self.floor, &self.receipts, &self.parts)
+    }
+
+    /// Returns the value of the message's identifier, and the index, of each part.
+    pub fn list_part_keys(&self) -> Vec<(u64, u16)> {
+        self.parts.iter().map(|part| (part.id.0, part.index)).collect()
+    }
+
+    /// Returns the number of receipts that fit into this payload, which has none yet.
+    pub(super) fn count_fitting_receipts(&self) -> usize {
+        // The length of the list can take a second byte.
+        MAX_PAYLOAD_BYTES.saturating_sub(self.to_bytes().len() + 1) / RECEIPT_BYTES
+    }
+}

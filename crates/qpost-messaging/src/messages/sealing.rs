@@ -1,0 +1,128 @@
+//! The encryption of a message to its recipient's message key, with HPKE.
+//!
+//! The sender can resend a sealed message, but cannot read it. The ratchet authenticates it, and gives it forward secrecy.
+
+use std::ops::Range;
+
+use hpke::aead::ChaCha20Poly1305;
+use hpke::kdf::HkdfSha256;
+use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
+use qpost_protocol::codec::encode;
+use qpost_protocol::contact::Contact;
+use serde::{Deserialize, Serialize};
+
+use super::content::{CompressedContent, Content, MAX_CONTENT_BYTES};
+use super::id::MessageId;
+use super::incoming::ChunkSet;
+use super::kem::{PrivateKey, PublicKey, RistrettoKem};
+use super::payload::CHUNK_BYTES;
+use crate::Rng;
+use crate::envelope::{MessageSecret, decode_point};
+use crate::rules::is_rule_enabled;
+
+const AEAD_TAG_BYTES: usize = 16;
+pub(super) const MAX_SEALED_BYTES: usize = size_of::<EncapsulatedKey>() + 1 + MAX_CONTENT_BYTES + AEAD_TAG_BYTES;
+
+/// Nobody can decrypt a sealed message without it.
+pub type EncapsulatedKey = [u8; 32];
+
+/// Names the bytes from which a chunk is cut. A restored sender seals its messages again, and two sealings must not mix.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sealing {
+    /// A [`SealedMessage`] whose encapsulated key starts with these bytes.
+    Hpke([u8; 4]),
+    /// The text itself, in fragments of a release up to 0.3.0.
+    V1Text,
+    /// No bytes. Release 0.3.0 sent it instead of a cancelled message.
+    V1Tombstone,
+}
+
+impl Sealing {
+    /// Returns a number below 2^34 that no other sealing has.
+    pub fn to_number(self) -> u64 {
+        match self {
+            Self::Hpke(prefix) => u32::from_le_bytes(prefix).into(),
+            Self::V1Text => 1 << 32,
+            Self::V1Tombstone => 2 << 32,
+        }
+    }
+}
+
+/// What a sender must know of a sealed message to fill its cells.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Layout {
+    pub sealing: Sealing,
+    pub byte_count: usize,
+}
+
+impl Layout {
+    pub fn count_parts(self) -> usize {
+        self.byte_count.div_ceil(CHUNK_BYTES)
+    }
+
+    pub fn get_chunk_range(self, index: usize) -> Range<usize> {
+        (index * CHUNK_BYTES).min(self.byte_count)..((index + 1) * CHUNK_BYTES).min(self.byte_count)
+    }
+}
+
+/// A message that only its recipient can decrypt.
+#[derive(Clone)]
+pub struct SealedMessage {
+    /// The first bytes of the first chunk.
+    pub encapsulated_key: EncapsulatedKey,
+    /// The remaining bytes.
+    pub ciphertext: Vec<u8>,
+}
+
+fn encode_info(id: MessageId) -> Vec<u8> {
+    encode(&("qpost sealed message", id))
+}
+
+impl SealedMessage {
+    /// Encrypts `content` as message `id`.
+    pub fn seal_content(recipient: &Contact, id: MessageId, content: &CompressedContent, rng: &mut Rng) -> Self {
+        let (key, ciphertext) = hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, RistrettoKem>(
+            &OpModeS::Base,
+            &PublicKey(decode_point(recipient.message_key)),
+            &encode_info(id),
+            &content.0,
+            &[],
+            rng,
+        )
+        .expect("the base mode accepts every key, and the content is short");
+        Self { encapsulated_key: key.to_bytes().into(), ciphertext }
+    }
+
+    pub(super) fn get_layout(&self) -> Layout {
+        let prefix = std::array::from_fn(|index| self.encapsulated_key[index]);
+        let sealing = Sealing::Hpke(if is_rule_enabled!(SeparateSealings) { prefix } else { [0; 4] });
+        Layout { sealing, byte_count: self.encapsulated_key.len() + self.ciphertext.len() }
+    }
+
+    /// Returns the concatenation of all chunks.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.encapsulated_key[..], &self.ciphertext].concat()
+    }
+}
+
+impl MessageSecret {
+    /// Returns the text from `sender` whose `chunks` form `bytes`, or `None` if they are malformed or for another client.
+    pub fn open_message(&self, sender: &Contact, chunks: ChunkSet, bytes: &[u8]) -> Option<String> {
+        if chunks.sealing == Sealing::V1Text {
+            return Some(String::from_utf8_lossy(bytes).into_owned());
+        }
+        let (key, ciphertext) = bytes.split_at_checked(size_of::<EncapsulatedKey>())?;
+        let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, RistrettoKem>(
+            &OpModeR::Base,
+            &PrivateKey(self.scalar.clone()),
+            &PublicKey::from_bytes(key).ok()?,
+            &encode_info(chunks.id),
+            ciphertext,
+            &[],
+        );
+        Some(match CompressedContent(plaintext.ok()?.into()).to_content()? {
+            Content::Text(text) => text,
+            Content::V1SealedText(text) => String::from_utf8_lossy(&text.decrypt_bytes(self, sender, 0)).into_owned(),
+        })
+    }
+}

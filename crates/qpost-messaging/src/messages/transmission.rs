@@ -1,0 +1,60 @@
+//! The state of a part or a receipt on its way to the recipient's mailbox.
+
+use qpost_protocol::SubmissionId;
+use serde::{Deserialize, Serialize};
+
+use crate::CellOutcome;
+
+/// How far a transmission has come.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Stage {
+    Queued,
+    Submitted,
+    Saved,
+    Delivered,
+}
+
+/// A [`Stage`] with the latest submission.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Transmission {
+    Queued,
+    Submitted(SubmissionId),
+    Saved(SubmissionId),
+    /// The cell is in a row before `row_count`.
+    Delivered {
+        submission: SubmissionId,
+        row_count: u64,
+    },
+}
+
+impl Transmission {
+    pub fn get_stage(self) -> Stage {
+        match self {
+            Self::Queued => Stage::Queued,
+            Self::Submitted(_) => Stage::Submitted,
+            Self::Saved(_) => Stage::Saved,
+            Self::Delivered { .. } => Stage::Delivered,
+        }
+    }
+
+    pub fn get_submission(self) -> Option<SubmissionId> {
+        match self {
+            Self::Queued => None,
+            Self::Submitted(submission) | Self::Saved(submission) | Self::Delivered { submission, .. } => {
+                Some(submission)
+            }
+        }
+    }
+
+    /// Returns the state after `outcome` of `submission`. An outcome that repeats, or that is of another submission, changes
+    /// nothing.
+    pub fn apply_outcome(self, submission: SubmissionId, outcome: CellOutcome) -> Self {
+        match (self, outcome) {
+            _ if self.get_submission() != Some(submission) => self,
+            (Self::Delivered { .. }, _) | (Self::Saved(_), CellOutcome::Closed) => self,
+            (_, CellOutcome::Saved) => Self::Saved(submission),
+            (_, CellOutcome::Delivered { row_count }) => Self::Delivered { submission, row_count },
+            (_, CellOutcome::Closed | CellOutcome::Failed) => Self::Queued,
+        }
+    }
+}
