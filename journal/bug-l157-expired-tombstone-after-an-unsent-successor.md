@@ -27,3 +27,7 @@ failed before.
 a wrong count, and would not help after an unconfirmed text.
 
 A tester showed the same wait if the predecessor is cancelled after its last cell, which also carries the report, has left (3 of 3 runs). That path has no test.
+
+## Fixed in 0.4.0
+
+The [new message layer](message-layer.md) has no tombstones, and its receipts name single messages.

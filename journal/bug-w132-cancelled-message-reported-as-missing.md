@@ -20,3 +20,7 @@ was shown within 3 rounds while its sender was offline.
 expired, the next message rightly reports a gap, but counts the cancelled message too
 (`missing_count_omits_a_cancelled_message_whose_tombstone_has_expired_with_a_deleted_one`). No fix of that was built. Waiting for the tombstone is L150, and
 stating the cancelled sequence numbers needs a new payload format.
+
+## Fixed in 0.4.0
+
+The [new message layer](message-layer.md) has no tombstones, and its receipts name single messages.

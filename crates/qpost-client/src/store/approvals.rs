@@ -5,7 +5,7 @@ use qpost_protocol::contact::Contact;
 
 use super::task_index::PeerState;
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, INBOX, PEER_STATES, PEERS, RATCHETS, Readable, Records, TIMELINE, Table, Transaction};
+use super::{INBOX, PEER_STATES, PEERS, RATCHETS, Readable, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
 use crate::contacts::IdHolder;
 use crate::error::{ClientError, Result};
@@ -44,8 +44,8 @@ impl<Raw: Readable> Records<Raw> {
 
     /// Returns the peers whose keys are pinned.
     pub fn list_known_contacts(&self) -> Result<Vec<ClientId>> {
-        let peers = self.list_values(PEERS, ALL_KEYS, usize::MAX)?;
-        Ok(peers.iter().map(|peer| peer.contact.id).chain(self.list_v1_contacts()?).collect())
+        let ids = self.tables.list_keys(PEERS)?.into_iter().map(|key| ClientId(key.0 as u32));
+        Ok(ids.chain(self.list_v1_contacts()?).collect())
     }
 
     pub fn get_peer_flags(&self, id: ClientId) -> Result<PeerFlags> {

@@ -31,19 +31,18 @@ impl Transaction<'_> {
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
         let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(get_outbox_id));
-        self.update_peer(peer, |records, Peer { conversation, state, .. }| {
+        let highest_id = self.update_peer(peer, |records, Peer { conversation, state, .. }| {
             conversation.outgoing.handle_deletion(|id| outbox_ids.contains(&id));
             // This client can decrypt what is sealed for itself, and an unblocking must not send a deleted text.
             if peer == records.mailbox_ids[0] || state.is_blocked {
                 conversation.outgoing.abandon_deleted_messages();
             }
-            records.remove_entries(peer, state, &entries)
+            records.remove_entries(peer, state, &entries).map(|()| conversation.incoming.get_highest_id().0)
         })?;
-        if self.find_peer(peer)?.is_some() {
+        if highest_id.is_some() {
             self.rotate_text_key(peer)?;
         }
-        let highest_id = self.find_peer(peer)?.map_or(0, |peer| peer.conversation.incoming.get_highest_id().0);
-        self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id)?;
+        self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id.unwrap_or(0))?;
         Ok(entries.len() as u64)
     }
 

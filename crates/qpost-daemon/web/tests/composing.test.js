@@ -2,7 +2,15 @@
 
 import assert from "node:assert/strict";
 import { afterEach, before, test } from "node:test";
-import { checkErrorsAndRequests, checkView, createRandomText, DESKTOP, network, openClientPage, retryUntilSuccess } from "./browser.js";
+import {
+  checkErrorsAndRequests,
+  checkView,
+  createRandomText,
+  DESKTOP,
+  network,
+  openClientPage,
+  retryUntilSuccess,
+} from "./browser.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 

@@ -173,6 +173,10 @@ pub(super) fn check_loss(
                     let detail = format!("in round {round}, client {to} read the cancelled message {}", message.id);
                     verdict.add_violation(Promise::Authenticity, detail);
                 }
+            } else if message.restores.is_confirmed && !message.restores.was_read_before_restore {
+                let detail =
+                    format!("message {} from client {from} to client {to} was confirmed but never read", message.id);
+                verdict.add_violation(Promise::NoLoss, detail);
             } else if message.is_withdrawn() {
                 verdict.messages_withdrawn += 1;
             } else if is_abandoned {
@@ -183,7 +187,7 @@ pub(super) fn check_loss(
                 verdict.messages_unrepeated_recipient_restored += 1;
             } else if is_retrievable && presence.has_departed(to) {
                 verdict.messages_delivered_recipient_absent += 1;
-            } else if is_retrievable && has_gap {
+            } else if is_retrievable && has_gap && message.saved.is_none() {
                 verdict.messages_delivered_after_gap += 1;
             } else if exemption == Some(Exemption::Expired) {
                 verdict.messages_expired_sender_restored += 1;

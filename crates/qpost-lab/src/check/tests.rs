@@ -123,9 +123,15 @@ fn absent_sender_explains_only_an_unsaved_message_and_its_successors() {
     replace_entry(&mut history, Entry::Saved { round: 1, id: 0 }, None);
     assert_eq!(list_broken_promises(&history), [Promise::NoLoss]);
     add_events(&mut history, 2.0, [Action::ClientOffline { client: 0 }]);
+    // A saved message has no unsaved predecessor for which it could wait.
+    assert_eq!(list_broken_promises(&history), [Promise::NoLoss]);
+    history.entries.retain(|entry| !matches!(entry, Entry::Saved { .. }));
     let verdict = check_history(&history);
     assert_eq!((verdict.messages_unsaved_sender_absent, verdict.messages_delivered_after_gap), (1, 1));
     assert!(verdict.violations.is_empty());
+    // Nothing explains a false receipt.
+    history.entries.push(Entry::Confirmed { round: 19, id: 0 });
+    assert_eq!(list_broken_promises(&history), [Promise::NoLoss]);
 }
 
 #[test]

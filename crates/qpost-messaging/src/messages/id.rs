@@ -13,7 +13,9 @@ pub struct MessageId(#[serde(with = "postcard::fixint::le")] pub u64);
 impl MessageId {
     /// Returns the identifier of a message that the run with `run_tag` writes at `unix_millis`, after this one.
     pub(super) fn create_successor(self, unix_millis: u64, run_tag: u32) -> Self {
-        Self(((self.0 >> 32) + 1).max(unix_millis / 1000) << 32 | u64::from(run_tag))
+        // A clock after the year 2097 is ignored, so that 2^28 higher identifiers remain.
+        let seconds = Some(unix_millis / 1000).filter(|&seconds| seconds < 15 << 28).unwrap_or(0);
+        Self(((self.0 >> 32) + 1).max(seconds) << 32 | u64::from(run_tag))
     }
 
     pub(super) fn get_run_tag(self) -> u32 {

@@ -8,7 +8,7 @@ use super::id::{IdRange, MessageId};
 use super::sealing::{MAX_SEALED_BYTES, Sealing};
 
 /// The length of each chunk of a sealed message but the last.
-pub const CHUNK_BYTES: usize = 3750;
+pub const CHUNK_BYTES: usize = 3740;
 /// The length of the longest encoded [`Payload`]. It holds a full chunk with its header, and two receipts.
 pub const MAX_PAYLOAD_BYTES: usize = PAYLOAD_OVERHEAD_BYTES + 2 * RECEIPT_BYTES + PART_CAPACITY_BYTES;
 
@@ -17,7 +17,7 @@ pub(super) const PART_CAPACITY_BYTES: usize = PART_OVERHEAD_BYTES + MAX_HEADER_B
 /// The most that the encoding of a [`Part`] adds to its chunk and its header.
 pub(super) const PART_OVERHEAD_BYTES: usize = 20;
 pub(super) const MAX_CANCELLED_RANGES: usize = 3;
-const MAX_HEADER_BYTES: usize = 30 + 16 * MAX_CANCELLED_RANGES;
+const MAX_HEADER_BYTES: usize = 40 + 16 * MAX_CANCELLED_RANGES;
 /// The most that the version, the round, the floor and the lengths of both lists take.
 const PAYLOAD_OVERHEAD_BYTES: usize = 24;
 const RECEIPT_BYTES: usize = 9;
@@ -33,6 +33,8 @@ pub(super) struct Header {
     /// Counts the predecessors.
     pub sequence: u64,
     pub sent_unix_millis: u64,
+    /// The round in which it first left.
+    pub first_round: Round,
     /// The latest messages after `previous_id` that are cancelled, but may arrive.
     pub cancelled_ids: Vec<IdRange>,
 }

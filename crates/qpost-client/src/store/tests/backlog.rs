@@ -14,7 +14,7 @@ const RETENTION_ROUNDS: u64 = 100_000;
 /// Returns a cell whose text is `index`. The sender cannot resend it.
 fn send_once(sender: &Party, recipient: &Party, index: usize) -> Cell {
     let cell = sender.send_message(recipient, &index.to_string(), index as u64);
-    sender.delete_conversation(recipient);
+    super::outbox::abandon_messages(sender, recipient);
     cell
 }
 

@@ -3,7 +3,7 @@
 use qpost_messaging::messages::{ChunkSet, Sealing};
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 
-use super::outbox::{abandon_messages, take_cell, try_take_cell};
+use super::outbox::{take_cell, try_take_cell};
 use super::ratchets::{create_answered_pair, restore_from_backup};
 use super::resends::run_timeouts;
 use super::*;

@@ -9,6 +9,7 @@ mod files;
 mod integrity;
 mod locked_device;
 mod migration;
+mod model;
 mod outbox;
 mod ratchets;
 mod resends;

@@ -69,7 +69,7 @@ fn check_shuffled_backlog(has_answer: bool) {
     let mut cells = Vec::new();
     for round in 0..CELL_COUNT {
         cells.push(alice.send_message(&bob, &round.to_string(), round));
-        alice.delete_conversation(&bob);
+        super::outbox::abandon_messages(&alice, &bob);
     }
     let mut pending_rows: std::collections::BTreeSet<u64> = (0..CELL_COUNT).collect();
     for batch in cells.chunks_mut(256) {

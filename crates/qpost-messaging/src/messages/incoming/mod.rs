@@ -84,8 +84,6 @@ pub(super) struct PartialMessage {
 pub(super) struct CompleteMessage {
     pub header: ReceivedHeader,
     pub sealing: Sealing,
-    /// The lowest submission round of its header.
-    pub first_round: Round,
     /// The round of its completion, and the highest row of its parts.
     pub arrival: Arrival,
 }
@@ -206,10 +204,9 @@ impl Incoming {
                 self.complete.remove(&id);
             }
             Some(message) => {
-                match header {
-                    Some(header) if message.header.round < round => message.header = header,
-                    Some(_) => message.first_round = message.first_round.min(round),
-                    None => {}
+                if let Some(mut newer) = header.filter(|_| message.header.round < round) {
+                    newer.header.first_round = newer.header.first_round.min(message.header.header.first_round);
+                    message.header = newer;
                 }
                 return;
             }
@@ -236,7 +233,7 @@ impl Incoming {
             Some(header) if message.stored_indices.len() == usize::from(message.part_count) => {
                 let others = self.partial.extract_if(.., |other, _| other.id == id);
                 actions.extend(others.map(|(other, _)| Action::DiscardChunks(other)));
-                self.complete.insert(id, CompleteMessage { first_round: header.round, header, sealing, arrival });
+                self.complete.insert(id, CompleteMessage { header, sealing, arrival });
             }
             header => {
                 let submission_round = round.max(message.submission_round);

@@ -39,13 +39,15 @@ pub struct ShownPosition {
 }
 
 impl ShownPosition {
+    /// The identifier alone does not decide this. A restore lowers the identifiers for good if the original's clock was fast.
+    fn is_late(&self, id: MessageId, header: &Header) -> bool {
+        self.latest.is_some_and(|(latest_id, millis)| id < latest_id && header.sent_unix_millis <= millis)
+    }
+
     /// Advances past message `id` unless it is late, and returns whether it has.
     fn advance_past(&mut self, id: MessageId, header: &Header, has_gap: bool) -> bool {
         self.highest_id = self.highest_id.max(id);
-        // A restore can lower the identifiers for good, if the original's clock was fast.
-        let is_late =
-            self.latest.is_some_and(|(latest_id, millis)| id < latest_id && header.sent_unix_millis <= millis);
-        if is_late && is_rule_enabled!(OmitGapOfLateMessage) {
+        if self.is_late(id, header) && is_rule_enabled!(OmitGapOfLateMessage) {
             return false;
         }
         let missing_count = if has_gap { header.sequence.saturating_sub(self.next_sequence).max(1) } else { 0 };
@@ -99,7 +101,8 @@ impl Incoming {
     ) -> (Vec<ShownMessage>, Vec<Action>) {
         let (mut shown_ids, mut waiting_ids, mut is_blocked) = (ShownIds::new(), Vec::new(), false);
         let floor = if is_rule_enabled!(UseFloor) { self.floor.id } else { MessageId::default() };
-        for (&id, message) in &self.complete {
+        for id in self.list_in_order() {
+            let message = &self.complete[&id];
             let missing_id = message.find_missing_id(&shown_ids);
             is_blocked |= self.is_awaiting_cells(id, message, missing_id.is_some(), watermark);
             let is_awaiting_resend = missing_id.is_some_and(|id| id >= floor) && is_rule_enabled!(WaitForResend);
@@ -132,25 +135,29 @@ impl Incoming {
         self.show_messages(&self.complete.keys().copied().collect(), round, receipts)
     }
 
-    /// Removes the messages `shown_ids`, and sorts them by identifier. If a restore has forked their chain, the branch that was
-    /// submitted earlier goes first, because identifiers follow the clocks of two devices then.
-    fn take_in_order(&mut self, shown_ids: &ShownIds) -> Vec<(MessageId, CompleteMessage)> {
-        let mut messages = Vec::from_iter(self.complete.extract_if(.., |id, _| shown_ids.contains(id)));
+    /// Returns the complete messages, sorted by identifier. If a restore has forked their chain, the branch that was submitted
+    /// earlier goes first, because identifiers follow the clocks of two devices then.
+    fn list_in_order(&self) -> Vec<MessageId> {
         let (mut rounds, mut highest_round) = (BTreeMap::new(), 0);
-        for (id, message) in &messages {
-            let min_round = match message.header.missing_id {
-                _ if !message.header.header.cancelled_ids.is_empty() => highest_round,
+        for (&id, CompleteMessage { header, .. }) in &self.complete {
+            let min_round = match header.missing_id {
+                _ if !header.header.cancelled_ids.is_empty() => highest_round,
                 Some(id) => *rounds.get(&id).unwrap_or(&highest_round),
                 None => 0,
             };
-            let round = message.first_round.max(min_round);
+            let round = if self.position.is_late(id, &header.header) {
+                min_round
+            } else {
+                min_round.max(header.header.first_round)
+            };
             highest_round = highest_round.max(round);
-            rounds.insert(*id, round);
+            rounds.insert(id, round);
         }
+        let mut ids = Vec::from_iter(rounds.keys().copied());
         if is_rule_enabled!(OrderBranchesBySubmission) {
-            messages.sort_by_key(|(id, _)| rounds[id]);
+            ids.sort_by_key(|id| rounds[id]);
         }
-        messages
+        ids
     }
 
     fn show_messages(
@@ -160,7 +167,8 @@ impl Incoming {
         receipts: &mut Receipts,
     ) -> (Vec<ShownMessage>, Vec<Action>) {
         let (mut messages, mut actions) = (Vec::new(), Vec::new());
-        for (id, message) in self.take_in_order(shown_ids) {
+        for id in self.list_in_order().into_iter().filter(|id| shown_ids.contains(id)) {
+            let Some(message) = self.complete.remove(&id) else { continue };
             let (header, chunks) = (&message.header.header, ChunkSet { id, sealing: message.sealing });
             let follows_gap = message.find_missing_id(shown_ids).is_some();
             let is_in_order = self.position.advance_past(id, header, follows_gap);

@@ -6,7 +6,7 @@ mod resends;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_protocol::SubmissionId;
+use qpost_protocol::{Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 pub use cancellation::{CancelScope, Cancellation};
@@ -53,7 +53,7 @@ pub(super) struct ChainEnd {
 
 impl ChainEnd {
     /// Returns the header of message `id`, which becomes the last.
-    fn append_message(&mut self, id: MessageId, sent_unix_millis: u64) -> Header {
+    fn append_message(&mut self, id: MessageId, sent_unix_millis: u64, first_round: Round) -> Header {
         let mut cancelled_ids = IdRange::group_ids(&Vec::from_iter(self.cancelled_ids.extract_if(..id, |_| true)));
         cancelled_ids.drain(..cancelled_ids.len().saturating_sub(MAX_CANCELLED_RANGES));
         self.next_sequence += 1;
@@ -61,6 +61,7 @@ impl ChainEnd {
             previous_id: self.last_id.replace(id),
             sequence: self.next_sequence - 1,
             sent_unix_millis,
+            first_round,
             cancelled_ids,
         }
     }

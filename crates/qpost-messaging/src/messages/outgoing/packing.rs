@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::SubmissionId;
 use qpost_protocol::codec::encode;
+use qpost_protocol::{Round, SubmissionId};
 
 use super::Outgoing;
 use crate::messages::id::MessageId;
-use crate::messages::payload::{PART_CAPACITY_BYTES, PART_OVERHEAD_BYTES, Part};
+use crate::messages::payload::{Header, PART_CAPACITY_BYTES, PART_OVERHEAD_BYTES, Part};
 use crate::messages::sealing::SealedMessage;
 use crate::messages::transmission::{Stage, Transmission};
 use crate::messages::unconfirmed::HeaderState;
@@ -25,9 +25,10 @@ impl Outgoing {
         let (mut chain_end, mut cell_index, mut free_bytes) = (self.chain_end.clone(), 0, PART_CAPACITY_BYTES);
         self.messages.iter().filter(|(_, message)| message.is_queued()).flat_map(move |(&id, message)| {
             let header_bytes = match &message.header {
-                HeaderState::Sent(header) => encode(header).len(),
+                // It counts like an unsent one, so that a retry has the same parts.
+                HeaderState::Sent(header) => encode(&Header { first_round: Round::MAX, ..header.clone() }).len(),
                 &HeaderState::Unsent { sent_unix_millis } | &HeaderState::Restored { sent_unix_millis } => {
-                    encode(&chain_end.append_message(id, sent_unix_millis)).len()
+                    encode(&chain_end.append_message(id, sent_unix_millis, Round::MAX)).len()
                 }
             };
             let plan_part = |index: usize| {
@@ -88,7 +89,7 @@ impl Outgoing {
                 _ if index + 1 < message.parts.len() => None,
                 HeaderState::Sent(header) => Some(header.clone()),
                 &HeaderState::Unsent { sent_unix_millis } | &HeaderState::Restored { sent_unix_millis } => {
-                    let header = self.chain_end.append_message(id, sent_unix_millis);
+                    let header = self.chain_end.append_message(id, sent_unix_millis, submission.round);
                     message.header = HeaderState::Sent(header.clone());
                     Some(header)
                 }

@@ -17,7 +17,13 @@ static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 fn largest_part_fits_with_two_receipts() {
     let id = MessageId(u64::MAX);
     let cancelled_ids = IdRange::group_ids(&[id]).repeat(MAX_CANCELLED_RANGES);
-    let header = Some(Header { previous_id: Some(id), sequence: u64::MAX, sent_unix_millis: u64::MAX, cancelled_ids });
+    let header = Some(Header {
+        previous_id: Some(id),
+        sequence: u64::MAX,
+        sent_unix_millis: u64::MAX,
+        first_round: u64::MAX,
+        cancelled_ids,
+    });
     let part =
         Part { id, sealing: Sealing::Hpke([0; 4]), index: 999, count: 1000, header, chunk: vec![0; CHUNK_BYTES] };
     let payload = Payload { round: u64::MAX, floor: id, receipts: Vec::new(), parts: vec![part] };
@@ -48,7 +54,7 @@ fn sealed_message_opens_only_unchanged_under_its_identifier_and_for_its_recipien
 #[test]
 fn longest_texts_arrive_and_compression_never_enlarges_one() {
     for (text, expected_cell_count) in
-        [("é".repeat(MAX_TEXT_BYTES / 2), 1), (create_random_text(0, MAX_TEXT_BYTES), 16)]
+        [("é".repeat(MAX_TEXT_BYTES / 2), 2), (create_random_text(0, MAX_TEXT_BYTES), 16)]
     {
         let (mut sender, mut recipient) = (Party::default(), Party::default());
         sender.queue_message(&text);
@@ -61,13 +67,28 @@ fn longest_texts_arrive_and_compression_never_enlarges_one() {
 }
 
 #[test]
-fn decompression_refuses_a_long_output_and_a_large_window() {
-    for (byte_count, window_bits, is_accepted) in [(MAX_TEXT_BYTES, 16, true), (10 << 20, 16, false), (100, 24, false)]
-    {
-        let mut writer = brotli::CompressorWriter::new(vec![1], 4096, 5, window_bits);
-        writer.write_all(&encode(&Content::Text("x".repeat(byte_count)))).unwrap();
-        assert_eq!(CompressedContent(writer.into_inner().into()).to_content().is_some(), is_accepted);
+fn decompression_refuses_a_long_output_a_high_ratio_and_a_large_window() {
+    let cases = [
+        (MAX_TEXT_BYTES, 4097, 16, true),
+        (MAX_TEXT_BYTES, 4096, 16, false),
+        (1 << 19, 60_000, 16, false),
+        (100, 100, 24, false),
+    ];
+    for (text_bytes, padded_bytes, window_bits, is_accepted) in cases {
+        let mut writer = brotli::CompressorWriter::new(Vec::new(), 4096, 5, window_bits);
+        writer.write_all(&encode(&Content::Text("x".repeat(text_bytes)))).unwrap();
+        let mut bytes = encode(&(1u8, writer.into_inner()));
+        bytes.resize(padded_bytes, 0);
+        assert_eq!(CompressedContent(bytes.into()).to_content().is_some(), is_accepted);
     }
+}
+
+#[test]
+fn identifiers_increase_with_any_clock() {
+    let mut outgoing = Outgoing::default();
+    let ids =
+        [1 << 40, 0, u64::MAX, u64::MAX, u64::from(u32::MAX) * 1000, 0].map(|millis| outgoing.allocate_id(millis, 7));
+    assert!(ids.is_sorted_by(|left, right| left < right));
 }
 
 #[test]

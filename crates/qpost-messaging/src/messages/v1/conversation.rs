@@ -149,7 +149,8 @@ impl V1Conversation {
             let (id, kind, arrival) =
                 (MessageId(header.id), header.kind, Arrival { round: arrival_round, row: self.floor_row });
             let missing_id = header.previous_id.map(MessageId).filter(|id| !tables.history.contains_key(id));
-            let header = ReceivedHeader { header: header.into(), missing_id, round: submission_round };
+            let header =
+                ReceivedHeader { header: header.to_header(submission_round), missing_id, round: submission_round };
             let (sealing, part_count) = match kind {
                 V1Kind::Text { fragment_count } if tables.has_fragments => (Sealing::V1Text, u16::from(fragment_count)),
                 V1Kind::Tombstone => (Sealing::V1Tombstone, 0),
@@ -157,9 +158,7 @@ impl V1Conversation {
             };
             let stored_indices = BTreeSet::from_iter((0..part_count).filter(|index| fragment_mask >> index & 1 == 1));
             if stored_indices.len() == usize::from(part_count) {
-                incoming
-                    .complete
-                    .insert(id, CompleteMessage { first_round: submission_round, header, sealing, arrival });
+                incoming.complete.insert(id, CompleteMessage { header, sealing, arrival });
             } else {
                 let (header, is_overdue) = (Some(header), false);
                 let message =
@@ -250,7 +249,7 @@ fn convert_outgoing(old: V1Outgoing, tables: &V1Tables) -> (Outgoing, Vec<Transi
         let header = Header {
             previous_id: skip_tombstones(&predecessors, previous_id),
             sequence: sequence.saturating_sub(predecessors.len() as u64),
-            ..message.header.into()
+            ..message.header.to_header(message.cells.iter().flatten().map(|&(_, round)| round).fold(0, Round::max))
         };
         match kind {
             V1Kind::Tombstone if sequence >= end_sequence => _ = cancelled_ids.insert(MessageId(id)),

@@ -56,9 +56,16 @@ pub(super) struct V1Header {
     pub sent_unix_millis: u64,
 }
 
-impl From<V1Header> for Header {
-    fn from(V1Header { sequence, previous_id, sent_unix_millis, .. }: V1Header) -> Self {
-        Self { previous_id: previous_id.map(MessageId), sequence, sent_unix_millis, cancelled_ids: Vec::new() }
+impl V1Header {
+    pub fn to_header(self, first_round: Round) -> Header {
+        let Self { sequence, previous_id, sent_unix_millis, .. } = self;
+        Header {
+            previous_id: previous_id.map(MessageId),
+            sequence,
+            sent_unix_millis,
+            first_round,
+            cancelled_ids: Vec::new(),
+        }
     }
 }
 
@@ -150,7 +157,7 @@ pub fn convert_payload(bytes: &[u8], secret: &MessageSecret, sender: &Contact) -
         if index >= count || chunk.len() > FRAGMENT_BYTES {
             return None;
         }
-        let (id, header) = (MessageId(header.id), Some(header.into()));
+        let (id, header) = (MessageId(header.id), Some(header.to_header(round)));
         parts.push(Part { id, sealing, index: index.into(), count: count.into(), header, chunk });
     }
     let convert_receipt = |receipt: V1Receipt| Receipt { id: MessageId(receipt.id), follows_gap: false };

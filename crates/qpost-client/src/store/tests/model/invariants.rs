@@ -1,0 +1,305 @@
+//! What has truly happened to each text, and the checks of what the clients report against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_messaging::messages::Progress;
+use qpost_protocol::Round;
+
+use super::scenario::Profile;
+use super::simulation::Simulation;
+use crate::Event;
+
+/// The rounds that a recipient adds to the retention periods for which it withholds a text.
+const EXTRA_WAIT_ROUNDS: u64 = 16;
+/// A deleted text is sent once and resent twice.
+pub const DELETED_COPY_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Invariant {
+    NoPanic,
+    /// A shown text is one that the peer has written.
+    AuthenticText,
+    AtMostOnce,
+    /// No text is shown before an earlier one that is complete, or is in earlier rows.
+    SendOrder,
+    /// Without a restore of its sender, a text is late only if a later one has reported a gap.
+    LateOnlyAfterGap,
+    /// No text is skipped that its sender still sends, except at a timeout or at the user's request.
+    WaitsForResend,
+    /// A complete text waits only for one that its sender still sends, and only until the timeout.
+    NotWithheld,
+    ExactMissingCount,
+    /// A confirmed text has been shown.
+    TrueReceipt,
+    /// A text is never shown if its cancellation said so.
+    TrueCancellation,
+    SavedInOrder,
+    /// A cell has a part whenever one is queued.
+    NoIdleCell,
+    /// A part is queued again as soon as its sender can know that it is lost.
+    PromptResend,
+    NoNeedlessResend,
+    /// Every text in an outbox gets its receipt after the last fault, and both clients become idle.
+    AllConfirmed,
+    /// Every saved text is shown, unless it is cancelled, a restore has removed it, or it is deleted and was sent three times.
+    NoLoss,
+    /// A device has no deleted text, and no key of a cell of one, other than of an opening cell.
+    DeletedTextIsErased,
+    /// A copy of a device cannot read what follows the next exchange.
+    CopyLosesAccess,
+}
+
+/// What has happened to one text in any copy of its clients. Its index is its position in the order of writing.
+#[derive(Default)]
+pub struct Text {
+    pub sender: usize,
+    pub content: String,
+    pub written_round: Round,
+    pub part_count: usize,
+    /// The submission round of each cell with its last part.
+    pub header_rounds: Vec<Round>,
+    pub is_cancelled: bool,
+    pub cannot_arrive: bool,
+    pub was_suspended: bool,
+    pub was_shown: bool,
+}
+
+/// A text in the outbox of one copy of its sender.
+#[derive(Clone, Default)]
+pub struct SentText {
+    pub outbox_id: u64,
+    pub was_saved: bool,
+    pub is_confirmed: bool,
+    pub is_deleted: bool,
+    /// Whether a copy of the disk had it. Such a client does not know that it is restored.
+    pub is_copied: bool,
+    /// By part: the index of its latest cell.
+    pub cell_indices: BTreeMap<u16, usize>,
+    /// The deliveries of its last part since anything but a timeout could have caused a resend.
+    pub unanswered_count: usize,
+}
+
+/// A text in the inbox of one copy of its recipient.
+#[derive(Clone)]
+pub struct ShownText {
+    pub index: usize,
+    missing_count: u64,
+    /// Whether a timeout or the user has ended a wait.
+    is_forced: bool,
+    first_row: usize,
+}
+
+/// The parts of one text that one copy of its recipient has fetched.
+#[derive(Clone, Default)]
+pub struct FetchedText {
+    /// By row: the round of its fetch.
+    pub rows: BTreeMap<usize, Round>,
+    /// By part: the round of its latest fetch.
+    pub part_rounds: BTreeMap<u16, Round>,
+    pub is_complete: bool,
+    /// The first round in which it was complete and no row was pending. The ratchet can delay a decryption until then.
+    pub completion_round: Option<Round>,
+}
+
+/// What one copy of a client has done and seen. A backup includes it.
+#[derive(Clone, Default)]
+pub struct DeviceLog {
+    pub sent: BTreeMap<usize, SentText>,
+    pub fetched: BTreeMap<usize, FetchedText>,
+    pub shown: Vec<ShownText>,
+    pub unresolved_cells: BTreeSet<usize>,
+    /// By delivered cell: the row count of its confirmation.
+    pub confirmed_row_counts: BTreeMap<usize, usize>,
+    pub row_count: usize,
+    pub pending_rows: BTreeSet<usize>,
+    pub read_rows: BTreeSet<usize>,
+    pub rollback_count: usize,
+    pub has_undecryptable_cell: bool,
+}
+
+impl DeviceLog {
+    pub fn is_shown(&self, index: usize) -> bool {
+        self.shown.iter().any(|shown| shown.index == index)
+    }
+
+    pub fn find_sent_text(&self, outbox_id: u64) -> usize {
+        *self.sent.iter().rfind(|(_, sent)| sent.outbox_id == outbox_id).unwrap().0
+    }
+}
+
+impl Simulation<'_> {
+    pub fn check_invariant(&self, invariant: Invariant, is_satisfied: bool) {
+        if !is_satisfied {
+            self.violation.get_or_init(|| invariant);
+        }
+    }
+
+    /// Iterates over the indices of the texts of `sender` in `indices` that no copy has cancelled.
+    fn iter_uncancelled(&self, sender: usize, indices: std::ops::Range<usize>) -> impl Iterator<Item = usize> {
+        indices.filter(move |&index| self.texts[index].sender == sender && !self.texts[index].is_cancelled)
+    }
+
+    /// Iterates over the uncancelled texts that `side` has completely and has not shown, each with the round of its completion.
+    /// It omits all if their parts can be undecryptable or of different sealings.
+    fn iter_withheld(&self, side: usize) -> impl Iterator<Item = (usize, Round)> {
+        let log = &self.logs[side];
+        let is_exact = !self.is_restored[1 - side] && !log.has_undecryptable_cell;
+        let complete = log.fetched.iter().filter_map(|(&index, fetched)| Some((index, fetched.completion_round?)));
+        complete.filter(move |&(index, _)| is_exact && !log.is_shown(index) && !self.texts[index].is_cancelled)
+    }
+
+    /// Records and checks the `events` of one operation of `side`.
+    pub fn check_events(&mut self, side: usize, events: Vec<Event>, is_revealed: bool) {
+        let mut shown_texts = Vec::new();
+        for event in events {
+            match event {
+                Event::Saved { id, .. } => {
+                    let index = self.logs[side].find_sent_text(id);
+                    let mut earlier = self.logs[side].sent.range(..index).map(|(_, sent)| sent);
+                    self.check_invariant(
+                        Invariant::SavedInOrder,
+                        earlier.all(|sent| sent.was_saved || sent.is_deleted),
+                    );
+                    self.logs[side].sent.get_mut(&index).unwrap().was_saved = true;
+                }
+                Event::Receipted { id } => {
+                    let index = self.logs[side].find_sent_text(id);
+                    self.check_invariant(Invariant::TrueReceipt, self.texts[index].was_shown);
+                    let sent = self.logs[side].sent.get_mut(&index).unwrap();
+                    (sent.was_saved, sent.is_confirmed) = (true, true);
+                }
+                Event::Read { text, missing_count, .. } => {
+                    let index = self.texts.iter().position(|other| other.content == text && other.sender != side);
+                    self.check_invariant(Invariant::AuthenticText, index.is_some());
+                    shown_texts.extend(index.zip(Some(missing_count)));
+                }
+                Event::CellsMissed => self.logs[side].has_undecryptable_cell = true,
+                _ => {}
+            }
+        }
+        let timeout_rounds = self.scenario.get_retention_rounds() + EXTRA_WAIT_ROUNDS;
+        let mut fetch_rounds = shown_texts.iter().flat_map(|(index, _)| self.logs[side].fetched[index].rows.values());
+        let is_forced = is_revealed || fetch_rounds.any(|round| round + timeout_rounds < self.round);
+        for (index, missing_count) in shown_texts {
+            let first_row = *self.logs[side].fetched[&index].rows.keys().next().unwrap();
+            self.print_trace(side, format_args!("shows text {index} with missing_count {missing_count}"));
+            let shown = ShownText { index, missing_count, is_forced, first_row };
+            self.check_invariant(Invariant::AtMostOnce, !self.logs[side].is_shown(index));
+            self.check_invariant(Invariant::TrueCancellation, !self.texts[index].cannot_arrive);
+            match self.logs[side].shown.iter().find(|other| other.index > index) {
+                Some(successor) => self.check_late_text(side, &shown, successor),
+                None => self.check_newest_text(side, &shown),
+            }
+            self.texts[index].was_shown = true;
+            self.logs[side].shown.push(shown);
+        }
+    }
+
+    /// `successor` is the first later text that was shown.
+    fn check_late_text(&self, side: usize, shown: &ShownText, successor: &ShownText) {
+        let (log, written_round) = (&self.logs[side], self.texts[successor.index].written_round);
+        let is_earlier =
+            |&row: &usize| row < successor.first_row && self.network.get_cell(row).submission.round < written_round;
+        let was_readable = log.fetched[&shown.index].rows.keys().all(is_earlier);
+        self.check_invariant(
+            Invariant::SendOrder,
+            !was_readable || successor.is_forced || self.texts[shown.index].is_cancelled,
+        );
+        if self.scenario.profile != Profile::SlowClock {
+            self.check_invariant(Invariant::ExactMissingCount, shown.missing_count == 0);
+        }
+        let follows_gap = log.shown.iter().any(|other| other.index > shown.index && other.missing_count > 0);
+        self.check_invariant(Invariant::LateOnlyAfterGap, follows_gap || self.is_restored[1 - side]);
+    }
+
+    fn check_newest_text(&self, side: usize, shown: &ShownText) {
+        let (log, sender) = (&self.logs[side], 1 - side);
+        if self.is_restored[sender] || self.texts[shown.index].is_cancelled {
+            return;
+        }
+        let skips_complete_text = self.iter_withheld(side).any(|(index, _)| index < shown.index);
+        self.check_invariant(Invariant::SendOrder, !skips_complete_text);
+        let start_index = log.shown.iter().map(|other| other.index + 1).max().unwrap_or(0);
+        let skipped = Vec::from_iter(self.iter_uncancelled(sender, start_index..shown.index));
+        let is_awaited = |index: &usize| self.unconfirmed[sender].contains(index) && !self.texts[*index].was_suspended;
+        self.check_invariant(Invariant::WaitsForResend, shown.is_forced || !skipped.iter().any(is_awaited));
+        let has_cancelled_text = log.shown.iter().any(|other| self.texts[other.index].is_cancelled);
+        self.check_invariant(
+            Invariant::ExactMissingCount,
+            has_cancelled_text || shown.missing_count == skipped.len() as u64,
+        );
+    }
+
+    /// Checks the texts that `side` withholds after it has read all rows.
+    pub fn check_withheld_texts(&self, side: usize) {
+        let log = &self.logs[side];
+        for (index, completion_round) in self.iter_withheld(side) {
+            let has_gap =
+                self.iter_uncancelled(1 - side, 0..index).last().is_some_and(|previous| !log.is_shown(previous));
+            let cells = log.read_rows.iter().map(|&row| self.network.get_cell(row));
+            let is_gap_active = cells
+                .filter(|cell| cell.submission.round >= self.texts[index].header_rounds[0])
+                .any(|cell| cell.first_active_text.is_some_and(|first| first < index));
+            let is_overdue = self.round > completion_round + self.scenario.get_retention_rounds() + EXTRA_WAIT_ROUNDS;
+            self.check_invariant(Invariant::NotWithheld, has_gap && is_gap_active && !is_overdue);
+        }
+    }
+
+    /// Checks that each unconfirmed message of `side` is queued, or has all parts in cells that are not known to be lost.
+    pub fn check_outbox(&mut self, side: usize, messages: &[Progress]) {
+        self.unconfirmed[side] = messages.iter().map(|message| self.text_indices[&(side, message.id)]).collect();
+        for message in messages {
+            let (index, log) = (self.text_indices[&(side, message.id)], &self.logs[side]);
+            self.texts[index].was_suspended |= message.is_suspended;
+            let is_intact = |cell: &usize| log.unresolved_cells.contains(cell) || self.network.is_published(*cell);
+            self.check_invariant(
+                Invariant::PromptResend,
+                message.is_queued
+                    || log.rollback_count < self.network.rollbacks.len()
+                    || log.sent[&index].cell_indices.values().all(is_intact),
+            );
+        }
+    }
+
+    /// Checks that the receipt of a text that has reported a gap causes a resend. `old` and `new` are the unconfirmed
+    /// messages of `side` before and after it has read cells.
+    pub fn check_skipped_texts(&self, side: usize, old: &[Progress], new: &[Progress]) {
+        let get_index = |message: &Progress| self.text_indices[&(side, message.id)];
+        let get_last_cell = |index: usize| self.logs[side].sent[&index].cell_indices.values().max();
+        let has_reported_gap = |&index: &usize| {
+            self.logs[1 - side].shown.iter().any(|shown| shown.index == index && shown.missing_count > 0)
+        };
+        let confirmed = old
+            .iter()
+            .filter(|message| !message.is_queued)
+            .map(get_index)
+            .filter(|index| self.logs[side].sent[index].is_confirmed);
+        for successor in confirmed.filter(has_reported_gap).filter(|_| self.is_restored == [false; 2]) {
+            let mut delivered = new.iter().filter(|message| message.is_delivered).map(get_index);
+            let is_skipped = |index| index < successor && get_last_cell(index) <= get_last_cell(successor);
+            self.check_invariant(Invariant::PromptResend, !delivered.any(is_skipped));
+        }
+    }
+
+    /// Checks that each resend in `events` is of a text that can have a cell from `first_lost_row` on.
+    pub fn check_rollback(&self, side: usize, first_lost_row: usize, events: &[Event]) {
+        let log = &self.logs[side];
+        for event in events {
+            let &Event::Resend { id } = event else { continue };
+            let cells = log.sent[&log.find_sent_text(id)].cell_indices.values();
+            let mut row_counts = cells.filter_map(|cell| log.confirmed_row_counts.get(cell));
+            self.check_invariant(Invariant::NoNeedlessResend, row_counts.any(|&count| count > first_lost_row));
+        }
+    }
+
+    pub fn check_losses(&self) {
+        for (side, log) in self.logs.iter().enumerate() {
+            for (&index, sent) in &log.sent {
+                let text = &self.texts[index];
+                let is_abandoned =
+                    sent.is_deleted && (self.is_restored[side] || text.header_rounds.len() >= DELETED_COPY_COUNT);
+                self.check_invariant(Invariant::NoLoss, text.was_shown || is_abandoned);
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Seeded runs of two real clients, with their stores, ratchets and backups, against a model of the network and of their users.
+//!
+//! `MODEL_SEEDS=1000..11000 cargo test -p qpost-client model::seeds` runs other seeds.
+
+mod invariants;
+mod network;
+mod scenario;
+mod simulation;
+
+use std::panic::catch_unwind;
+
+use invariants::Invariant;
+use qpost_messaging::{REMOVED_RULE, Rule};
+use rayon::prelude::*;
+use scenario::Scenario;
+use simulation::Simulation;
+
+/// Each rule, an invariant that fails without it, and a seed that shows this.
+const MUTATIONS: &[(Rule, Invariant, u64)] = &[
+    (Rule::SendWithoutWaiting, Invariant::NoIdleCell, 0),
+    (Rule::ReportWithPredecessors, Invariant::SavedInOrder, 83),
+    (Rule::SeparateSealings, Invariant::AuthenticText, 71),
+    (Rule::KeepNamedPredecessor, Invariant::NotWithheld, 83),
+    (Rule::ReplaceCancelledMessage, Invariant::ExactMissingCount, 28),
+    (Rule::DropCancelledMessage, Invariant::LateOnlyAfterGap, 238),
+    (Rule::AcceptRestoredMessage, Invariant::AllConfirmed, 251),
+    (Rule::AssumeOriginalHasSent, Invariant::TrueCancellation, 6),
+    (Rule::KeepDeletedMessage, Invariant::NoLoss, 1),
+    (Rule::AbandonDeletedMessage, Invariant::NoNeedlessResend, 85),
+    (Rule::ConfirmSingleMessage, Invariant::TrueReceipt, 8),
+    (Rule::ConfirmRepeatedMessage, Invariant::AllConfirmed, 324),
+    (Rule::RepeatFailedReceipts, Invariant::AllConfirmed, 190),
+    (Rule::ResendAfterFailure, Invariant::PromptResend, 0),
+    (Rule::ResendAfterRollback, Invariant::PromptResend, 0),
+    (Rule::KeepIntactDeliveries, Invariant::NoNeedlessResend, 0),
+    (Rule::ResendAfterSessionRequest, Invariant::AllConfirmed, 7),
+    (Rule::ResendAfterTimeout, Invariant::AllConfirmed, 0),
+    (Rule::ResendAfterGap, Invariant::PromptResend, 40),
+    (Rule::DropRepeatedMessage, Invariant::AtMostOnce, 0),
+    (Rule::WaitForResend, Invariant::WaitsForResend, 1),
+    (Rule::UseFloor, Invariant::NotWithheld, 53),
+    (Rule::WaitForCellsAfterGap, Invariant::SendOrder, 199),
+    (Rule::WaitForCellsAfterStart, Invariant::SendOrder, 37),
+    (Rule::ShowAfterTimeout, Invariant::NotWithheld, 104),
+    (Rule::ShowEarlierMessagesFirst, Invariant::SendOrder, 75),
+    (Rule::OrderBranchesBySubmission, Invariant::SendOrder, 23),
+    (Rule::OmitGapOfLateMessage, Invariant::ExactMissingCount, 11),
+];
+
+fn find_violation(scenario: &Scenario, removed_rule: Option<Rule>) -> Option<Invariant> {
+    REMOVED_RULE.set(removed_rule);
+    let result = catch_unwind(|| Simulation::new(scenario).run_scenario());
+    REMOVED_RULE.set(None);
+    result.unwrap_or(Some(Invariant::NoPanic))
+}
+
+/// Removes events from `scenario` for as long as it still violates `invariant`.
+fn reduce_scenario(mut scenario: Scenario, removed_rule: Option<Rule>, invariant: Invariant) -> Scenario {
+    let mut span = scenario.events.len();
+    while span > 0 {
+        let (mut start, old_count) = (0, scenario.events.len());
+        while start < scenario.events.len() {
+            let mut candidate = scenario.clone();
+            candidate.events.drain(start..(start + span).min(scenario.events.len()));
+            match find_violation(&candidate, removed_rule) == Some(invariant) {
+                true => scenario = candidate,
+                false => start += span,
+            }
+        }
+        span = (span / 2).max(usize::from(scenario.events.len() < old_count));
+    }
+    scenario
+}
+
+#[test]
+fn seeds_violate_no_invariant() {
+    let range = std::env::var("MODEL_SEEDS").unwrap_or_else(|_| "0..80".to_owned());
+    let (start, end) = range.split_once("..").expect("MODEL_SEEDS has the form START..END");
+    let seeds = (start.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
+    let failures: Vec<_> =
+        seeds.filter_map(|seed| Some((seed, find_violation(&Scenario::generate(seed), None)?))).collect();
+    for (index, &(seed, invariant)) in failures.iter().enumerate() {
+        if failures[..index].iter().all(|earlier| earlier.1 != invariant) {
+            let scenario = reduce_scenario(Scenario::generate(seed), None, invariant);
+            println!("{invariant:?} fails for {scenario}");
+            let mut simulation = Simulation::new(&scenario);
+            simulation.is_traced = true;
+            simulation.run_scenario();
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+/// If a change has outdated the seed of a mutation, this searches for another and prints it.
+#[test]
+fn removing_any_rule_violates_an_invariant() {
+    let mut undetected_rules = Vec::new();
+    for &(rule, invariant, known_seed) in MUTATIONS {
+        let is_detected = |&seed: &u64| find_violation(&Scenario::generate(seed), Some(rule)) == Some(invariant);
+        match Some(known_seed).filter(is_detected).or_else(|| (0..1000).par_bridge().find_any(is_detected)) {
+            Some(seed) => println!("(Rule::{rule:?}, Invariant::{invariant:?}, {seed}),"),
+            None => undetected_rules.push(rule),
+        }
+    }
+    assert_eq!(undetected_rules, []);
+}
+
+#[test]
+fn failure_is_reduced_to_its_cause() {
+    let scenario = Scenario::generate(0);
+    assert!(scenario.events.len() > 20);
+    let reduced = reduce_scenario(scenario, Some(Rule::SendWithoutWaiting), Invariant::NoIdleCell);
+    assert!(reduced.events.len() <= 3, "{reduced}");
+}

@@ -1,0 +1,441 @@
+//! Applies a scenario to two clients. It has the part of the worker: it submits cells, reports outcomes and fetches rows.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::rc::Rc;
+
+use parking_lot::Mutex;
+use qpost_messaging::MessageEvent;
+use qpost_messaging::conversation::{Frame, Ratchet};
+use qpost_messaging::messages::{MessageId, Progress};
+use rand::seq::IteratorRandom;
+
+use super::invariants::{DELETED_COPY_COUNT, DeviceLog, Invariant, SentText, Text};
+use super::network::{Network, SentCell};
+use super::scenario::{Action, EVENT_ROUNDS, Fault, Profile, Scenario};
+use crate::store::tests::ratchets::restore_from_backup;
+use crate::store::tests::*;
+
+const MAX_DRAIN_ROUNDS: Round = 600;
+const ROUND_MILLIS: u64 = 60_000;
+const START_UNIX_MILLIS: u64 = 1 << 40;
+const SLOW_CLOCK_ERROR_MILLIS: u64 = 50 * ROUND_MILLIS;
+
+/// By text. All runs share it, because compression would take most of their time.
+static COMPRESSED_TEXTS: Mutex<BTreeMap<String, Arc<CompressedContent>>> = Mutex::new(BTreeMap::new());
+
+enum Image {
+    Backup(Vec<u8>),
+    Copy(MemoryDisk),
+}
+
+/// Each array has one element per client.
+pub struct Simulation<'a> {
+    pub scenario: &'a Scenario,
+    /// Whether each cell and each shown text is printed.
+    pub is_traced: bool,
+    pub round: Round,
+    pub network: Network,
+    pub texts: Vec<Text>,
+    /// By sender and identifier.
+    pub text_indices: BTreeMap<(usize, MessageId), usize>,
+    pub logs: [DeviceLog; 2],
+    /// The texts that the client may still send.
+    pub unconfirmed: [BTreeSet<usize>; 2],
+    pub is_restored: [bool; 2],
+    /// The first.
+    pub violation: OnceCell<Invariant>,
+    parties: [Rc<Party>; 2],
+    images: [Vec<(Image, DeviceLog)>; 2],
+    offline_end_rounds: [Round; 2],
+    faults: [Option<Fault>; 2],
+}
+
+impl<'a> Simulation<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let open_party =
+            |side| Party::open(Party::create(side).disk.copy_contents(), scenario.create_rng("keys", 0, side).random());
+        Self {
+            scenario,
+            is_traced: false,
+            round: 0,
+            network: Network::default(),
+            texts: Vec::new(),
+            text_indices: BTreeMap::new(),
+            logs: Default::default(),
+            unconfirmed: Default::default(),
+            is_restored: [false; 2],
+            violation: OnceCell::new(),
+            parties: [0, 1].map(open_party).map(Rc::new),
+            images: Default::default(),
+            offline_end_rounds: [0; 2],
+            faults: [None; 2],
+        }
+    }
+
+    /// Runs the events, and then rounds without faults until both clients are idle. Returns the first violated invariant.
+    pub fn run_scenario(mut self) -> Option<Invariant> {
+        let mut events = self.scenario.events.iter().peekable();
+        while self.violation.get().is_none() {
+            self.network.commit_round(self.round, &mut self.scenario.create_rng("shuffle", self.round, 0));
+            while let Some(&(_, side, action)) = events.next_if(|event| event.0 == self.round) {
+                self.apply_action(side, action);
+            }
+            for side in 0..2 {
+                if self.round == EVENT_ROUNDS {
+                    self.parties[side].accept_contact(&self.parties[1 - side]);
+                }
+                if self.round >= self.offline_end_rounds[side].min(EVENT_ROUNDS) {
+                    self.run_round(side);
+                }
+            }
+            if self.round >= EVENT_ROUNDS && self.is_idle() {
+                self.check_losses();
+                self.check_access_of_copy();
+                break;
+            }
+            self.check_invariant(Invariant::AllConfirmed, self.round < EVENT_ROUNDS + MAX_DRAIN_ROUNDS);
+            (self.round, self.faults) = (self.round + 1, [None; 2]);
+        }
+        self.violation.take()
+    }
+
+    pub fn print_trace(&self, side: usize, text: std::fmt::Arguments) {
+        if self.is_traced {
+            println!("round {}, client {side} {text}", self.round);
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        let is_client_idle = |side: usize| {
+            self.unconfirmed[side].is_empty()
+                && self.logs[side].pending_rows.is_empty()
+                && self.logs[side].unresolved_cells.is_empty()
+        };
+        self.network.is_idle() && (0..2).all(is_client_idle)
+    }
+
+    fn get_peer_id(&self, side: usize) -> ClientId {
+        self.parties[1 - side].contact.id
+    }
+
+    fn list_progress(&self, records: &Transaction, side: usize) -> Result<Vec<Progress>> {
+        Ok(records
+            .find_peer(self.get_peer_id(side))?
+            .map_or_else(Vec::new, |peer| peer.conversation.outgoing.list_progress()))
+    }
+
+    /// Runs `function` in a transaction of `side` at the time of the round, and checks the result.
+    fn update_client<T>(&mut self, side: usize, function: impl FnOnce(&mut Self, &mut Transaction) -> Result<T>) -> T {
+        self.parties[side].clone().update(|records| {
+            let is_slow = self.scenario.profile == Profile::SlowClock && self.is_restored[side];
+            records.unix_millis = START_UNIX_MILLIS + self.round * ROUND_MILLIS;
+            records.local_unix_millis = records.unix_millis - if is_slow { SLOW_CLOCK_ERROR_MILLIS } else { 0 };
+            let output = function(self, records)?;
+            self.check_events(side, take(&mut records.events), false);
+            self.check_outbox(side, &self.list_progress(records, side)?);
+            Ok(output)
+        })
+    }
+
+    fn apply_action(&mut self, side: usize, action: Action) {
+        let (party, peer_id) = (self.parties[side].clone(), self.get_peer_id(side));
+        let mut rng = self.scenario.create_rng(&format!("{action:?}"), self.round, side);
+        match action {
+            Action::Write { byte_count } => {
+                self.update_client(side, |this, records| this.write_text(records, side, byte_count))
+            }
+            Action::Cancel { age, includes_successors } => {
+                self.update_client(side, |this, records| this.cancel_text(records, side, age, includes_successors))
+            }
+            Action::Delete => {
+                self.update_client(side, |this, records| this.delete_conversation(records, side));
+                party.update(|records| self.check_erasure(records, side));
+            }
+            Action::Reveal => self.update_client(side, |this, records| {
+                records.reveal_messages(&party.secret, peer_id, false)?;
+                this.check_events(side, take(&mut records.events), true);
+                Ok(())
+            }),
+            Action::LosePower => {
+                let disk = party.disk.copy_contents();
+                disk.lose_random_unsynced_writes(&mut rng);
+                self.parties[side] = Party::open(disk, rng.random()).into();
+            }
+            Action::GoOffline { round_count } => self.offline_end_rounds[side] = self.round + round_count,
+            Action::CreateBackup => {
+                self.images[side].push((Image::Backup(run_call(party.client.create_backup())), self.logs[side].clone()))
+            }
+            Action::CreateCopy => {
+                let mut log = self.logs[side].clone();
+                log.sent.values_mut().for_each(|sent| sent.is_copied = true);
+                self.images[side].push((Image::Copy(party.disk.copy_contents()), log));
+            }
+            Action::Restore { age } => {
+                let Some((image, log)) = self.images[side].iter().rev().take(age + 1).next_back() else { return };
+                self.parties[side] = Rc::new(match image {
+                    Image::Backup(backup) => restore_from_backup(backup, rng.random::<u32>().into()),
+                    Image::Copy(disk) => Party::open(disk.copy_contents(), rng.random()),
+                });
+                (self.logs[side], self.is_restored[side]) = (log.clone(), true);
+                self.logs[side].sent.keys().for_each(|&index| self.texts[index].cannot_arrive = false);
+            }
+            Action::Fault(fault) => self.faults[side] = Some(fault),
+            Action::Stall { round_count } => self.network.stall_end_round = self.round + round_count,
+            Action::RollBack { row_count } => {
+                let first_lost_row = self.network.rows.len().saturating_sub(row_count);
+                self.network.rows[first_lost_row..].iter_mut().for_each(|row| row.is_lost = true);
+                self.network.rollbacks.push(first_lost_row);
+            }
+        }
+    }
+
+    fn write_text(&mut self, records: &mut Transaction, side: usize, byte_count: usize) -> Result<()> {
+        let (index, content) = (self.texts.len(), create_random_text(self.texts.len(), byte_count));
+        let compress_text = || Arc::new(CompressedContent::from_text(&content));
+        let compressed = COMPRESSED_TEXTS.lock().entry(content.clone()).or_insert_with(compress_text).clone();
+        let outbox_id = records.queue_message(self.parties[1 - side].contact.clone(), content.clone(), &compressed)?;
+        let Progress { id, part_count, .. } = self.list_progress(records, side)?.pop().unwrap();
+        self.text_indices.insert((side, id), index);
+        self.texts.push(Text { sender: side, content, written_round: self.round, part_count, ..Text::default() });
+        self.logs[side].sent.insert(index, SentText { outbox_id, ..SentText::default() });
+        Ok(())
+    }
+
+    fn cancel_text(
+        &mut self,
+        records: &mut Transaction,
+        side: usize,
+        age: usize,
+        includes_successors: bool,
+    ) -> Result<()> {
+        let unsent = self.list_progress(records, side)?.into_iter().rev().filter(|message| !message.is_saved);
+        let Some(outbox_id) = unsent.filter_map(|message| message.outbox_id).take(age + 1).last() else {
+            return Ok(());
+        };
+        let cancellation = match records.cancel_messages(outbox_id, includes_successors) {
+            Err(ClientError::HasSentSuccessors(_) | ClientError::HasSavedSuccessor) => return Ok(()),
+            result => result?,
+        };
+        for outbox_id in cancellation.outbox_ids {
+            let index = self.logs[side].find_sent_text(outbox_id);
+            let (sent, text) = (self.logs[side].sent.remove(&index).unwrap(), &mut self.texts[index]);
+            (text.is_cancelled, text.cannot_arrive) = (true, !cancellation.may_arrive && !sent.is_copied);
+            let is_true = !(text.cannot_arrive && text.was_shown);
+            self.check_invariant(Invariant::TrueCancellation, is_true);
+        }
+        Ok(())
+    }
+
+    fn delete_conversation(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
+        records.delete_conversation(self.get_peer_id(side), u64::MAX)?;
+        self.check_outbox(side, &self.list_progress(records, side)?);
+        self.logs[side].sent.retain(|&index, sent| {
+            let is_cancelled = !sent.was_saved && !sent.is_deleted && !self.unconfirmed[side].contains(&index);
+            self.texts[index].is_cancelled |= is_cancelled;
+            sent.is_deleted = true;
+            !is_cancelled
+        });
+        Ok(())
+    }
+
+    fn handle_event(&self, records: &mut Transaction, side: usize, event: MessageEvent) -> Result<()> {
+        records.handle_event(&self.parties[side].secret, &self.parties[side].client.rounds.files, event)
+    }
+
+    fn run_round(&mut self, side: usize) {
+        let (party, mut rng) = (self.parties[side].clone(), self.scenario.create_rng("round", self.round, side));
+        self.update_client(side, |this, records| {
+            this.report_outcomes(records, side)?;
+            let Client { identity, rounds, .. } = &party.client;
+            records.apply_timeouts(identity, &rounds.files, this.round, this.scenario.get_retention_rounds())?;
+            this.fetch_rows(records, side, &mut rng)?;
+            for mailbox in 0..this.scenario.mailbox_counts[side] {
+                let slot_owner = records.load_slot_owners()?.pop().filter(|_| mailbox == 0 && rng.random_bool(0.25));
+                this.submit_cell(
+                    records,
+                    side,
+                    SubmissionId { round: this.round, client: ClientId(mailbox) },
+                    slot_owner,
+                )?;
+            }
+            Ok(())
+        });
+    }
+
+    fn report_outcome(
+        &mut self,
+        records: &mut Transaction,
+        side: usize,
+        index: usize,
+        outcome: CellOutcome,
+    ) -> Result<()> {
+        let (cell, log) = (&self.network.cells[index], &mut self.logs[side]);
+        if outcome != CellOutcome::Saved {
+            log.unresolved_cells.remove(&index);
+        }
+        if let CellOutcome::Delivered { row_count } = outcome {
+            log.confirmed_row_counts.insert(index, row_count as usize);
+            for &(text, part) in &cell.parts {
+                let is_last = usize::from(part) + 1 == self.texts[text].part_count;
+                let sent = log.sent.get_mut(&text).filter(|sent| is_last && sent.cell_indices[&part] == index);
+                sent.into_iter().for_each(|sent| sent.unanswered_count += 1);
+            }
+        }
+        self.handle_event(
+            records,
+            side,
+            MessageEvent::CellResolved { submission: cell.submission, payload: &cell.payload, outcome },
+        )
+    }
+
+    fn report_outcomes(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
+        let known_count = std::mem::replace(&mut self.logs[side].rollback_count, self.network.rollbacks.len());
+        let first_lost_row = self.network.rollbacks[known_count..].iter().copied().min();
+        for index in self.logs[side].unresolved_cells.clone() {
+            let outcome =
+                first_lost_row.map(|_| CellOutcome::Failed).or(self.network.find_last_outcome(index, self.round));
+            outcome.map_or(Ok(()), |outcome| self.report_outcome(records, side, index, outcome))?;
+        }
+        let Some(first_lost_row) = first_lost_row else { return Ok(()) };
+        self.logs[side].sent.values_mut().for_each(|sent| sent.unanswered_count = 0);
+        let event_count = records.events.len();
+        self.handle_event(records, side, MessageEvent::Rollback { first_lost_row: first_lost_row as u64 })?;
+        self.check_rollback(side, first_lost_row, &records.events[event_count..]);
+        Ok(())
+    }
+
+    /// Fetches up to 3 random rows of those that are pending.
+    fn fetch_rows(&mut self, records: &mut Transaction, side: usize, rng: &mut Rng) -> Result<()> {
+        let (old_messages, round, retention_rounds) =
+            (self.list_progress(records, side)?, self.round, self.scenario.get_retention_rounds());
+        let (log, network) = (&mut self.logs[side], &self.network);
+        let new_rows = std::mem::replace(&mut log.row_count, network.rows.len())..network.rows.len();
+        log.pending_rows.extend(new_rows.filter(|&row| network.get_cell(row).sender != side));
+        if !log.pending_rows.is_empty() {
+            log.sent.values_mut().for_each(|sent| sent.unanswered_count = 0);
+        }
+        log.pending_rows
+            .retain(|&row| !network.rows[row].is_lost && round < network.rows[row].commit_round + retention_rounds);
+        for _ in 0..rng.random_range(0..=3) {
+            let log = &mut self.logs[side];
+            let Some(&row) = log.pending_rows.iter().choose(rng) else { break };
+            log.pending_rows.remove(&row);
+            log.read_rows.insert(row);
+            let cell = self.network.get_cell(row);
+            for &(index, part) in &cell.parts {
+                let fetched = log.fetched.entry(index).or_default();
+                fetched.rows.insert(row, round);
+                fetched.part_rounds.insert(part, round);
+                let recent_count =
+                    fetched.part_rounds.values().filter(|&&other| other + 2 * retention_rounds >= round).count();
+                fetched.is_complete |= recent_count == self.texts[index].part_count;
+            }
+            self.print_trace(side, format_args!("fetches cell {} from row {row}", self.network.rows[row].cell_index));
+            let (sender, arrival) = (&self.parties[1 - side].contact, Arrival { round, row: row as u64 });
+            self.handle_event(records, side, MessageEvent::CellRead { sender, frame: cell.decode_frame(), arrival })?;
+        }
+        let lowest_row = self.logs[side].pending_rows.first().map(|&row| row as u64);
+        if lowest_row.is_none() {
+            let complete = self.logs[side].fetched.values_mut().filter(|fetched| fetched.is_complete);
+            complete.for_each(|fetched| _ = fetched.completion_round.get_or_insert(round));
+        }
+        let watermark =
+            Watermark { round, retention_rounds, lowest_pending_row: lowest_row, lowest_scheduled_row: lowest_row };
+        records.decrypt_cells(&self.parties[side].secret, watermark)?;
+        records.read_messages(&self.parties[side].secret, watermark, |_| Ok(false))?;
+        self.check_events(side, take(&mut records.events), false);
+        self.check_skipped_texts(side, &old_messages, &self.list_progress(records, side)?);
+        if lowest_row.is_none() {
+            self.check_withheld_texts(side);
+        }
+        Ok(())
+    }
+
+    fn submit_cell(
+        &mut self,
+        records: &mut Transaction,
+        side: usize,
+        submission: SubmissionId,
+        slot_owner: Option<ClientId>,
+    ) -> Result<()> {
+        let party = self.parties[side].clone();
+        let mail = records.take_frame(&party.secret, &party.client.open_directory()?, submission, slot_owner)?;
+        let messages = self.list_progress(records, side)?;
+        let is_used = mail.as_ref().is_some_and(|(.., payload)| payload.is_request || !payload.part_keys.is_empty());
+        self.check_invariant(Invariant::NoIdleCell, is_used || messages.iter().all(|message| !message.is_queued));
+        let Some((_, frame, payload)) = mail else { return Ok(()) };
+        let parts = Vec::from_iter(
+            payload.part_keys.iter().map(|&(id, part)| (self.text_indices[&(side, MessageId(id))], part)),
+        );
+        let cell_index = self.network.cells.len();
+        self.print_trace(
+            side,
+            format_args!("submits cell {cell_index} with parts {parts:?}, is_request {}", payload.is_request),
+        );
+        for &(index, part) in &parts {
+            let text = &mut self.texts[index];
+            let is_last = usize::from(part) + 1 == text.part_count;
+            text.header_rounds.extend(is_last.then_some(self.round));
+            let sent = self.logs[side].sent.get_mut(&index).unwrap();
+            sent.cell_indices.insert(part, cell_index);
+            let is_needless = is_last && sent.is_deleted && sent.unanswered_count >= DELETED_COPY_COUNT;
+            self.check_invariant(Invariant::NoNeedlessResend, !is_needless);
+        }
+        let first_active = messages.iter().find(|message| !(message.is_suspended && message.is_delivered));
+        let first_active_text = first_active.map(|message| self.text_indices[&(side, message.id)]);
+        let cell = SentCell { sender: side, submission, payload, frame: encode(&frame), parts, first_active_text };
+        let outcome = self.network.submit_cell(cell, self.faults[side]);
+        self.logs[side].unresolved_cells.insert(cell_index);
+        outcome.map_or(Ok(()), |outcome| self.report_outcome(records, side, cell_index, outcome))
+    }
+
+    /// Checks the store of `side` after a deletion.
+    fn check_erasure(&self, records: &Transaction, side: usize) -> Result<()> {
+        let (log, peer) = (&self.logs[side], &self.parties[1 - side].contact);
+        let exported = String::from_utf8_lossy(&encode(&records.export_records()?)).into_owned();
+        let mut indices = log.sent.keys().copied().chain(log.shown.iter().map(|shown| shown.index));
+        self.check_invariant(
+            Invariant::DeletedTextIsErased,
+            indices.all(|index| !exported.contains(&self.texts[index].content)),
+        );
+        for chunk in records.list_erasable(chunks::CHUNKS, ALL_KEYS)? {
+            self.check_invariant(
+                Invariant::DeletedTextIsErased,
+                !log.is_shown(self.text_indices[&(1 - side, chunk.chunks.id)]),
+            );
+        }
+        let ratchets = [
+            vec![records.load_ratchet(peer.id)?],
+            records.load_snapshots(peer.id)?,
+            records.load_backup_ratchets(peer.id)?,
+        ];
+        let (ratchets, pair_key) = (ratchets.concat(), self.parties[side].secret.derive_incoming_key(peer));
+        // Each attempt takes a key exchange, so only the latest texts are tried.
+        for &row in log.shown.iter().rev().take(3).flat_map(|shown| log.fetched[&shown.index].rows.keys()) {
+            let Frame::Message(message) = self.network.get_cell(row).decode_frame() else { continue };
+            let can_decrypt = |ratchet: &Ratchet| ratchet.clone().decrypt_message(&message, &pair_key).is_some();
+            let is_erased = !ratchets.iter().any(can_decrypt) || can_decrypt(&Ratchet::default());
+            // While rows are pending, a fetched cell can still wait for its decryption.
+            self.check_invariant(Invariant::DeletedTextIsErased, is_erased || !log.pending_rows.is_empty());
+        }
+        Ok(())
+    }
+
+    fn check_access_of_copy(&self) {
+        let side = self.scenario.create_rng("copy", 0, 0).random_range(0..2);
+        let (device, peer, round) = (&self.parties[side], &self.parties[1 - side], self.round);
+        // Without an answer to the pending session requests, the next cells would not be those of the texts.
+        exchange_cells(device, peer, round + 1..round + 20);
+        let copy = Party::open(device.disk.copy_contents(), 1);
+        for (round, text) in (round + 20..).zip(["answer", "secret"]) {
+            peer.receive_cell(device, &device.send_message(peer, "question", round), None);
+            let cell = peer.send_message(device, text, round);
+            [device, &copy].iter().for_each(|party| party.receive_cell(peer, &cell, None));
+        }
+        copy.reveal_messages(peer);
+        let has_secret = [device, &copy].map(|party| party.list_texts().contains(&"secret".to_owned()));
+        self.check_invariant(Invariant::CopyLosesAccess, has_secret == [true, false]);
+    }
+}
