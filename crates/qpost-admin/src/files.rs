@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -79,6 +80,11 @@ pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, AdminError> {
     Ok(bytes)
 }
 
+fn create_existing_output_error(path: &Path) -> AdminError {
+    let path = path.display();
+    AdminError::InvalidInput(format!("output file {path} already exists; delete it or choose another --output"))
+}
+
 /// A new file, private to its owner, that appears under its name only when it is complete.
 ///
 /// Create it before changing other state, so that an unusable path fails the command first.
@@ -92,11 +98,8 @@ pub struct OutputFile {
 impl OutputFile {
     /// Prepares to write `path`, which must not exist.
     pub fn create(path: &Path) -> Result<Self, AdminError> {
-        if path.exists() {
-            return Err(AdminError::InvalidInput(format!(
-                "output file {} already exists; delete it or choose another --output",
-                path.display()
-            )));
+        if path.symlink_metadata().is_ok() {
+            return Err(create_existing_output_error(path));
         }
         Ok(Self { is_new: true, ..Self::create_replacement(path)? })
     }
@@ -116,8 +119,22 @@ impl OutputFile {
     /// Writes and fsyncs `content`, gives the file its name, and fsyncs its directory. A failure removes a new file.
     pub fn commit_content(mut self, content: &str) -> Result<(), AdminError> {
         self.temporary_file.write_all(content.as_bytes()).with_path("write", &self.path)?;
+        if !self.is_new
+            && let Ok(owner) = self.path.metadata().or_else(|_| self.directory.metadata())
+        {
+            // This succeeds only for root, whose replacement the owner could not open otherwise.
+            _ = fchown(self.temporary_file.as_file(), Some(owner.uid()), None);
+        }
         self.temporary_file.as_file().sync_all().with_path("write", &self.path)?;
-        self.temporary_file.persist(&self.path).map_err(io::Error::from).with_path("write", &self.path)?;
+        let result = match self.temporary_file.persist_noclobber(&self.path) {
+            Err(_) if self.is_new && self.path.symlink_metadata().is_ok() => {
+                return Err(create_existing_output_error(&self.path));
+            }
+            // This also covers file systems that have neither RENAME_NOREPLACE nor hard links, such as exFAT under FUSE.
+            Err(error) => error.file.persist(&self.path),
+            result => result,
+        };
+        result.map_err(io::Error::from).with_path("write", &self.path)?;
         let result = self.directory.sync_all();
         if result.is_err() && self.is_new {
             _ = fs::remove_file(&self.path);
@@ -159,5 +176,26 @@ mod tests {
         let output = OutputFile { directory: std::os::fd::OwnedFd::from(io::pipe().unwrap().0).into(), ..output };
         assert!(output.commit_content("content").unwrap_err().to_string().contains("sync the directory"));
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0, "the failed command left its output");
+    }
+
+    #[test]
+    fn file_that_is_created_during_the_command_is_not_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("output.txt");
+        let [first, second] = [(); 2].map(|()| OutputFile::create(&path).unwrap());
+        first.commit_content("first").unwrap();
+        assert!(second.commit_content("second").is_err_and(|error| error.to_string().contains("already exists")));
+        assert_eq!(fs::read_to_string(&path).unwrap(), "first");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    /// Only root can give the file to another user.
+    #[test]
+    fn replacement_keeps_the_owner() {
+        let file = NamedTempFile::new().unwrap();
+        _ = fchown(file.as_file(), Some(4242), None);
+        let expected_id = file.path().metadata().unwrap().uid();
+        OutputFile::create_replacement(file.path()).unwrap().commit_content("new").unwrap();
+        assert_eq!((file.path().metadata().unwrap().uid(), &*fs::read_to_string(&file).unwrap()), (expected_id, "new"));
     }
 }

@@ -40,7 +40,6 @@ pub enum DropboxError {
 impl DropboxError {
     /// Returns whether the operation can succeed once disk space is freed.
     pub fn is_disk_full(&self) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        matches!(self, Self::Disk(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+        matches!(self, Self::Disk(error) if qpost_runtime::is_disk_full(error))
     }
 }

@@ -96,7 +96,7 @@ impl Segment {
 pub(super) fn probe_volume(disk: &dyn Disk, geometry: Geometry) -> io::Result<()> {
     let name = geometry.get_directory() + "probe";
     match disk.replace_file(&name, &[1]) {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+        Err(error) if qpost_runtime::is_disk_full(&error) => Ok(()),
         result => result.and_then(|()| disk.remove_file(&name)),
     }
 }

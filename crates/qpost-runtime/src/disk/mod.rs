@@ -72,7 +72,7 @@ pub trait File: Send + Sync {
             self.read_at(offset, chunk)?;
             match self.write_at(offset, chunk) {
                 // The page is a hole.
-                Err(error) if error.kind() == io::ErrorKind::StorageFull && chunk.iter().all(|&byte| byte == 0) => {}
+                Err(error) if crate::is_disk_full(&error) && chunk.iter().all(|&byte| byte == 0) => {}
                 result => result?,
             }
         }
@@ -184,8 +184,8 @@ mod tests {
         assert!(other_paths.iter().all(|path| std::fs::read(path).unwrap() == b"kept"));
     }
 
-    /// A file on a full disk whose second page is a hole.
-    struct SparseFile;
+    /// A file whose second page is a hole, in which writes fail with this error.
+    struct SparseFile(rustix::io::Errno);
 
     impl File for SparseFile {
         fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
@@ -194,7 +194,7 @@ mod tests {
         }
 
         fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-            if offset + data.len() as u64 > 4096 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+            if offset + data.len() as u64 > 4096 { Err(self.0.into()) } else { Ok(()) }
         }
 
         fn get_length(&self) -> io::Result<u64> {
@@ -216,6 +216,11 @@ mod tests {
 
     #[test]
     fn sparse_file_is_rewritten_on_a_full_disk() {
-        SparseFile.rewrite_content().unwrap();
+        SparseFile(rustix::io::Errno::NOSPC).rewrite_content().unwrap();
+    }
+
+    #[test]
+    fn sparse_file_is_rewritten_at_the_quota() {
+        SparseFile(rustix::io::Errno::DQUOT).rewrite_content().unwrap();
     }
 }

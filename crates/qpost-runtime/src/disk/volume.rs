@@ -1,13 +1,18 @@
 //! Detects a directory whose volume is not mounted. It looks empty, and the next mount would conceal every write to it.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use super::directory::{get_parent, ignore_absence, sync_parent};
 
-/// A file of this name is on each volume, and one with this suffix is beside its mount point.
+/// A file of this name is on each volume, and one with this suffix is beside its mount point. Both hold the volume's
+/// identifier, except that those of releases up to 0.3.0 are empty.
 const MARKER_NAME: &str = ".mount-point";
+/// The format version, which a random [`VolumeId`] follows in 32 hexadecimal digits.
+const MARKER_PREFIX: &str = "1:";
+
+type VolumeId = u128;
 
 /// Tests whether an existing directory, or the target of a link to one, is a mount point.
 pub(super) type MountPointTest = fn(&Path) -> io::Result<bool>;
@@ -40,8 +45,30 @@ pub(super) fn parse_record_name(name: &str) -> Option<&str> {
     name.strip_prefix('.')?.strip_suffix(MARKER_NAME).filter(|volume| !volume.is_empty())
 }
 
-fn create_marker(path: &Path) -> io::Result<()> {
-    if path.exists() { Ok(()) } else { fs::File::create(path).and_then(|_| sync_parent(path)) }
+/// Returns whether `path` is a bind mount of a subdirectory. Unlike the root of a file system, that can be the empty mount
+/// point of a volume that a container's host has not mounted.
+fn is_subdirectory_mount(path: &Path) -> io::Result<bool> {
+    let Ok(mounts) = fs::read("/proc/self/mountinfo") else { return Ok(cfg!(target_os = "linux")) };
+    let escape_path = |path: String, character| path.replace(character, &format!("\\{:03o}", u32::from(character)));
+    let mount_point = "\\ \t\n".chars().fold(path.canonicalize()?.to_string_lossy().into_owned(), escape_path);
+    let mounts = String::from_utf8_lossy(&mounts);
+    // The fourth field is the mounted directory within its file system. The last mount covers the earlier ones.
+    let mut roots = mounts.lines().filter_map(|line| {
+        let mut fields = line.split(' ').skip(3);
+        fields.next().filter(|_| fields.next() == Some(&mount_point))
+    });
+    Ok(roots.next_back().is_some_and(|root| root != "/"))
+}
+
+/// Returns `None` if `marker` is empty, torn or unreadable.
+fn read_volume_id(marker: &fs::File) -> Option<VolumeId> {
+    let mut bytes = [0; MARKER_PREFIX.len() + 32];
+    marker.read_exact_at(&mut bytes, 0).ok()?;
+    VolumeId::from_str_radix(str::from_utf8(&bytes).ok()?.strip_prefix(MARKER_PREFIX)?, 16).ok()
+}
+
+fn write_volume_id(marker: &fs::File, id: VolumeId) -> io::Result<()> {
+    marker.write_all_at(format!("{MARKER_PREFIX}{id:032x}").as_bytes(), 0).and_then(|()| marker.sync_all())
 }
 
 /// Creates the markers of `path` if it is a mount point. The handle keeps an unmount from redirecting the inner marker to
@@ -51,26 +78,57 @@ fn mark_volume(path: &Path, is_mount_point: MountPointTest) -> io::Result<()> {
 
     let directory = fs::File::open(path)?;
     let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-    if is_mount_point(path)? && get_inode(path.metadata()?) == get_inode(directory.metadata()?) {
-        let result = create_marker(&get_record_path(path));
-        openat(&directory, MARKER_NAME, OFlags::CREATE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?;
-        directory.sync_all().and(result)?;
+    if !is_mount_point(path)? || get_inode(path.metadata()?) != get_inode(directory.metadata()?) {
+        return Ok(());
     }
-    Ok(())
+    let flags = OFlags::CREATE | OFlags::RDWR | OFlags::CLOEXEC;
+    let marker = fs::File::from(openat(&directory, MARKER_NAME, flags, Mode::RUSR | Mode::WUSR)?);
+    directory.sync_all()?;
+    // The outer marker is empty until the inner one is complete, so that no crash leaves two different identifiers.
+    let record = fs::File::create(get_record_path(path))?;
+    record.sync_all().and_then(|()| sync_parent(path))?;
+    let id = read_volume_id(&marker).unwrap_or_else(rand::random);
+    write_volume_id(&marker, id).and_then(|()| write_volume_id(&record, id))
 }
 
-/// Fails if the subdirectory `path` is a dangling link, or was a mount point and has lost its content with its volume.
+/// Fails if the subdirectory `path` is a dangling link, or was a mount point and does not have the content of that volume.
 pub(super) fn check_volume(path: &Path, is_mount_point: MountPointTest) -> io::Result<()> {
+    check_markers(path, is_mount_point, is_subdirectory_mount)
+}
+
+fn check_markers(path: &Path, is_mount_point: MountPointTest, is_subdirectory_mount: MountPointTest) -> io::Result<()> {
     let (record_path, marker_path) = (get_record_path(path), path.join(MARKER_NAME));
-    let is_mounted = ignore_absence(is_mount_point(path))?;
     let create_error = |file: &Path| {
         create_unmounted_error(path, &format!(": mount it, or remove {} to continue without its data", file.display()))
     };
-    // A full or read-only disk must stay readable. The next operation tries to update the markers again.
-    match is_mounted {
-        Some(true) if record_path.exists() && marker_path.exists() => {}
-        Some(true) => _ = mark_volume(path, is_mount_point),
+    match ignore_absence(is_mount_point(path))? {
         None if path.is_symlink() => return Err(create_error(path)),
+        None | Some(false) if !record_path.exists() => return Ok(()),
+        _ => {}
+    }
+    let read_state = || {
+        let read_id = |marker: &Path| read_volume_id(&fs::File::open(marker).ok()?);
+        io::Result::Ok((
+            ignore_absence(is_mount_point(path))? == Some(true),
+            read_id(&record_path),
+            read_id(&marker_path),
+        ))
+    };
+    if matches!(read_state()?, (true, Some(expected_id), Some(id)) if id == expected_id) {
+        return Ok(());
+    }
+    // Another thread or process may be updating the markers. Some file systems cannot lock a directory.
+    let parent = fs::File::open(get_parent(path))?;
+    _ = parent.lock();
+    // A full or read-only disk must stay readable. The next operation tries to update the markers again.
+    match read_state()? {
+        // A new disk has replaced the volume.
+        (true, Some(_), None) if !is_subdirectory_mount(path)? => _ = mark_volume(path, is_mount_point),
+        (_, Some(expected_id), id) if id != Some(expected_id) => return Err(create_error(&record_path)),
+        (true, ..) if record_path.exists() && !marker_path.exists() && is_subdirectory_mount(path)? => {
+            return Err(create_error(&record_path));
+        }
+        (true, ..) => _ = mark_volume(path, is_mount_point),
         _ if !record_path.exists() => {}
         // An automounter also removes the mount point.
         _ if !marker_path.exists() => return Err(create_error(&record_path)),
@@ -199,5 +257,38 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink("/proc", directory.path().join("link")).unwrap();
         assert!(is_mount_point(&directory.path().join("link")).unwrap() && !is_mount_point(directory.path()).unwrap());
+        assert!(!is_subdirectory_mount(&directory.path().join("link")).unwrap());
+    }
+
+    #[test]
+    fn bind_mount_of_an_unmounted_host_volume_is_not_a_new_disk() {
+        let other_marker = format!("{MARKER_PREFIX}{:032x}", 7);
+        // The host's mount point has a marker if the server has once started without the volume.
+        for host_marker in [None, Some(""), Some(&*other_marker)] {
+            let (parent, _) = create_volume("root/volume");
+            let [path, device] = ["root/volume", "device"].map(|name| parent.path().join(name));
+            let check_bind_mount = || check_markers(&path, |_| Ok(true), |_| Ok(true)).map_err(|error| error.kind());
+            fs::rename(&path, &device).and_then(|()| fs::create_dir(&path)).unwrap();
+            host_marker.inspect(|content| fs::write(path.join(MARKER_NAME), content).unwrap());
+            assert_eq!([check_bind_mount(), check_bind_mount()], [Err(io::ErrorKind::ResourceBusy); 2]);
+            fs::remove_dir_all(&path).and_then(|()| fs::rename(&device, &path)).unwrap();
+            assert_eq!(check_bind_mount(), Ok(()));
+
+            fs::remove_dir_all(&path).and(fs::create_dir(&path)).and(fs::remove_file(get_record_path(&path))).unwrap();
+            assert_eq!([check_bind_mount(), check_bind_mount()], [Ok(()); 2]);
+        }
+    }
+
+    #[test]
+    fn empty_markers_of_release_0_3_0_get_one_identifier_from_concurrent_operations() {
+        let (parent, disk) = create_volume("root/volume");
+        let path = parent.path().join("root/volume");
+        let markers = [get_record_path(&path), path.join(MARKER_NAME)];
+        fs::write(&markers[0], b"").and(fs::remove_file(&markers[1])).unwrap();
+        check_markers(&path, |_| Ok(true), |_| Ok(true)).unwrap_err();
+        fs::write(&markers[1], b"").unwrap();
+        std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(|| disk.read_file("volume/file").unwrap())));
+        let ids = markers.map(|marker| read_volume_id(&fs::File::open(marker).unwrap()));
+        assert!(ids[0].is_some() && ids[0] == ids[1], "{ids:?}");
     }
 }

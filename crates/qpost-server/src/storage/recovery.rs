@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use qpost_runtime::{Backoff, DISK_PAGE_BYTES, Disk, Environment, File};
+use qpost_runtime::{Backoff, DISK_PAGE_BYTES, Disk, Environment, File, is_disk_full};
 use tokio::time::{Instant, sleep};
 
 use super::tracking::DiskTracker;
@@ -69,8 +69,7 @@ fn recover_files(
     probe_disk(disk)?;
     let mut has_replaced = false;
     for (name, kind) in failed_files {
-        if kind == io::ErrorKind::StorageFull || name == irreplaceable_file || !disk.list_files(&name)?.contains(&name)
-        {
+        if is_disk_full(&kind.into()) || name == irreplaceable_file || !disk.list_files(&name)?.contains(&name) {
             probe_directory(disk, &name)?;
         } else if let Ok(file) = disk.open_file(&name) {
             has_replaced |= salvage_file(disk, &name, &*file)?;
