@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+mod account;
 mod arguments;
 mod commands;
 mod logging;
@@ -10,8 +11,8 @@ use std::alloc::System;
 use std::io;
 use std::process::ExitCode;
 
-use clap::Parser;
 use clap::error::ErrorKind;
+use clap::{CommandFactory, FromArgMatches};
 use zeroizing_alloc::ZeroAlloc;
 
 /// Wipes all freed heap memory. That covers shares, and the copies of keys that libraries make and do not wipe.
@@ -21,8 +22,10 @@ static ALLOCATOR: ZeroAlloc<System> = ZeroAlloc(System);
 const USAGE_EXIT_CODE: u8 = 2;
 
 fn main() -> ExitCode {
-    let cli = match commands::Cli::try_parse() {
-        Ok(cli) => cli,
+    let mut command = commands::Cli::command();
+    let matches = command.try_get_matches_from_mut(std::env::args_os());
+    let (cli, matches) = match matches.and_then(|matches| Ok((commands::Cli::from_arg_matches(&matches)?, matches))) {
+        Ok(parsed) => parsed,
         Err(error) if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
             error.exit()
         }
@@ -33,7 +36,11 @@ fn main() -> ExitCode {
             return ExitCode::from(USAGE_EXIT_CODE);
         }
     };
-    let Err(error) = commands::run_command(cli) else { return ExitCode::SUCCESS };
+    let result = match account::find_directory(&command, &matches) {
+        Some(directory) => account::run_as_owner(directory, || commands::run_command(cli)),
+        None => commands::run_command(cli),
+    };
+    let Err(error) = result else { return ExitCode::SUCCESS };
     // A reader such as `head` closes the pipe on purpose.
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         output::print_remark(format!("error: {}", join_lines(format_error(&error).lines())));

@@ -149,6 +149,14 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     let live_count = health.count_available_servers(totals);
     let mut alerts = Vec::new();
     match health.spare_count {
+        None if !health.is_outage() => alerts.push((
+            Severity::Critical,
+            format!(
+                "{live_count} servers are available to this machine, and a round needs {quorum}, but they report {} connected members",
+                totals.live_count
+            ),
+            "ask again in two rounds; if rounds still commit, check the firewalls of the servers below and of this machine",
+        )),
         None => alerts.push((
             Severity::Critical,
             format!("{live_count} servers are live, but a round needs {quorum}"),

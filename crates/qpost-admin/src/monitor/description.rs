@@ -6,7 +6,6 @@ use std::time::Duration;
 use indicatif::HumanDuration;
 use qpost_protocol::Round;
 
-use super::alerts::{find_client_outage, is_stalled};
 use super::health::{NetworkHealth, NetworkTotals};
 use super::servers::{ServerHealth, ServerState};
 
@@ -27,7 +26,8 @@ impl NetworkHealth {
                 0 => String::new(),
                 count => format!("; {count} more stopped"),
             };
-            let spare = self.spare_count.map_or("too many have failed".to_owned(), |count| format!("{count} more"));
+            let shortage = if self.is_outage() { "too many have failed" } else { "not known yet" };
+            let spare = self.spare_count.map_or(shortage.to_owned(), |count| format!("{count} more"));
             let retention = Duration::from_millis(totals.retention_rounds.saturating_mul(self.round_millis));
             figures.extend([
                 ("live servers", format!("{live_count} of {member_count} members{stopped}")),
@@ -51,7 +51,7 @@ impl NetworkHealth {
             figures.push(("deadline to commit", format!("median {median:.2} s, maximum {max:.2} s")));
         }
         if let Some(outage) = self.queries.iter().rfind(|query| query.is_outage) {
-            let age = self.spare_count.map_or("now".to_owned(), |_| self.describe_round_age(outage.round));
+            let age = if self.is_outage() { "now".to_owned() } else { self.describe_round_age(outage.round) };
             figures.push(("latest outage", age));
         }
         figures.push(("reports", format!("from {} of the epoch's {} servers", self.report_count, self.holder_count)));
@@ -62,15 +62,7 @@ impl NetworkHealth {
     pub fn describe_verdict(&self) -> &'static str {
         match &self.totals {
             None => "The state of the network is unknown.",
-            Some(totals)
-                if totals.live_count < totals.quorum
-                    || is_stalled(self, totals)
-                    || self.is_certificate_expired
-                    || find_client_outage(totals).is_some() =>
-            {
-                "The network is not delivering mail."
-            }
-            Some(_) if self.spare_count.is_none() => "Too few servers answer to deliver mail.",
+            Some(_) if self.is_delivering == Some(false) => "The network is not delivering mail.",
             Some(totals) if totals.is_storage_full() => "The network delivers saved mail, but refuses new mail.",
             Some(_) if self.alerts.is_empty() => "The network is delivering mail.",
             Some(_) => "The network is delivering mail, but needs attention.",

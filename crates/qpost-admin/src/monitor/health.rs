@@ -9,7 +9,7 @@ use qpost_protocol::Round;
 use qpost_protocol::query::{AdmissionList, CommitRecord, HISTORY_ROUNDS, HealthReport};
 use serde::{Deserialize, Serialize};
 
-use super::alerts::{Alert, list_alerts};
+use super::alerts::{Alert, find_client_outage, is_stalled, list_alerts};
 use super::history::{History, QueryRecord};
 use super::query::{Answer, HealthQuery};
 use super::servers::{ServerHealth, ServerState, list_servers};
@@ -114,6 +114,11 @@ pub struct NetworkHealth {
     pub queries: Vec<QueryRecord>,
     /// The further servers that may fail before rounds stop, or `None` if too few are available.
     pub spare_count: Option<usize>,
+    /// Whether saved mail is delivered and can be read, or `None` if too few servers answered.
+    pub is_delivering: Option<bool>,
+    /// Whether a round has begun and committed while fewer servers than it needs answered the monitor. The others then run.
+    #[serde(skip)]
+    has_unreachable_participants: bool,
     /// Every server that is or was a member.
     pub servers: Vec<ServerHealth>,
     /// What needs the organizer's attention, most severe first.
@@ -209,11 +214,23 @@ impl NetworkHealth {
             rounds: list_rounds(&reports, round, threshold),
             queries: Vec::new(),
             spare_count: None,
+            is_delivering: None,
+            has_unreachable_participants: false,
             servers: list_servers(query, admissions, offset_millis),
             alerts: Vec::new(),
         };
-        health.spare_count =
-            health.totals.as_ref().and_then(|totals| health.count_available_servers(totals).checked_sub(totals.quorum));
+        if let Some(totals) = &health.totals {
+            let is_delivering = totals.live_count >= totals.quorum
+                && !is_stalled(&health, totals)
+                && !health.is_certificate_expired
+                && find_client_outage(totals).is_none();
+            let first_round = history.find_first_round_below(totals.quorum, round);
+            health.is_delivering = Some(is_delivering);
+            health.has_unreachable_participants = is_delivering
+                && health.report_count < totals.quorum
+                && first_round.is_some_and(|round| totals.last_committed_round > Some(round));
+            health.spare_count = health.count_available_servers(totals).checked_sub(totals.quorum);
+        }
         history.merge_health(&mut health);
         health.alerts = list_alerts(&health, expiry_unix_millis);
         health
@@ -230,14 +247,27 @@ impl NetworkHealth {
         durations
     }
 
+    /// Returns whether the network is known to accept and deliver mail.
+    pub fn is_operational(&self) -> bool {
+        self.is_delivering == Some(true) && self.totals.as_ref().is_some_and(|totals| !totals.is_storage_full())
+    }
+
     /// Returns the number of servers whose state satisfies `predicate`.
     pub(super) fn count_servers(&self, predicate: fn(&ServerState) -> bool) -> usize {
         self.servers.iter().filter(|server| predicate(&server.state)).count()
     }
 
+    /// Returns whether fewer servers are available than a round needs, and the others do not contradict that.
+    pub(super) fn is_outage(&self) -> bool {
+        self.spare_count.is_none() && self.is_delivering != Some(true)
+    }
+
     /// Returns the members that are connected to their peers, and that have not failed this query. Peers notice a
     /// failure only after a timeout.
     pub(super) fn count_available_servers(&self, totals: &NetworkTotals) -> usize {
+        if self.has_unreachable_participants {
+            return totals.live_count;
+        }
         totals.live_count.min(totals.member_count.saturating_sub(self.count_servers(ServerState::is_unavailable)))
     }
 }

@@ -64,13 +64,20 @@ impl History {
         OutputFile::create_replacement(path)?.commit_content(&text)
     }
 
+    /// Returns the round since which every query before `end_round` had fewer than `report_count` reports, without an outage.
+    pub fn find_first_round_below(&self, report_count: usize, end_round: Round) -> Option<Round> {
+        let queries = self.queries.range(..end_round).rev().map(|(_, query)| query);
+        let is_below = |query: &&QueryRecord| !query.is_outage && query.report_count < report_count;
+        queries.take_while(is_below).last().map(|query| query.round)
+    }
+
     /// Records the query of `health`, and adds the earlier queries to `health`.
     pub fn merge_health(&mut self, health: &mut NetworkHealth) {
         let record = QueryRecord {
             round: health.round,
             report_count: health.report_count,
             member_count: health.totals.as_ref().map(|totals| totals.member_count),
-            is_outage: health.spare_count.is_none(),
+            is_outage: health.is_outage(),
         };
         // The worst query of a round is kept.
         let stored = self.queries.entry(record.round).or_insert(record);

@@ -23,6 +23,8 @@ pub struct RosterImport {
     pub known_count: usize,
     /// The names among the latter that are revoked. An outdated sheet must not admit them again.
     pub revoked_names: Vec<String>,
+    /// The operators that have more slots than their rows state. An outdated sheet must not revoke a server.
+    pub unreduced_names: Vec<String>,
 }
 
 /// Returns whether `name` is the label of a spreadsheet's total row.
@@ -128,19 +130,34 @@ impl Organizer {
         })
     }
 
-    /// Invites each client in `sheet` whose name was never invited, or none if a row is invalid.
+    /// Invites each client in `sheet` whose name was never invited, or none if a row is invalid or contradicts an invitation.
     pub fn import_clients(&mut self, sheet: &Sheet, lifetime: Duration) -> Result<RosterImport, AdminError> {
         let (rows, known) =
             (list_named_rows(sheet, &self.registry.clients)?, ActiveInvitees::new(&self.registry, SheetKind::Clients));
         let revoked_names = known.list_revoked_names(&rows);
         let count_index = sheet.find_column("mailboxes").ok();
-        let parse_row = |(name, row)| {
+        let parse_mailbox_count = |row: &Row| {
             let cell = count_index.map_or(Ok(""), |index| sheet.get_cell(row, index))?;
-            let count = if cell.is_empty() { Some(1) } else { parse_count(cell) };
-            let count = count.and_then(|count| NonZeroU8::new(count.try_into().ok()?));
-            let cause = || format!("mailboxes must be a whole number from 1 to {}, but is {cell:?}", u8::MAX);
-            count.map(|count| ((name, count), row)).ok_or_else(|| sheet.create_error(row, cause()))
+            let count = parse_count(cell).and_then(|count| NonZeroU8::new(count.try_into().ok()?));
+            if count.is_none() && !cell.is_empty() {
+                let cause = format!("mailboxes must be a whole number from 1 to {}, but is {cell:?}", u8::MAX);
+                return Err(sheet.create_error(row, cause));
+            }
+            Ok(count)
         };
+        for (name, row) in &rows {
+            if let Some(invited_count @ 1..) = known.find_invitees(name).map(<[_]>::len)
+                && let Some(count) = parse_mailbox_count(row)?.filter(|count| usize::from(count.get()) != invited_count)
+            {
+                let cause = format!(
+                    "{name:?} was invited with {invited_count} as its number of mailboxes, but the row has {count}; restore \
+                     that value, or first revoke the client and invite it again with --mailboxes {count}"
+                );
+                return Err(sheet.create_error(row, cause));
+            }
+        }
+        let parse_row =
+            |(name, row)| parse_mailbox_count(row).map(|count| ((name, count.unwrap_or(NonZeroU8::MIN)), row));
         let (new_rows, mut repeated_rows): (Vec<_>, Vec<_>) =
             rows.into_iter().partition(|(name, _)| known.find_invitees(name).is_none());
         let is_unused = |mailboxes: &[&Invitee]| mailboxes.first().is_some_and(|mailbox| !mailbox.has_joined);
@@ -173,6 +190,7 @@ impl Organizer {
             new_count: invitations.len(),
             known_count: sheet.rows.len() - invitations.len(),
             revoked_names,
+            unreduced_names: Vec::new(),
         })
     }
 
@@ -184,7 +202,7 @@ impl Organizer {
         );
         let (revoked_names, count_index) = (known.list_revoked_names(&rows), sheet.find_column("servers")?);
         let max_counts = self.registry.list_max_slot_counts();
-        let (mut operators, mut new_rows) = (Vec::new(), Vec::new());
+        let (mut operators, mut new_rows, mut unreduced_names) = (Vec::new(), Vec::new(), Vec::new());
         for (name, row) in rows {
             let cell = sheet.get_cell(row, count_index)?;
             let slot_count = parse_count(cell).ok_or_else(|| {
@@ -193,8 +211,10 @@ impl Organizer {
                     format!("servers must be a whole number from 1 to {}, but is {cell:?}", u16::MAX),
                 )
             })?;
+            let known_count =
+                known.find_invitees(&name).unwrap_or_default().iter().filter(|server| server.is_slot).count();
+            unreduced_names.extend((known_count > slot_count.into()).then(|| name.clone()));
             let needs_slots = |servers: &[&Invitee]| {
-                let known_count = servers.iter().filter(|server| server.is_slot).count();
                 let is_unwritten = self.is_token_unwritten(SheetKind::Operators, &name);
                 // An outdated sheet must not replace a revoked slot, of the current grant or of an earlier one.
                 let granted_count = known_count.max(max_counts.get(&compute_name_key(&name)).copied().unwrap_or(0));
@@ -215,6 +235,7 @@ impl Organizer {
             new_count: grants.len(),
             known_count: sheet.rows.len() - grants.len(),
             revoked_names,
+            unreduced_names,
         })
     }
 }

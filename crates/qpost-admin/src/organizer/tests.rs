@@ -189,6 +189,25 @@ fn sheet_imported_again_adds_only_new_rows_and_keeps_their_columns() {
 }
 
 #[test]
+fn import_refuses_a_changed_mailbox_count_of_an_invited_client() {
+    let mut organizer = create_founded_organizer();
+    let mut import_text =
+        |text: &str| organizer.import_clients(&Sheet::parse_text("file", text, "name").unwrap(), LIFETIME);
+    import_text("name,mailboxes\ndesk,2").unwrap();
+    for cell in ["1", "4"] {
+        assert_error(
+            import_text(&format!("name,mailboxes\nana,1\ndesk,{cell}")),
+            "line 3: \"desk\" was invited with 2",
+        );
+    }
+    assert_error(import_text("name,mailboxes\ndesk,many"), "line 2: mailboxes must be");
+    assert_eq!(import_text("name,mailboxes\nana,1\ndesk,2").unwrap().new_count, 1);
+    for text in ["name\ndesk", "name,mailboxes\ndesk,"] {
+        assert_eq!(import_text(text).unwrap().known_count, 1);
+    }
+}
+
+#[test]
 fn operator_keeps_its_key_as_it_grows_and_loses_it_when_revoked() {
     let mut organizer = create_founded_organizer();
     let import_text = |organizer: &mut Organizer, rows| {
@@ -450,4 +469,13 @@ fn repeated_import_renews_only_the_invitations_that_expire_soon() {
     assert!(renewed.expiry_unix_millis > expired.expiry_unix_millis, "the import repeats an expired invitation");
     assert_eq!(repeated, renewed);
     assert!(organizer.registry.replaced_invitations.keys().eq([&expired.invitation_key]));
+}
+
+#[test]
+fn import_names_an_operator_whose_lower_slot_count_it_does_not_apply() {
+    let mut organizer = create_founded_organizer();
+    for (count, expected_names) in [(2, vec![]), (2, vec![]), (1, vec!["f"])] {
+        let sheet = Sheet::parse_text("file", &format!("operator,servers\nf,{count}"), "operator").unwrap();
+        assert_eq!(organizer.import_operators(&sheet).unwrap().unreduced_names, expected_names);
+    }
 }

@@ -36,7 +36,7 @@ pub struct ServerDiagnosis {
     pub is_running: bool,
     /// Whether the server takes part in rounds that commit, answers polls, and clients can reach it.
     pub is_helping: bool,
-    /// Whether other servers have dialed it recently, or `None` if that is not known yet.
+    /// Whether other servers have dialed it recently, or `None` if that is not known.
     pub is_reachable: Option<bool>,
     /// What the operator should know, most important first.
     pub findings: Vec<Finding>,
@@ -94,7 +94,9 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         protocol_version: PROTOCOL_VERSION,
         is_running,
         is_helping: !findings.iter().any(|finding| finding.is_blocking),
-        is_reachable: file.as_ref().and_then(|file| find_reachability(&file.status.contacts)),
+        is_reachable: file
+            .as_ref()
+            .and_then(|file| find_reachability(&ServerStatus { unix_millis, ..file.status.clone() })),
         findings,
         disk_bytes: entries.filter(|metadata| metadata.is_file()).map(|metadata| metadata.len()).sum(),
         available_disk_bytes,

@@ -36,10 +36,18 @@ pub(crate) fn get_clock_tolerance_millis(round_millis: u64) -> u64 {
     (round_millis / 30).max(1000)
 }
 
-/// Returns whether other servers have dialed this one recently, or `None` if that is not known yet.
-pub(super) fn find_reachability(contacts: &ContactSummary) -> Option<bool> {
-    let is_overdue = contacts.rounds_without_inbound >= UNREACHABLE_ROUNDS;
-    (is_overdue || contacts.last_inbound_unix_millis.is_some()).then_some(!is_overdue)
+/// Returns whether other servers have dialed this one recently, or `None` if that is not known. No probe is
+/// expected while the server is outside the membership, or most members are down.
+pub(super) fn find_reachability(status: &ServerStatus) -> Option<bool> {
+    let max_age_millis = UNREACHABLE_ROUNDS.saturating_mul(status.round_millis);
+    let is_recent = |unix_millis: u64| status.unix_millis.abs_diff(unix_millis) <= max_age_millis;
+    if status.contacts.rounds_without_inbound >= UNREACHABLE_ROUNDS {
+        Some(false)
+    } else if status.contacts.last_inbound_unix_millis.is_some_and(is_recent) {
+        Some(true)
+    } else {
+        status.waiting_reason.as_ref().filter(|reason| reason.ends_with(REACHABILITY_ACTION)).map(|_| false)
+    }
 }
 
 /// Returns what the probes show. A blocking finding explains the other symptoms.
@@ -146,7 +154,7 @@ pub(super) fn list_status_findings(status: &ServerStatus, unix_millis: u64, addr
     if findings.iter().all(|finding| !finding.is_blocking) {
         findings.extend(find_round_problem(status));
     }
-    if find_reachability(&status.contacts) == Some(false) {
+    if status.contacts.rounds_without_inbound >= UNREACHABLE_ROUNDS {
         let rounds = status.contacts.rounds_without_inbound;
         findings.push(create_problem(
             format!("no server has reached {address} for {rounds} rounds, so clients cannot either"),
@@ -330,5 +338,17 @@ mod tests {
         });
         status.idle_poll_round_count = 5;
         assert!(find_poll_problem(&status, Some(10)).is_some(), "a failed attempt counts as an answer");
+    }
+
+    #[test]
+    fn old_inbound_probe_does_not_show_reachability() {
+        let mut status = create_healthy_status();
+        status.contacts.last_inbound_unix_millis = Some(status.unix_millis);
+        assert_eq!(find_reachability(&status), Some(true));
+        // A server without a quorum of connections, or outside the membership, counts no rounds without a probe.
+        status.unix_millis += 76 * status.round_millis;
+        assert_eq!(find_reachability(&status), None);
+        status.waiting_reason = Some(format!("3 of 3 servers cannot connect; {REACHABILITY_ACTION}"));
+        assert_eq!(find_reachability(&status), Some(false));
     }
 }

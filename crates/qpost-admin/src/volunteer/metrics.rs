@@ -60,7 +60,7 @@ fn register_status(registry: &mut Registry, status: &ServerStatus) {
             Some(status.reencoding.map_or(0, |progress| progress.missing_row_count)),
         ),
         ("disk_failed", "1 while the disk is full or failing", Some(status.disk_failure.is_some().into())),
-        ("reachable", "1 if other servers dial this one", find_reachability(&status.contacts).map(u64::from)),
+        ("reachable", "1 if other servers dial this one", find_reachability(status).map(u64::from)),
         ("other_versions", "The probed servers with another protocol version", Some(other_version_count)),
     ];
     for (name, help, value) in gauges {

@@ -100,7 +100,7 @@ fn run_future<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     result
 }
 
-/// Returns a future that completes at the first SIGINT or SIGTERM. The second ends the process, from a thread that
+/// Returns a future that completes at the first termination signal. The second ends the process, from a thread that
 /// waits for nothing else.
 fn listen_for_graceful_stop() -> Result<impl Future<Output = ()> + Send> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -118,7 +118,7 @@ fn listen_for_graceful_stop() -> Result<impl Future<Output = ()> + Send> {
     Ok(async { drop(receiver.await) })
 }
 
-/// Runs `future`, and drops it at SIGINT or SIGTERM so that its destructors clean up.
+/// Runs `future`, and drops it at a termination signal so that its destructors clean up.
 fn run_interruptibly<T>(future: impl Future<Output = Result<T, AdminError>>) -> Result<T> {
     run_future(async {
         tokio::select! {

@@ -176,7 +176,7 @@ fn describe_server(diagnosis: &ServerDiagnosis) -> Vec<(&'static str, String)> {
         let reachability = match diagnosis.is_reachable {
             Some(true) => "yes, other servers dial in",
             Some(false) => "no",
-            None => "not known yet",
+            None => "not known; no server has dialed in recently",
         };
         let (connected_count, member_count, quorum) = (status.connected_count, status.member_count, status.quorum);
         let offset = status.contacts.clock_offset_millis;

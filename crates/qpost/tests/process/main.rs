@@ -1,9 +1,11 @@
 //! Tests that run the `qpost` binary.
 
+mod accounts;
 mod command_line;
 mod demo;
 mod device_faults;
 mod guides;
+mod hangup;
 mod localnet;
 mod mail;
 mod mailboxes;

@@ -2,7 +2,7 @@
 
 use crate::localnet::NetworkDirectory;
 use crate::operations::wait_for_output;
-use crate::support::{assert_failure, create_command, list_strings, lock_network, query_json, run_qpost};
+use crate::support::{assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, wait_until};
 
 #[test]
 fn organizer_restarts_a_network_that_lost_four_of_ten_servers() {
@@ -43,9 +43,16 @@ fn order_that_the_status_names_resumes_a_network_that_has_shrunk() {
     wait_for_output(root, "outbox --dir net/clients/client0", "so stay online.");
 
     let status = run_qpost(root, "network status monitor.txt");
+    let check_status = || create_command(root, "network status monitor.txt --check").output().unwrap();
+    let failure = check_status();
+    assert_eq!(
+        (failure.status.code(), &*failure.stderr),
+        (Some(1), &b"error: The network is not delivering mail.\n"[..])
+    );
     let command = status.split('`').find_map(|text| text.strip_prefix("qpost network set-parameters")).unwrap();
     run_qpost(&root.join("net"), &format!("network set-parameters{command}"));
     run_qpost(root, "network submit net/order.txt");
     let inbox = query_json(root, "inbox --dir net/clients/client1 --wait-count 1 --timeout 60");
     assert_eq!(list_strings(&inbox, "text"), ["text"]);
+    wait_until("the check succeeds", || check_status().status.success());
 }

@@ -17,7 +17,7 @@ use crate::support::{
 };
 
 /// Returns a directory with a stopped `client` that has no passphrase, and knows `client0`.
-fn create_stopped_client() -> TempDir {
+pub fn create_stopped_client() -> TempDir {
     let directory = copy_stored_directories("0.2.0");
     let mut command = create_command(directory.path(), "client passphrase --dir client --remove");
     run_successfully(command.env("QPOST_PASSPHRASE", "stored format test"));

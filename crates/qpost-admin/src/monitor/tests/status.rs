@@ -24,6 +24,35 @@ fn unreachable_servers_count_at_once_although_their_peers_still_report_them() {
     assert_eq!(summarize(6).alerts[0].severity, Severity::Critical);
 }
 
+#[test]
+fn servers_that_only_the_monitor_cannot_reach_are_no_outage() {
+    let mut history = History::default();
+    let mut query_health = |round: u64, committed_round| {
+        let report = HealthReport { last_committed_round: Some(committed_round), ..create_report() };
+        let mut answers = vec![Answer::Report { report, clock_offset_millis: 0 }; 6];
+        answers.resize(10, Answer::Failure("timeout".into()));
+        let query = HealthQuery { epoch: create_membership(), is_certificate_expired: false, answers };
+        NetworkHealth::from_query(&query, &Default::default(), &mut history, round * ROUND_MILLIS, u64::MAX)
+    };
+    let mentions_restart = |health: &NetworkHealth| health.alerts.iter().any(|alert| alert.action.contains("restart"));
+    // Only a round that began after the first query shows that the four servers have not just failed.
+    for (round, severity, spare_count) in
+        [(CURRENT_ROUND, Severity::Critical, None), (CURRENT_ROUND + 2, Severity::Warning, Some(3))]
+    {
+        let health = query_health(round, round - 1);
+        assert!(
+            health.describe_verdict().starts_with("The network is delivering mail"),
+            "{}",
+            health.describe_verdict()
+        );
+        assert_eq!((health.alerts[0].severity, health.spare_count), (severity, spare_count));
+        assert!(!mentions_restart(&health) && health.queries.iter().all(|query| !query.is_outage));
+    }
+    let health = query_health(CURRENT_ROUND + 9, CURRENT_ROUND + 1);
+    assert_eq!(health.describe_verdict(), "The network is not delivering mail.");
+    assert!(mentions_restart(&health) && health.queries[2].is_outage);
+}
+
 #[tokio::test]
 async fn stopped_servers_are_listed_and_raise_an_alert_unless_they_were_replaced() {
     let cluster = Cluster::create_cluster(13).await;

@@ -162,6 +162,9 @@ pub enum NetworkCommand {
         /// Print JSON
         #[arg(long)]
         json: bool,
+        /// Exit with status 1 unless the network accepts and delivers mail
+        #[arg(long)]
+        check: bool,
     },
     /// Serve the status, with plots, as a web page on loopback; this needs no key
     StatusPage {

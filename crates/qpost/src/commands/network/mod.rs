@@ -106,7 +106,7 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
             let remark = "Whoever holds the credential can list the servers and clients and read the status, but can change nothing.";
             Ok((encode_token(&organizer.authorize_monitor(convert_days(valid_days))), remark.into()))
         }),
-        NetworkCommand::Status { monitor, json } => status::print_status(monitor, json),
+        NetworkCommand::Status { monitor, json, check } => status::print_status(monitor, json, check),
         NetworkCommand::StatusPage { monitor, port } => status::serve_status_page(monitor, port),
         NetworkCommand::ImportMembers { directory, members } => {
             let (mut organizer, _lock) = open_organizer(&directory.dir)?;
@@ -174,13 +174,19 @@ fn open_organizer(directory: &Path) -> Result<(Organizer, DirectoryLock)> {
 
 /// Returns the output of an import and its remark.
 fn describe_import(import: RosterImport, kind: &str) -> (String, String) {
-    let RosterImport { output, new_count, known_count, revoked_names } = import;
+    let RosterImport { output, new_count, known_count, revoked_names, unreduced_names } = import;
+    let unreduced = match unreduced_names.is_empty() {
+        true => String::new(),
+        false => {
+            format!(" These keep more slots than the sheet states, until `qpost network revoke`: {unreduced_names:?}.")
+        }
+    };
     let revoked =
         if revoked_names.is_empty() { String::new() } else { format!(" These stay revoked: {revoked_names:?}.") };
     (
         output,
         format!(
-            "Invited {new_count} {kind}, and skipped {known_count} that were invited before.{revoked} {SECRET_REMARK}"
+            "Invited {new_count} {kind}, and skipped {known_count} that were invited before.{revoked}{unreduced} {SECRET_REMARK}"
         ),
     )
 }

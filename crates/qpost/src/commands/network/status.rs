@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use qpost_admin::monitor::{Monitor, NetworkHealth, RoundOutcome, ServerHealth, ServerState, StatusPage};
 use qpost_admin::{listen_for_shutdown, load_token};
 
@@ -25,11 +25,13 @@ fn open_monitor(args: MonitorArgs, is_page: bool) -> Result<Monitor> {
     }
 }
 
-pub fn print_status(args: MonitorArgs, json: bool) -> Result<()> {
+pub fn print_status(args: MonitorArgs, json: bool, requires_delivery: bool) -> Result<()> {
     let (mut monitor, spinner) = (open_monitor(args, false)?, start_spinner(QUERY_MESSAGE));
     let health = run_interruptibly(monitor.query_health())?;
     drop(spinner);
-    if json { print_json(&health) } else { print_health(&health) }
+    if json { print_json(&health) } else { print_health(&health) }?;
+    ensure!(!requires_delivery || health.is_operational(), "{}", health.describe_verdict());
+    Ok(())
 }
 
 pub fn serve_status_page(args: MonitorArgs, port: u16) -> Result<()> {

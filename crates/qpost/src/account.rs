@@ -1,0 +1,39 @@
+//! The account as which a command runs. Files that root created in another account's directory would lock that account out.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{ArgMatches, Command};
+use nix::unistd::{Gid, Uid, User, setgid, setuid};
+use qpost_admin::ORGANIZER_KEY_FILE;
+use qpost_client::IDENTITY_FILE;
+
+/// Returns the value of `--dir` of the subcommand that `matches` selects.
+pub fn find_directory<'a>(command: &Command, matches: &'a ArgMatches) -> Option<&'a PathBuf> {
+    match matches.subcommand() {
+        Some((name, matches)) => find_directory(command.find_subcommand(name)?, matches),
+        None => {
+            let argument = command.get_arguments().find(|argument| argument.get_long() == Some("dir"))?;
+            matches.get_one(argument.get_id().as_str())
+        }
+    }
+}
+
+/// Runs `function`. A process of root first becomes the owner of the key in `directory`, or else of `directory`.
+pub fn run_as_owner(directory: &Path, function: impl FnOnce() -> Result<()>) -> Result<()> {
+    let metadata =
+        [IDENTITY_FILE, ORGANIZER_KEY_FILE, "."].iter().find_map(|name| directory.join(name).metadata().ok());
+    let Some(metadata) = metadata.filter(|metadata| Uid::effective().is_root() && metadata.uid() != 0) else {
+        return function();
+    };
+    let user_id = Uid::from_raw(metadata.uid());
+    let user = User::from_uid(user_id).ok().flatten();
+    let group_id = user.as_ref().map_or(Gid::from_raw(metadata.gid()), |user| user.gid);
+    let name = user.map_or(user_id.to_string(), |user| user.name);
+    // A user namespace can forbid this call. Supplementary groups do not affect the owner of new files.
+    #[cfg(target_os = "linux")]
+    let _ = nix::unistd::setgroups(&[]);
+    let result = setgid(group_id).and_then(|()| setuid(user_id)).context("cannot change the process's user");
+    result.and_then(|()| function()).with_context(|| format!("as user {name}, who owns {}", directory.display()))
+}

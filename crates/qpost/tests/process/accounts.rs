@@ -1,0 +1,29 @@
+//! Commands that root runs on the directory of another account.
+
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+use crate::support::{run_qpost, run_successfully};
+use crate::text_input::create_stopped_client;
+
+const OTHER_USER_ID: u32 = 4242;
+
+/// Only root can create another account's directory. For others, this checks that the commands work as the owner.
+#[test]
+fn every_new_file_belongs_to_the_owner_of_the_directory() {
+    let directory = create_stopped_client();
+    let root = directory.path();
+    let run_shell = |script: &str| run_successfully(Command::new("sh").args(["-c", script]).current_dir(root));
+    run_shell(&format!("mkdir new-organizer new-server; chown -R {OTHER_USER_ID}:{OTHER_USER_ID} . || true"));
+    for arguments in [
+        "send --dir client client0 text",
+        "client passphrase --dir client --remove",
+        "network create --dir new-organizer --no-passphrase",
+        "network invite-server --dir new-organizer --operator Library --output new-invitation.txt",
+        "server init --dir new-server --address 127.0.0.1:1 new-invitation.txt",
+    ] {
+        run_qpost(root, arguments);
+        let owner_id = root.metadata().unwrap().uid();
+        assert_eq!(run_shell(&format!("find . ! -user {owner_id}")), "", "after `qpost {arguments}`");
+    }
+}
