@@ -29,3 +29,9 @@ are the same in both, and so is the ledger, because no address is opened. Only t
 **After a reset by 0.2.0,** the same holds for a client that joined before the activation, because the ledger has no time of a join. For later ones the
 ledger could record the directory's length at the activation, if no restart was without a vote. That was not built. The case ends one retention
 period after the reset.
+
+## With the sender table
+
+The search remains, but a client without evidence of earlier mail no longer reports it, and reads strangers' pages only in place of dummies. The
+search of a contact ends with that contact's pages. The test is
+`client_that_joins_after_a_reset_of_the_mailboxes_reports_no_search_and_ends_that_of_a_contact`.

@@ -32,3 +32,9 @@ and only its search of the retained rows separates them.
 
 The same count applies to any other format: an exact answer needs about a bit per mailbox and commit of an absence, and absences have no bound.
 The range is thus all that a mailbox of a fixed size can guarantee.
+
+## With the sender table
+
+Mailboxes no longer hold a count of cells. An overflow's range now follows from the senders that have a residual and their expired lines, and the
+test of an exact number is removed. `range_of_expired_cells_has_the_true_number_throughout_an_overflow` replaces both tests. By the argument above,
+a range is the specified result.

@@ -211,7 +211,7 @@ impl Client {
             data_usage: usage.compute_usage(self.rounds.clock.get_corrected_clock().get_unix_millis()),
             pending_poll_count: backlog.count_waiting_cells(u64::MAX),
             forecast,
-            expired_cell_count: backlog.count_expired_cells(),
+            expired_cell_count: backlog.count_expired_cells()[0],
             undecryptable_cell_count: counters.undecryptable_count,
             mailbox: backlog.get_health(),
             directory_length: self.open_directory()?.get_length(),

@@ -7,7 +7,7 @@ use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::window::{MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES};
 use qpost_rounds::Rounds;
 pub use qpost_rounds::lab::{Interceptor, Weakness};
-pub use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
+pub use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
 use crate::Client;
 use crate::creation::derive_message_secret;
@@ -37,5 +37,6 @@ pub(crate) fn weaken_header(rounds: &Rounds, mut header: FetchHeader, backlog: &
             header.window = header.window.with_lagging_rows(position.row..position.row + 1, 0);
         }
     }
+    header.has_all_sums |= rounds.has_weakness(Weakness::SumsByMail);
     header
 }

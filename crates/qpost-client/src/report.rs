@@ -161,7 +161,7 @@ pub enum MailboxHealth {
     /// The mailbox decoded, or has not been read yet.
     #[default]
     Ok,
-    /// The mailbox cannot name some cells, and the client is searching the index pages for them.
+    /// The mailbox cannot name some cells, and the client is searching the sender table for them.
     Overflow,
     /// The reply failed authentication. The next round reads the mailbox again.
     Corrupt,
@@ -176,7 +176,7 @@ pub struct ReadingForecast {
     pub expiry_unix_millis: Option<u64>,
     /// The waiting cells whose rows are so old that only some fetches cover them.
     pub old_cell_count: u64,
-    /// The waiting cells that may have expired, in addition to `expired_cell_count`. The search of an overflow decides that.
+    /// The most cells that may have expired in addition to `expired_cell_count`, in rows that a search did not reach.
     #[serde(default, deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
     pub possibly_expired_cell_count: u64,
 }
@@ -255,7 +255,7 @@ impl ClientStatus {
             0 => String::new(),
             count => format!(" to {}", expired_cell_count + count),
         };
-        (*expired_cell_count > 0 || *undecryptable_cell_count > 0).then(|| {
+        (*expired_cell_count > 0 || !upper_bound.is_empty() || *undecryptable_cell_count > 0).then(|| {
             format!(
                 "{expired_cell_count}{upper_bound} cells expired unread, and {undecryptable_cell_count} were undecryptable; \
                  their senders resend them, unless they have restored a backup"

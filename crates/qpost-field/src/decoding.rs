@@ -37,7 +37,7 @@ pub fn locate_errors_from_syndromes(points: &[Fp], syndromes: &[Fp]) -> Option<V
 
 /// Returns the characteristic polynomial of the shortest linear recurrence that generates
 /// `sequence` (Berlekamp-Massey).
-fn find_minimal_recurrence(sequence: &[Fp]) -> Vec<Fp> {
+pub(crate) fn find_minimal_recurrence(sequence: &[Fp]) -> Vec<Fp> {
     let reversed: Vec<Fp> = sequence.iter().rev().copied().collect();
     // The connection polynomial always has one coefficient more than the recurrence has terms.
     let mut connection = vec![Fp::ONE];

@@ -10,6 +10,7 @@ mod matrix;
 mod polynomial;
 mod prf;
 mod roots;
+mod weighted_sums;
 
 pub use decoding::{compute_parity_matrix, locate_errors, locate_errors_from_syndromes};
 pub use element::{Fp, batch_invert};
@@ -21,6 +22,7 @@ pub use kernels::{add_assign, add_products, add_scaled, dot_product, multiply_ma
 pub use matrix::Matrix;
 pub use prf::Prf;
 pub use roots::find_roots_from_power_sums;
+pub use weighted_sums::{Term, add_weighted_powers, decode_weighted_sums};
 
 /// Returns `count` pseudorandom elements that depend only on `seed`.
 #[cfg(test)]

@@ -10,9 +10,14 @@ const HALF_ORDER_SQUARINGS: usize = 30;
 /// Returns the m distinct elements, in ascending order, whose e-th powers sum to `sums[e - 1]` for
 /// e in 1..=m. Returns `None` if no such set exists. The running time depends on `sums`.
 pub fn find_roots_from_power_sums(sums: &[Fp]) -> Option<Vec<Fp>> {
-    let mut roots = Vec::with_capacity(sums.len());
+    find_roots(convert_power_sums(sums))
+}
+
+/// Returns the ascending roots of the monic `polynomial`, or `None` unless it is a product of distinct linear factors.
+pub(crate) fn find_roots(polynomial: Vec<Fp>) -> Option<Vec<Fp>> {
+    let mut roots = Vec::with_capacity(polynomial.len());
     let mut shifts = Prf::new(&[0; 32], b"root finding");
-    let mut factors = vec![convert_power_sums(sums)];
+    let mut factors = vec![polynomial];
     while let Some(mut factor) = factors.pop() {
         match factor[..] {
             [] | [_] => {}

@@ -36,9 +36,11 @@ const SERVER_STEPS: [&str; 11] = [
 /// The steps in which a gateway can spoil a fetch.
 const GATEWAY_STEPS: [&str; 3] = ["poll forward", "poll reply", "mailbox reply"];
 
-const DEALING_STEPS: [&str; 10] = [
+const DEALING_STEPS: [&str; 12] = [
     "powers",
     "permutations",
+    "inversion",
+    "positions",
     "input",
     "first_stage",
     "second_stage",

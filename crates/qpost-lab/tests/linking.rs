@@ -79,7 +79,13 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
         ("dropped_dummies", "request"),
         ("content_retries", "header"),
         ("no_shuffle", "positions follow from their slots"),
-        ("pair_tag", "published tags"),
+        ("pair_tag", "tags occur in several entries"),
+        ("early_entries", "tags are opened before their commit"),
+        ("tag_without_round", "tags"),
+        ("tag_without_mailbox", "tags"),
+        ("zero_dummy_tag", "tags"),
+        ("tag_in_body", "bodies contain their tag"),
+        ("sums_by_mail", "header"),
     ];
     for (index, (name, expected)) in expected_differences.into_iter().enumerate() {
         let control = &report["controls"][index];

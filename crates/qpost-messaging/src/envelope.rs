@@ -2,9 +2,9 @@
 //!
 //! | elements | content |
 //! |---|---|
-//! | 1 | tag: a PRF of the pair's key, both mailboxes and the submission round |
+//! | 1 | mask: a PRF of the pair's key, both mailboxes and the submission round |
 //! | 1120 | 4,340 bytes: the Elligator representative of an ephemeral key, then the AEAD ciphertext |
-//! | 1 | random; the servers replace it with the stamp of the index |
+//! | 1 | tag: another PRF of the same |
 //!
 //! The plaintext is an authenticator under the pair's key, a version, the [`Frame`] and zeros.
 
@@ -15,9 +15,8 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use qpost_field::{Fp, pack_bytes, unpack_bytes};
 use qpost_protocol::codec::{encode, hash_value};
 use qpost_protocol::contact::{Contact, get_ledger_id};
-use qpost_protocol::index::TagKey;
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret, VerifyingKey};
-use qpost_protocol::parameters::BODY_ELEMENTS;
+use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, EntryKey};
 use qpost_protocol::{ClientId, SubmissionId};
 use rand::{Rng as _, RngExt};
 use subtle::ConstantTimeEq;
@@ -28,7 +27,7 @@ use crate::conversation::Frame;
 
 const ENVELOPE_VERSION: u8 = 2;
 /// A multiple of 8, so that whole bytes fill all 31 bits of every element.
-const PACKED_ELEMENTS: usize = (BODY_ELEMENTS - 1) / 8 * 8;
+const PACKED_ELEMENTS: usize = CIPHERTEXT_ELEMENTS.end - CIPHERTEXT_ELEMENTS.start;
 const PACKED_BYTES: usize = PACKED_ELEMENTS * 31 / 8;
 const REPRESENTATIVE_BYTES: usize = 32;
 const AEAD_TAG_BYTES: usize = 16;
@@ -117,16 +116,14 @@ impl MessageSecret {
                 break packed;
             }
         };
-        let tag_key = bind_sending_mailbox(derive_tag_key(&pair_key), self.id, submission.client);
-        let mut body = vec![bind_receiving_mailbox(tag_key, recipient.id, mailbox).compute_tag(submission.round)];
-        body.extend(packed);
-        body.resize_with(BODY_ELEMENTS, || Fp::random(rng));
-        body
+        let entry_key = bind_sending_mailbox(derive_entry_key(&pair_key), self.id, submission.client);
+        let key = bind_receiving_mailbox(entry_key, recipient.id, mailbox);
+        [&[key.compute_mask(submission.round)], &packed[..], &[key.compute_tag(submission.round)]].concat()
     }
 
     /// Decrypts `body`. Returns `None` if it is not a well-formed body for this client.
     pub fn decrypt_body(&self, body: &[Fp]) -> Option<UnverifiedCell> {
-        let bytes = unpack_bytes(body.get(1..=PACKED_ELEMENTS)?);
+        let bytes = unpack_bytes(body.get(CIPHERTEXT_ELEMENTS)?);
         let (&representative, ciphertext) = bytes.split_first_chunk::<REPRESENTATIVE_BYTES>()?;
         let shared_point = *self.scalar * RistrettoPoint::map_to_curve(representative);
         let cipher = self.create_cipher(&shared_point, &representative, &self.public_key);
@@ -148,9 +145,9 @@ impl MessageSecret {
         authenticator.ct_eq(&expected).into()
     }
 
-    /// Returns the key of the tags on the cells from `mailbox` of `sender` to this client's first mailbox.
-    pub fn derive_incoming_tag_key(&self, sender: &Contact, mailbox: ClientId) -> TagKey {
-        bind_sending_mailbox(derive_tag_key(&self.derive_incoming_key(sender)), sender.id, mailbox)
+    /// Returns the key of the entries of the cells from `mailbox` of `sender` to this client's first mailbox.
+    pub fn derive_incoming_entry_key(&self, sender: &Contact, mailbox: ClientId) -> EntryKey {
+        bind_sending_mailbox(derive_entry_key(&self.derive_incoming_key(sender)), sender.id, mailbox)
     }
 
     /// Returns the key of one direction of a pair.
@@ -225,21 +222,21 @@ fn compute_authenticator(
     authenticator
 }
 
-fn derive_tag_key(pair_key: &Secret) -> TagKey {
-    TagKey(pair_key.derive_secret("tag", &()))
+fn derive_entry_key(pair_key: &Secret) -> EntryKey {
+    EntryKey(pair_key.derive_secret("tag", &()))
 }
 
 /// Without this, the cells that the mailboxes of `owner` send to one recipient in one round would have equal tags.
-fn bind_sending_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -> TagKey {
-    if mailbox == owner { key } else { TagKey(key.0.derive_secret("sending mailbox", &mailbox)) }
+fn bind_sending_mailbox(key: EntryKey, owner: ClientId, mailbox: ClientId) -> EntryKey {
+    if mailbox == owner { key } else { EntryKey(key.0.derive_secret("sending mailbox", &mailbox)) }
 }
 
 /// Lets the search for the cells of one `mailbox` omit those of the other mailboxes of `owner`.
-pub fn bind_receiving_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -> TagKey {
+pub fn bind_receiving_mailbox(key: EntryKey, owner: ClientId, mailbox: ClientId) -> EntryKey {
     if get_ledger_id(mailbox) == get_ledger_id(owner) {
         key
     } else {
-        TagKey(key.0.derive_secret("receiving mailbox", &mailbox))
+        EntryKey(key.0.derive_secret("receiving mailbox", &mailbox))
     }
 }
 
@@ -247,6 +244,7 @@ pub fn bind_receiving_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -
 mod tests {
     use proptest::prelude::{prop_assert, proptest};
     use qpost_fixtures::{create_proptest_config, get_network};
+    use qpost_protocol::parameters::BODY_ELEMENTS;
     use rand::SeedableRng;
 
     use super::*;
@@ -377,9 +375,10 @@ mod tests {
                 SubmissionId { round: 7, client },
                 &Frame::Dummy,
                 &mut Rng::seed_from_u64(1),
-            )[0];
+            )[BODY_ELEMENTS - 1];
             assert_eq!(
-                bind_receiving_mailbox(recipient.derive_incoming_tag_key(&from, client), to.id, mailbox).compute_tag(7),
+                bind_receiving_mailbox(recipient.derive_incoming_entry_key(&from, client), to.id, mailbox)
+                    .compute_tag(7),
                 tag
             );
             assert!(!tags.contains(&tag));

@@ -56,7 +56,7 @@ macro_rules! define_steps {
 }
 
 define_steps! {
-    /// Reshares the clients' cells into the grid, and the first stage's permutations.
+    /// Reshares the clients' cells into the grid, the first stage's permutations and the positions.
     Input = "input",
     /// Deals every holder's shares of the clients' sharings, after a nonzero syndrome.
     InputShares = "input_shares",
@@ -72,7 +72,7 @@ define_steps! {
     CellIds = "cell_ids",
     /// Opens the constraints on the addresses.
     Validation = "validation",
-    /// Reshares the first stage's permutations without the entries of invalid cells.
+    /// Reshares the first stage's permutations and the positions, with zeros for invalid cells.
     Discard = "discard",
     /// Deals the permutation keys, and reshares a basis of their powers.
     Powers = "powers",
@@ -80,11 +80,16 @@ define_steps! {
     PowerSums = "power_sums",
     /// Reshares all powers into the layout of the permutation matrices, and their sums.
     Permutations = "permutations",
-    /// Reshares the cells after the first permutation, the compressed constraints and the second stage's permutations.
+    /// Reshares the first stage's permutations, so that their inverses can be applied.
+    Inversion = "inversion",
+    /// Reshares the position to which each slot moves.
+    Positions = "positions",
+    /// Reshares the ciphertexts after the first permutation, the addresses and entries with their positions, the compressed
+    /// constraints and the second stage's permutations.
     FirstStage = "first_stage",
-    /// Reshares the cells after the second permutation.
+    /// Reshares the ciphertexts after the second permutation, and the entries.
     SecondStage = "second_stage",
-    /// Reshares the shuffled addresses and the previous mailboxes to the layout of the delivery.
+    /// Reshares the addresses and the previous mailboxes to the layout of the delivery.
     Addresses = "addresses",
     /// Reshares the updated mailboxes.
     Mailboxes = "mailboxes",

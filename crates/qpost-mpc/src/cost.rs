@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use qpost_field::dense;
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBOX_ELEMENTS, get_degree};
+use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, get_degree};
+use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 
 use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{ELEMENT_BYTES, get_spare_count};
@@ -41,7 +43,7 @@ struct Transposition {
     surplus_count: usize,
 }
 
-/// Returns the rows that a shuffle for `cell_count` cells adds to the dropbox.
+/// Returns the rows of the bodies of a shuffle for `cell_count` cells.
 pub fn predict_row_count(cell_count: usize, lanes: Lanes) -> usize {
     Grid::choose(cell_count, lanes.product).get_slot_count() / COLUMN_COUNT
 }
@@ -148,11 +150,17 @@ impl Traffic {
             sum_lanes = sum_lanes.max(balance_lanes(power_count, lanes));
         }
         batch.add_opening(Step::PowerSums, sum_count.div_ceil(self.threshold + sum_lanes) * (sum_lanes + 1));
+        batch.add_dealings(
+            Step::Inversion,
+            &[self.describe_factor([batch_size * block_size, block_count, block_size], lanes)],
+        );
+        batch.add_dealings(Step::Positions, &[self.describe_product([batch_size, block_size, block_count], lanes)]);
+        batch.add_equation(&vec![[block_size, block_count]; batch_size], &vec![block_size; batch_size]);
         for (step, bytes) in batch.share_bytes {
             *self.share_bytes.entry(step).or_default() += bytes / batch_size;
         }
         batch.message_bytes.into_iter().for_each(|(step, byte_count)| self.record_message(step, byte_count));
-        self.layer_count += (layer_count + 1) / batch_size;
+        self.layer_count += (layer_count + 4) / batch_size;
         self.opening_count += 1;
     }
 
@@ -176,10 +184,11 @@ impl Traffic {
         input_lanes: &[usize],
         code: Code,
     ) {
-        let (lanes, element_count) = (self.lanes, CellLayout::from_capacity(client_capacity).get_element_count());
+        let cell_layout @ CellLayout { high_digit_base, low_digit_base } = CellLayout::from_capacity(client_capacity);
+        let (lanes, element_count) = (self.lanes, cell_layout.get_element_count());
         let (Grid { block_size, block_count }, plane_count) = (grid, grid.count_input_planes(cell_count));
 
-        let matrices = self.describe_factor([block_size, block_count, block_size], lanes.product);
+        let matrices = self.describe_factor([block_size + 1, block_count, block_size], lanes.product);
         // Each group deals the sharings in which it has a cell, so a sharing has at most one group for each lane.
         let mut input_lanes = input_lanes.to_vec();
         input_lanes.sort_unstable();
@@ -191,23 +200,25 @@ impl Traffic {
         self.add_opening(Step::CellIds, cell_count.div_ceil(lanes.product));
 
         let stripe_count = grid.choose_stripe_count(lanes.product);
-        let (striped_size, count_planes) = (stripe_count * block_size, |count: usize| count.div_ceil(stripe_count));
-        let cells = self.describe_product([count_planes(element_count), striped_size, block_count], lanes.product);
+        let (striped_size, striped_planes) =
+            (stripe_count * block_size, CIPHERTEXT_ELEMENTS.len().div_ceil(stripe_count));
+        let cells = self.describe_product([striped_planes, striped_size, block_count], lanes.product);
+        let positions = self.describe_product([high_digit_base + 1, plane_count, block_count], lanes.product);
+        let others = self.describe_factor([low_digit_base + 2, plane_count, block_count], lanes.product);
         let matrices = self.describe_factor([block_count, striped_size, block_count], lanes.product);
         let terms = self.describe_factor([CHALLENGE_COUNT * TERM_COUNT, plane_count, block_count], lanes.check);
-        self.add_dealings(Step::FirstStage, &[cells, matrices, terms]);
+        self.add_dealings(Step::FirstStage, &[cells, positions, others, matrices, terms]);
         self.add_opening(Step::Validation, CHALLENGE_COUNT * plane_count.div_ceil(lanes.check));
 
-        let cells = [(BODY_ELEMENTS, lanes.body), (element_count - CellLayout::HIGH_DIGIT_INDEX, lanes.product)]
-            .map(|(count, lanes)| self.describe_product([count_planes(count), block_count, striped_size], lanes));
-        self.add_dealings(Step::SecondStage, &cells);
-        self.add_delivery(grid, client_capacity);
-        let second_factors = [block_count, striped_size];
-        let products = [[plane_count, block_count], second_factors, second_factors, [block_size, block_count]];
-        self.add_equation(&products, &[striped_size, 4 * block_count, 4 * MAILBOX_ELEMENTS]);
+        let cells = self.describe_product([striped_planes, block_count, striped_size], lanes.body);
+        self.add_dealings(Step::SecondStage, &[cells, self.describe_factor([2, block_count, plane_count], lanes.body)]);
+        self.add_delivery([block_count, plane_count], client_capacity);
+        let first_factors = [plane_count, block_count];
+        let products = [first_factors, first_factors, [block_count, striped_size], [block_count, plane_count]];
+        self.add_equation(&products, &[striped_size, 3 * plane_count, block_count, 4 * MAILBOX_ELEMENTS]);
 
         let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.body);
-        let bodies = BodyLayout::from_tensor_layout(bodies);
+        let bodies = BodyLayout::from_tensor_layout(bodies, CommitLines { line_count: 1, ..CommitLines::default() });
         let receiver_count = bodies.count_first_senders(self.live_count, self.threshold) - self.threshold;
         let message_bytes = dense::get_byte_count(bodies.get_message_elements(code));
         self.record_message(Step::Rows, message_bytes);
@@ -215,12 +226,13 @@ impl Traffic {
         (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 4);
     }
 
-    fn add_delivery(&mut self, Grid { block_size, block_count }: Grid, client_capacity: usize) {
+    fn add_delivery(&mut self, [block_count, plane_count]: [usize; 2], client_capacity: usize) {
         let lanes = self.lanes;
-        let delivery = Delivery::choose(client_capacity, block_size * block_count.div_ceil(lanes.product), lanes);
+        let delivery =
+            Delivery::choose(client_capacity, self.get_layout([1, block_count, plane_count], lanes.product), lanes);
         let ((high_count, low_count), area) = (delivery.get_rectangle_counts(), delivery.get_lanes());
         let sources = [
-            self.get_layout([(high_count + low_count) * block_size, area, block_count], lanes.product),
+            self.get_layout([(high_count + low_count) * block_count, area, plane_count], lanes.product),
             self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox),
         ];
         self.add_dealings(

@@ -2,8 +2,8 @@
 
 use qpost_field::{Fp, compute_interpolation_matrix, get_lane_points};
 
-use crate::layer::Shared;
-use crate::{Channel, Layout, Session, Tensor};
+use crate::layer::{Shared, open};
+use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
 /// Sees the public values of a session.
 pub trait Interceptor: Send + Sync {
@@ -15,6 +15,11 @@ pub trait Interceptor: Send + Sync {
 
     /// Returns whether every permutation of the shuffle is replaced with the identity.
     fn is_shuffle_disabled(&self) -> bool {
+        false
+    }
+
+    /// Returns whether an attempt opens the entries of the sender table before the ledger commits it.
+    fn has_early_entries(&self) -> bool {
         false
     }
 }
@@ -30,4 +35,12 @@ pub(crate) fn weaken_permutations<C: Channel>(session: &Session<C>, permutations
     let lane_weights = compute_interpolation_matrix(&get_lane_points(lanes), &[session.get_own_point()]).into_vec();
     let get_share = |tile, plane: usize, _| if plane / lanes == tile { lane_weights[plane % lanes] } else { Fp::ZERO };
     permutations.map(|_| Tensor::from_fn(layout, get_share))
+}
+
+/// Opens `entries` if the interceptor says so.
+pub(crate) async fn open_early_entries<C: Channel>(session: &mut Session<C>, entries: &Shared) -> Result<(), MpcError> {
+    if session.channel.get_interceptor().has_early_entries() {
+        open(session, Step::Validation, [entries]).await?;
+    }
+    Ok(())
 }

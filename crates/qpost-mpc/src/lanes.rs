@@ -1,8 +1,7 @@
 //! The lanes of a round's sharings. They suit four fifths of the members, so the loss of a fifth changes no layout.
 
-use qpost_protocol::parameters::{
-    MAILBOX_ELEMENTS, get_degree, get_holder_quorum, get_mailbox_margin, get_product_quorum,
-};
+use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::parameters::{get_degree, get_holder_quorum, get_mailbox_margin, get_product_quorum};
 
 use crate::balance_lanes;
 use crate::layer::{Request, Shared};
@@ -48,7 +47,7 @@ impl Lanes {
             product: stored.min(divide_surplus(2 * threshold)),
             check: divide_surplus(3 * threshold),
             body: stored,
-            mailbox: balance_lanes(MAILBOX_ELEMENTS, mailbox),
+            mailbox: balance_lanes(SumSet::Short.get_indices().len(), mailbox),
         }
     }
 

@@ -95,6 +95,15 @@ impl Tensor {
         Self { layout, shares }
     }
 
+    /// Returns the shares at `point` of the public values `get_value(plane, row, column)`. They have no randomness.
+    pub(crate) fn from_public_values(layout: Layout, point: Fp, get_value: impl Fn(usize, usize, usize) -> Fp) -> Self {
+        let weights = compute_lane_weights(layout.lanes, point);
+        Self::from_fn(layout, |tile, plane, row| {
+            let columns = tile * layout.lanes..layout.column_count;
+            columns.zip(&weights).map(|(column, &weight)| get_value(plane, row, column) * weight).sum()
+        })
+    }
+
     /// Returns the layout.
     pub fn get_layout(&self) -> Layout {
         self.layout
@@ -169,6 +178,13 @@ impl Tensor {
         slice
     }
 
+    /// Returns these planes followed by those of `other`.
+    pub fn concatenate_planes(&self, other: &Self) -> Self {
+        let mut planes = self.slice_planes(0..self.layout.plane_count + other.layout.plane_count);
+        planes.write_block(self.layout.plane_count, 0, other);
+        planes
+    }
+
     /// Divides the rows of all planes, in their order, into `plane_count` planes.
     pub fn reshape_planes(self, plane_count: usize) -> Self {
         let row_count = self.layout.plane_count * self.layout.row_count;
@@ -193,6 +209,12 @@ impl Tensor {
         assert_eq!(self.layout, Layout { degree: self.layout.degree, ..other.layout });
         self.layout.degree = self.layout.degree.max(other.layout.degree);
         add_assign(&mut self.shares, &other.shares);
+    }
+
+    /// Adds the public `value` to every element.
+    pub fn add_constant(mut self, value: Fp) -> Self {
+        self.shares.iter_mut().for_each(|share| *share += value);
+        self
     }
 
     /// Returns the elementwise product with `other`, which has the same shape and lanes.

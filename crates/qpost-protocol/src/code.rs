@@ -136,8 +136,8 @@ impl Code {
         start..start + self.get_stripe_lanes()
     }
 
-    /// Returns the slot of element `body_index` of the cell in `column`. The stamp, which ends a body, is stored first
-    /// and the tag second, so that an index page copies only the first codewords of a group.
+    /// Returns the slot of element `body_index` of the cell in `column`. The *stored order* starts with the
+    /// last element of the body.
     pub fn locate_element(self, column: usize, body_index: usize) -> Slot {
         let stored_index = (body_index + 1) % BODY_ELEMENTS;
         Slot {

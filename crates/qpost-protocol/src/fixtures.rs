@@ -12,6 +12,8 @@ use crate::epoch::{Epoch, KeyHolder};
 use crate::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
 use crate::parameters::{FETCH_CELLS, Parameters, get_degree, get_input_lanes, get_threshold};
 use crate::poll::{FetchHeader, PollTarget, Window};
+use crate::table::{Page, PageShape};
+use crate::window::PageWindow;
 use crate::{ClientId, ServerId, SubmissionId};
 
 pub const ID: SubmissionId = SubmissionId { round: 17, client: ClientId(43) };
@@ -65,15 +67,16 @@ impl Fixture {
 }
 
 pub fn create_short_header() -> FetchHeader {
-    FetchHeader { window: Window::from_end(6000), is_upper_half: true, ..FetchHeader::default() }
+    let pages = PageWindow { end_line: 900, slice_count: 2, legacy_rows: (0, 2000), ..PageWindow::default() };
+    FetchHeader { window: Window { pages, ..Window::from_end(6000) }, is_upper_half: true, ..FetchHeader::default() }
 }
 
 pub const TARGETS: [Option<PollTarget>; FETCH_CELLS] = [
     Some(PollTarget::Cell(4500)),
     Some(PollTarget::Cell(5999)),
     None,
-    Some(PollTarget::IndexPage(1000)),
-    Some(PollTarget::IndexPage(5999)),
+    Some(PollTarget::IndexPage(1)),
+    Some(PollTarget::Page(Page { shape: PageShape::Short, block: 49, slice: 1 })),
     Some(PollTarget::Cell(5000)),
 ];
 

@@ -13,9 +13,9 @@ pub mod epoch;
 #[cfg(test)]
 mod fixtures;
 pub mod ids;
-pub mod index;
 mod input;
 pub mod keys;
+pub mod legacy;
 pub mod mailbox;
 pub mod parameters;
 pub mod poll;
@@ -27,6 +27,7 @@ pub mod revocation;
 pub mod schedule;
 pub mod selector;
 pub mod submission;
+pub mod table;
 pub mod window;
 pub mod wire;
 

@@ -1,137 +1,138 @@
-//! Decoding of a mailbox: the power sums of the positions of a client's cells.
+//! A mailbox: two families of power sums, each weighted by the position elements of a client's cells.
+//!
+//! The locators of the *sender sums* name a sending mailbox, and those of the *cell sums* a submission.
 
-use qpost_field::{Fp, add_products, dot_product, find_roots_from_power_sums, locate_errors_from_syndromes};
+use std::ops::Range;
 
-use crate::parameters::MAILBOX_ELEMENTS;
+use qpost_field::{Fp, Term, add_weighted_powers, decode_weighted_sums};
+use serde::{Deserialize, Serialize};
 
-/// What arrived in a mailbox between two readings.
-#[derive(Clone, PartialEq, Eq)]
-pub enum MailboxDelta {
-    /// The position elements of the new cells, in ascending order.
-    Positions(Vec<Fp>),
-    /// More cells arrived than the power sums determine.
-    Overflow {
-        /// The number of new cells.
-        count: usize,
-    },
-    /// The difference is not the power sums of any set of positions.
-    Corrupt,
+use crate::{ClientId, Round, SubmissionId, legacy};
+
+/// The indices of the sender sums in a mailbox.
+pub const SENDER_SUMS: Range<usize> = 0..228;
+/// The indices of the cell sums.
+pub const CELL_SUMS: Range<usize> = SENDER_SUMS.end..SENDER_SUMS.end + 2 * (MAX_DECODED_CELLS + 1);
+/// The sums of a mailbox.
+pub const MAILBOX_ELEMENTS: usize = CELL_SUMS.end;
+/// The most cells that all cell sums determine.
+pub const MAX_DECODED_CELLS: usize = 512;
+/// The submissions of one sender that are this many rounds apart have the same locator.
+pub const LOCATOR_ROUND_PERIOD: Round = 32_767;
+/// The senders that a cell's locator tells apart. The cell of a higher one is found through the sender sums.
+const LOCATOR_SENDER_COUNT: u64 = 1 << 16;
+
+/// The sums that a sharing or a reply holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SumSet {
+    /// The sender sums, and as many cell sums.
+    Short,
+    /// All sums.
+    #[default]
+    All,
+    /// Those of a mailbox of protocol 3. All others are zero.
+    Legacy,
 }
 
-impl std::fmt::Debug for MailboxDelta {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("MailboxDelta(redacted)")
-    }
-}
-
-/// Decodes the difference of two readings of [`MAILBOX_ELEMENTS`] elements each, and verifies the
-/// power sums that the decoding does not need.
-pub fn decode_mailbox(current: &[Fp], snapshot: &[Fp]) -> MailboxDelta {
-    if current.len() != MAILBOX_ELEMENTS || snapshot.len() != MAILBOX_ELEMENTS {
-        return MailboxDelta::Corrupt;
-    }
-    let sums: Vec<Fp> = current.iter().zip(snapshot).map(|(&current, &snapshot)| current - snapshot).collect();
-    let count = sums[0].value() as usize;
-    if count >= MAILBOX_ELEMENTS {
-        return MailboxDelta::Overflow { count };
-    }
-    match find_roots_from_power_sums(&sums[1..=count]) {
-        Some(positions) if !positions.contains(&Fp::ZERO) && compute_power_sums(&positions) == sums => {
-            MailboxDelta::Positions(positions)
+impl SumSet {
+    /// Returns the indices of the sums in a mailbox.
+    pub fn get_indices(self) -> Range<usize> {
+        match self {
+            Self::Short => 0..2 * SENDER_SUMS.end,
+            Self::All => 0..MAILBOX_ELEMENTS,
+            Self::Legacy => legacy::POWER_SUMS,
         }
-        _ => MailboxDelta::Corrupt,
+    }
+
+    /// Returns the prefix of a mailbox that the `sums` of this set determine.
+    pub(crate) fn expand_sums(self, sums: Vec<Fp>) -> Vec<Fp> {
+        if self == Self::Legacy { legacy::convert_sums(&sums) } else { sums }
     }
 }
 
-/// Returns the position elements whose power sums are `sums`, given distinct `candidates` that are
-/// nearly the same set. It succeeds if the missing and the false candidates number below
-/// [`MAILBOX_ELEMENTS`] in total, and the false ones below half of that.
-pub fn reconcile_positions(sums: &[Fp], candidates: &[Fp]) -> Option<Vec<Fp>> {
-    let residual: Vec<Fp> = sums.iter().zip(compute_power_sums(candidates)).map(|(&sum, known)| sum - known).collect();
-    // The series is the product of 1 - a * x over the missing a, divided by that over the false a. Past
-    // the difference of their degrees, its coefficients are the syndromes of the false candidates.
-    let first_syndrome_index = (sums.first()?.value() as usize + 1).saturating_sub(candidates.len());
-    let syndromes = compute_generating_series(&residual).into_iter().skip(first_syndrome_index).collect::<Vec<_>>();
-    let false_indices = locate_errors_from_syndromes(candidates, &syndromes)?;
-    let is_true = |(index, _): &(usize, Fp)| false_indices.binary_search(index).is_err();
-    let mut positions: Vec<Fp> = candidates.iter().copied().enumerate().filter(is_true).map(|pair| pair.1).collect();
-    let MailboxDelta::Positions(missing) = decode_mailbox(sums, &compute_power_sums(&positions)) else { return None };
-    positions.extend(missing);
-    Some(positions)
+/// Returns the locator of `sender` in the sender sums.
+pub fn get_sender_locator(sender: ClientId) -> Fp {
+    Fp::from_u64(1 + u64::from(sender.0))
 }
 
-/// Returns the coefficients of exp(-sum of `sums[e]` * x^e / e), by Newton's identities.
-fn compute_generating_series(sums: &[Fp]) -> Vec<Fp> {
-    let mut reversed = vec![Fp::ONE; sums.len()];
-    for exponent in 1..sums.len() {
-        let start = sums.len() - exponent;
-        let inverse = Fp::from_u64(exponent as u64).inverse().unwrap_or_default();
-        reversed[start - 1] = -dot_product(&sums[1..=exponent], &reversed[start..]) * inverse;
+/// Returns the locator of the submission `id` in the cell sums.
+pub fn get_cell_locator(id: SubmissionId) -> Fp {
+    let sender = u64::from(id.client.0) % LOCATOR_SENDER_COUNT;
+    Fp::from_u64(1 + sender + LOCATOR_SENDER_COUNT * (id.round % LOCATOR_ROUND_PERIOD))
+}
+
+/// One cell's part of a mailbox.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CellTerm {
+    /// Its submission.
+    pub id: SubmissionId,
+    /// Its [position element](crate::position::Position::to_element).
+    pub value: Fp,
+}
+
+impl CellTerm {
+    /// Returns the term that removes this one from a mailbox.
+    pub fn negate_value(self) -> Self {
+        Self { value: -self.value, ..self }
     }
-    reversed.reverse();
-    reversed
 }
 
-/// Returns the mailbox that holds exactly the position elements `positions`.
-pub fn compute_power_sums(positions: &[Fp]) -> Vec<Fp> {
-    let mut powers = vec![Fp::ONE; positions.len()];
-    let mut next_powers = powers.clone();
-    let sum_next_powers = |_| {
-        next_powers.fill(Fp::ZERO);
-        add_products(&mut next_powers, &powers, positions);
-        std::mem::swap(&mut powers, &mut next_powers);
-        next_powers.iter().sum()
+/// Adds `cells` to `sums`, which is a prefix of a mailbox that has at least the sender sums.
+pub fn add_cells(sums: &mut [Fp], cells: impl Iterator<Item = CellTerm> + Clone) {
+    let (sender_sums, cell_sums) = sums.split_at_mut(CELL_SUMS.start);
+    let create_term = |cell: CellTerm| Term { locator: get_sender_locator(cell.id.client), value: cell.value };
+    add_weighted_powers(sender_sums, cells.clone().map(create_term));
+    add_weighted_powers(cell_sums, cells.map(|cell| Term { locator: get_cell_locator(cell.id), value: cell.value }));
+}
+
+/// Returns the nonzero total of each sender in `sums`, a prefix of a mailbox, unless over 113 senders have one.
+pub fn decode_senders(sums: &[Fp]) -> Option<Vec<(ClientId, Fp)>> {
+    let terms = decode_weighted_sums(sums.get(SENDER_SUMS)?, 0)?;
+    Some(terms.into_iter().map(|term| (ClientId(term.locator.value() - 1), term.value)).collect())
+}
+
+/// Returns the cells in `sums`, a prefix of a mailbox, unless they are too many for its cell sums from `first_exponent` on.
+/// Each has the latest round up to `last_round` that fits its locator.
+pub fn decode_cells(sums: &[Fp], first_exponent: usize, last_round: Round) -> Option<Vec<CellTerm>> {
+    let terms = decode_weighted_sums(sums.get(CELL_SUMS.start + first_exponent..)?, first_exponent as u64)?;
+    let convert_term = |Term { locator, value }| {
+        let index = u64::from(locator.value() - 1);
+        let (first_round, client) = (index / LOCATOR_SENDER_COUNT, ClientId((index % LOCATOR_SENDER_COUNT) as u32));
+        let period_count = last_round.saturating_sub(first_round) / LOCATOR_ROUND_PERIOD;
+        CellTerm { id: SubmissionId { round: first_round + period_count * LOCATOR_ROUND_PERIOD, client }, value }
     };
-    (0..MAILBOX_ELEMENTS).map(sum_next_powers).collect()
+    Some(terms.into_iter().map(convert_term).collect())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn list_positions(count: usize) -> Vec<Fp> {
-        (1..=count as u32).map(|index| Fp::new(257 * index)).collect()
+    fn create_cells(sender_count: u32, round_count: u32) -> Vec<CellTerm> {
+        let create_cell = |index: u32| {
+            let (round, client) = (99_000 + Round::from(index / sender_count), 65_535 - index % sender_count);
+            CellTerm { id: SubmissionId { round, client: ClientId(client) }, value: Fp::new(index + 1) }
+        };
+        let mut cells = Vec::from_iter((0..sender_count * round_count).map(create_cell));
+        cells.sort_by_key(|cell| cell.id);
+        cells
     }
 
     #[test]
-    fn positions_since_the_snapshot_are_decoded_up_to_the_capacity() {
-        let snapshot = compute_power_sums(&list_positions(600));
-        for count in [0, 1, 6, MAILBOX_ELEMENTS - 1] {
-            let positions = list_positions(600 + count);
-            let delta = decode_mailbox(&compute_power_sums(&positions), &snapshot);
-            assert_eq!(delta, MailboxDelta::Positions(positions[600..].to_vec()));
-        }
-        let current = compute_power_sums(&list_positions(600 + MAILBOX_ELEMENTS));
-        assert_eq!(decode_mailbox(&current, &snapshot), MailboxDelta::Overflow { count: MAILBOX_ELEMENTS });
-    }
-
-    #[test]
-    fn missing_and_false_candidates_are_reconciled_up_to_the_capacity() {
-        for (missing_count, false_count, is_decodable) in [
-            (0, 0, true),
-            (511, 0, true),
-            (0, 255, true),
-            (1, 1, true),
-            (400, 111, true),
-            (3, 40, true),
-            (512, 0, false),
-            (400, 113, false),
+    fn each_family_decodes_up_to_its_capacity() {
+        for (sum_set, sender_count, round_count, has_cells) in [
+            (SumSet::Short, 113, 1, true),
+            (SumSet::Short, 114, 1, false),
+            (SumSet::All, 128, 4, true),
+            (SumSet::All, 57, 9, false),
         ] {
-            let elements = list_positions(2000 + false_count);
-            let mut positions = reconcile_positions(&compute_power_sums(&elements[..2000]), &elements[missing_count..]);
-            positions.iter_mut().for_each(|positions| positions.sort_by_key(|position| position.value()));
-            assert!(positions.as_deref() == is_decodable.then_some(&elements[..2000]), "{missing_count} {false_count}");
+            let (cells, mut sums) =
+                (create_cells(sender_count, round_count), vec![Fp::ZERO; sum_set.get_indices().end]);
+            add_cells(&mut sums, cells.iter().copied());
+            let last_total = cells.iter().filter(|cell| cell.id.client.0 == 65_535).map(|cell| cell.value).sum();
+            let totals = decode_senders(&sums).map(|totals| (totals.len() as u32, totals[totals.len() - 1]));
+            assert_eq!(totals, (sender_count <= 113).then_some((sender_count, (ClientId(65_535), last_total))));
+            assert!(decode_cells(&sums, 0, 99_100) == has_cells.then_some(cells), "sender_count is {sender_count}");
         }
-    }
-
-    #[test]
-    fn altered_power_sum_or_wrong_length_is_corrupt() {
-        let snapshot = compute_power_sums(&[]);
-        for index in [0, 1, 3, 4, MAILBOX_ELEMENTS - 1] {
-            let mut current = compute_power_sums(&list_positions(3));
-            current[index] += Fp::ONE;
-            assert_eq!(decode_mailbox(&current, &snapshot), MailboxDelta::Corrupt);
-        }
-        assert_eq!(decode_mailbox(&[], &snapshot), MailboxDelta::Corrupt);
     }
 }

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::Round;
 use crate::code::Code;
 use crate::keys::Signable;
+use crate::mailbox::MAILBOX_ELEMENTS;
+use crate::table::count_line_rows;
 
 /// The smallest network that survives the loss of 20% of its servers.
 pub const MIN_SERVERS: usize = 10;
@@ -16,7 +18,7 @@ pub const MAX_CLIENT_CAPACITY: usize = 1 << 24;
 pub const CELL_TEXT_BYTES: usize = 4096;
 /// The size limit of one message.
 pub const MAX_TEXT_BYTES: usize = 64 * 1024;
-/// The field elements of a cell's body: one tag, then the end-to-end ciphertext.
+/// The field elements of a cell's body: a mask, the end-to-end ciphertext, and a tag.
 pub const BODY_ELEMENTS: usize = 1122;
 /// Z, the cells of a dropbox row.
 pub const COLUMN_COUNT: usize = 12;
@@ -24,8 +26,6 @@ pub const COLUMN_COUNT: usize = 12;
 pub const SEND_CELLS: usize = 1;
 /// The polls that each client sends in each round.
 pub const FETCH_CELLS: usize = 6;
-/// The power sums in a mailbox. It decodes to at most `MAILBOX_ELEMENTS - 1` new positions.
-pub const MAILBOX_ELEMENTS: usize = 512;
 /// The size of an entry committee in a network that has at least this many servers.
 pub const COMMITTEE_SIZE: usize = 15;
 /// The submissions of one client that an entry committee holds before it refuses more.
@@ -106,7 +106,8 @@ impl Parameters {
         // The margin is for the unused slots of the shuffle grid, and for rows that await their checkpoint.
         let round_rows =
             self.client_capacity.saturating_add(self.client_capacity / 12).div_ceil(COLUMN_COUNT) as u64 + 1;
-        let round_bytes = round_rows.saturating_mul(code.get_row_bytes());
+        let round_bytes =
+            (round_rows + count_line_rows(self.client_capacity as u64)).saturating_mul(code.get_row_bytes());
         round_bytes.saturating_mul(self.get_min_retention_rounds()).max(MIN_DEFAULT_STORAGE_BUDGET_BYTES)
     }
 
@@ -239,7 +240,7 @@ pub fn get_max_client_capacity(server_count: usize) -> usize {
 /// Returns the most mailboxes that an order may set for `server_count` servers. In each round, a server deals its shares
 /// of all mailboxes to all others, and a snapshot of the ledger holds all clients.
 pub fn derive_capacity_limit(server_count: usize, threshold: usize) -> usize {
-    const MAX_DEALT_BYTES: usize = 256 << 20;
+    const MAX_DEALT_BYTES: usize = 627 << 20;
     const MAX_SNAPSHOT_CLIENTS: usize = 1 << 16;
     let lanes = get_lanes(server_count, threshold);
     let mailbox_bytes = (server_count.max(1) * MAILBOX_ELEMENTS * size_of::<u32>()).div_ceil(lanes * lanes);

@@ -19,7 +19,7 @@ use crate::content::Content;
 use crate::events::{FetchPlan, RoundEvent};
 use crate::private::{Cell, PollTargets, Private};
 use crate::request_state::RequestState;
-use crate::schedule::{PublicInputs, REPLY_ROUNDS, ReplySummary, Schedule};
+use crate::schedule::{MailboxSummary, PublicInputs, REPLY_ROUNDS, ReplySummary, Schedule};
 use crate::view::View;
 
 /// The two encodings of the `Submit` for one member.
@@ -257,7 +257,12 @@ impl Builder {
             let mailbox = self.state.get_mailbox(id.client);
             #[cfg(feature = "lab")]
             mailbox.schedule.skip_rows_before(rounds.count_prefilled_rows());
-            mailbox.schedule.record_rows(id.round, format.first_retained_row..format.version);
+            let summary = MailboxSummary {
+                rows: format.first_retained_row..format.version,
+                table: format.table,
+                commit_round: format.commit_round,
+            };
+            mailbox.schedule.record_mailbox(id.round, summary);
             mailbox.apply_confirmation(format);
         }
         Some(RoundEvent::MailboxReply { fetch, format, sums })

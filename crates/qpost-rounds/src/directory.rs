@@ -241,6 +241,13 @@ impl Directory {
         Ok((other.id > get_ledger_id(contact.id) || !self.contains_contact(contact)?).then_some(other))
     }
 
+    /// Returns the ledger identifier of `id`, and those of all admissions with its name. They include its revoked mailboxes.
+    pub fn list_namesake_ids(&self, id: ClientId) -> ClientSet {
+        let (entries, id) = (&self.index.entries, get_ledger_id(id));
+        let name_hash = entries.iter().find(|entry| entry.id == id).map(|entry| entry.name_hash);
+        entries.iter().filter(|entry| Some(entry.name_hash) == name_hash).map(|entry| entry.id).chain([id]).collect()
+    }
+
     /// Returns the further mailboxes of the client `id`, unverified.
     pub fn list_extra_mailboxes(&self, id: ClientId) -> Result<Vec<ClientAdmission>> {
         let Some(owner) = self.index.entries.iter().find(|entry| entry.id == get_ledger_id(id)) else {

@@ -26,11 +26,17 @@ pub enum ConflictSource {
 pub struct Health {
     /// The rounds from the latest upload to its first acknowledgement.
     pub upload_duration: f64,
+    /// That of the upload before it.
+    previous_upload_duration: f64,
     conflict_weights: BTreeMap<Round, usize>,
     unanswered_fetch_count: usize,
 }
 
 impl Health {
+    pub fn record_upload_duration(&mut self, duration: f64) {
+        self.previous_upload_duration = std::mem::replace(&mut self.upload_duration, duration);
+    }
+
     pub fn record_conflict(&mut self, round: Round, source: ConflictSource) {
         self.conflict_weights.retain(|other, _| other.abs_diff(round) <= CONFLICT_ROUNDS);
         let weight = self.conflict_weights.entry(round).or_default();
@@ -55,7 +61,8 @@ impl Health {
         if self.has_other_copy(round) {
             return Some(advice::OTHER_COPY.to_owned().into());
         }
-        let is_slow = self.upload_duration > ClientTimeline::MAX_UPLOAD_DURATION;
+        // A reply with all sums of the mailbox can delay the acknowledgements of a single round.
+        let is_slow = self.upload_duration.min(self.previous_upload_duration) > ClientTimeline::MAX_UPLOAD_DURATION;
         // The latest fetch is not due yet.
         let is_unanswered = self.unanswered_fetch_count > MAX_UNANSWERED_FETCHES;
         let problem = is_slow.then_some(advice::SLOW_UPLINK).or(is_unanswered.then_some(advice::UNANSWERED_FETCHES));

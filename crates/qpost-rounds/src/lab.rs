@@ -20,6 +20,8 @@ pub enum Weakness {
     DroppedDummies,
     /// A fetch is repeated if a polled cell does not decrypt.
     ContentRetries,
+    /// A fetch requests all sums of the mailbox while cells wait, as if the mailbox had overflowed.
+    SumsByMail,
 }
 
 /// Changes the behavior of a client.

@@ -573,8 +573,10 @@ impl RoundLoop {
                 let answer = acknowledgements.build_answer(result, status, current_offset, received_unix_millis);
                 if result.is_ok() && acknowledgements.count_acknowledgements() == 0 {
                     let round_duration = self.view.get_parameters().get_round_duration();
-                    self.session.health.lock().upload_duration =
-                        self.upload_start.elapsed().div_duration_f64(round_duration);
+                    self.session
+                        .health
+                        .lock()
+                        .record_upload_duration(self.upload_start.elapsed().div_duration_f64(round_duration));
                 }
                 if acknowledgements.record_answer(server, answer) {
                     self.unreported_saved_round = Some(round);

@@ -224,7 +224,7 @@ pub trait Observer: Send + Sync {
 
     /// Sees this server's shares of the rows of a commit.
     #[cfg(feature = "lab")]
-    fn observe_rows(&self, _code: Code, _first_row: u64, _shares: &[Fp]) {}
+    fn observe_rows(&self, _code: Code, _first_row: u64, _lines: qpost_protocol::table::CommitLines, _shares: &[Fp]) {}
 
     /// Returns the time that fault injection adds to the scan of `tier`. Tier 0 has the short windows.
     #[cfg(feature = "lab")]

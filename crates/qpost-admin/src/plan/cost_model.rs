@@ -8,6 +8,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{CommitteeSizes, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchScheme, NONCE_ELEMENTS};
 use qpost_protocol::submission::SUBMISSION_MAC_ELEMENTS;
+use qpost_protocol::table::count_line_rows;
 use serde::Serialize;
 
 use super::read_cost::{add_fetch_steps, add_selectors, list_fetches};
@@ -78,12 +79,12 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let input_lanes = get_input_lanes(server_count, threshold);
     let (lanes, capacity) = (Lanes::choose(server_count, server_count, threshold), parameters.client_capacity);
     let cell_count = add_slot_margin(presence.online_count).min(capacity);
-    let rows_per_round = predict_row_count(cell_count, lanes) as u64;
+    let rows_per_round = predict_row_count(cell_count, lanes) as u64 + count_line_rows(capacity as u64);
     let retained_rounds =
         parameters.retention_rounds.min(parameters.storage_budget_bytes / (rows_per_round * code.get_row_bytes()));
     let server_storage_bytes = retained_rounds * rows_per_round * code.get_row_bytes();
 
-    let fetches = list_fetches(scheme, presence, rows_per_round, retained_rounds * rows_per_round);
+    let fetches = list_fetches(scheme, presence, rows_per_round, retained_rounds * rows_per_round, capacity as u32);
     let mut traffic = Traffic::new(server_count, server_count, threshold);
     traffic.add_preparation(cell_count, choose_batch_size(cell_count) as usize);
     traffic.add_round(cell_count, capacity, input_lanes, code);

@@ -7,9 +7,10 @@ mod steps;
 use std::time::Duration;
 
 use qpost_mpc::{Lanes, get_commit_quorum};
+use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
 use qpost_protocol::parameters::{
-    CELL_TEXT_BYTES, COLUMN_COUNT, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, MAX_TEXT_BYTES, SEND_CELLS,
-    get_dealer_quorum, get_degree, get_input_lanes, get_round_quorum,
+    CELL_TEXT_BYTES, COLUMN_COUNT, CommitteeSizes, FETCH_CELLS, MAX_TEXT_BYTES, SEND_CELLS, get_dealer_quorum,
+    get_degree, get_input_lanes, get_round_quorum,
 };
 use qpost_protocol::poll::{FetchScheme, Window};
 use serde::Serialize;

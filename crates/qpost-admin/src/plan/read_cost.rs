@@ -5,13 +5,12 @@ use qpost_mpc::poll::get_expansion_lanes;
 use qpost_mpc::{Lanes, Layout, Step, balance_lanes};
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
-use qpost_protocol::parameters::{
-    BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, get_dealer_quorum, get_degree,
-};
+use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS, Parameters, get_dealer_quorum, get_degree};
 use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, get_long_budget};
 use qpost_protocol::reply::PadSet;
-use qpost_protocol::window::Window;
-use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
+use qpost_protocol::window::{PageWindow, Window};
+use qpost_rounds::schedule::{ALL_SUMS_PERIOD, MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
 use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes};
 
@@ -31,7 +30,12 @@ pub(super) fn list_fetches(
     presence: Presence,
     rows_per_round: u64,
     row_count: u64,
+    sender_count: u32,
 ) -> Vec<(FetchHeader, usize)> {
+    let summarize_mailbox = |round| {
+        let rows = round * rows_per_round..round * rows_per_round + row_count;
+        MailboxSummary::from_uniform_commits(round, rows, rows_per_round, sender_count)
+    };
     let period_rounds = (SESSION_ROUNDS as f64 / presence.online_fraction.max(1e-4)).round() as u64;
     let (mut schedule, mut headers) = (Schedule::from_unscanned_rows(row_count..row_count, 0), Vec::new());
     for round in
@@ -40,15 +44,19 @@ pub(super) fn list_fetches(
         let inputs =
             PublicInputs { round, mailbox: ClientId(0), mailbox_index: 0, mailbox_count: 1, scheme, is_narrow: false };
         headers.push(schedule.choose_header(&inputs));
-        schedule.record_rows(round, round * rows_per_round..round * rows_per_round + row_count);
+        schedule.record_mailbox(round, summarize_mailbox(round));
         schedule.record_reply(&inputs, ReplySummary { has_cells: true, ..ReplySummary::default() });
     }
     let (session, count) =
         (headers.split_off(headers.len() - SESSION_ROUNDS as usize), presence.online_count - presence.permanent_count);
     let fetches =
         session.into_iter().enumerate().map(|(index, header)| (header, (count + index) / SESSION_ROUNDS as usize));
-    let common_header = FetchHeader { window: Window::from_end(row_count), ..FetchHeader::default() };
-    fetches.chain([(common_header, presence.permanent_count)]).filter(|&(_, count)| count > 0).collect()
+    let window =
+        Window { pages: PageWindow::from_extent(&summarize_mailbox(0).table, 0), ..Window::from_end(row_count) };
+    let full_count = presence.permanent_count / ALL_SUMS_PERIOD as usize;
+    let common_fetches = [(true, full_count), (false, presence.permanent_count - full_count)]
+        .map(|(has_all_sums, count)| (FetchHeader { window, has_all_sums, ..FetchHeader::default() }, count));
+    fetches.chain(common_fetches).filter(|&(_, count)| count > 0).collect()
 }
 
 /// Adds the layers of `fetches`, without the long ones that exceed the budget.
@@ -106,15 +114,18 @@ pub(super) fn add_fetch_steps(steps: &mut StepBytes, scheme: FetchScheme, fetche
 
     // A quorum of shares with one element of their MAC, and t checksums with both.
     let mailbox_lanes = Lanes::choose(server_count, server_count, threshold).mailbox;
-    let (mailbox_rows, mailbox_degree) =
-        (MAILBOX_ELEMENTS.div_ceil(mailbox_lanes), get_degree(threshold, mailbox_lanes));
-    let mailbox_bytes =
-        count_dense_bytes(get_dealer_quorum(threshold, mailbox_degree) * (mailbox_rows + 1) + 3 * threshold);
+    let quorum = get_dealer_quorum(threshold, get_degree(threshold, mailbox_lanes));
+    let count_rows = |&(header, count): &(FetchHeader, usize)| {
+        count
+            * if header.has_all_sums { SumSet::All } else { SumSet::Short }.get_indices().len().div_ceil(mailbox_lanes)
+    };
+    let share_bytes = count_dense_bytes(fetches.iter().map(count_rows).sum()) / clients.max(1.0);
+    let mailbox_bytes = quorum as f64 * share_bytes + count_dense_bytes(quorum + 3 * threshold);
 
     steps.server.extend([
         ("poll forward", fetches.iter().map(predict_parts).sum()),
         ("poll return", clients / servers * count_dense_bytes(sender_count * share_length)),
-        ("mailbox return", clients * count_dense_bytes(mailbox_rows + 2)),
+        ("mailbox return", clients * (share_bytes + count_dense_bytes(2))),
         ("clients", clients / servers * (reply_bytes + mailbox_bytes)),
     ]);
     steps.client.extend([

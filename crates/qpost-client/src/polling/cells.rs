@@ -22,6 +22,9 @@ const RECENT_ROUNDS: u64 = 64;
 const IMMEDIATE_RETRIES: u32 = 2;
 /// The failures that raise one cell's class by 1, so that it cannot block its column.
 const FAILURES_PER_CLASS: u32 = 3;
+/// The senders for which the count of the lowest class grows by 1. A higher class is read last, when its rows are scanned
+/// rarely, so a few cells must not demote one of many senders.
+const SENDERS_PER_MIN_COUNT: u32 = 64;
 /// The readable cells above which a poll takes the first one without a matching.
 const MAX_MATCHED_CANDIDATES: usize = 64;
 
@@ -29,8 +32,7 @@ const MAX_MATCHED_CANDIDATES: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CellKey {
     pub position: Position,
-    /// The sending mailbox, if it is known.
-    #[serde(skip)]
+    /// The sending mailbox, unless it is a [legacy](qpost_protocol::legacy) cell.
     pub sender: Option<ClientId>,
 }
 
@@ -129,6 +131,22 @@ impl UnreadCells {
         counts
     }
 
+    /// Returns the class of each sender in `round`, unless it is 0.
+    pub fn list_classes(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
+        let counts = self.count_recent_cells(round);
+        let min_count = counts.len() as u32 / SENDERS_PER_MIN_COUNT;
+        counts.into_iter().map(|(sender, count)| (sender, count.max(min_count).ilog2() + 1)).collect()
+    }
+
+    /// Removes the cells of the sender that has the most. Returns that sender, and the lowest of their rows.
+    pub fn remove_largest_sender(&mut self) -> Option<(ClientId, u64)> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        self.cells.keys().filter_map(|key| key.sender).for_each(|sender| *counts.entry(sender).or_default() += 1);
+        let (sender, _) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+        let cells = self.cells.extract_if(.., |key, _| key.sender == Some(sender));
+        Some((sender, cells.map(|(key, _)| key.position.row).min()?))
+    }
+
     /// Returns the failures that count against `cell`. In a small backlog, the first ones are probably a gateway's, and
     /// the later cells of its sender wait for it.
     fn count_failures(&self, cell: &PendingCell) -> u32 {
@@ -141,14 +159,14 @@ impl UnreadCells {
     ///
     /// Each call matches all cells to the future polls anew, so nothing needs an update after a loss or a wrong forecast.
     pub fn choose_cells(&self, forecast: &ScanForecast, unanswered: &[CellKey]) -> [Option<ChosenCell>; FETCH_CELLS] {
-        let (counts, columns) = (self.count_recent_cells(forecast.inputs.round), forecast.get_header().get_columns());
+        let (classes, columns) = (self.list_classes(forecast.inputs.round), forecast.get_header().get_columns());
         let mut unanswered_counts = BTreeMap::<_, usize>::new();
         unanswered.iter().for_each(|key| *unanswered_counts.entry(key).or_default() += 1);
         let mut cells_by_poll: [Vec<ChosenCell>; FETCH_CELLS] = Default::default();
         for (key, cell) in self.cells.iter().filter(|(key, _)| columns.contains(&key.position.column)) {
             cells_by_poll[key.position.column - columns.start].push(ChosenCell {
                 unanswered_count: unanswered_counts.get(key).copied().unwrap_or(0),
-                class: counts[&key.sender].ilog2() + 1 + cell.failure_count / FAILURES_PER_CLASS,
+                class: classes[&key.sender] + cell.failure_count / FAILURES_PER_CLASS,
                 failure_count: self.count_failures(cell),
                 key: *key,
             });

@@ -1,158 +1,410 @@
-//! The search of index pages for the cells that an overflowed mailbox could not name.
+//! A *gap* is a range of rows in which some cells of one mailbox are unknown.
+//!
+//! Every reading starts as a gap, which ends at once if its cell sums decode. Otherwise the sender sums give each sender's
+//! *residual*: the sum of its unknown positions. The gap then searches the pages of those senders, or of all if they are too
+//! many, and subtracts what it finds. A sender is finished once its residual is zero, or its pages are confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use qpost_field::{Elements, Fp};
-use qpost_protocol::ClientId;
-use qpost_protocol::index::{IndexEntry, compute_fingerprint};
-use qpost_protocol::mailbox::reconcile_positions;
+use qpost_protocol::code::Code;
+use qpost_protocol::legacy::POWER_SUMS;
+use qpost_protocol::mailbox::{
+    CellTerm, LOCATOR_ROUND_PERIOD, MAX_DECODED_CELLS, add_cells, decode_cells, decode_senders,
+};
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::position::Position;
+use qpost_protocol::table::{Entry, Page, PageShape};
+use qpost_protocol::window::{PageKind, PageRanges, intersect_rows};
+use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-use super::backlog::MAX_PENDING_CELLS;
+use super::cells::CellKey;
+use super::index_search::IndexSearch;
+use super::page_readings::{Geometries, PageReadings, compute_fingerprint};
+use super::snapshot::MailboxReading;
 
-/// Consecutive rows of one column whose entries are not confirmed.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Segment {
-    start_row: u64,
-    poll_count: u32,
-    /// The fingerprint of the latest reading. A server may have altered it, so only an equal one confirms it.
-    fingerprint: Option<u32>,
+/// The rounds for which a submission is assumed to stay pending at most, when a locator's round is determined.
+const MAX_PENDING_ROUNDS: Round = 4096;
+
+/// What a client knows about the cells of a gap.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Evidence {
+    /// There are probably no unread ones, so the search is not reported.
+    None,
+    /// They may exist, but its sums are missing, or have other cells too.
+    Partial,
+    /// Its sums have exactly those cells.
+    Exact,
 }
 
-/// A range of rows in which the cells of one mailbox are unknown.
+/// A page of the sender table that a poll has returned.
+pub struct PolledPage<'a> {
+    pub page: Page,
+    pub column: usize,
+    pub code: Code,
+    /// The lines of the fetch's window.
+    pub lines: Range<u64>,
+    /// In stored order.
+    pub cell: &'a [Fp],
+}
+
+/// Applies [`qpost_protocol::table::EntryKey::open_entries`] with the key of a sending and a receiving mailbox.
+pub type EntryOpener<'a> = dyn Fn([ClientId; 2], &[Entry], RangeInclusive<Round>) -> Vec<(Round, Fp)> + 'a;
+
+/// The sums of the cells that a gap has not found.
+#[derive(Serialize, Deserialize)]
+struct Difference {
+    sums: Elements,
+    /// The round of the reading that was subtracted.
+    first_round: Round,
+    /// Whether the first cell sums may include legacy cells.
+    has_legacy_cells: bool,
+    /// Whether the cell sums decode. The remaining terms are then only in doubt.
+    is_decoded: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Gap {
     pub mailbox: ClientId,
-    pub end_row: u64,
-    /// The power sums of the mailbox's cells in the rows, if they are known. They are empty if the mailbox may
-    /// not have existed yet.
-    sums: Option<Elements>,
-    /// The cells that have a tag of the mailbox.
-    candidates: BTreeSet<Position>,
-    /// By column, then by end row.
-    segments: [BTreeMap<u64, Segment>; COLUMN_COUNT],
+    pub rows: Range<u64>,
+    /// They include all lines of `rows`.
+    lines: Range<u64>,
+    /// The oldest line within retention.
+    first_retained_line: u64,
+    /// The possible rounds of the submissions.
+    rounds: RangeInclusive<Round>,
+    pub evidence: Evidence,
+    difference: Option<Difference>,
+    /// The senders that may have a cell which has not been found.
+    residual_senders: ClientSet,
+    /// Whether the sender sums have named them.
+    has_residuals: bool,
+    /// Those of them whose pages are not confirmed.
+    open_senders: ClientSet,
+    /// The cells that the gap has returned, and whether each is subtracted from `difference`.
+    found_cells: BTreeMap<CellKey, bool>,
+    pub readings: PageReadings,
+    /// The search of the legacy rows among `rows`.
+    pub index_search: IndexSearch,
+}
+
+/// Returns the cell of `sender` that has the position `element`, if that is in `rows`.
+pub fn locate_cell(sender: ClientId, element: Fp, rows: &Range<u64>) -> Option<CellKey> {
+    let position = Position::from_element(element, rows.end).filter(|position| position.row >= rows.start)?;
+    Some(CellKey { position, sender: Some(sender) })
+}
+
+impl Difference {
+    /// Returns the terms of the cell sums, if they decode. It then moves the legacy cells to `index_search`.
+    fn decode_terms(&mut self, last_round: Round, index_search: &mut IndexSearch) -> Option<Vec<CellTerm>> {
+        let subtract_terms = |terms: &[CellTerm]| {
+            let mut sums = self.sums.to_vec();
+            add_cells(&mut sums, terms.iter().map(|term| term.negate_value()));
+            sums
+        };
+        let decode_upper_sums = || decode_cells(&self.sums, POWER_SUMS.len(), last_round);
+        let terms =
+            decode_cells(&self.sums, 0, last_round).or_else(|| self.has_legacy_cells.then(decode_upper_sums)?)?;
+        if std::mem::take(&mut self.has_legacy_cells) {
+            let power_sums = subtract_terms(&terms)[POWER_SUMS].to_vec();
+            qpost_field::add_scaled(&mut self.sums.0[POWER_SUMS], -Fp::ONE, &power_sums);
+            index_search.set_sums(power_sums);
+        }
+        Some(terms)
+    }
 }
 
 impl Gap {
-    pub fn new(mailbox: ClientId, rows: Range<u64>, sums: Option<Elements>) -> Self {
-        let segment = Segment { start_row: rows.start, poll_count: 0, fingerprint: None };
-        let segments = std::array::from_fn(|_| (!rows.is_empty()).then_some((rows.end, segment)).into_iter().collect());
-        Self { mailbox, end_row: rows.end, sums, candidates: BTreeSet::new(), segments }
-    }
-
-    /// Returns a gap of the first `column_count` cells of `row`.
-    pub fn from_partial_row(mailbox: ClientId, row: u64, column_count: usize) -> Self {
-        let mut gap = Self::new(mailbox, row..row + 1, Some(Vec::new().into()));
-        gap.segments.iter_mut().skip(column_count).for_each(BTreeMap::clear);
-        gap
-    }
-
-    /// Ends the search of `rows`.
-    pub fn remove_rows(&mut self, rows: Range<u64>) {
-        for column in 0..COLUMN_COUNT {
-            for (end_row, segment) in Vec::from_iter(self.iter_segments(column, rows.clone())) {
-                self.split_segment(column, end_row, segment, &rows);
-            }
+    /// Returns a gap without sums. `reading` must be from the end of `rows` or later.
+    pub fn new(
+        mailbox: ClientId,
+        reading: &MailboxReading,
+        rows: Range<u64>,
+        lines: Range<u64>,
+        evidence: Evidence,
+    ) -> Self {
+        let table = &reading.table;
+        // Each line has a row of its own.
+        let lines = lines.start.max(lines.end.saturating_sub(rows.end - rows.start)).min(lines.end)..lines.end;
+        let sender_count = if lines.is_empty() { 0 } else { table.sender_count };
+        let residual_senders = ClientSet::from_iter((0..sender_count).map(ClientId));
+        Self {
+            mailbox,
+            index_search: IndexSearch::new(rows.start..rows.end.min(table.legacy_row_count).max(rows.start), None),
+            open_senders: if lines.end > table.first_line { residual_senders.clone() } else { ClientSet::default() },
+            rows,
+            lines,
+            first_retained_line: table.first_line,
+            rounds: table.first_round..=reading.round,
+            evidence,
+            difference: None,
+            residual_senders,
+            has_residuals: false,
+            found_cells: BTreeMap::new(),
+            readings: PageReadings::new(Code::from_lanes(1)),
         }
     }
 
-    /// Removes the rows from `row_count` on. The power sums are dropped if they may include cells of those rows.
-    pub fn truncate_rows(&mut self, row_count: u64) {
-        if self.end_row > row_count {
-            self.remove_rows(row_count..u64::MAX);
-            (self.end_row, self.sums) = (row_count, None);
+    /// Returns the gap of the legacy rows of `index_search`.
+    pub fn from_index_search(mailbox: ClientId, index_search: IndexSearch, evidence: Evidence) -> Self {
+        let gap = Self::new(mailbox, &MailboxReading::default(), index_search.get_open_rows(), 0..0, evidence);
+        Self { index_search, ..gap }
+    }
+
+    /// Adds the `sums` of the cells since a reading of `first_round`. The gap will not return `known_cells`.
+    pub fn with_sums(
+        self,
+        sums: Vec<Fp>,
+        first_round: Round,
+        has_legacy_cells: bool,
+        known_cells: &BTreeSet<CellKey>,
+    ) -> Self {
+        let difference = Some(Difference { sums: sums.into(), first_round, has_legacy_cells, is_decoded: false });
+        Self { difference, found_cells: known_cells.iter().map(|&cell| (cell, false)).collect(), ..self }
+    }
+
+    /// Restricts the search to the pages of `sender`.
+    pub fn with_sender(mut self, sender: ClientId) -> Self {
+        self.retain_senders(&ClientSet::from_iter([sender]));
+        Self { index_search: IndexSearch::new(0..0, None), ..self }
+    }
+
+    pub fn count_residual_senders(&self) -> usize {
+        self.residual_senders.len()
+    }
+
+    fn retain_senders(&mut self, senders: &ClientSet) {
+        self.residual_senders = self.residual_senders.intersection(senders);
+        self.open_senders = self.open_senders.intersection(senders);
+    }
+
+    /// Returns a measure of the pages that [`Self::merge_gap`] would have to read.
+    pub fn estimate_merged_size(&self, other: &Self) -> u64 {
+        let line_count = self.lines.end.max(other.lines.end) - self.lines.start.min(other.lines.start);
+        line_count * self.open_senders.union(&other.open_senders).len() as u64
+    }
+
+    /// Takes over the search of the table for `other`, and starts its own anew. It includes the rows between them, and so can
+    /// return cells that have been read.
+    pub fn merge_gap(&mut self, other: &mut Self) {
+        let get_hull = |left: &Range<u64>, right: &Range<u64>| left.start.min(right.start)..left.end.max(right.end);
+        (self.rows, self.lines) = (get_hull(&self.rows, &other.rows), get_hull(&self.lines, &other.lines));
+        self.rounds = *self.rounds.start().min(other.rounds.start())..=*self.rounds.end().max(other.rounds.end());
+        self.evidence = self.evidence.max(other.evidence).min(Evidence::Partial);
+        self.residual_senders = self.residual_senders.union(&std::mem::take(&mut other.residual_senders));
+        self.open_senders = self.open_senders.union(&std::mem::take(&mut other.open_senders));
+        (self.difference, self.readings) = (None, PageReadings::new(self.readings.code));
+        self.found_cells.clear();
+    }
+
+    /// Records that the cell of `term` exists, if it is in the gap's rows. Returns it unless it has been returned before.
+    fn add_cell(&mut self, term: CellTerm, subtracted_terms: Option<&mut Vec<CellTerm>>) -> Option<CellKey> {
+        let cell = locate_cell(term.id.client, term.value, &self.rows)?;
+        let is_new = !self.found_cells.contains_key(&cell);
+        let is_subtracted = self.found_cells.entry(cell).or_default();
+        if let Some(terms) = subtracted_terms.filter(|_| !std::mem::replace(is_subtracted, true)) {
+            terms.push(term.negate_value());
         }
+        is_new.then_some(cell)
     }
 
-    /// Replaces `segment` with its parts outside `rows`.
-    fn split_segment(&mut self, column: usize, end_row: u64, segment: Segment, rows: &Range<u64>) {
-        self.segments[column].remove(&end_row);
-        for rest in [segment.start_row..rows.start, rows.end..end_row].into_iter().filter(|rest| !rest.is_empty()) {
-            self.segments[column].insert(rest.end, Segment { start_row: rest.start, fingerprint: None, ..segment });
+    /// Decodes the sums as far as possible, and returns the new cells. Some are guesses, which only a poll can verify.
+    pub fn resolve_sums(&mut self) -> Vec<CellKey> {
+        let Some(mut difference) = self.difference.take() else { return Vec::new() };
+        let terms = difference.decode_terms(*self.rounds.end(), &mut self.index_search);
+        difference.is_decoded = terms.is_some();
+        let (mut cells, mut subtracted) =
+            (Vec::from_iter(self.index_search.resolve_sums().map(CellKey::from)), Vec::new());
+        for term in terms.into_iter().flatten() {
+            // The value may be the sum of two cells if an earlier round has the same locator.
+            let end_round = difference.first_round.saturating_sub(MAX_PENDING_ROUNDS) + LOCATOR_ROUND_PERIOD;
+            let is_single = term.id.round < end_round;
+            let is_earlier =
+                Position::from_element(term.value, self.rows.end).is_some_and(|cell| cell.row < self.rows.start);
+            subtracted.extend((is_single && is_earlier).then(|| term.negate_value()));
+            cells.extend(self.add_cell(term, is_single.then_some(&mut subtracted)));
         }
-    }
-
-    /// Returns whether the expiry of the gap's rows is reported as missed mail.
-    pub fn is_expiry_reported(&self) -> bool {
-        self.sums.as_ref().is_none_or(|sums| !sums.is_empty())
-    }
-
-    fn iter_segments(&self, column: usize, rows: Range<u64>) -> impl Iterator<Item = (u64, Segment)> {
-        let segments =
-            self.segments[column].range(rows.start.saturating_add(1)..).map(|(&end, &segment)| (end, segment));
-        segments.take_while(move |(_, segment)| segment.start_row.max(rows.start) < rows.end)
-    }
-
-    /// Returns the lowest row from `first_row` on that may hold an unknown cell.
-    pub fn find_lowest_row(&self, first_row: u64) -> Option<u64> {
-        let segments = (0..COLUMN_COUNT).filter_map(|column| self.iter_segments(column, first_row..u64::MAX).next());
-        segments.map(|(_, segment)| segment.start_row.max(first_row)).min()
-    }
-
-    /// Returns whether the search has found the cell at `position`.
-    pub fn has_candidate(&self, position: Position) -> bool {
-        self.candidates.contains(&position)
-    }
-
-    /// Returns the cells that the search has not found. Without power sums it is 1.
-    pub fn count_unknown_cells(&self) -> u64 {
-        let cell_count = self.sums.as_ref().and_then(|sums| sums.first()).map_or(0, |count| u64::from(count.value()));
-        cell_count.saturating_sub(self.candidates.len() as u64).max(1)
-    }
-
-    /// Iterates over the unconfirmed parts of `rows` in `column`, each with the number of its polls.
-    pub fn iter_open_rows(&self, column: usize, rows: Range<u64>) -> impl Iterator<Item = (u32, Range<u64>)> {
-        let segments = self.iter_segments(column, rows.clone());
-        segments.map(move |(end, segment)| (segment.poll_count, segment.start_row.max(rows.start)..end.min(rows.end)))
-    }
-
-    /// Records the `entries` that a poll for the page of `page_rows` in `column` returned, and returns the cells that
-    /// this identifies. `find_rows` returns the rows of the entries that have a tag of the mailbox.
-    pub fn record_page(
-        &mut self,
-        column: usize,
-        page_rows: Range<u64>,
-        entries: &[IndexEntry],
-        mut find_rows: impl FnMut(&[IndexEntry]) -> Vec<u64>,
-    ) -> Vec<Position> {
-        let mut cells = Vec::new();
-        for (end_row, segment) in Vec::from_iter(self.iter_segments(column, page_rows.clone())) {
-            let rows = segment.start_row.max(page_rows.start)..end_row.min(page_rows.end);
-            let entries = Vec::from_iter(entries.iter().copied().filter(|entry| rows.contains(&entry.row)));
-            // Servers can cause an empty reply at will, so two of them confirm nothing.
-            let fingerprint = (!entries.is_empty()).then(|| compute_fingerprint(&entries));
-            self.split_segment(column, end_row, segment, &rows);
-            if fingerprint.is_none() || fingerprint != segment.fingerprint {
-                let poll_count = segment.poll_count.saturating_add(1);
-                self.segments[column].insert(rows.end, Segment { start_row: rows.start, poll_count, fingerprint });
-                cells.extend(find_rows(&entries).into_iter().map(|row| Position { row, column }));
-            }
+        add_cells(&mut difference.sums.0, subtracted.into_iter());
+        if let Some(mut residuals) = decode_senders(&difference.sums) {
+            residuals.retain(|&(sender, _)| self.residual_senders.contains(sender));
+            self.retain_senders(&residuals.iter().map(|&(sender, _)| sender).collect());
+            self.has_residuals = true;
+            let terms =
+                residuals.into_iter().map(|(client, value)| CellTerm { id: SubmissionId { round: 0, client }, value });
+            cells.extend(terms.filter_map(|term| self.add_cell(term, None)));
         }
-        cells.retain(|&cell| self.candidates.len() < MAX_PENDING_CELLS && self.candidates.insert(cell));
-        if !cells.is_empty()
-            && let Some(all_cells) = self.decode_cells()
-        {
-            cells.extend(all_cells.into_iter().filter(|cell| !self.candidates.contains(cell)));
-            self.segments = Default::default();
-        }
+        self.difference = Some(difference);
         cells
     }
 
-    /// Returns all cells of the gap, once the candidates differ from them by less than a mailbox holds.
-    fn decode_cells(&self) -> Option<Vec<Position>> {
-        let sums = self.sums.as_ref()?;
-        if (sums.first()?.value() as usize).abs_diff(self.candidates.len()) >= sums.len() {
-            return None;
-        }
-        let candidates = Vec::from_iter(self.candidates.iter().map(|position| position.to_element()));
-        locate_cells(&reconcile_positions(sums, &candidates)?, self.end_row)
+    fn get_retained_lines(&self) -> Range<u64> {
+        intersect_rows(&self.lines, &(self.first_retained_line..u64::MAX))
     }
-}
 
-/// Returns the cells that position `elements` represent in a dropbox of `row_count` rows.
-pub fn locate_cells(elements: &[Fp], row_count: u64) -> Option<Vec<Position>> {
-    elements.iter().map(|&element| Position::from_element(element, row_count)).collect()
+    /// Finishes those of `senders` whose retained pages are confirmed.
+    fn finish_senders(&mut self, senders: impl Iterator<Item = ClientId>) {
+        let (lines, geometries) = (self.get_retained_lines(), Geometries::new(self.readings.code));
+        let senders = senders.filter(|&sender| self.open_senders.contains(sender));
+        let finished = senders.filter(|&sender| self.readings.has_confirmed_lines(&geometries, sender, &lines));
+        self.open_senders = self.open_senders.difference(&finished.collect());
+    }
+
+    /// Ends the search of the lines that have expired by `reading`, or that a rollback has removed.
+    pub fn clip_lines(&mut self, MailboxReading { rows, table, .. }: &MailboxReading) {
+        let end_line = if rows.end >= self.rows.end {
+            table.line_count.clamp(self.lines.start, self.lines.end)
+        } else {
+            self.lines.end
+        };
+        if end_line < self.lines.end || table.first_line > self.first_retained_line {
+            (self.lines.end, self.first_retained_line) = (end_line, table.first_line.max(self.first_retained_line));
+            self.finish_senders(self.open_senders.clone().iter());
+        }
+    }
+
+    /// Ends the search of `rows`, which no server holds.
+    pub fn remove_rows(&mut self, rows: Range<u64>) {
+        if rows.start <= self.rows.start && self.rows.end <= rows.end {
+            self.open_senders = ClientSet::default();
+        }
+        self.index_search.remove_rows(rows);
+    }
+
+    /// Removes the rows from `row_count` on, and the sums if they may include cells of those.
+    pub fn truncate_rows(&mut self, row_count: u64) {
+        self.remove_rows(row_count..u64::MAX);
+        self.index_search.truncate_rows(row_count);
+        if self.rows.end > row_count {
+            (self.rows.end, self.difference) = (row_count.max(self.rows.start), None);
+            self.evidence = self.evidence.min(Evidence::Partial);
+        }
+    }
+
+    /// Returns the lowest row from `first_row` on that may hold an unknown cell of a sender for which `is_sender` holds.
+    pub fn find_lowest_row(&self, first_row: u64, is_sender: impl Fn(ClientId) -> bool) -> Option<u64> {
+        let row = (self.rows.end > first_row && self.open_senders.iter().any(is_sender))
+            .then(|| self.rows.start.max(first_row));
+        row.into_iter().chain(self.index_search.find_lowest_row(first_row)).min()
+    }
+
+    /// Returns whether no page is left to read from `first_row` on.
+    pub fn is_finished(&self, first_row: u64) -> bool {
+        self.find_lowest_row(first_row, |_| true).is_none()
+    }
+
+    fn is_decoded(&self) -> bool {
+        self.difference.as_ref().is_some_and(|difference| difference.is_decoded)
+    }
+
+    /// Estimates the unknown cells from `first_row` on. It is 0 if the search only makes sure that there are none.
+    pub fn count_unknown_cells(&self, first_row: u64) -> u64 {
+        let max_count = if self.is_decoded() || self.rows.end <= first_row {
+            0
+        } else if self.has_residuals {
+            usize::MAX
+        } else {
+            1
+        };
+        let count = self.open_senders.len().min(max_count) as u64 + self.index_search.count_unknown_cells(first_row);
+        if self.evidence == Evidence::None { 0 } else { count }
+    }
+
+    /// Returns the fewest and the most of the unknown cells that lie before `first_row`.
+    pub fn count_expired_cells(&self, first_row: u64) -> [u64; 2] {
+        if self.evidence == Evidence::None || first_row <= self.rows.start {
+            return [0; 2];
+        }
+        let is_expired = self.rows.end <= first_row;
+        let line_count = if is_expired { self.lines.end } else { self.get_retained_lines().start.min(self.lines.end) }
+            - self.lines.start;
+        let open_count = if is_expired { 0 } else { self.open_senders.len() };
+        let sender_count = if self.is_decoded() { 0 } else { self.residual_senders.len() };
+        let min_count = match &self.difference {
+            Some(difference) if open_count == 0 && !difference.has_legacy_cells => MAX_DECODED_CELLS + 1,
+            _ if self.has_residuals => sender_count.saturating_sub(open_count),
+            _ => 0,
+        };
+        let cell_count = (first_row.min(self.rows.end) - self.rows.start) * COLUMN_COUNT as u64;
+        let max_count = cell_count.min(line_count * sender_count as u64);
+        let [legacy_min, legacy_max] = self.index_search.count_expired_cells(first_row);
+        let min_count = max_count.min(min_count as u64) + legacy_min;
+        [if self.evidence == Evidence::Exact { min_count } else { 0 }, max_count + legacy_max]
+    }
+
+    /// Returns the senders whose pages are not confirmed.
+    pub fn get_open_senders(&self) -> &ClientSet {
+        &self.open_senders
+    }
+
+    /// Returns the shape, the index and the gap's lines of each block of which `pages` has a page with all of those lines.
+    pub fn list_covered_blocks(
+        &self,
+        pages: &PageRanges,
+        geometries: &Geometries,
+    ) -> Vec<(PageShape, u64, Range<u64>)> {
+        let (lines, mut blocks) = (self.get_retained_lines(), Vec::new());
+        for (kind, range) in pages.ranges.iter().filter(|(_, range)| !range.indices.is_empty()) {
+            let &PageKind::Table(shape) = kind else { continue };
+            let (geometry, slice_count) = (geometries.get_geometry(shape), pages.window.count_slices(shape));
+            let mut remaining = geometry.get_blocks(&lines);
+            while let Some(index) =
+                range.clone().clip_rows(&(remaining.start * slice_count..remaining.end * slice_count)).indices.next()
+            {
+                let block = range.class.get_row(index) / slice_count;
+                let block_lines = intersect_rows(&geometry.get_lines(block), &lines);
+                blocks.extend((intersect_rows(&block_lines, &pages.window.get_lines()) == block_lines).then_some((
+                    shape,
+                    block,
+                    block_lines,
+                )));
+                remaining.start = block + 1;
+            }
+        }
+        blocks
+    }
+
+    /// Searches a `polled` page, and returns the new cells.
+    pub fn record_page(&mut self, polled: &PolledPage<'_>, open_entries: &EntryOpener<'_>) -> Vec<CellKey> {
+        let &PolledPage { page, column, code, cell, .. } = polled;
+        let geometry = *Geometries::new(code).get_geometry(page.shape);
+        let (lines, senders) = (
+            intersect_rows(&geometry.get_lines(page.block), &self.get_retained_lines()),
+            geometry.iter_senders(page, column),
+        );
+        if lines.is_empty()
+            || intersect_rows(&lines, &polled.lines) != lines
+            || !senders.clone().any(|sender| self.open_senders.contains(sender))
+        {
+            return Vec::new();
+        }
+        if self.readings.code != code {
+            self.readings = PageReadings::new(code);
+        }
+        let entries = Vec::from_iter(
+            senders.clone().map(|sender| geometry.read_entries(sender, page.block, cell, lines.clone())),
+        );
+        // Servers can cause a reply of zeros at will, so two of them confirm nothing.
+        let fingerprint = (cell.last() == Some(&Fp::ONE)).then(|| compute_fingerprint(&entries));
+        if self.readings.record_reading((page, column), fingerprint) {
+            self.finish_senders(senders);
+            return Vec::new();
+        }
+        let (mut cells, mut subtracted) = (Vec::new(), Vec::new());
+        for (client, entries) in senders.zip(entries) {
+            if self.open_senders.contains(client) {
+                for (round, value) in open_entries([client, self.mailbox], &entries, self.rounds.clone()) {
+                    cells.extend(
+                        self.add_cell(CellTerm { id: SubmissionId { round, client }, value }, Some(&mut subtracted)),
+                    );
+                }
+            }
+        }
+        if let Some(difference) = self.difference.as_mut().filter(|_| !subtracted.is_empty()) {
+            add_cells(&mut difference.sums.0, subtracted.into_iter());
+            cells.extend(self.resolve_sums());
+        }
+        cells
+    }
 }

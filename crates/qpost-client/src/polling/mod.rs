@@ -5,14 +5,26 @@
 
 mod backlog;
 mod cells;
+mod choice;
 mod gap;
+mod index_search;
 mod matching;
 #[cfg(any(test, feature = "lab"))]
 pub mod model;
+mod page_readings;
+mod restarts;
+mod snapshot;
 #[cfg(test)]
 pub mod tests;
 mod v1;
+mod v2;
 
-pub use backlog::{Backlog, Extent, MailboxReading, Poll};
+pub use backlog::{Backlog, Extent};
+pub use cells::CellKey;
+pub use choice::Poll;
+pub use gap::PolledPage;
+pub use index_search::get_page_rows;
 pub use qpost_rounds::schedule::REPLY_ROUNDS;
+pub use snapshot::MailboxReading;
 pub use v1::{V1Mailbox, V1Poller, convert_position};
+pub use v2::V2Backlog;

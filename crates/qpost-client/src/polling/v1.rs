@@ -9,8 +9,8 @@ use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, Round};
 use serde::Deserialize;
 
-use super::backlog::Snapshot;
-use super::gap::Gap;
+use super::index_search::IndexSearch;
+use super::v2::{V2Backlog, V2Snapshot};
 use super::{Backlog, Extent};
 use crate::MailboxHealth;
 
@@ -91,17 +91,20 @@ impl V1Mailbox {
         let convert_row = |row| convert_position((row, 0), column_count).row;
         let convert_gap = |V1Gap { rows, sums, .. }| {
             let end_row = convert_position((rows.end, COLUMN_COUNT - 1), column_count).row;
-            Gap::new(mailbox, convert_row(rows.start)..end_row, sums)
+            (mailbox, IndexSearch::new(convert_row(rows.start)..end_row, sums))
         };
         let rows = convert_row(self.snapshot_rows.start)..convert_row(self.snapshot_rows.end);
-        let mut backlog = Backlog {
-            snapshots: [(mailbox, Snapshot { sums: self.snapshot, rows, health: self.reply_health })].into(),
+        Backlog::from(V2Backlog {
+            snapshots: [(mailbox, V2Snapshot { sums: self.snapshot, rows, health: self.reply_health })].into(),
             gaps: self.gaps.into_iter().map(convert_gap).collect(),
             extent: Extent { first_row: convert_row(self.first_row), ..Extent::default() },
             removed_expired_count: self.removed_expired_count,
-            ..Backlog::default()
-        };
-        backlog.add_cells(self.pending.into_keys().map(|address| convert_position(address, column_count)));
-        backlog
+            cells: self
+                .pending
+                .into_keys()
+                .map(|address| (convert_position(address, column_count), (0, None)))
+                .collect(),
+            ..V2Backlog::default()
+        })
     }
 }

@@ -4,9 +4,10 @@
 
 mod cell_requests;
 mod dispatcher;
+mod entry_keys;
 mod pin_check;
 mod reader;
-mod tag_keys;
+mod senders;
 #[cfg(test)]
 mod tests;
 mod worker;

@@ -1,7 +1,6 @@
 //! The worker's polling half: choosing polls, and applying their replies to the backlog and the store.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_field::Fp;
@@ -11,19 +10,21 @@ use qpost_messaging::MessageEvent;
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::{MessageSecret, bind_receiving_mailbox};
 use qpost_protocol::contact::get_ledger_id;
-use qpost_protocol::index::{IndexEntry, STAMP_INDEX, TagKey, decode_stamp, find_tagged_rows};
-use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::legacy::{find_tagged_rows, read_entries};
+use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::reply::{PollReply, Polled};
 use qpost_protocol::restart::RestartRecord;
+use qpost_protocol::table::EntryKey;
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::{Fetch, FetchPlan, PublicFiles, View, count_ledger_admissions, read_released_generation};
 
-use super::tag_keys::TagKeys;
+use super::entry_keys::EntryKeys;
+use super::senders::{SenderWatermarks, list_other_mailboxes};
 use crate::contacts::list_id_holders;
 use crate::creation::derive_message_secret;
 use crate::error::Result;
-use crate::polling::{Backlog, Extent, MailboxReading, Poll, REPLY_ROUNDS};
+use crate::polling::{Backlog, CellKey, Extent, MailboxReading, Poll, PolledPage, REPLY_ROUNDS, get_page_rows};
 use crate::report::ReadingForecast;
 use crate::store::{
     ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, RESCAN_BACKLOG, SINGLE_KEY, Store, Transaction,
@@ -55,14 +56,14 @@ pub struct Reader {
     unanswered: BTreeMap<SubmissionId, [Option<Poll>; FETCH_CELLS]>,
     /// The forecast of the latest fetch, until it is stored.
     forecast: Option<ReadingForecast>,
-    tag_keys: TagKeys,
+    entry_keys: EntryKeys,
 }
 
 impl Reader {
     pub fn load(identity: Arc<Identity>, files: Arc<PublicFiles>, store: &Store) -> Result<Self> {
         let backlog = store.read(|records| records.get_single(BACKLOG))?;
         let rescan_backlog = store.read(|records| records.get_single(RESCAN_BACKLOG))?;
-        let (secret, tag_keys) = (derive_message_secret(&identity), TagKeys::default());
+        let (secret, entry_keys) = (derive_message_secret(&identity), EntryKeys::default());
         Ok(Self {
             identity,
             files,
@@ -72,7 +73,7 @@ impl Reader {
             rescan_backlog,
             unanswered: BTreeMap::new(),
             forecast: None,
-            tag_keys,
+            entry_keys,
         })
     }
 
@@ -104,8 +105,11 @@ impl Reader {
         self.status = Some(status);
     }
 
-    /// Converts the rows of a store of release 0.1.0, unless that has been done.
+    /// Converts the backlogs of an earlier release, unless that has been done.
     fn migrate_rows(&mut self, records: &mut Transaction, view: &View) -> Result<()> {
+        if records.migrate_backlogs()? {
+            (self.backlog, self.rescan_backlog) = (records.get_single(BACKLOG)?, records.get_single(RESCAN_BACKLOG)?);
+        }
         if let Some(backlog) =
             records.migrate_rows(self.secret.get_id(), view.get_parameters().founding_column_count)?
         {
@@ -127,12 +131,19 @@ impl Reader {
         self.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
         self.remove_refused_mailboxes()?;
         self.expire_cells(view, round, &plan);
+        if self.backlog.has_gaps() {
+            let directory = self.files.open_directory()?;
+            for id in records.list_known_contacts()? {
+                if !self.backlog.contacts.contains(get_ledger_id(id)) {
+                    self.backlog.contacts = self.backlog.contacts.union(&directory.list_namesake_ids(id));
+                }
+            }
+        }
         self.unanswered.retain(|other, _| other.round.abs_diff(round) <= 1);
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
         let others = self.unanswered.iter().filter(|(other, _)| other.client != mailbox);
         let unanswered = Vec::from_iter(others.flat_map(|(_, polls)| polls.iter().flatten()));
         let mut polls = self.backlog.choose_polls(&plan.scans, &unanswered);
-        self.backlog.add_stamp_polls(&mut polls, &plan.scans);
         let rescan_polls = self.rescan_backlog.choose_polls(&plan.scans, &unanswered);
         for (poll, rescan_poll) in polls.iter_mut().zip(rescan_polls) {
             *poll = poll.take().or(rescan_poll);
@@ -165,6 +176,7 @@ impl Reader {
         self.backlog.record_extent(extent);
         self.rescan_backlog.record_extent(extent);
         self.backlog.first_dense_row = first_dense_row;
+        let [min_expired_count, max_expired_count] = self.backlog.count_expired_cells();
         self.forecast = Some(ReadingForecast {
             retention_seconds: retention_rounds.saturating_mul(parameters.round_millis) / 1000,
             expiry_unix_millis: self
@@ -172,7 +184,7 @@ impl Reader {
                 .estimate_expiry_round(round)
                 .map(|round| parameters.get_round_time(round, 0.0)),
             old_cell_count: self.backlog.count_waiting_cells(first_dense_row),
-            possibly_expired_cell_count: self.backlog.count_possibly_expired_cells(),
+            possibly_expired_cell_count: max_expired_count - min_expired_count,
         });
     }
 
@@ -186,7 +198,7 @@ impl Reader {
         }
         for cell in cells {
             let arrival = Arrival { round, row: cell.position.row };
-            let verdict = self.receive_cell(records, arrival, &cell.body, &[])?;
+            let verdict = self.receive_cell(records, arrival, &cell.body, None)?;
             if verdict != CellVerdict::UnknownSender || round.abs_diff(cell.round) > DEFERRAL_ROUNDS {
                 records.remove(DEFERRED_CELLS, cell.get_key())?;
             }
@@ -245,8 +257,8 @@ impl Reader {
         }
         self.read_messages(records, view, id.round)?;
         if has_reading {
-            let watermark =
-                records.compute_watermark(&self.backlog, id.round, view.get_parameters().retention_rounds)?;
+            let watermark = records.compute_watermark(id.round, view.get_parameters().retention_rounds)?;
+            let watermark = self.backlog.extend_watermark(watermark, |_| true);
             records.expire_backup_ratchets(&self.backlog, watermark, has_lost_rows)?;
         }
         Ok(has_lost_rows)
@@ -286,36 +298,25 @@ impl Reader {
         else {
             return Ok(());
         };
-        let mut index_entries = Vec::new();
-        for (poll, result) in polls.iter().zip(&results) {
+        let (is_rescanning, mut pages) = (!self.rescan_backlog.is_empty(), Vec::new());
+        for (poll, result) in polls.iter().cloned().zip(results) {
             match (poll, result) {
-                (Some(Poll::Cell(position)), Some(Polled::Cell(body))) => {
-                    index_entries.push(IndexEntry::from_body(position.row, body));
+                (Some(Poll::Cell(key)), Some(Polled::Cell(body)))
+                    if self.backlog.is_pending(key) || self.rescan_backlog.is_pending(key) =>
+                {
+                    let cell = DeferredCell { position: key.position, round: id.round, body: body.into() };
+                    self.store_cell(records, key, cell, is_repeated)?;
                 }
-                (_, Some(Polled::IndexPage(entries))) => index_entries.extend_from_slice(entries),
+                _ if is_repeated => {}
+                (Some(Poll::Cell(key)), _) => {
+                    self.update_backlogs(|backlog| backlog.record_failure(key, None, id.round))
+                }
+                (Some(poll), Some(Polled::Page(cell))) => pages.push((poll, cell)),
                 _ => {}
             }
         }
-        let is_rescanning = !self.rescan_backlog.is_empty();
-        for (poll, result) in polls.iter().cloned().zip(results) {
-            match (poll, result) {
-                (None, _) => {}
-                (Some(Poll::Cell(position)), Some(Polled::Cell(body)))
-                    if self.backlog.is_pending(position) || self.rescan_backlog.is_pending(position) =>
-                {
-                    let cell = DeferredCell { position, round: id.round, body: body.into() };
-                    self.store_cell(records, cell, &index_entries, is_repeated)?;
-                }
-                _ if is_repeated => {}
-                (Some(Poll::Cell(position)), _) => {
-                    self.update_backlogs(|backlog| backlog.record_failure(position, None, id.round))
-                }
-                (Some(Poll::Page { .. }), _) if !self.backlog.has_gaps() && !self.rescan_backlog.has_gaps() => {}
-                (Some(Poll::Page { column, rows }), result) => {
-                    let entries = if let Some(Polled::IndexPage(entries)) = result { entries } else { Vec::new() };
-                    self.search_page(view, id.round, (column, rows), &entries)?;
-                }
-            }
+        if !pages.is_empty() {
+            self.search_pages(fetch, pages)?;
         }
         records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         if is_rescanning {
@@ -329,27 +330,45 @@ impl Reader {
         [&mut self.backlog, &mut self.rescan_backlog].into_iter().for_each(update_backlog);
     }
 
-    /// Searches an index page for the tags of every sender. The page stays unread while the directory lacks some.
-    fn search_page(
-        &mut self,
-        view: &View,
-        round: Round,
-        (column, rows): (usize, Range<u64>),
-        entries: &[IndexEntry],
-    ) -> Result<()> {
+    /// Returns whether the directory may lack admissions that the ledger has.
+    fn is_directory_stale(&self) -> Result<bool> {
+        let length = count_ledger_admissions(&self.files, &self.files.open_directory()?)?;
+        Ok(self.status.is_none_or(|status| length < status.directory_length as usize))
+    }
+
+    /// Searches the `pages` that `fetch` has returned. They stay unread while the directory lacks some senders.
+    fn search_pages(&mut self, Fetch { view, id, secrets, .. }: &Fetch, pages: Vec<(Poll, Vec<Fp>)>) -> Result<()> {
+        if self.is_directory_stale()? {
+            return Ok(());
+        }
         let directory = self.files.open_directory()?;
-        let (keys, length) =
-            (self.tag_keys.derive_keys(&self.secret, &directory)?, count_ledger_admissions(&self.files, &directory)?);
-        if self.status.is_some_and(|status| length >= status.directory_length as usize) {
-            let oldest_round = round.saturating_sub(view.get_parameters().retention_rounds.saturating_mul(2));
-            let find_rows = |mailbox, entries: &[_]| {
-                let keys = Vec::from_iter(
-                    keys.iter().map(|key| bind_receiving_mailbox(TagKey(key.0.clone()), self.secret.get_id(), mailbox)),
-                );
-                find_tagged_rows(entries, &keys, oldest_round..=round + REPLY_ROUNDS)
-            };
-            self.backlog.record_page(column, rows.clone(), entries, find_rows);
-            self.rescan_backlog.record_page(column, rows, entries, find_rows);
+        let (keys, own_id) = (self.entry_keys.derive_keys(&self.secret, &directory)?, self.secret.get_id());
+        let bind_key = |key: &EntryKey, mailbox| bind_receiving_mailbox(EntryKey(key.0.clone()), own_id, mailbox);
+        let open_entries = |[sender, mailbox]: [ClientId; 2], entries: &[_], rounds| {
+            keys.get(&sender).map(|key| bind_key(key, mailbox).open_entries(entries, rounds)).unwrap_or_default()
+        };
+        let oldest_round = id.round.saturating_sub(view.get_parameters().retention_rounds.saturating_mul(2));
+        let find_rows = |mailbox, entries: &[_]| {
+            let keys = Vec::from_iter(keys.values().map(|key| bind_key(key, mailbox)));
+            find_tagged_rows(entries, &keys, oldest_round..=id.round + REPLY_ROUNDS)
+        };
+        let (window, code) = (secrets.get_context().header.window.pages, view.epoch.get_code());
+        for backlog in [&mut self.backlog, &mut self.rescan_backlog] {
+            for (poll, cell) in &pages {
+                match *poll {
+                    Poll::Page { column, page } => {
+                        backlog.record_page(
+                            &PolledPage { page, column, code, lines: window.get_lines(), cell },
+                            &open_entries,
+                        );
+                    }
+                    Poll::IndexPage { column, index } => {
+                        let rows = get_page_rows(window.get_legacy_rows(), code, index);
+                        backlog.record_index_page(column, rows.clone(), &read_entries(code, cell, rows), find_rows);
+                    }
+                    Poll::Cell(_) => {}
+                }
+            }
         }
         Ok(())
     }
@@ -357,34 +376,42 @@ impl Reader {
     fn store_cell(
         &mut self,
         records: &mut Transaction,
+        key: CellKey,
         cell: DeferredCell,
-        index_entries: &[IndexEntry],
         is_repeated: bool,
     ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
-        match self.receive_cell(records, arrival, &cell.body, index_entries)? {
-            CellVerdict::Accepted => self.update_backlogs(|backlog| backlog.remove_cell(cell.position, cell.round)),
+        match self.receive_cell(records, arrival, &cell.body, key.sender)? {
+            CellVerdict::Accepted => self.update_backlogs(|backlog| backlog.remove_cell(key, cell.round)),
             CellVerdict::Invalid if is_repeated => {}
             CellVerdict::Invalid => {
-                self.update_backlogs(|backlog| backlog.record_failure(cell.position, Some(&cell.body), cell.round))
+                self.update_backlogs(|backlog| backlog.record_failure(key, Some(&cell.body), cell.round))
             }
             CellVerdict::UnknownSender => {
                 records.insert(DEFERRED_CELLS, cell.get_key(), &cell)?;
-                self.update_backlogs(|backlog| backlog.remove_cell(cell.position, cell.round));
+                self.update_backlogs(|backlog| backlog.remove_cell(key, cell.round));
             }
         }
         Ok(())
     }
 
     /// Decrypts and authenticates `body`, and passes its frame to the sender's conversation.
+    ///
+    /// A body whose envelope does not name the owner of the sending `mailbox` is a copy. It counts as undecryptable, or that
+    /// owner could test whom the original was for.
     fn receive_cell(
         &self,
         records: &mut Transaction,
         arrival: Arrival,
         body: &[Fp],
-        index_entries: &[IndexEntry],
+        mailbox: Option<ClientId>,
     ) -> Result<CellVerdict> {
         let Some(cell) = self.secret.decrypt_body(body) else { return Ok(CellVerdict::Invalid) };
+        let other_mailboxes = list_other_mailboxes(&self.files, cell.claimed_sender)?;
+        let is_sender = |mailbox| !other_mailboxes.contains(mailbox);
+        if !mailbox.is_none_or(is_sender) {
+            return Ok(CellVerdict::Invalid);
+        }
         if cell.is_dummy() {
             // Release 0.1.0 addressed some dummies to their own sender.
             return Ok(CellVerdict::Accepted);
@@ -394,53 +421,26 @@ impl Reader {
             list_id_holders(&self.files.open_directory()?, cell.claimed_sender, |id| records.find_id_holder(id))?;
         let sender = senders.into_iter().find(|sender| self.secret.is_cell_from(&cell, sender));
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
+        let namesakes = self.files.open_directory()?.list_namesake_ids(cell.claimed_sender);
+        if mailbox.is_some_and(|mailbox| !namesakes.contains(mailbox)) && self.is_directory_stale()? {
+            return Ok(CellVerdict::Invalid);
+        }
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
-        let row = match &frame {
-            Frame::Message(message) => {
-                let run_round = message.order.run_round.into();
-                self.find_last_predecessor_row(sender.id, run_round, arrival, body, index_entries)?
-            }
+        // The shuffle orders the cells of one commit at random, so a predecessor can be in a later row.
+        let row = match frame {
+            Frame::Message(_) => self.backlog.find_last_commit_row(arrival.row, is_sender),
             _ => arrival.row,
         };
-        let event = MessageEvent::CellRead { sender: &sender, frame, arrival: Arrival { row, ..arrival } };
-        records.handle_event(&self.secret, &self.files, event)?;
+        let arrival = Arrival { row, ..arrival };
+        records.handle_event(&self.secret, &self.files, MessageEvent::CellRead { sender: &sender, frame, arrival })?;
         Ok(CellVerdict::Accepted)
-    }
-
-    /// Returns the last row that must be read before a cell of `sender` may skip its predecessors.
-    ///
-    /// The shuffle orders the cells of one commit at random. Later rows thus matter if the commit can hold several cells of
-    /// `sender`, or one from before a restore in `run_round`. A later stamp in `index_entries` bounds the commit.
-    fn find_last_predecessor_row(
-        &self,
-        sender: ClientId,
-        run_round: Round,
-        Arrival { round, row }: Arrival,
-        body: &[Fp],
-        index_entries: &[IndexEntry],
-    ) -> Result<u64> {
-        let rounds = body.get(STAMP_INDEX).and_then(|&stamp| decode_stamp(stamp, &(0..=round + REPLY_ROUNDS)));
-        let (Some(rounds), directory) = (rounds, self.files.open_directory()?) else { return Ok(row) };
-        if rounds.start() == rounds.end()
-            && *rounds.start() >= run_round
-            && directory.list_extra_mailboxes(sender)?.is_empty()
-        {
-            return Ok(row);
-        }
-        // The factor allows for the empty slots of a shuffle.
-        let max_commit_rows = 2 * directory.get_length().div_ceil(COLUMN_COUNT) * rounds.clone().count();
-        // A stamp that a server has altered is random, and so almost never names one of these rounds.
-        let later_rounds = rounds.end() + 1..=round + REPLY_ROUNDS;
-        let later_entries =
-            index_entries.iter().filter(|entry| entry.row > row && entry.is_committed_in(&later_rounds));
-        let end_row = later_entries.map(|entry| entry.row).fold(row.saturating_add(max_commit_rows as u64), u64::min);
-        Ok(self.backlog.find_highest_row(row..end_row).unwrap_or(row))
     }
 
     fn read_messages(&self, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
         let is_revoked = |id| Ok(self.files.open_directory()?.get_revoked().contains(get_ledger_id(id)));
-        let watermark = records.compute_watermark(&self.backlog, round, view.get_parameters().retention_rounds)?;
-        records.decrypt_cells(&self.secret, watermark)?;
-        records.read_messages(&self.secret, watermark, is_revoked)
+        let common = records.compute_watermark(round, view.get_parameters().retention_rounds)?;
+        let watermarks = SenderWatermarks { common, backlog: &self.backlog, files: &self.files };
+        records.decrypt_cells(&self.secret, watermarks)?;
+        records.read_messages(&self.secret, watermarks, is_revoked)
     }
 }

@@ -170,7 +170,12 @@ impl Worker {
             Job::RecordStatus(status) => self.reader.record_status(status),
             Job::OpenMailbox { fetch, format, sums } => {
                 let first_row = if format.confirmation.is_admitted_after_reset() { 0 } else { format.first_row };
-                let reading = sums.map(|sums| MailboxReading { sums, rows: first_row..format.version });
+                let reading = sums.map(|sums| MailboxReading {
+                    sums,
+                    rows: first_row..format.version,
+                    table: format.table,
+                    round: format.commit_round,
+                });
                 let is_authentic = reading.is_some();
                 let restarts = if is_authentic { &format.restarts[..] } else { &[] };
                 let has_lost_rows = self.reader.open_mailbox(records, &fetch, reading, restarts)?;

@@ -51,11 +51,12 @@ impl Transaction<'_> {
             ratchets.iter_mut().for_each(Ratchet::erase_sending_keys);
             self.store_backup_ratchets(peer, ratchets)?;
         }
+        self.migrate_backlogs()?;
         let backlog = self.get_single(BACKLOG)?;
         let unread_row = match self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? {
             // The backup is that of a restored client, and has the ratchets of the earlier backup too.
             Some(expiry) => expiry.unread_row,
-            None => backlog.find_lowest_pending_row().unwrap_or(backlog.get_newest_version()),
+            None => backlog.find_lowest_pending_row(|_| true).unwrap_or(backlog.get_newest_version()),
         };
         self.insert(BACKUP_RATCHET_EXPIRY, SINGLE_KEY, &BackupRatchetExpiry { unread_row, end_row: None })
     }

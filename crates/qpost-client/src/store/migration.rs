@@ -1,4 +1,4 @@
-//! The conversion of the records of release 0.1.0 that name dropbox rows or polls.
+//! The conversion of the records of earlier releases that name dropbox rows or polls.
 
 use std::collections::BTreeMap;
 
@@ -7,14 +7,16 @@ use qpost_protocol::parameters::{COLUMN_COUNT, MAX_CLIENT_CAPACITY};
 use qpost_protocol::{ClientId, Round};
 
 use super::{
-    ALL_KEYS, BACKLOG, DEFERRED_CELLS, PEERS, PENDING_SUBMISSIONS, PendingSubmissions, Readable, Records, SINGLE_KEY,
-    Table, Transaction, WAITING_CELLS,
+    ALL_KEYS, BACKLOG, DEFERRED_CELLS, PEERS, PENDING_SUBMISSIONS, PendingSubmissions, RESCAN_BACKLOG, Readable,
+    Records, SINGLE_KEY, Table, Transaction, WAITING_CELLS,
 };
 use crate::error::Result;
-use crate::polling::{Backlog, V1Mailbox, V1Poller, convert_position};
+use crate::polling::{Backlog, V1Mailbox, V1Poller, V2Backlog, convert_position};
 
 const V1_PENDING_SUBMISSIONS: Table<(PendingSubmissions, V1Poller)> = Table::new(0);
 const V1_MAILBOX: Table<V1Mailbox> = Table::new(1);
+const V2_BACKLOG: Table<V2Backlog> = Table::new(12);
+const V2_RESCAN_BACKLOG: Table<V2Backlog> = Table::new(140);
 /// By the index of the mailbox: the field of a [`PendingSubmissions`] that its record of release 0.1.0 lacks.
 const CELL_IDS: Table<BTreeMap<Round, Fp>> = Table::new(90);
 
@@ -34,7 +36,9 @@ impl<Raw: Readable> Records<Raw> {
     pub fn load_backlog_for_status(&self) -> Result<Backlog> {
         match self.get(V1_MAILBOX, SINGLE_KEY)? {
             Some(v1_mailbox) => Ok(v1_mailbox.into_backlog(ClientId(0), COLUMN_COUNT * MAX_CLIENT_CAPACITY)),
-            None => self.get_single(BACKLOG),
+            None => {
+                self.get(V2_BACKLOG, SINGLE_KEY)?.map_or_else(|| self.get_single(BACKLOG), |backlog| Ok(backlog.into()))
+            }
         }
     }
 }
@@ -43,6 +47,19 @@ impl Transaction<'_> {
     pub fn store_pending_submissions(&mut self, mailbox_index: u64, state: &PendingSubmissions) -> Result<()> {
         self.insert(PENDING_SUBMISSIONS, (mailbox_index, 0, 0), state)?;
         self.insert(CELL_IDS, (mailbox_index, 0, 0), &state.cell_ids)
+    }
+
+    /// Converts the backlogs of releases 0.2.0 and 0.3.0. Returns whether there were any.
+    pub fn migrate_backlogs(&mut self) -> Result<bool> {
+        let mut is_converted = false;
+        for (old_table, table) in [(V2_BACKLOG, BACKLOG), (V2_RESCAN_BACKLOG, RESCAN_BACKLOG)] {
+            if let Some(backlog) = self.get(Table::<V2Backlog>::new(old_table.0), SINGLE_KEY)? {
+                self.insert(table, SINGLE_KEY, &backlog.into())?;
+                self.remove(old_table, SINGLE_KEY)?;
+                is_converted = true;
+            }
+        }
+        Ok(is_converted)
     }
 
     /// If the store still counts in rows of `column_count` columns, converts it and returns the new backlog.

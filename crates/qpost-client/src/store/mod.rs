@@ -48,7 +48,7 @@ use crate::report::ReadingForecast;
 use crate::usage::UsageLog;
 use crate::{InboxMessage, OutboxRecord};
 
-// Tables 0 and 1 are in `migration`. Tables 15, 34, 35 and 95 are in `qpost-store`. `v1_conversations` has the
+// Tables 0, 1, 12 and 140 are in `migration`. Tables 15, 34, 35 and 95 are in `qpost-store`. `v1_conversations` has the
 // numbers that only earlier releases used.
 pub const COUNTERS: Table<Counters> = Table::new(2);
 /// By task, due value and peer.
@@ -67,9 +67,9 @@ const HISTORY: Table<HistoryEntry> = Table::with_version(151, 1);
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
 /// By the index of the mailbox.
 pub const PENDING_SUBMISSIONS: Table<PendingSubmissions> = Table::new(11);
-pub const BACKLOG: Table<Backlog> = Table::new(12);
-/// The cells and index pages of [`Backlog::start_rescan`].
-pub const RESCAN_BACKLOG: Table<Backlog> = Table::new(140);
+pub const BACKLOG: Table<Backlog> = Table::new(160);
+/// The cells and gaps of [`Backlog::start_rescan`].
+pub const RESCAN_BACKLOG: Table<Backlog> = Table::new(161);
 // Table 14 is reserved: stores of earlier releases can have a record in it.
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.

@@ -106,22 +106,22 @@ impl Transaction<'_> {
         Ok(messages)
     }
 
-    /// Returns the watermark of the cells that are pending in `backlog`, and of the deferred ones.
-    pub fn compute_watermark(&self, backlog: &Backlog, round: Round, retention_rounds: u64) -> Result<Watermark> {
+    /// Returns the watermark of the deferred cells.
+    pub fn compute_watermark(&self, round: Round, retention_rounds: u64) -> Result<Watermark> {
         let deferred_row = self.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.pop().map(|cell| cell.position.row);
-        let lowest_pending_row = backlog.find_lowest_pending_row().into_iter().chain(deferred_row).min();
         Ok(Watermark {
             round,
             retention_rounds: self.compute_timeout_rounds(round, retention_rounds)?,
-            lowest_pending_row,
-            lowest_scheduled_row: backlog.find_lowest_scheduled_row(),
+            lowest_pending_row: deferred_row,
+            lowest_scheduled_row: None,
         })
     }
 
     /// Reports the cells of `backlog` that have expired since the last call. A restored sender does not know that it
     /// sent them, so nothing else shows their loss.
     pub fn report_expired_cells(&mut self, backlog: &Backlog) -> Result<()> {
-        let count = backlog.count_expired_cells();
+        let [min_count, max_count] = backlog.count_expired_cells();
+        let count = min_count + u64::from(max_count > min_count);
         if self.update_counters(|counters| std::mem::replace(&mut counters.reported_expired_count, count))? < count {
             self.events.push(Event::CellsMissed);
         }

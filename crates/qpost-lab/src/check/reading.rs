@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters};
+use qpost_protocol::mailbox::MAX_DECODED_CELLS;
+use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, FETCH_CELLS, Parameters};
 use qpost_protocol::poll::FetchScheme;
 use qpost_protocol::window::{Levels, PASS_ROUNDS};
 use statrs::distribution::{Binomial, DiscreteCDF};
@@ -158,8 +159,8 @@ impl<'a> Deadlines<'a> {
         };
         let oldest_round =
             unread.iter().filter_map(|message| message.delivered).fold(start, u64::min).saturating_sub(1);
-        // After an overflow, later cells precede the index pages.
-        let is_overflowed = count_cells_through(start) >= MAILBOX_ELEMENTS as u64;
+        // After an overflow, later cells precede the pages.
+        let is_overflowed = count_cells_through(start) > MAX_DECODED_CELLS as u64;
         let page_count = if is_overflowed { self.count_rows(oldest_round..=start) / MIN_PAGE_ROWS + 2 } else { 0 };
         let mailbox_count = inbox.fetch_counts.get(&start).copied().unwrap_or(1);
         let duplicate_rounds = DUPLICATE_ROUNDS[usize::from(mailbox_count > 1)];

@@ -7,8 +7,7 @@ use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get
 use qpost_mpc::{MailboxShares, RoundShares};
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::decode_record;
-use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
-use qpost_protocol::parameters::MAILBOX_ELEMENTS;
+use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, decode_cells};
 use qpost_runtime::Disk;
 use serde::{Deserialize, Serialize};
 
@@ -48,10 +47,7 @@ pub(super) fn decode_mailboxes(holders: &[(usize, &StoredMailboxes)]) -> BTreeMa
         let shares = holders.iter().flat_map(|(_, stored)| stored.shares.get_share(ClientId(client as u32)));
         let shares = Matrix::from_vec(holders.len(), layout.get_row_count(), shares.copied().collect());
         let sums = decoder.multiply(&shares).transpose().into_vec();
-        match decode_mailbox(&sums[..MAILBOX_ELEMENTS], &[Fp::ZERO; MAILBOX_ELEMENTS]) {
-            MailboxDelta::Positions(positions) => Some((client, positions)),
-            _ => None,
-        }
+        Some((client, decode_cells(&sums[..MAILBOX_ELEMENTS], 0, 0)?.into_iter().map(|cell| cell.value).collect()))
     };
     (0..layout.client_count).filter_map(decode_positions).collect()
 }

@@ -8,6 +8,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::poll::FetchShare;
+use qpost_protocol::table::CommitLines;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
@@ -93,9 +94,9 @@ impl Observer for Recorder {
         self.public.lock().fetches.insert((id.round as usize, id.client.0 as usize), share.context.header);
     }
 
-    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
-        let cells = self.row_decoder.lock().add_shares(self.server, code, first_row, shares);
-        cells.inspect(|cells| self.public.lock().add_cells(first_row, cells));
+    fn observe_rows(&self, code: Code, first_row: u64, lines: CommitLines, shares: &[Fp]) {
+        let commit = self.row_decoder.lock().add_shares(self.server, code, first_row, lines, shares);
+        commit.inspect(|commit| self.public.lock().add_cells(first_row, &commit.bodies));
     }
 
     fn intercept_payload(&self, _to: ServerId, step: &str, payload: &mut Vec<u8>) {

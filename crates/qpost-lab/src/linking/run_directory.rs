@@ -89,8 +89,10 @@ fn read_published_cells(directory: &Path, servers: &[ServerRecord]) -> Result<Pu
         let environment = Environment::from_directory(&NetworkLayout::new(directory).get_server_directory(server))?;
         let store = Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code);
         for rows in bounds.windows(2).map(|pair| pair[0]..pair[1]).filter(|rows| store.has_rows(rows.clone())) {
-            let cells = decoder.add_shares(server, code, rows.start, &store.read_rows(rows.clone())?);
-            cells.inspect(|cells| public.add_cells(rows.start, cells));
+            // The logs do not say which rows are lines, so those count as bodies.
+            let commit =
+                decoder.add_shares(server, code, rows.start, Default::default(), &store.read_rows(rows.clone())?);
+            commit.inspect(|commit| public.add_cells(rows.start, &commit.bodies));
         }
     }
     ensure!(!public.bodies.is_empty(), "the disks in --dir determine no published cell");
@@ -117,7 +119,7 @@ pub(super) fn read_run(directory: &Path, history_path: &Path, rng: &mut ChaCha8R
         parameters: Parameters::derive_defaults(server_count, client_count, ROUND_DURATION, 0),
         public: read_published_cells(directory, &servers)?,
         servers,
-        colluder_tags: Default::default(),
+        colluder_cells: Default::default(),
     };
     Ok((build_scenario(&history, record.timeline.first_round as usize, rng)?, transcript))
 }

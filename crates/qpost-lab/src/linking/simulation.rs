@@ -160,11 +160,13 @@ fn run_network(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun>
         Ok(record)
     };
     let servers = recorders.iter().map(take_record).collect::<Result<_>>()?;
-    let tags =
-        std::mem::take(&mut *instrumentation.tags.lock()).into_iter().map(|(id, tag)| (tag, id.client.0 as usize));
-    let colluder_tags =
-        tags.filter_map(|(tag, client)| Some((tag, *scenario.colluder_recipients.get(&client)?))).collect();
-    let transcript = Transcript { parameters, servers, public: std::mem::take(&mut public.lock()), colluder_tags };
+    let bodies = std::mem::take(&mut *instrumentation.bodies.lock())
+        .into_iter()
+        .map(|(id, body)| (body.identifier, id.client.0 as usize));
+    let colluder_cells = bodies
+        .filter_map(|(identifier, client)| Some((identifier, *scenario.colluder_recipients.get(&client)?)))
+        .collect();
+    let transcript = Transcript { parameters, servers, public: std::mem::take(&mut public.lock()), colluder_cells };
     Ok(SimulatedRun { transcript, read_count: read_count.load(Ordering::Relaxed) })
 }
 

@@ -7,6 +7,7 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, Parameters};
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
+use qpost_protocol::table::CIPHERTEXT_ELEMENTS;
 use serde::{Deserialize, Serialize};
 
 use super::mailboxes::StoredMailboxes;
@@ -61,7 +62,7 @@ pub(super) struct ServerRecord {
     pub mailboxes: Option<StoredMailboxes>,
 }
 
-/// The leading elements of a body that are recorded: the tag, the ephemeral key and the start of the ciphertext.
+/// The leading elements of a ciphertext that are recorded, which include the ephemeral key.
 const BODY_PREFIX_ELEMENTS: usize = 16;
 
 /// What every server sees, and is therefore stored once.
@@ -77,7 +78,9 @@ impl PublicRecord {
     /// Adds the concatenated bodies of the rows from `first_row`.
     pub fn add_cells(&mut self, first_row: u64, cells: &[Fp]) {
         let positions = (first_row * COLUMN_COUNT as u64..).map(Position::from_linear_index);
-        let prefixes = cells.chunks(BODY_ELEMENTS).map(|body| std::array::from_fn(|index| body[index].value()));
+        let prefixes = cells
+            .chunks(BODY_ELEMENTS)
+            .map(|body| std::array::from_fn(|index| body[CIPHERTEXT_ELEMENTS][index].value()));
         self.bodies.extend(positions.zip(prefixes));
     }
 }
@@ -88,6 +91,6 @@ pub(super) struct Transcript {
     pub parameters: Parameters,
     pub servers: Vec<ServerRecord>,
     pub public: PublicRecord,
-    /// The recipient of each cell of the coalition's clients, by its tag.
-    pub colluder_tags: BTreeMap<u32, usize>,
+    /// The recipient of each cell of the coalition's clients, by the first element of its ciphertext.
+    pub colluder_cells: BTreeMap<u32, usize>,
 }

@@ -130,7 +130,7 @@ impl View {
         let published = &mut self.published;
         published.rounds_by_end_row.extend(self.logs.row_counts.iter().rev().map(|(&round, &end)| (end, round)));
         for (&position, body) in &transcript.public.bodies {
-            published.own_cells.extend(transcript.colluder_tags.get(&body[0]).map(|&recipient| (position, recipient)));
+            published.own_cells.extend(transcript.colluder_cells.get(&body[0]).map(|&recipient| (position, recipient)));
             let Some(round) = published.find_round(position.row) else { continue };
             published.elements.extend(body.windows(2).map(|pair| (round, pair[0], pair[1])));
         }

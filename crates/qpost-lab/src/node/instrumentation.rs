@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_client::lab::{Interceptor, Weakness as ClientWeakness};
-use qpost_field::Fp;
+use qpost_field::{Fp, Prf};
+use qpost_protocol::codec::encode;
+use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, MASK_INDEX, TAG_INDEX};
 use qpost_protocol::{ClientId, SubmissionId};
 use qpost_runtime::Environment;
 use qpost_server::Observer;
@@ -16,8 +18,18 @@ pub(crate) enum Weakness {
     Client(ClientWeakness),
     /// Both permutations of the shuffle are the identity.
     NoShuffle,
-    /// The tag of a real cell is its sender and its recipient.
+    /// The tag of a real cell, and the start of its ciphertext, are its sender and its recipient.
     PairTag,
+    /// An attempt opens the entries before its commit.
+    EarlyEntries,
+    /// The tag of a real cell does not depend on its round.
+    TagWithoutRound,
+    /// It does not depend on its sending mailbox.
+    TagWithoutMailbox,
+    /// The tag of a dummy is zero.
+    ZeroDummyTag,
+    /// A published body contains its tag.
+    TagInBody,
 }
 
 impl Weakness {
@@ -27,14 +39,29 @@ impl Weakness {
             Self::Client(ClientWeakness::WindowsByMail) => "windows_by_mail",
             Self::Client(ClientWeakness::DroppedDummies) => "dropped_dummies",
             Self::Client(ClientWeakness::ContentRetries) => "content_retries",
+            Self::Client(ClientWeakness::SumsByMail) => "sums_by_mail",
             Self::NoShuffle => "no_shuffle",
             Self::PairTag => "pair_tag",
+            Self::EarlyEntries => "early_entries",
+            Self::TagWithoutRound => "tag_without_round",
+            Self::TagWithoutMailbox => "tag_without_mailbox",
+            Self::ZeroDummyTag => "zero_dummy_tag",
+            Self::TagInBody => "tag_in_body",
         }
     }
 }
 
 /// Returns a further observer for one process of the server with an index.
 type RecorderFactory = dyn Fn(usize, Environment) -> Arc<dyn Observer> + Send + Sync;
+
+/// The elements of a submitted body that the privacy tests look for.
+#[derive(Clone, Copy)]
+pub(crate) struct SubmittedBody {
+    /// The first element of the ciphertext, which identifies the published body.
+    pub identifier: u32,
+    pub tag: Fp,
+    pub mask: Fp,
+}
 
 /// The changes to all nodes of one run. The default changes nothing.
 #[derive(Default)]
@@ -48,8 +75,7 @@ pub(crate) struct Instrumentation {
     pub create_recorder: Option<Box<RecorderFactory>>,
     /// The recipient of each submission that is no dummy.
     pub recipients: Mutex<BTreeMap<SubmissionId, ClientId>>,
-    /// The tag of each submission.
-    pub tags: Arc<Mutex<BTreeMap<SubmissionId, u32>>>,
+    pub bodies: Mutex<BTreeMap<SubmissionId, SubmittedBody>>,
 }
 
 impl Interceptor for Instrumentation {
@@ -62,8 +88,17 @@ impl Interceptor for Instrumentation {
     }
 
     fn intercept_body(&self, id: SubmissionId, recipient: Option<ClientId>, body: &mut [Fp]) {
-        if let Some(recipient) = recipient.filter(|_| self.weakness == Some(Weakness::PairTag)) {
-            body[0] = Fp::new(id.client.0 << 15 | recipient.0);
+        let derive_tag = |input: u64| Prf::new(&[1; 32], &encode(&(recipient, input))).next_element();
+        match (self.weakness, recipient) {
+            (Some(Weakness::PairTag), Some(recipient)) => {
+                body[TAG_INDEX] = Fp::new(id.client.0 << 15 | recipient.0);
+                body[CIPHERTEXT_ELEMENTS.start] = body[TAG_INDEX];
+            }
+            (Some(Weakness::TagWithoutRound), Some(_)) => body[TAG_INDEX] = derive_tag(id.client.0.into()),
+            (Some(Weakness::TagWithoutMailbox), Some(_)) => body[TAG_INDEX] = derive_tag(id.round),
+            (Some(Weakness::ZeroDummyTag), None) => body[TAG_INDEX] = Fp::ZERO,
+            (Some(Weakness::TagInBody), _) => body[TAG_INDEX - 1] = body[TAG_INDEX],
+            _ => {}
         }
         if self.crafting_clients.contains(&(id.client.0 as usize)) {
             // A body of zeros, one that only starts with zeros, a constant, and a forged ciphertext.
@@ -75,6 +110,7 @@ impl Interceptor for Instrumentation {
             }
         }
         self.recipients.lock().extend(recipient.map(|recipient| (id, recipient)));
-        self.tags.lock().insert(id, body[0].value());
+        let identifier = body[CIPHERTEXT_ELEMENTS.start].value();
+        self.bodies.lock().insert(id, SubmittedBody { identifier, tag: body[TAG_INDEX], mask: body[MASK_INDEX] });
     }
 }

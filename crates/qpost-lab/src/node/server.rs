@@ -9,6 +9,7 @@ use qpost_field::Fp;
 use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::FetchShare;
+use qpost_protocol::table::CommitLines;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use qpost_runtime::{Clock, Environment};
@@ -44,7 +45,7 @@ pub(crate) struct LabObserver {
     is_newcomer: AtomicBool,
     /// Also sees everything, and each payload after its corruption.
     recorder: Arc<dyn Observer>,
-    is_shuffle_disabled: bool,
+    weakness: Option<Weakness>,
 }
 
 impl LabObserver {
@@ -65,7 +66,7 @@ impl LabObserver {
             next_sample_round: Mutex::default(),
             is_newcomer: true.into(),
             recorder: Arc::new(()),
-            is_shuffle_disabled: false,
+            weakness: None,
         }
     }
 
@@ -73,7 +74,7 @@ impl LabObserver {
         if let Some(create_recorder) = &instrumentation.create_recorder {
             self.recorder = create_recorder(self.server, environment.clone());
         }
-        Self { is_shuffle_disabled: instrumentation.weakness == Some(Weakness::NoShuffle), ..self }
+        Self { weakness: instrumentation.weakness, ..self }
     }
 
     /// Returns the planned change to a payload of `step` for the server `to`, or for an initiator if that is `None`.
@@ -101,7 +102,11 @@ impl Interceptor for LabObserver {
     }
 
     fn is_shuffle_disabled(&self) -> bool {
-        self.is_shuffle_disabled
+        self.weakness == Some(Weakness::NoShuffle)
+    }
+
+    fn has_early_entries(&self) -> bool {
+        self.weakness == Some(Weakness::EarlyEntries)
     }
 }
 
@@ -196,8 +201,8 @@ impl Observer for LabObserver {
         self.recorder.observe_inputs(submissions);
     }
 
-    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
-        self.recorder.observe_rows(code, first_row, shares);
+    fn observe_rows(&self, code: Code, first_row: u64, lines: CommitLines, shares: &[Fp]) {
+        self.recorder.observe_rows(code, first_row, lines, shares);
     }
 
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::Result;
-use qpost_client::lab::{PublicInputs, ReplySummary, Schedule};
+use qpost_client::lab::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::poll::{FetchHeader, FetchScheme, get_long_budget, select_deferred_fetches};
@@ -118,7 +118,9 @@ impl Client {
         let rows = std::array::from_fn(|poll| {
             self.unread_rows[header.get_columns().start + poll].extract_if(.., |&row| scans.has_row(row)).next()
         });
-        self.schedule.record_rows(inputs.round, stored_rows.clone());
+        let summary =
+            MailboxSummary { rows: stored_rows.clone(), table: Default::default(), commit_round: inputs.round };
+        self.schedule.record_mailbox(inputs.round, summary);
         if !rng.random_bool(LOSS_PROBABILITY) {
             self.schedule.record_reply(inputs, ReplySummary { has_cells: true, ..ReplySummary::default() });
         }

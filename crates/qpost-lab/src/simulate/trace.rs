@@ -9,6 +9,7 @@ use qpost_field::Fp;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
 use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 use qpost_protocol::wire::Request;
 use qpost_protocol::{ClientId, SubmissionId};
 use qpost_server::Observer;
@@ -67,8 +68,8 @@ pub struct ReadTrace {
 struct Observations {
     row_decoder: RowDecoder,
     code_lanes: BTreeSet<usize>,
-    /// By the first row of a commit: the tags of its cells.
-    tags: BTreeMap<u64, Vec<u32>>,
+    /// By the first row of a commit: the identifiers of its cells.
+    identifiers: BTreeMap<u64, Vec<u32>>,
     /// The gateways and the header of each fetch.
     fetches: BTreeMap<SubmissionId, (Vec<usize>, FetchHeader)>,
 }
@@ -87,11 +88,14 @@ impl Observer for Recorder {
         }
     }
 
-    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
+    fn observe_rows(&self, code: Code, first_row: u64, lines: CommitLines, shares: &[Fp]) {
         let mut observations = self.observations.lock();
         observations.code_lanes.insert(code.get_lanes());
-        if let Some(cells) = observations.row_decoder.add_shares(self.server, code, first_row, shares) {
-            observations.tags.insert(first_row, cells.chunks(BODY_ELEMENTS).map(|body| body[0].value()).collect());
+        if let Some(commit) = observations.row_decoder.add_shares(self.server, code, first_row, lines, shares) {
+            observations.identifiers.insert(
+                first_row,
+                commit.bodies.chunks(BODY_ELEMENTS).map(|body| body[CIPHERTEXT_ELEMENTS.start].value()).collect(),
+            );
         }
     }
 }
@@ -113,9 +117,10 @@ pub fn simulate_traced_workload(
     let record = result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
 
     let (observations, recipients) = (observations.lock(), instrumentation.recipients.lock());
-    let submissions = BTreeMap::from_iter(instrumentation.tags.lock().iter().map(|(&id, &tag)| (tag, id)));
-    let cells = observations.tags.values().flatten().enumerate().filter_map(|(index, tag)| {
-        let id = submissions.get(tag)?;
+    let submissions =
+        BTreeMap::from_iter(instrumentation.bodies.lock().iter().map(|(&id, body)| (body.identifier, id)));
+    let cells = observations.identifiers.values().flatten().enumerate().filter_map(|(index, identifier)| {
+        let id = submissions.get(identifier)?;
         let (round, to) = (record.timeline.to_workload_round(id.round)?, recipients.get(id)?.0 as usize);
         Some(TracedCell { round, from: id.client.0 as usize, to, column: index % COLUMN_COUNT })
     });

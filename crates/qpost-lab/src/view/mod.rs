@@ -2,6 +2,7 @@
 //! servers and clients. See `docs/view-test.md`.
 
 mod comparison;
+mod entries;
 mod recorder;
 mod scenario;
 mod shuffle;
@@ -19,12 +20,18 @@ use self::scenario::{Mail, Scenario};
 use crate::node::instrumentation::Weakness;
 use crate::simulate::spawn_simulation_thread;
 
-const CONTROLS: [Weakness; 5] = [
+const CONTROLS: [Weakness; 11] = [
     Weakness::Client(ClientWeakness::ColumnsByMail),
     Weakness::Client(ClientWeakness::DroppedDummies),
     Weakness::Client(ClientWeakness::ContentRetries),
     Weakness::NoShuffle,
     Weakness::PairTag,
+    Weakness::EarlyEntries,
+    Weakness::TagWithoutRound,
+    Weakness::TagWithoutMailbox,
+    Weakness::ZeroDummyTag,
+    Weakness::TagInBody,
+    Weakness::Client(ClientWeakness::SumsByMail),
 ];
 /// The servers, clients and rounds of a control. A weakness is no harder to detect in a larger run.
 const CONTROL_SIZES: (usize, usize, u64) = (10, 16, 12);
@@ -90,7 +97,9 @@ fn compare_runs(scenario: &Scenario, mails: &[Mail], weakness: Option<Weakness>)
             let result = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             let summary = result.with_context(|| format!("the run with mail {mail:?} failed"))?;
             read_counts.push(summary.read_count);
-            summary.shuffle_fault.into_iter().for_each(|fault| comparison.add_difference(fault));
+            // They come first, because a leak can change the coins, and so cause other differences.
+            comparison.difference_count += summary.faults.len();
+            comparison.differences.splice(..0, summary.faults);
         }
         Ok((comparison, read_counts))
     })

@@ -13,6 +13,7 @@ use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_protocol::poll::FetchShare;
+use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ServerId, SubmissionId};
 use qpost_runtime::Environment;
@@ -20,6 +21,7 @@ use qpost_server::{Observer, ServerEvent, ServerStatus};
 use serde_json::{Value, json};
 
 use super::comparison::{Entry, Route};
+use super::entries::EntryRecord;
 use super::scenario::{Mail, Scenario};
 use super::shuffle::ShuffleRecord;
 use crate::disk::count_stored_bytes;
@@ -35,6 +37,7 @@ struct Run {
     entries: Mutex<Option<SyncSender<Entry>>>,
     rows: Mutex<RowDecoder>,
     shuffles: Mutex<ShuffleRecord>,
+    table: Mutex<EntryRecord>,
 }
 
 impl Run {
@@ -95,6 +98,7 @@ impl Recorder {
 impl Interceptor for Recorder {
     fn observe_opening(&self, step: &str, values: &[Fp]) {
         self.add_elements(&format!("opened {step}"), Value::Null, values);
+        self.run.table.lock().opened_values.extend(values);
     }
 
     fn observe_slots(&self, slots: &[(usize, usize)]) {
@@ -141,17 +145,17 @@ impl Observer for Recorder {
         *self.inputs.lock() = submissions.to_vec();
     }
 
-    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
-        let Some(cells) = self.run.rows.lock().add_shares(self.server, code, first_row, shares) else { return };
-        let (mut tags, mut stamps, mut ciphertexts) = (Vec::new(), Vec::new(), Vec::new());
-        for [tag, ciphertext @ .., stamp] in cells.as_chunks::<BODY_ELEMENTS>().0 {
-            tags.push(*tag);
-            stamps.push(stamp.value());
-            ciphertexts.extend(ciphertext);
-        }
-        self.run.add_entry("published tags", json!([first_row, stamps]), encode_values(&tags));
-        self.run.add_entry("published bodies", Value::Null, encode_values(&ciphertexts));
-        self.run.shuffles.lock().published_tags.insert(first_row, tags.iter().map(|tag| tag.value()).collect());
+    fn observe_rows(&self, code: Code, first_row: u64, lines: CommitLines, shares: &[Fp]) {
+        let Some(commit) = self.run.rows.lock().add_shares(self.server, code, first_row, lines, shares) else { return };
+        let senders = Vec::from_iter(commit.entries.iter().map(|&(rank, sender, _)| (rank, sender)));
+        let (tags, positions): (Vec<_>, Vec<_>) =
+            commit.entries.iter().map(|(.., entry)| (entry.tag, entry.masked_position)).unzip();
+        self.run.add_entry("published tags", json!([first_row, lines, senders]), encode_values(&tags));
+        self.run.add_entry("published positions", Value::Null, encode_values(&positions));
+        self.run.add_entry("published bodies", Value::Null, encode_values(&commit.bodies));
+        let identifiers = commit.bodies.chunks(BODY_ELEMENTS).map(|body| body[CIPHERTEXT_ELEMENTS.start].value());
+        self.run.shuffles.lock().published_identifiers.insert(first_row, identifiers.collect());
+        self.run.table.lock().add_commit(&commit);
     }
 
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
@@ -168,8 +172,8 @@ impl Observer for Recorder {
 pub(super) struct RunSummary {
     /// The honest clients' messages that were read.
     pub read_count: usize,
-    /// The evidence that the published order is not random.
-    pub shuffle_fault: Option<String>,
+    /// The evidence that the published order is not random, or that tags or masks leak.
+    pub faults: Vec<String>,
 }
 
 /// Simulates `scenario` on this thread, and sends the coalition's view to `entries`.
@@ -184,6 +188,7 @@ pub(super) fn record_view(
         entries: Mutex::new(Some(entries)),
         rows: Mutex::default(),
         shuffles: Mutex::default(),
+        table: Mutex::default(),
     });
     let (recorder_run, log_run) = (run.clone(), Arc::downgrade(&run));
     let instrumentation = Arc::new(Instrumentation {
@@ -224,6 +229,9 @@ pub(super) fn record_view(
         }
     }
     run.entries.lock().take();
-    let shuffle_fault = run.shuffles.lock().find_predictable_positions(&instrumentation.tags.lock());
-    Ok(RunSummary { read_count, shuffle_fault })
+    let bodies = instrumentation.bodies.lock();
+    let honest_bodies = bodies.iter().filter(|(id, _)| (id.client.0 as usize) < scenario.honest_count);
+    let mut faults = run.table.lock().list_leaks(&Vec::from_iter(honest_bodies.map(|(_, &body)| body)));
+    faults.extend(run.shuffles.lock().find_predictable_positions(&bodies));
+    Ok(RunSummary { read_count, faults })
 }

@@ -1,48 +1,144 @@
-//! The index pages of a scan, which it assembles from the first codewords of each row.
+//! The pages of a scan, which it assembles from the stored rows.
+//!
+//! All servers that answer a fetch must scan the same pages. Their content therefore follows from the header and the plan's
+//! rows alone, and a server that lacks one of the header's lines does not answer.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
-use qpost_field::{Fp, add_scaled};
-use qpost_protocol::code::Code;
-use qpost_protocol::index::{get_entry_codewords, get_page_length, get_page_rows};
-use qpost_protocol::selector::get_entry_pair;
-use qpost_protocol::window::{ResidueClass, StridedRange, intersect_rows};
+use qpost_field::Fp;
+use qpost_protocol::legacy;
+use qpost_protocol::table::{LineIndex, Page, PageGeometry, PageShape};
+use qpost_protocol::window::{PageKind, PageWindow, ResidueClass, StridedRange, intersect_rows};
 
-use super::plan::PlannedFetch;
-use super::scan::{BatchScan, ReplyShares};
+use super::plan::{PlannedFetch, PollPlan};
+use super::rows::RowSource;
 
-/// Returns those of `stored_rows` that the pages of `fetch` list, with the entry of the first one's page.
-pub(super) fn get_indexed_range(fetch: &PlannedFetch, stored_rows: &Range<u64>) -> StridedRange {
-    let rows = intersect_rows(&fetch.header.window.get_indexed_rows(&fetch.scheme), stored_rows);
-    let first_entry = fetch.header.window.find_page_entry(&fetch.scheme, rows.start).unwrap_or(0);
-    StridedRange { class: ResidueClass::from_pass(1, 0), indices: rows, first_entry }
+/// The lines by which a header may be behind the ledger. Pages before arbitrary ends would let each client cause thousands of
+/// disk reads that no other shares.
+const MAX_LINE_LAG: u64 = 128;
+
+/// What decides the content of a page, besides its index.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PageSeries {
+    kind: PageKind,
+    slice_count: u64,
+    /// The lines or legacy rows that a page may list. It is unbounded for all pages but those at the ends of a window, so
+    /// that different windows share them.
+    bounds: [u64; 2],
+    class: ResidueClass,
 }
 
-/// Adds the terms of the parts of pages that list `block_rows` to the `replies` of `scans`.
-pub(super) fn scan_page_block(
-    code: Code,
-    block_rows: &Range<u64>,
-    elements: &[Fp],
-    scans: &[BatchScan<'_>],
-    replies: &mut ReplyShares,
-) {
-    let (entry_codewords, page_length) = (get_entry_codewords(code), get_page_length(code));
-    let entries_by_group = Vec::from_iter((0..code.get_group_count()).map(|group| {
-        let rows = elements[group * code.get_group_codewords()..].chunks(code.get_row_elements());
-        Vec::from_iter(rows.map(|row| &row[..entry_codewords])).concat()
-    }));
-    let get_offset = |row_count: u64| row_count as usize * entry_codewords;
-    for scan in scans {
-        let Some(reply) = scan.find_reply(code, replies) else { continue };
-        let mut rows = intersect_rows(&scan.range.indices, block_rows);
-        while !rows.is_empty() {
-            let entry = scan.range.first_entry + rows.start / page_length - scan.range.indices.start / page_length;
-            let ([low_index, high_index], page_rows) = (get_entry_pair(entry), get_page_rows(code, rows.start));
-            let entries = &entries_by_group[scan.group]
-                [get_offset(rows.start - block_rows.start)..get_offset(rows.end.min(page_rows.end) - block_rows.start)];
-            let weight = scan.selector[low_index] * scan.selector[high_index];
-            add_scaled(&mut reply[get_offset(rows.start - page_rows.start)..][..entries.len()], weight, entries);
-            rows.start = page_rows.end;
+/// Returns the pages of `fetch`.
+pub(super) fn list_page_ranges(fetch: &PlannedFetch) -> Vec<(PageSeries, StridedRange)> {
+    let (pages, mut parts) = (fetch.header.window.list_pages(&fetch.scheme, fetch.id.round), Vec::new());
+    for (kind, range) in pages.ranges.into_iter().filter(|(_, range)| !range.indices.is_empty()) {
+        let (Range { start, end }, blocks, slice_count) = match kind {
+            PageKind::Table(shape) => {
+                let (lines, geometry) = (pages.window.get_lines(), PageGeometry::new(shape, fetch.scheme.code));
+                (lines.clone(), geometry.get_blocks(&lines), pages.window.count_slices(shape))
+            }
+            PageKind::Index => {
+                let end_row = pages.window.get_legacy_rows().end;
+                (0..end_row, 0..end_row.div_ceil(legacy::get_page_length(fetch.scheme.code)), 1)
+            }
+        };
+        let mut splits = vec![blocks.start, blocks.start + 1, (blocks.end - 1).max(blocks.start + 1), blocks.end];
+        splits.dedup();
+        for &[first_block, end_block] in splits.array_windows() {
+            let bounds = [
+                if first_block == blocks.start { start } else { 0 },
+                if end_block == blocks.end { end } else { u64::MAX },
+            ];
+            let series = PageSeries { kind, slice_count, bounds, class: range.class };
+            parts.push((series, range.clone().clip_rows(&(first_block * slice_count..end_block * slice_count))));
         }
+    }
+    parts
+}
+
+/// Returns whether `index` has all lines and legacy rows of `window`, and `has_rows` holds for them.
+pub(super) fn has_page_rows(
+    window: &PageWindow,
+    stored_rows: &Range<u64>,
+    index: &LineIndex,
+    has_rows: impl Fn(Range<u64>) -> bool,
+) -> bool {
+    let (lines, legacy_rows) = (window.get_lines(), window.get_legacy_rows());
+    let find_line_rows = || Some(index.find_line_rows(lines.start)?.start..index.find_line_rows(lines.end - 1)?.end);
+    let is_current = || {
+        lines.end + MAX_LINE_LAG >= index.get_lines().end
+            && window.slice_count <= PageWindow::count_short_slices(index.get_sender_count())
+    };
+    (lines.is_empty() || (is_current() && find_line_rows().is_some_and(&has_rows)))
+        && legacy_rows.end <= index.legacy_row_count
+        && has_rows(intersect_rows(&legacy_rows, stored_rows))
+}
+
+/// The pages of one series, by their indices in its class.
+pub(super) struct PageRows<'a, S> {
+    plan: &'a PollPlan,
+    series: PageSeries,
+    source: &'a S,
+    latest_lines: RefCell<Option<LineShares>>,
+}
+
+/// One row of each line of a block, which consecutive pages have in common.
+struct LineShares {
+    block: u64,
+    row_offset: u64,
+    shares: Vec<Vec<Fp>>,
+}
+
+impl<'a, S: RowSource> PageRows<'a, S> {
+    pub fn new(plan: &'a PollPlan, series: PageSeries, source: &'a S) -> Self {
+        Self { plan, series, source, latest_lines: RefCell::default() }
+    }
+
+    fn read_table_page(&self, shape: PageShape, index: u64) -> Option<Vec<Fp>> {
+        let (PageSeries { slice_count, bounds: [start, end], .. }, geometry) =
+            (self.series, PageGeometry::new(shape, self.plan.code));
+        let page @ Page { block, slice, .. } = Page { shape, block: index / slice_count, slice: index % slice_count };
+        let (lines, row_offset) =
+            (intersect_rows(&geometry.get_lines(block), &(start..end)), geometry.get_row_offset(slice));
+        let read_line = |line| match self.plan.lines.find_line_rows(line)?.nth(row_offset as usize) {
+            Some(row) => self.source.read_rows(row..row + 1),
+            None => Some(Vec::new()),
+        };
+        let latest = self.latest_lines.take().filter(|latest| (latest.block, latest.row_offset) == (block, row_offset));
+        let shares = latest.map(|latest| latest.shares).or_else(|| lines.clone().map(read_line).collect())?;
+        let page_share = geometry.assemble_share(page, lines, &shares);
+        self.latest_lines.replace(Some(LineShares { block, row_offset, shares }));
+        Some(page_share)
+    }
+
+    /// Copies the first codewords of each row, which hold its stamps and tags.
+    fn read_index_page(&self, index: u64) -> Option<Vec<Fp>> {
+        let (code, page_length) = (self.plan.code, legacy::get_page_length(self.plan.code));
+        let (entry_length, group_length) = (legacy::get_entry_codewords(code), code.get_group_codewords());
+        let rows = index * page_length..self.series.bounds[1].min((index + 1) * page_length);
+        let mut page_share = vec![Fp::ZERO; code.get_row_elements()];
+        for row in intersect_rows(&rows, &self.plan.rows) {
+            let (share, start) = (self.source.read_rows(row..row + 1)?, (row - rows.start) as usize * entry_length);
+            for (target, source) in page_share.chunks_mut(group_length).zip(share.chunks(group_length)) {
+                target[start..][..entry_length].copy_from_slice(&source[..entry_length]);
+            }
+        }
+        Some(page_share)
+    }
+}
+
+impl<S: RowSource> RowSource for PageRows<'_, S> {
+    /// [`has_page_rows`] decides that for a whole window.
+    fn has_rows(&self, _indices: Range<u64>) -> bool {
+        true
+    }
+
+    fn read_rows(&self, indices: Range<u64>) -> Option<Vec<Fp>> {
+        let pages = indices.map(|index| self.series.class.get_row(index)).map(|index| match self.series.kind {
+            PageKind::Table(shape) => self.read_table_page(shape, index),
+            PageKind::Index => self.read_index_page(index),
+        });
+        Some(pages.collect::<Option<Vec<_>>>()?.concat())
     }
 }

@@ -1,11 +1,13 @@
 //! The public decision of which fetches an attempt answers.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use qpost_protocol::SubmissionId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{get_dealer_quorum, get_degree, get_product_quorum};
 use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, PriorityLimit, select_deferred_fetches};
+use qpost_protocol::table::LineIndex;
 use serde::Serialize;
 
 use crate::SessionConfig;
@@ -44,6 +46,9 @@ pub struct PollPlan {
     pub(super) rows: Range<u64>,
     /// These rows read as zeros too, even at a server that has not overwritten them yet.
     pub voided_rows: Vec<Range<u64>>,
+    /// The lines that this server's ledger has. Servers at different heights agree on each line that they both have.
+    #[serde(skip)]
+    pub lines: Arc<LineIndex>,
     pub(super) fetches: Vec<PlannedFetch>,
     pub(super) priority_limit: PriorityLimit,
 }
@@ -71,7 +76,7 @@ impl PollPlan {
         let demands = fetches.iter().map(|fetch| fetch.scheme.get_demand(fetch.id, &fetch.header));
         let deferred = select_deferred_fetches(demands, long_budget);
         fetches.retain(|fetch| !deferred.contains(&fetch.id));
-        Self { code, rows, voided_rows: Vec::new(), fetches, priority_limit }
+        Self { code, rows, voided_rows: Vec::new(), lines: Arc::default(), fetches, priority_limit }
     }
 
     /// Returns the limit that the fetches' requests for the next round get.

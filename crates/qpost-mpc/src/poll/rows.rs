@@ -16,23 +16,45 @@ pub trait RowSource {
     fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>>;
 }
 
-/// Returns the rows of `class` that have `indices`, with zeros in those that `plan` voids.
-pub(super) fn read_class_rows(
-    plan: &PollPlan,
-    source: &impl RowSource,
-    class: ResidueClass,
-    indices: Range<u64>,
-) -> Option<Vec<Fp>> {
-    let elements = if class.get_stride() == 1 {
-        source.read_rows(indices.clone())?
-    } else {
-        let rows = indices.clone().map(|index| class.get_row(index)).map(|row| source.read_rows(row..row + 1));
-        rows.collect::<Option<Vec<_>>>()?.concat()
-    };
-    let get_offset = |index: u64| (index - indices.start) as usize * plan.code.get_row_elements();
-    let mut elements = Some(elements).filter(|elements| elements.len() == get_offset(indices.end))?;
-    for index in plan.voided_rows.iter().flat_map(|voided| intersect_rows(&indices, &class.get_indices(voided))) {
-        elements[get_offset(index)..get_offset(index + 1)].fill(Fp::ZERO);
+/// The rows of `source`, with zeros in those that `plan` voids.
+pub(super) struct PlannedRows<'a, S> {
+    pub plan: &'a PollPlan,
+    pub source: &'a S,
+}
+
+impl<S: RowSource> RowSource for PlannedRows<'_, S> {
+    fn has_rows(&self, rows: Range<u64>) -> bool {
+        self.source.has_rows(rows)
     }
-    Some(elements)
+
+    fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
+        let get_offset = |row: u64| (row - rows.start) as usize * self.plan.code.get_row_elements();
+        let mut elements =
+            self.source.read_rows(rows.clone()).filter(|elements| elements.len() == get_offset(rows.end))?;
+        for row in self.plan.voided_rows.iter().flat_map(|voided| intersect_rows(&rows, voided)) {
+            elements[get_offset(row)..get_offset(row + 1)].fill(Fp::ZERO);
+        }
+        Some(elements)
+    }
+}
+
+/// The rows of `source` that are in `class`, by their indices.
+pub(super) struct ClassRows<'a, S> {
+    pub class: ResidueClass,
+    pub source: &'a S,
+}
+
+impl<S: RowSource> RowSource for ClassRows<'_, S> {
+    fn has_rows(&self, indices: Range<u64>) -> bool {
+        let get_rows = || self.class.get_row(indices.start)..self.class.get_row(indices.end - 1) + 1;
+        indices.is_empty() || self.source.has_rows(get_rows())
+    }
+
+    fn read_rows(&self, indices: Range<u64>) -> Option<Vec<Fp>> {
+        if self.class.get_stride() == 1 {
+            return self.source.read_rows(indices);
+        }
+        let rows = indices.map(|index| self.class.get_row(index)).map(|row| self.source.read_rows(row..row + 1));
+        Some(rows.collect::<Option<Vec<_>>>()?.concat())
+    }
 }

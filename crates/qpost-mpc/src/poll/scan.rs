@@ -7,11 +7,12 @@ use std::ops::Range;
 use qpost_field::{Fp, add_assign, add_scaled, multiply_matrices};
 use qpost_protocol::code::Code;
 use qpost_protocol::selector::{count_low_indices, get_entry_pair};
+use qpost_protocol::table::LineIndex;
 use qpost_protocol::window::{ResidueClass, StridedRange, intersect_rows};
 
-use super::page_scan::{get_indexed_range, scan_page_block};
+use super::page_scan::{PageRows, has_page_rows, list_page_ranges};
 use super::plan::{PlannedFetch, PollPlan};
-use super::rows::{RowSource, read_class_rows};
+use super::rows::{ClassRows, PlannedRows, RowSource};
 use super::selectors::SelectorShares;
 
 /// The most stored elements that are in memory at once.
@@ -22,32 +23,33 @@ const BLOCK_ROWS: u64 = 768;
 const PRODUCT_BATCHES: usize = 120;
 
 /// The scan of one range of a window, for one batch of its fetch.
-pub(super) struct BatchScan<'a> {
+struct BatchScan<'a> {
     fetch_index: usize,
     batch_index: usize,
-    pub group: usize,
+    group: usize,
     /// It has only rows of the plan.
-    pub range: StridedRange,
-    pub selector: &'a [Fp],
+    range: StridedRange,
+    selector: &'a [Fp],
 }
 
 /// This server's share of the reply to each fetch, unless it must not reply.
-pub(super) type ReplyShares = [Option<Vec<Fp>>];
+type ReplyShares = [Option<Vec<Fp>>];
 
 /// Iterates over the ranges of the window of `fetch`, without the rows that are not in `stored_rows`.
 fn iter_stored_ranges(fetch: &PlannedFetch, stored_rows: &Range<u64>) -> impl Iterator<Item = StridedRange> {
-    fetch.header.window.iter_ranges(&fetch.scheme.levels, fetch.id.round).map(|range| {
-        let indices = intersect_rows(&range.indices, &range.class.get_indices(stored_rows));
-        StridedRange { first_entry: range.first_entry + (indices.start - range.indices.start), indices, ..range }
-    })
+    fetch.header.window.iter_ranges(&fetch.scheme.levels, fetch.id.round).map(|range| range.clip_rows(stored_rows))
 }
 
-/// Returns whether `has_rows` holds for all that the scan of `fetch` reads of `stored_rows`. The window must be valid.
-pub fn has_window_rows(fetch: &PlannedFetch, stored_rows: &Range<u64>, has_rows: impl Fn(Range<u64>) -> bool) -> bool {
-    let mut ranges = iter_stored_ranges(fetch, stored_rows).chain([get_indexed_range(fetch, stored_rows)]);
-    ranges.all(|StridedRange { class, indices, .. }| {
+/// Returns whether `has_rows` holds for all that the scan of `fetch` reads of `stored_rows` and `lines`. The window must be valid.
+pub fn has_window_rows(
+    fetch: &PlannedFetch,
+    stored_rows: &Range<u64>,
+    lines: &LineIndex,
+    has_rows: impl Fn(Range<u64>) -> bool,
+) -> bool {
+    iter_stored_ranges(fetch, stored_rows).all(|StridedRange { class, indices, .. }| {
         indices.is_empty() || has_rows(class.get_row(indices.start)..class.get_row(indices.end - 1) + 1)
-    })
+    }) && has_page_rows(&fetch.header.window.pages, stored_rows, lines, has_rows)
 }
 
 /// Returns this server's share of the reply to each included fetch. It blocks, and reads a row once per residue class.
@@ -63,11 +65,12 @@ pub fn scan_windows(
     let create_reply = |(fetch, selectors): (&PlannedFetch, &Vec<_>)| {
         (!selectors.is_empty()
             && is_included(fetch)
-            && has_window_rows(fetch, &plan.rows, |rows| source.has_rows(rows)))
+            && has_window_rows(fetch, &plan.rows, &plan.lines, |rows| source.has_rows(rows)))
         .then(|| vec![Fp::ZERO; fetch.scheme.get_reply_share_length(fetch.header.is_narrow)])
     };
     let mut replies = Vec::from_iter(plan.fetches.iter().zip(&selectors.fetches).map(create_reply));
-    let (mut scans_by_class, mut page_scans) = (BTreeMap::<ResidueClass, Vec<_>>::new(), Vec::new());
+    let (mut scans_by_class, mut scans_by_series) =
+        (BTreeMap::<ResidueClass, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
     for (fetch_index, fetch) in plan.fetches.iter().enumerate().filter(|&(index, _)| replies[index].is_some()) {
         let batches = fetch.scheme.list_batches(&fetch.header).into_iter().zip(&selectors.fetches[fetch_index]);
         for (batch_index, (batch, selector)) in batches.enumerate() {
@@ -75,34 +78,28 @@ pub fn scan_windows(
             for range in iter_stored_ranges(fetch, &plan.rows) {
                 scans_by_class.entry(range.class).or_default().push(create_scan(range));
             }
-            page_scans.push(create_scan(get_indexed_range(fetch, &plan.rows)));
+            for (series, range) in list_page_ranges(fetch) {
+                scans_by_series.entry(series).or_default().push(create_scan(range));
+            }
         }
     }
-    let (code, mut buffer) = (plan.code, Vec::new());
-    for scans in scans_by_class.into_values() {
-        scan_blocks(plan, scans, source, &mut replies, |indices, elements, scans, replies| {
-            scan_row_block(code, indices, elements, scans, replies, &mut buffer)
-        });
+    let source = &PlannedRows { plan, source };
+    for (class, scans) in scans_by_class {
+        scan_blocks(plan.code, scans, &ClassRows { class, source }, &mut replies);
     }
-    scan_blocks(plan, page_scans, source, &mut replies, |rows, elements, scans, replies| {
-        scan_page_block(code, rows, elements, scans, replies)
-    });
+    for (series, scans) in scans_by_series {
+        scan_blocks(plan.code, scans, &PageRows::new(plan, series, source), &mut replies);
+    }
     replies
 }
 
-/// Reads the rows of `pending`, which have one class, in blocks, and passes each to `scan_block` with the scans that overlap it. Removes the share
+/// Reads the rows of `pending` in blocks, and adds their terms to `replies`. Removes the share
 /// of each fetch with an unreadable block from `replies`.
-fn scan_blocks<'a>(
-    plan: &PollPlan,
-    mut pending: Vec<BatchScan<'a>>,
-    source: &impl RowSource,
-    replies: &mut ReplyShares,
-    mut scan_block: impl FnMut(&Range<u64>, &[Fp], &mut [BatchScan<'a>], &mut ReplyShares),
-) {
+fn scan_blocks(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSource, replies: &mut ReplyShares) {
     pending.retain(|scan| !scan.range.indices.is_empty());
     pending.sort_by_key(|scan| Reverse(scan.range.indices.start));
-    let (mut active, mut start) = (Vec::<BatchScan<'_>>::new(), 0);
-    let block_rows = BLOCK_ROWS.min((BLOCK_ELEMENTS / plan.code.get_row_elements()) as u64);
+    let (mut active, mut start, mut buffer) = (Vec::<BatchScan<'_>>::new(), 0, Vec::new());
+    let block_rows = BLOCK_ROWS.min((BLOCK_ELEMENTS / code.get_row_elements()) as u64);
     while let Some(first) = active.first().map(|_| start).or(pending.last().map(|scan| scan.range.indices.start)) {
         let limit = first + block_rows;
         // The block has no row outside the windows, since the server may lack that row.
@@ -112,8 +109,8 @@ fn scan_blocks<'a>(
             active.push(scan);
         }
         let indices = first..end.min(limit);
-        match read_class_rows(plan, source, active[0].range.class, indices.clone()) {
-            Some(elements) => scan_block(&indices, &elements, &mut active, replies),
+        match source.read_rows(indices.clone()) {
+            Some(elements) => scan_row_block(code, &indices, &elements, &mut active, replies, &mut buffer),
             None => active.drain(..).for_each(|scan| replies[scan.fetch_index] = None),
         }
         start = indices.end;
@@ -153,7 +150,7 @@ fn scan_row_block(
 
 impl BatchScan<'_> {
     /// Returns the batch's part of its fetch's share in `replies`.
-    pub fn find_reply<'a>(&self, code: Code, replies: &'a mut ReplyShares) -> Option<&'a mut [Fp]> {
+    fn find_reply<'a>(&self, code: Code, replies: &'a mut ReplyShares) -> Option<&'a mut [Fp]> {
         replies[self.fetch_index].as_mut()?.chunks_mut(code.get_group_codewords()).nth(self.batch_index)
     }
 

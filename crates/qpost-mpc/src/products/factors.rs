@@ -1,13 +1,23 @@
 //! The factors of a product, in a form that Freivalds' test can compress.
 
-use qpost_field::{Fp, Matrix, Prf, add_products, multiply_matrices};
+use std::ops::Range;
 
-use super::weights::{combine_planes, combine_rows, multiply_pairs};
+use qpost_field::{Fp, Matrix, Prf, add_assign, add_products, multiply_matrices};
+
+use super::weights::{combine_planes, combine_rows, gather_weights, multiply_pairs};
 use crate::coin::{CHALLENGE_COUNT, draw_challenges};
 use crate::{Layout, Tensor};
 
 /// The points whose powers are in memory at one time.
 const POINTS_PER_BATCH: usize = 256;
+
+/// Consecutive values of j, which have the powers of public points from the zeroth on.
+#[derive(Clone)]
+pub(crate) struct PowerFamily {
+    pub rows: Range<usize>,
+    /// One for each h.
+    pub points: Vec<Fp>,
+}
 
 /// The factor `A[g, j, h]` of a product.
 #[derive(Clone)]
@@ -16,8 +26,8 @@ pub(crate) enum LeftFactor {
     Dense(Tensor),
     /// `[g, h; c]` where j equals h, and zero elsewhere.
     Diagonal(Tensor),
-    /// `[g, h; c]` times the j-th power of the public `points[h]`, where j has `row_count` values.
-    Powers { tensor: Tensor, points: Vec<Fp>, row_count: usize },
+    /// `[g, h; c]` times the power that one of `families` has for j and h, where j has `row_count` values.
+    Powers { tensor: Tensor, families: Vec<PowerFamily>, row_count: usize },
 }
 
 /// The product `[(g, k), j; c]`: the sum over h of `left[g, j, h] right[k, h]` in each column c, plus `addend`.
@@ -94,7 +104,7 @@ impl Factors {
             LeftFactor::Diagonal(_) => Tensor::from_fn(layout, |tile, plane, row| {
                 left.get_share(tile, plane / plane_count, row) * right.get_share(tile, plane % plane_count, row)
             }),
-            LeftFactor::Powers { points, .. } => sum_powers(layout, points, [left, right]),
+            LeftFactor::Powers { families, .. } => sum_powers(layout, families, [left, right]),
         };
         self.addend.iter().for_each(|addend| product.add_tensor(addend));
         product.reshape_planes(layout.plane_count / self.stripe_count)
@@ -119,7 +129,7 @@ impl Factors {
         let left = match &self.left {
             LeftFactor::Dense(_) => combine_planes(tensor, &multiply_pairs(groups, rows)),
             LeftFactor::Diagonal(_) => scale_groups(rows),
-            LeftFactor::Powers { points, .. } => scale_groups(&evaluate_polynomials(rows, points)),
+            LeftFactor::Powers { families, .. } => scale_groups(&evaluate_polynomials(rows, families)),
         };
         let right = combine_planes(&self.right, &planes);
         let Some(addend) = &self.addend else { return [left, right] };
@@ -147,29 +157,43 @@ fn compute_powers(points: &[Fp], row_count: usize) -> Matrix {
     powers
 }
 
-/// Returns the values at `points` of the polynomial of each challenge.
-pub(crate) fn evaluate_polynomials(coefficients: &Matrix, points: &[Fp]) -> Matrix {
-    let evaluate_batch = |points| coefficients.multiply(&compute_powers(points, coefficients.column_count()));
-    let batches = Vec::from_iter(points.chunks(POINTS_PER_BATCH).map(evaluate_batch));
-    Matrix::from_fn(CHALLENGE_COUNT, points.len(), |challenge, index| {
-        batches[index / POINTS_PER_BATCH][(challenge, index % POINTS_PER_BATCH)]
-    })
+/// Splits the indices of `point_count` points into batches.
+fn iter_batches(point_count: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..point_count).step_by(POINTS_PER_BATCH).map(move |start| start..point_count.min(start + POINTS_PER_BATCH))
 }
 
-/// Returns `[(g, k), j; c]`: the sum over h of `left[g, h] right[k, h]` times the j-th power of `points[h]`.
-fn sum_powers(layout: Layout, points: &[Fp], [left, right]: [&Tensor; 2]) -> Tensor {
+/// Returns, for each challenge and h, the sum of the powers of one or more `families` with the weights `coefficients` of j.
+pub(crate) fn evaluate_polynomials(coefficients: &Matrix, families: &[PowerFamily]) -> Matrix {
+    let mut values = Matrix::zeros(CHALLENGE_COUNT, families[0].points.len());
+    for PowerFamily { rows, points } in families {
+        let coefficients = gather_weights(coefficients, rows.len(), |exponent| Some(rows.start + exponent));
+        for batch in iter_batches(points.len()) {
+            let terms = coefficients.multiply(&compute_powers(&points[batch.clone()], rows.len()));
+            (0..CHALLENGE_COUNT)
+                .for_each(|index| add_assign(&mut values.row_mut(index)[batch.clone()], terms.row(index)));
+        }
+    }
+    values
+}
+
+/// Returns `[(g, k), j; c]`: the sum over h of `left[g, h] right[k, h]` times the power that `families` have for j and h.
+fn sum_powers(layout: Layout, families: &[PowerFamily], [left, right]: [&Tensor; 2]) -> Tensor {
     let (Layout { plane_count, row_count, .. }, right_count) = (layout, right.get_layout().plane_count);
     let sum_count = layout.get_tile_count() * plane_count;
     let mut sums = Matrix::zeros(row_count, sum_count);
-    for (points, start) in points.chunks(POINTS_PER_BATCH).zip((0..).step_by(POINTS_PER_BATCH)) {
-        let (mut terms, batch) = (Matrix::zeros(sum_count, points.len()), start..start + points.len());
+    for batch in iter_batches(right.get_layout().row_count) {
+        let mut terms = Matrix::zeros(sum_count, batch.len());
         for index in 0..sum_count {
             let (tile, plane) = (index / plane_count, index % plane_count);
             let (left, right) = (left.get_plane(tile, plane / right_count), right.get_plane(tile, plane % right_count));
             add_products(terms.row_mut(index), &left[batch.clone()], &right[batch.clone()]);
         }
-        let (powers, terms) = (compute_powers(points, row_count), terms.transpose());
-        multiply_matrices(powers.as_slice(), terms.as_slice(), sums.as_mut_slice(), row_count, points.len(), sum_count);
+        let terms = terms.transpose();
+        for PowerFamily { rows, points } in families {
+            let powers = compute_powers(&points[batch.clone()], rows.len());
+            let sums = &mut sums.as_mut_slice()[rows.start * sum_count..rows.end * sum_count];
+            multiply_matrices(powers.as_slice(), terms.as_slice(), sums, rows.len(), batch.len(), sum_count);
+        }
     }
     Tensor::from_fn(layout, |tile, plane, row| sums[(row, tile * plane_count + plane)])
 }

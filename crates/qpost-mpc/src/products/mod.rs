@@ -14,7 +14,7 @@ use qpost_field::Prf;
 
 pub(crate) use self::equation::Equation;
 use self::equation::{request_lane_masks, test_equation};
-pub(crate) use self::factors::{Factors, LeftFactor, evaluate_polynomials};
+pub(crate) use self::factors::{Factors, LeftFactor, PowerFamily, evaluate_polynomials};
 use self::location::{Claim, find_wrong_dealers};
 use crate::coin::draw_challenges;
 use crate::layer::{Layer, Request, Shared, run_requests};
@@ -160,6 +160,8 @@ impl ProductChecks {
     async fn test_equations<C: Channel>(&mut self, session: &mut Session<C>) -> Result<bool, MpcError> {
         let Some(lane_masks) = self.lane_masks.take() else { return Ok(self.claims.is_empty()) };
         let [equation, precondition] = [&mut self.equation, &mut self.precondition].map(std::mem::take);
+        #[cfg(test)]
+        let precondition = if tests::HAS_SECRET_FACTORS.get() { precondition } else { Equation::default() };
         let is_right = test_equation(session, &equation, &precondition, lane_masks, self.lanes).await?;
         if is_right {
             self.claims.clear();

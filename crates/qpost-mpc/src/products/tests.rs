@@ -1,6 +1,6 @@
 //! Dealers of wrong products, and the shortcuts that would make their check leak.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -34,6 +34,8 @@ pub(crate) struct InjectedError {
 
 thread_local! {
     pub(crate) static INJECTED_ERROR: RefCell<Option<InjectedError>> = const { RefCell::new(None) };
+    /// Unset in a control, whose factors of the precondition are zero.
+    pub(crate) static HAS_SECRET_FACTORS: Cell<bool> = const { Cell::new(true) };
 }
 
 pub(super) fn inject_error(mut sources: Vec<Shared>, dealer: ServerId, step: Step) -> Vec<Shared> {
@@ -51,15 +53,36 @@ pub(super) fn inject_error(mut sources: Vec<Shared>, dealer: ServerId, step: Ste
 
 /// Returns each server's shares of the latest opening of `step`, as they arrive.
 pub(crate) fn record_openings(network: &mut MemoryNetwork, step: Step) -> Arc<Mutex<BTreeMap<ServerId, Vec<Fp>>>> {
+    record_shares(network, step, true)
+}
+
+fn record_shares(
+    network: &mut MemoryNetwork,
+    step: Step,
+    keeps_latest: bool,
+) -> Arc<Mutex<BTreeMap<ServerId, Vec<Fp>>>> {
     let shares = Arc::new(Mutex::new(BTreeMap::new()));
     let recorded = shares.clone();
     network.set_interceptor(move |envelope| {
-        if envelope.step == step {
+        if envelope.step == step && (keeps_latest || !recorded.lock().contains_key(&envelope.sender)) {
             recorded.lock().insert(envelope.sender, decode_elements(&envelope.payload[HEADER_BYTES..]).unwrap());
         }
         Action::Deliver
     });
     shares
+}
+
+/// Returns a function that returns each challenge's value in the first test of an equation on `network`.
+pub(crate) fn record_equation_values(
+    network: &mut MemoryNetwork,
+    threshold: usize,
+    lanes: Lanes,
+) -> impl FnOnce() -> Vec<Fp> + use<> {
+    let shares = record_shares(network, Step::ProductErrors, false);
+    move || {
+        let opened = reconstruct_elements(&shares.lock(), lanes.check, 2 * (threshold + lanes.check - 1)).unwrap();
+        opened.chunks(lanes.check).map(|values| values.iter().sum()).collect()
+    }
 }
 
 fn get_secret(plane: usize, row: usize, column: usize) -> Fp {
@@ -72,7 +95,11 @@ fn create_factors(kind: usize, tensor: Tensor) -> Factors {
     let left = match kind {
         0 | 3 => LeftFactor::Dense(tensor),
         1 => LeftFactor::Diagonal(tensor),
-        _ => LeftFactor::Powers { tensor, points: (2..7).map(Fp::new).collect(), row_count: 3 },
+        _ => LeftFactor::Powers {
+            tensor,
+            families: vec![PowerFamily { rows: 0..3, points: (2..7).map(Fp::new).collect() }],
+            row_count: 3,
+        },
     };
     Factors::new(left, right).with_addend(addend).with_stripes(if kind == 3 { 3 } else { 1 })
 }

@@ -1,20 +1,22 @@
-//! Delivery: adds the powers of each cell's position to its recipient's mailbox.
+//! Delivery: adds the powers of each cell's locators, weighted by its position, to its recipient's mailbox.
 //!
 //! The mailboxes form a grid, indexed by the two digits of an address. One sharing holds a rectangle of
 //! `high_lanes` by `low_lanes` mailboxes. Each digit is then replicated across one side of the rectangle
 //! only, instead of across all lanes.
 
+use std::ops::Range;
+
 use qpost_field::{Fp, Prf};
 use qpost_protocol::ServerSet;
 use qpost_protocol::cell::{combine_digits, split_address};
-use qpost_protocol::parameters::{CellLayout, MAILBOX_ELEMENTS};
+use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
+use qpost_protocol::parameters::CellLayout;
 
 use super::{MailboxLayout, MailboxShares};
 use crate::coin::draw_challenges;
 use crate::layer::Shared;
 use crate::products::weights::{combine_planes, create_unit_weights, gather_weights, multiply_pairs};
-use crate::products::{Equation, Factors, LeftFactor, evaluate_polynomials};
-use crate::tensor::compute_lane_weights;
+use crate::products::{Equation, Factors, LeftFactor, PowerFamily, evaluate_polynomials};
 use crate::{Lanes, Layout, Tensor, balance_lanes};
 
 /// The mailboxes of the latest commit.
@@ -27,14 +29,31 @@ pub struct PreviousMailboxes {
     pub shares: Option<MailboxShares>,
 }
 
-/// The addresses of the shuffled cells.
+/// The previous mailboxes in the arrangement of a [`Delivery`].
+pub(super) struct PreviousSums {
+    /// `[rectangle, lane; e]`.
+    pub shares: Shared,
+    /// The index in a mailbox of each e.
+    indices: Range<usize>,
+}
+
+impl PreviousSums {
+    /// Adds the missing sums to `transposed`, `[rectangle, e; lane]`. They are zero.
+    pub fn pad_sums(&self, transposed: &Tensor) -> Tensor {
+        let mut sums = Tensor::zeros(Layout { row_count: MAILBOX_ELEMENTS, ..transposed.get_layout() });
+        sums.write_block(0, self.indices.start, transposed);
+        sums
+    }
+}
+
+/// The addresses of the cells.
 pub(crate) struct Addresses {
-    /// `[digit, j; m]`: the elements of the high digit, and then those of the low one.
+    /// `[digit, b; i]`: the elements of the high digit times the cell's position, and then those of the low digit.
     pub digits: Shared,
     /// The elements of the high digit.
     pub high_digit_base: usize,
-    /// The position element of each (j, m).
-    pub points: Vec<Fp>,
+    /// The sums of a mailbox, with the locator of each (b, i).
+    pub families: Vec<PowerFamily>,
 }
 
 /// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
@@ -46,8 +65,9 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
-    /// Returns the arrangement with the fewest bytes, if `sharing_count` sharings hold one element of all cells.
-    pub fn choose(client_count: usize, sharing_count: usize, lanes: Lanes) -> Self {
+    /// Returns the arrangement with the fewest bytes, for addresses of layout `digits`.
+    pub fn choose(client_count: usize, digits: Layout, lanes: Lanes) -> Self {
+        let sharing_count = digits.row_count * digits.get_tile_count();
         let Lanes { product: max_lanes, mailbox: mailbox_lanes, .. } = lanes;
         let CellLayout { high_digit_base: high_base, low_digit_base } = CellLayout::from_capacity(client_count);
         let create_candidate = |high_limit: usize| {
@@ -90,21 +110,24 @@ impl Delivery {
         (rectangle, high_digit % self.high_lanes * self.low_lanes + low_digit % self.low_lanes)
     }
 
-    /// Returns the previous mailboxes as `[rectangle, lane; e]`.
-    pub fn arrange_previous(&self, PreviousMailboxes { layout, holders, shares }: PreviousMailboxes) -> Shared {
+    pub(super) fn arrange_previous(
+        &self,
+        PreviousMailboxes { layout, holders, shares }: PreviousMailboxes,
+    ) -> PreviousSums {
+        let indices = layout.sum_set.get_indices();
         let (high_count, low_count) = self.get_rectangle_counts();
         let source_layout =
-            Layout::new([high_count * low_count, self.get_lanes(), MAILBOX_ELEMENTS], layout.lanes, layout.degree);
+            Layout::new([high_count * low_count, self.get_lanes(), indices.len()], layout.lanes, layout.degree);
         let source = shares.filter(|shares| shares.get_layout() == layout).map(|shares| {
             Tensor::from_fn(source_layout, |tile, rectangle, lane| {
                 let share = shares.get_share_at(self.get_client(rectangle, lane)).get(tile);
                 share.copied().unwrap_or_default()
             })
         });
-        Shared::new(source_layout, holders, source)
+        PreviousSums { shares: Shared::new(source_layout, holders, source), indices }
     }
 
-    /// Turns `addresses` into `[(side, j), lane; m]`. There is one side for each range of `high_lanes` high digits, then
+    /// Turns `addresses` into `[(side, b), lane; i]`. There is one side for each range of `high_lanes` high digits, then
     /// one for each range of `low_lanes` low digits.
     pub fn arrange_digits(&self, Addresses { digits, high_digit_base, .. }: &Addresses) -> Shared {
         let (high_count, low_count) = self.get_rectangle_counts();
@@ -123,24 +146,24 @@ impl Delivery {
     }
 
     /// Returns the factors of `previous` plus the new power sums, `[rectangle, e; lane]`. `digits` is
-    /// `[(side, j), m; lane]`, and `points` has the position element of each (j, m).
-    pub fn factor_mailboxes(&self, digits: Tensor, points: Vec<Fp>, previous: Option<Tensor>) -> Factors {
+    /// `[(side, b), i; lane]`.
+    pub fn factor_mailboxes(&self, digits: Tensor, families: Vec<PowerFamily>, previous: Option<Tensor>) -> Factors {
         let (high_count, low_count) = self.get_rectangle_counts();
         let sides = digits.reshape_planes(high_count + low_count);
         let [tensor, right] =
             [0..high_count, high_count..high_count + low_count].map(|range| sides.slice_planes(range));
-        Factors::new(LeftFactor::Powers { tensor, points, row_count: MAILBOX_ELEMENTS }, right).with_addend(previous)
+        Factors::new(LeftFactor::Powers { tensor, families, row_count: MAILBOX_ELEMENTS }, right).with_addend(previous)
     }
 
     /// Returns the equation that `mailboxes` are `previous`, both `[rectangle, lane; e]`, plus the cells of `addresses`.
     ///
-    /// A mailbox's weight is the product of one for each digit, and those of e are the coefficients of a polynomial. A
-    /// cell thus adds the product of its two weighted digits and of the polynomial's value at its position. The slots
+    /// A mailbox's weight is the product of one for each digit, and those of e are the coefficients of one polynomial per
+    /// family. A cell thus adds the product of its two weighted digits and of the sum of those at its locators. The slots
     /// are in the lanes here, so that inner product is `lanes` times shorter than the one of the factors.
-    pub fn build_equation(
+    pub(super) fn build_equation(
         &self,
         addresses: &Addresses,
-        (previous, mailboxes): (Option<&Shared>, &Shared),
+        (previous, mailboxes): (Option<&PreviousSums>, &Shared),
         own_point: Fp,
         stream: &mut Prf,
     ) -> Equation {
@@ -151,16 +174,19 @@ impl Delivery {
         let weights = [&multiply_pairs(high_sides, low_sides), &multiply_pairs(high_lanes, low_lanes), exponents];
         let mut equation = Equation::default();
         equation.subtract_sum(mailboxes, weights);
-        previous.iter().for_each(|previous| equation.add_sum(previous, weights));
+        if let Some(PreviousSums { shares, indices }) = previous {
+            let exponents = gather_weights(exponents, indices.len(), |index| Some(indices.start + index));
+            equation.add_sum(shares, [weights[0], weights[1], &exponents]);
+        }
 
-        let (&Addresses { ref digits, high_digit_base, ref points }, layout) =
-            (addresses, addresses.digits.get_layout());
-        let Layout { plane_count, column_count, lanes, .. } = layout;
-        let (values, lane_weights) = (evaluate_polynomials(exponents, points), compute_lane_weights(lanes, own_point));
-        let share_values = |tile: usize, challenge, block: usize| {
-            let values = &values.row(challenge)[block * column_count..][tile * lanes..column_count];
-            values.iter().zip(&lane_weights).map(|(&value, &weight)| value * weight).sum()
-        };
+        let &Addresses { ref digits, high_digit_base, ref families } = addresses;
+        let layout @ Layout { plane_count, column_count, lanes, .. } = digits.get_layout();
+        let values = evaluate_polynomials(exponents, families);
+        let values = Tensor::from_public_values(
+            Layout { plane_count: values.row_count(), degree: lanes - 1, ..layout },
+            own_point,
+            |challenge, block, index| values[(challenge, block * column_count + index)],
+        );
         let digit_weights = [
             gather_weights(&multiply_pairs(high_sides, high_lanes), plane_count, |plane| {
                 (0..high_digit_base).nth(plane)
@@ -171,22 +197,20 @@ impl Delivery {
         ];
         let factors = digits.as_ref().map(|digits| {
             let [high, low] = digit_weights.map(|weights| combine_planes(digits, &weights));
-            [
-                high.multiply_elements(&Tensor::from_fn(
-                    Layout { degree: lanes - 1, ..low.get_layout() },
-                    share_values,
-                )),
-                low,
-            ]
+            [high.multiply_elements(&values), low]
         });
         equation.add_product(factors, create_unit_weights(column_count));
         equation
     }
 
+    /// Returns the layout of the mailboxes whose tensor has `layout`.
+    pub fn get_mailbox_layout(&self, Layout { lanes, degree, .. }: Layout) -> MailboxLayout {
+        MailboxLayout { client_count: self.client_count, lanes, degree, sum_set: SumSet::All }
+    }
+
     /// Orders `mailboxes`, `[rectangle, lane; e]`, by client.
     pub fn extract_mailboxes(&self, mailboxes: &Tensor) -> MailboxShares {
-        let Layout { lanes, degree, .. } = mailboxes.get_layout();
-        MailboxShares::from_fn(MailboxLayout { client_count: self.client_count, lanes, degree }, |client, row| {
+        MailboxShares::from_fn(self.get_mailbox_layout(mailboxes.get_layout()), |client, row| {
             let (rectangle, lane) = self.locate_client(client);
             mailboxes.get_share(row, rectangle, lane)
         })
@@ -204,7 +228,7 @@ mod tests {
         {
             let delivery = Delivery::choose(
                 client_count,
-                256,
+                Layout::new([1, 256, 1], 1, 1),
                 Lanes { product: max_lanes, check: 1, body: max_lanes, mailbox: max_lanes },
             );
             let (high_count, low_count) = delivery.get_rectangle_counts();

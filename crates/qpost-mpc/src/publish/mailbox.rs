@@ -2,7 +2,7 @@
 
 use qpost_field::{Elements, Fp};
 use qpost_protocol::ClientId;
-use qpost_protocol::parameters::MAILBOX_ELEMENTS;
+use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
 use serde::{Deserialize, Serialize};
 
 /// The public layout of [`MailboxShares`], which the ledger records with the commit.
@@ -14,6 +14,8 @@ pub struct MailboxLayout {
     pub lanes: usize,
     /// The degree of each sharing.
     pub degree: usize,
+    /// The sums of each mailbox.
+    pub sum_set: SumSet,
 }
 
 impl MailboxLayout {
@@ -26,7 +28,7 @@ impl MailboxLayout {
 
     /// Returns the number of shares of one mailbox. The layout must be valid.
     pub fn get_row_count(&self) -> usize {
-        MAILBOX_ELEMENTS.div_ceil(self.lanes)
+        self.sum_set.get_indices().len().div_ceil(self.lanes)
     }
 }
 
@@ -48,13 +50,18 @@ impl TryFrom<UncheckedShares> for MailboxShares {
     type Error = &'static str;
 
     fn try_from(UncheckedShares { layout, shares }: UncheckedShares) -> Result<Self, Self::Error> {
-        let is_valid =
-            layout.is_valid() && layout.client_count.checked_mul(layout.get_row_count()) == Some(shares.len());
-        is_valid.then_some(Self { layout, shares }).ok_or("the number of mailbox shares does not match their layout")
+        Self::new(layout, shares).ok_or("the number of mailbox shares does not match their layout")
     }
 }
 
 impl MailboxShares {
+    /// Wraps `shares`, ordered by client and row. Returns `None` unless `layout` is valid and has as many.
+    pub fn new(layout: MailboxLayout, shares: Elements) -> Option<Self> {
+        let is_valid =
+            layout.is_valid() && layout.client_count.checked_mul(layout.get_row_count()) == Some(shares.len());
+        is_valid.then_some(Self { layout, shares })
+    }
+
     pub(super) fn from_fn(layout: MailboxLayout, get_share: impl Fn(usize, usize) -> Fp) -> Self {
         let row_count = layout.get_row_count();
         let shares: Vec<Fp> =
@@ -91,12 +98,12 @@ mod tests {
         #[test]
         fn decodes_only_shares_that_match_their_layout(
             client_count in prop::sample::select(vec![0, 1, 2, 3, usize::MAX]),
-            lanes in prop::sample::select(vec![0, 256, 512, 513, usize::MAX]),
+            lanes in prop::sample::select(vec![0, 627, 1254, 1255, usize::MAX]),
             share_count in 0..5usize,
         ) {
-            let layout = MailboxLayout { client_count, lanes, degree: 600 };
+            let layout = MailboxLayout { client_count, lanes, degree: 1300, sum_set: SumSet::All };
             let decoded = decode::<MailboxShares>(&encode(&(layout, Elements(vec![Fp::ONE; share_count]))));
-            let is_valid = [256, 512].contains(&lanes) && client_count < 4 && client_count * 512 / lanes == share_count;
+            let is_valid = [627, 1254].contains(&lanes) && client_count < 4 && client_count * 1254 / lanes == share_count;
             prop_assert_eq!(decoded.is_ok(), is_valid);
             if let Ok(shares) = decoded {
                 prop_assert!(shares.get_share(ClientId(client_count as u32)).is_empty());

@@ -1,29 +1,26 @@
-//! The results of a round: the shuffled bodies, which become rows of the dropbox, and the updated mailboxes.
+//! The results of a round: the shuffled bodies and the entries, which become rows of the dropbox, and the updated mailboxes.
 
 mod deliver;
+mod entries;
 mod mailbox;
 mod rows;
-#[cfg(test)]
-mod tests;
 
 use std::ops::Range;
 
-use qpost_field::{Elements, Fp, Prf};
-use qpost_protocol::index::STAMP_INDEX;
-use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout};
-use qpost_protocol::position::Position;
+use qpost_field::{Elements, Prf};
+use qpost_protocol::table::CommitLines;
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
-use self::deliver::Addresses;
-pub(crate) use self::deliver::Delivery;
 pub use self::deliver::PreviousMailboxes;
+pub(crate) use self::deliver::{Addresses, Delivery};
+pub(crate) use self::entries::{assemble_bodies, replace_tags};
 pub use self::mailbox::{MailboxLayout, MailboxShares};
 pub use self::rows::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use crate::error::require_argument;
-use crate::layer::{Shared, take_array};
+use crate::layer::{Request, Shared};
 use crate::products::{Factors, LeftFactor, ProductChecks};
-use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes, get_commit_quorum};
+use crate::{Channel, Lanes, MpcError, Session, Step, balance_lanes, get_commit_quorum};
 
 /// Where the cells of a round go. Everything but the shares is the same on all participants.
 pub struct Destination {
@@ -33,10 +30,30 @@ pub struct Destination {
     pub client_capacity: usize,
     /// The number of the first new dropbox row.
     pub first_row: u64,
-    /// Replaces the last element of every body. See [`qpost_protocol::index::encode_stamp`].
-    pub stamp: Fp,
+    /// The number of the first new line of the sender table.
+    pub first_line: u64,
     /// The receivers beyond the commit quorum for which the layers of the results wait.
     pub spare_holder_count: usize,
+}
+
+impl Destination {
+    pub(crate) fn extend_transcript<C: Channel>(&self, session: &mut Session<C>) -> Result<(), MpcError> {
+        let previous = self.mailboxes.as_ref().map(|mailboxes| (mailboxes.layout, &mailboxes.holders));
+        session.extend_transcript(&("deliver", previous, self.client_capacity, self.first_row, self.first_line));
+        require_argument(previous.is_none_or(|(layout, _)| layout.is_valid()), "the mailbox layout is out of range")
+    }
+
+    /// Makes the next layer wait for enough of `candidates` to commit the round. A server stores the round only if it receives
+    /// the layers of both the bodies and the mailboxes.
+    fn require_holders<C: Channel>(
+        &self,
+        session: &mut Session<C>,
+        candidates: ServerSet,
+        [body, mailbox]: [usize; 2],
+    ) {
+        let quorum = get_commit_quorum(session.config.member_count, session.config.threshold, body, mailbox);
+        session.require_holders(candidates, quorum + self.spare_holder_count);
+    }
 }
 
 /// The verified outcome of a round's attempt. Servers with the same `transcript` agree on every public field.
@@ -77,68 +94,67 @@ pub(crate) struct SecondStage {
 }
 
 impl SecondStage {
-    /// Returns each range of elements of the permuted cells as `[w, j; m]`, with the given lanes.
-    async fn permute_elements<C: Channel>(
+    /// Returns `elements` of the permuted cells as `[w, j; m]`, and the transpositions of `others`, all with `lanes`.
+    pub async fn permute_elements<C: Channel>(
         &mut self,
         session: &mut Session<C>,
-        ranges: [(Range<usize>, usize); 2],
-    ) -> Result<[Shared; 2], MpcError> {
+        elements: Range<usize>,
+        lanes: usize,
+        others: Vec<Shared>,
+    ) -> Result<(Shared, Vec<Shared>), MpcError> {
         let stripe_count = self.stripe_count;
-        let products = ranges.clone().map(|(elements, lanes)| {
-            let planes = elements.start / stripe_count..elements.end.div_ceil(stripe_count);
-            let factors = self.cells.as_ref().zip(self.permutations.clone());
-            (
-                factors.map(|(cells, matrices)| Factors::new(LeftFactor::Dense(matrices), cells.slice_planes(planes))),
-                lanes,
-            )
-        });
-        let results = self.checks.run_layer(session, Step::SecondStage, &products, Vec::new()).await?;
-        let select_elements = |(result, (elements, _)): (Shared, (Range<usize>, _))| {
-            let (plane_count, start) = (result.get_layout().plane_count * stripe_count, elements.start % stripe_count);
-            result.map(|result| result.reshape_planes(plane_count).slice_planes(start..start + elements.len()))
-        };
-        Ok(take_array(&mut results.into_iter().zip(ranges).map(select_elements).collect()))
+        let planes = elements.start / stripe_count..elements.end.div_ceil(stripe_count);
+        let (plane_count, start) = (planes.len() * stripe_count, elements.start % stripe_count);
+        let factors = (self.cells.as_ref().zip(self.permutations.clone()))
+            .map(|(cells, matrices)| Factors::new(LeftFactor::Dense(matrices), cells.slice_planes(planes)));
+        let requests = others.into_iter().map(|source| Request::transpose(source, lanes)).collect();
+        let mut results = self.checks.run_layer(session, Step::SecondStage, &[(factors, lanes)], requests).await?;
+        let cells = results
+            .remove(0)
+            .map(|cells| cells.reshape_planes(plane_count).slice_planes(start..start + elements.len()));
+        Ok((cells, results))
+    }
+
+    /// Like [`Self::permute_elements`] for the first `element_count` elements, with the lanes and the holders of stored
+    /// bodies. The cell at position m of block j is cell `m * block_count + j` of the new rows.
+    pub async fn permute_bodies<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        lanes: Lanes,
+        destination: &Destination,
+        element_count: usize,
+        others: Vec<Shared>,
+    ) -> Result<(Shared, Vec<Shared>), MpcError> {
+        let body_lanes = balance_lanes(self.cells.get_layout().row_count, lanes.body);
+        destination.require_holders(session, session.config.participants.clone(), [body_lanes, lanes.mailbox]);
+        let results = self.permute_elements(session, 0..element_count, body_lanes, others).await;
+        session.require_holders(ServerSet::default(), 0);
+        results
     }
 }
 
-/// Runs the second stage, delivers the cells, and verifies all products. The cell at position m of block j is cell
-/// `m * block_count + j` of the new rows.
-pub(crate) async fn run_second_stage<C: Channel>(
+/// Adds the cells of `addresses` to the mailboxes, and verifies all products.
+pub(crate) async fn deliver_cells<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
-    mut stage: SecondStage,
-    cell_layout: CellLayout,
-    Destination { mailboxes, client_capacity, first_row, stamp, spare_holder_count }: Destination,
+    mut checks: ProductChecks,
+    (bodies, lines): (Shared, CommitLines),
+    addresses: Addresses,
+    mut destination: Destination,
 ) -> Result<RoundOutput, MpcError> {
-    let previous = mailboxes.as_ref().map(|mailboxes| (mailboxes.layout, &mailboxes.holders));
-    require_argument(previous.is_none_or(|(layout, _)| layout.is_valid()), "the mailbox layout is out of range")?;
-    session.extend_transcript(&("deliver", previous, client_capacity, first_row, stamp));
-    let Layout { row_count: block_size, column_count, .. } = stage.cells.get_layout();
-    let block_count = column_count / stage.stripe_count;
-    // A server stores the round only if it receives the layers of both the bodies and the mailboxes.
-    let body_lanes = balance_lanes(block_size, lanes.body);
-    let holder_count = spare_holder_count
-        + get_commit_quorum(session.config.member_count, session.config.threshold, body_lanes, lanes.mailbox);
-    session.require_holders(session.config.participants.clone(), holder_count);
-    let digit_elements = CellLayout::HIGH_DIGIT_INDEX..cell_layout.get_element_count();
-    let ranges = [(0..BODY_ELEMENTS, body_lanes), (digit_elements, lanes.fit_columns(block_size))];
-    let [bodies, digits] = stage.permute_elements(session, ranges).await?;
-    let mut checks = stage.checks;
-    session.require_holders(ServerSet::default(), 0);
-
-    let delivery = Delivery::choose(client_capacity, block_count * digits.get_layout().get_tile_count(), lanes);
-    let points = (0..block_count).flat_map(|block| (0..block_size).map(move |position| position * block_count + block));
-    let points =
-        points.map(|index| Position { row: first_row + (index / COLUMN_COUNT) as u64, column: index % COLUMN_COUNT });
-    let points = points.map(Position::to_element).collect();
-    let addresses = Addresses { digits, high_digit_base: cell_layout.high_digit_base, points };
-    let previous = mailboxes.map(|mailboxes| delivery.arrange_previous(mailboxes));
-    let sources = [delivery.arrange_digits(&addresses)].into_iter().chain(previous.clone());
+    let delivery = Delivery::choose(destination.client_capacity, addresses.digits.get_layout(), lanes);
+    let previous = destination.mailboxes.take().map(|mailboxes| delivery.arrange_previous(mailboxes));
+    let sources =
+        [delivery.arrange_digits(&addresses)].into_iter().chain(previous.iter().map(|sums| sums.shares.clone()));
     let sources = sources.zip([delivery.get_lanes(); 2]).collect();
-    let factors = Shared::zip_all(checks.run_linear_layer(session, Step::Addresses, sources).await?)
-        .map(|mut results| delivery.factor_mailboxes(results.remove(0), addresses.points.clone(), results.pop()));
+    let factors =
+        Shared::zip_all(checks.run_linear_layer(session, Step::Addresses, sources).await?).map(|mut results| {
+            let previous = previous.as_ref().map(|previous| previous.pad_sums(&results[1]));
+            delivery.factor_mailboxes(results.remove(0), addresses.families.clone(), previous)
+        });
 
-    session.require_holders(bodies.get_holders().clone(), holder_count);
+    let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
+    destination.require_holders(session, bodies.get_holders().clone(), [body_layout.lanes, lanes.mailbox]);
     let (products, own_point) = (&[(factors, lanes.mailbox)], session.get_own_point());
     let build_equation = |results: &[Shared], stream: &mut Prf| {
         delivery.build_equation(&addresses, (previous.as_ref(), &results[0]), own_point, stream)
@@ -148,23 +164,15 @@ pub(crate) async fn run_second_stage<C: Channel>(
     session.require_holders(ServerSet::default(), 0);
     checks.verify_all(session).await?;
 
-    let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout());
-    let Layout { lanes, degree, .. } = mailboxes.get_layout();
+    let mailbox_layout = delivery.get_mailbox_layout(mailboxes.get_layout());
     let holders = bodies.get_holders().intersection(mailboxes.get_holders());
     let mut row_senders = holders.difference(&session.config.light_servers);
     if row_senders.len() < body_layout.count_first_senders(holders.len(), session.config.threshold) {
         row_senders = holders.clone();
     }
     let shares = bodies.zip(mailboxes).into_held().map(|(bodies, mailboxes)| RoundShares {
-        bodies: apply_stamp(bodies, stamp).into_elements(),
+        bodies: bodies.into_elements(),
         mailboxes: delivery.extract_mailboxes(&mailboxes),
     });
-    let mailbox_layout = MailboxLayout { client_count: client_capacity, lanes, degree };
     Ok(RoundOutput { body_layout, mailbox_layout, holders, row_senders, shares, transcript: session.get_transcript() })
-}
-
-/// Overwrites one element of `bodies`, `[w, j; m]`. A constant polynomial shares `stamp` in every lane.
-fn apply_stamp(mut bodies: Tensor, stamp: Fp) -> Tensor {
-    (0..bodies.get_layout().get_tile_count()).for_each(|tile| bodies.get_plane_mut(tile, STAMP_INDEX).fill(stamp));
-    bodies
 }

@@ -3,6 +3,8 @@
 //! The code is linear, so each holder encodes its shares as if they were the bodies, and sends each server the result at
 //! that server's point. The messages to one server are shares of its code symbols, which it decodes from any quorum.
 //! Only `degree + 1` of a quorum need to send their shares. The others confirm them with a checksum.
+//!
+//! Each message ends with the shares of all entries, from which the receiver encodes the lines of the sender table itself.
 
 use std::collections::BTreeMap;
 
@@ -13,11 +15,13 @@ use qpost_field::{
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, get_dealer_quorum};
+use qpost_protocol::table::CommitLines;
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
+use super::entries::{build_line_rows, count_entry_planes};
 use crate::coin::{CHALLENGE_COUNT, draw_challenges};
-use crate::{Layout, Tensor};
+use crate::{Layout, OpenedTensor, Tensor};
 
 /// The public layout of a round's shuffled bodies, `[w, j; m]`, which the ledger records with the commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,15 +34,18 @@ pub struct BodyLayout {
     pub lanes: usize,
     /// The degree of each sharing.
     pub degree: usize,
+    /// The lines of the sender table, whose rows follow those of the bodies.
+    pub lines: CommitLines,
 }
 
 impl BodyLayout {
-    pub(crate) fn from_tensor_layout(layout: Layout) -> Self {
+    pub(crate) fn from_tensor_layout(layout: Layout, lines: CommitLines) -> Self {
         Self {
             block_count: layout.row_count,
             block_size: layout.column_count,
             lanes: layout.lanes,
             degree: layout.degree,
+            lines,
         }
     }
 
@@ -46,9 +53,14 @@ impl BodyLayout {
         Layout::new([BODY_ELEMENTS, self.block_count, self.block_size], self.lanes, self.degree)
     }
 
+    fn get_entry_layout(&self) -> Layout {
+        Layout { plane_count: count_entry_planes(self.lines), ..self.get_tensor_layout() }
+    }
+
     /// Returns the number of rows that the round adds to the dropbox.
     pub fn get_row_count(&self) -> u64 {
-        (self.block_count / COLUMN_COUNT).saturating_mul(self.block_size) as u64
+        let body_rows = (self.block_count / COLUMN_COUNT).saturating_mul(self.block_size) as u64;
+        body_rows.saturating_add(self.lines.get_row_count())
     }
 
     /// Returns how many of `participant_count` servers send each server a [`RowPart`] unasked: a quorum and 5% spares.
@@ -60,6 +72,7 @@ impl BodyLayout {
     /// Returns the length of [`RowPart::Shares`].
     pub fn get_message_elements(&self, code: Code) -> usize {
         self.get_tensor_layout().get_tile_count() * (self.block_count / COLUMN_COUNT) * code.get_row_elements()
+            + self.get_entry_layout().get_share_count()
     }
 }
 
@@ -89,19 +102,29 @@ fn compute_checksum(seed: &[u8], shares: &[Fp]) -> [Fp; CHALLENGE_COUNT] {
     std::array::from_fn(|challenge| dot_product(weights.row(challenge), shares))
 }
 
-/// A holder's shares of the new rows, with one matrix row per lane of the code.
-pub struct RowEncoder(Code, Matrix);
+/// A holder's shares of the new rows.
+pub struct RowEncoder {
+    code: Code,
+    /// One row per lane of the code.
+    bodies: Matrix,
+    entries: Tensor,
+}
 
 impl RowEncoder {
     /// Returns `None` unless `bodies` has `layout`.
     pub fn new(layout: BodyLayout, bodies: Elements, code: Code) -> Option<Self> {
-        let bodies = Tensor::from_shares(layout.get_tensor_layout(), bodies.0)?.swap_planes_and_rows();
-        Some(Self(code, code.stripe_cells(bodies.get_shares())))
+        let plane_count = BODY_ELEMENTS + count_entry_planes(layout.lines);
+        let planes = Tensor::from_shares(Layout { plane_count, ..layout.get_tensor_layout() }, bodies.0)?;
+        let bodies = planes.gather_rows(layout.block_count, BODY_ELEMENTS, |block, element| Some((element, block)));
+        let entries = planes.slice_planes(BODY_ELEMENTS..plane_count);
+        Some(Self { code, bodies: code.stripe_cells(bodies.get_shares()), entries })
     }
 
     fn compute_shares(&self, receiver: ServerId) -> Vec<Fp> {
-        let weights = self.0.compute_share_weights(get_party_point(receiver.0));
-        Matrix::from_vec(1, weights.len(), weights).multiply(&self.1).into_vec()
+        let weights = self.code.compute_share_weights(get_party_point(receiver.0));
+        let mut shares = Matrix::from_vec(1, weights.len(), weights).multiply(&self.bodies).into_vec();
+        shares.extend(self.entries.get_shares());
+        shares
     }
 
     /// Returns this holder's shares of the code symbols of `receiver`.
@@ -116,11 +139,11 @@ impl RowEncoder {
     }
 }
 
-/// Returns this server's share of each new row, or `None` unless `degree + 1 + threshold` of the `received` parts are
+/// Returns the share of `receiver` of each new row, or `None` unless `degree + 1 + threshold` of the `received` parts are
 /// consistent, and their shares decode. `rng` must be unknown to their senders.
 pub fn decode_rows(
     layout: BodyLayout,
-    code: Code,
+    (code, receiver): (Code, ServerId),
     received: &BTreeMap<ServerId, RowPart>,
     threshold: usize,
     rng: &mut impl CryptoRng,
@@ -161,9 +184,19 @@ pub fn decode_rows(
         return None;
     }
     let symbols = interpolate_shares(&get_lane_points(layout.lanes));
-    let tile_length = length / layout.get_tensor_layout().get_tile_count();
+    let entry_layout = layout.get_entry_layout();
+    let body_length = length - entry_layout.get_share_count();
+    let tile_length = body_length / layout.get_tensor_layout().get_tile_count();
     let get_symbols =
         |position| &symbols.row(position % layout.lanes)[position / layout.lanes * tile_length..][..tile_length];
     let rows = (0..layout.block_size).flat_map(|position| get_symbols(position).chunks(code.get_row_elements()));
-    Some(rows.map(<[Fp]>::to_vec).collect())
+    let mut rows = Vec::from_iter(rows.map(<[Fp]>::to_vec));
+    if layout.lines.line_count > 0 {
+        let values =
+            Matrix::from_fn(layout.lanes, length - body_length, |lane, index| symbols[(lane, body_length + index)]);
+        let cells = build_line_rows(layout.lines, &OpenedTensor { layout: entry_layout, values });
+        let shares = code.encode_cells(&cells, &[get_party_point(receiver.0)]);
+        rows.extend(shares.as_slice().chunks(code.get_row_elements()).map(<[Fp]>::to_vec));
+    }
+    Some(rows)
 }

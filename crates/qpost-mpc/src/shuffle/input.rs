@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use qpost_field::Fp;
-use qpost_protocol::ServerSet;
 use qpost_protocol::confirmation::get_cell_id;
 use qpost_protocol::parameters::{CellLayout, get_degree};
 use qpost_protocol::poll::Nonce;
+use qpost_protocol::table::TAG_INDEX;
+use qpost_protocol::{ServerSet, SubmissionId};
 
 use super::grid::{Grid, Slot};
 use crate::coin::Coin;
@@ -30,8 +31,10 @@ pub struct InputGroup {
     pub threshold: usize,
     /// The `client_capacity` of the group's epoch, which may be below the current one.
     pub client_capacity: usize,
-    /// The number of submissions.
-    pub submission_count: usize,
+    /// The submissions.
+    pub ids: Vec<SubmissionId>,
+    /// Whether their bodies end with a tag, which those of protocol 3 lack. Otherwise the round is the tag.
+    pub has_tags: bool,
     /// This server's shares of each submission that it holds, or `None` unless it is one of `holders`.
     pub shares: Option<Vec<Option<Vec<Fp>>>>,
     /// The indices of the submissions that this server lacks because their client has sent it no valid share.
@@ -48,6 +51,8 @@ struct GroupLayout<'a> {
     tiles: Vec<(usize, usize)>,
     cell_layout: CellLayout,
     slots: &'a [Slot],
+    /// The public tag of each submission, or none if they have their own.
+    public_tags: Vec<Fp>,
 }
 
 impl GroupLayout<'_> {
@@ -64,8 +69,13 @@ impl GroupLayout<'_> {
 
     /// Adds the group's `result`, the transposition of `layout`, to `cells`, `[w, i; b]`. The digits of `wider_layout` that the group's
     /// epoch lacks stay zero.
-    fn add_cells(&self, cells: &mut Tensor, wider_layout: CellLayout, result: &Tensor) {
-        for element in 0..wider_layout.get_element_count() {
+    fn add_cells(&self, cells: &mut Tensor, wider_layout: CellLayout, result: &Tensor, own_point: Fp) {
+        let weights = compute_lane_weights(self.layout.row_count, own_point);
+        for (&Slot { plane, block }, &tag) in self.slots.iter().zip(&self.public_tags) {
+            cells.get_plane_mut(block / weights.len(), TAG_INDEX)[plane] += tag * weights[block % weights.len()];
+        }
+        let is_dealt = |&element: &usize| element != TAG_INDEX || self.public_tags.is_empty();
+        for element in (0..wider_layout.get_element_count()).filter(is_dealt) {
             let Some(row) = self.cell_layout.find_narrow_index(wider_layout, element) else { continue };
             for (index, &(plane, tile)) in self.tiles.iter().enumerate() {
                 cells.get_plane_mut(tile, element)[plane] += result.get_share(0, index, row);
@@ -78,8 +88,8 @@ impl GroupLayout<'_> {
 pub(super) struct Inputs {
     /// `[w, i; b]`: element w of the cell in input plane i of block b.
     pub cells: Shared,
-    /// `[j, i; b]`, for the input planes only.
-    pub permutations: Shared,
+    /// The first stage's permutations, `[j, i; b]`, and the positions, `[1, i; b]`.
+    pub factors: [Shared; 2],
     /// The slot of each submission of the concatenated groups.
     pub slots: Vec<Slot>,
     /// The submissions that do not decode. Their cells are zero.
@@ -90,11 +100,6 @@ pub(super) struct Inputs {
     pub cell_ids: Vec<Fp>,
     /// A coin that was drawn after the cells were fixed.
     pub coin: Coin,
-}
-
-/// Returns the rows of `permutations`, `[j, i; b]`, that apply to `cells`.
-pub(super) fn select_input_planes(permutations: Shared, cells: &Shared) -> Shared {
-    permutations.map(|permutations| permutations.slice_rows(0..cells.get_layout().row_count))
 }
 
 /// Tells all participants the cell identifiers of `group`, which are the first elements of the public nonces. No share of a
@@ -118,20 +123,22 @@ async fn broadcast_cell_ids<C: Channel>(
     Ok(cell_ids.get_row(0, 0))
 }
 
-/// Reshares `groups`, in the order that the transcript seeds, and the first stage's `permutations`, `[j, b; i]`.
+/// Reshares `groups`, in the order that the transcript seeds, and transposes `factors`.
 pub(super) async fn reshare_inputs<C: Channel>(
     session: &mut Session<C>,
     (grid, cell_layout, lanes): (Grid, CellLayout, Lanes),
     groups: Vec<InputGroup>,
-    permutations: &Shared,
+    factors: &[Shared; 2],
 ) -> Result<Inputs, MpcError> {
-    let submission_count = groups.iter().map(|group| group.submission_count).sum();
+    let submission_count = groups.iter().map(|group| group.ids.len()).sum();
     let slots = grid.assign_slots(submission_count, session.get_transcript());
     let (plane_count, block_lanes) = (grid.count_input_planes(submission_count), lanes.fit_columns(grid.block_count));
     let (mut layouts, mut inputs, mut free_slots) = (Vec::new(), Vec::new(), &slots[..]);
-    for group in groups.into_iter().filter(|group| group.submission_count > 0) {
+    for group in groups.into_iter().filter(|group| !group.ids.is_empty()) {
         require_argument(group.lanes > 0, "the lanes of an input group must be positive")?;
-        let InputGroup { dealers, holders, submission_count: input_count, shares, refuted, nonces, .. } = group;
+        let InputGroup { dealers, holders, ids, has_tags, shares, refuted, nonces, .. } = group;
+        let (input_count, public_tags) =
+            (ids.len(), ids.iter().filter(|_| !has_tags).map(|id| Fp::from_u64(id.round)).collect());
         let (cell_layout, degree) =
             (CellLayout::from_capacity(group.client_capacity), get_degree(group.threshold, group.lanes));
         let slots = free_slots.split_off(..input_count).unwrap_or_default();
@@ -140,12 +147,12 @@ pub(super) async fn reshare_inputs<C: Channel>(
         let row_count = layout.get_tile_count();
         let sharings = ClientSharings { holders, degree, input_count, row_count, shares, refuted };
         inputs.push(ClientInputs { sharings, dealers, nonces });
-        layouts.push(GroupLayout { layout, tiles: Vec::from_iter(tiles), cell_layout, slots });
+        layouts.push(GroupLayout { layout, tiles: Vec::from_iter(tiles), cell_layout, slots, public_tags });
     }
     let create_requests = |groups: &[Shared<Vec<&[Fp]>>]| {
         let sources = (groups.iter().zip(&layouts))
             .map(|(shares, layout)| shares.as_ref().map(|shares| layout.arrange_shares(shares)));
-        sources.chain([permutations.clone()]).map(|source| Request::transpose(source, block_lanes)).collect()
+        sources.chain(factors.clone()).map(|source| Request::transpose(source, block_lanes)).collect()
     };
     let (mut layer, corrections) =
         run_input_layer(session, Step::Input, &mut inputs, lanes.product, create_requests).await?;
@@ -163,11 +170,13 @@ pub(super) async fn reshare_inputs<C: Channel>(
     }
     let shape = [cell_layout.get_element_count(), plane_count, grid.block_count];
     let mut cells = Tensor::zeros(Layout::new(shape, block_lanes, get_degree(session.config.threshold, block_lanes)));
+    let own_point = session.get_own_point();
     let cells = Shared::zip_all(layer.results.iter().map(Shared::as_ref)).map(|results| {
-        layouts.iter().zip(results).for_each(|(layout, result)| layout.add_cells(&mut cells, cell_layout, result));
+        layouts
+            .iter()
+            .zip(results)
+            .for_each(|(layout, result)| layout.add_cells(&mut cells, cell_layout, result, own_point));
         cells
     });
-    let [permutations] = take_array(&mut layer.results);
-    let permutations = select_input_planes(permutations, &cells);
-    Ok(Inputs { cells, permutations, slots, invalid, unproven, cell_ids, coin: layer.coin })
+    Ok(Inputs { cells, factors: take_array(&mut layer.results), slots, invalid, unproven, cell_ids, coin: layer.coin })
 }

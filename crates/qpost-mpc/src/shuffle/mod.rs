@@ -1,33 +1,39 @@
 //! A round's computation: validate the submissions, shuffle them, and add their positions to the mailboxes.
 
+mod bypass;
 mod grid;
 mod input;
 mod opening;
 mod permutation;
+mod positions;
 mod powers;
 mod prepare;
 mod released;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 use qpost_field::Fp;
 use qpost_protocol::parameters::CellLayout;
+use qpost_protocol::position::Position;
+use qpost_protocol::table::CIPHERTEXT_ELEMENTS;
 
-pub(crate) use self::grid::Grid;
+use self::bypass::Bypass;
+pub(crate) use self::grid::{Grid, Slot};
 pub use self::input::InputGroup;
-use self::input::{Inputs, reshare_inputs, select_input_planes};
-use self::permutation::generate_permutations;
+use self::input::{Inputs, reshare_inputs};
 pub(crate) use self::powers::Basis;
-use self::prepare::combine_preparations;
 pub use self::prepare::{
     MAX_BATCH_SIZE, Preparation, PreparationId, PreparedShuffle, add_slot_margin, choose_batch_size, prepare_shuffles,
 };
+use self::prepare::{Permutations, combine_preparations};
 pub use self::released::{ShuffledLayout, ShuffledShares, complete_sealed_round};
 pub(crate) use self::validate::TERM_COUNT;
 use self::validate::{discard_slots, find_invalid_cells, request_constraints};
 use crate::error::require_argument;
 use crate::layer::{Request, Shared, run_layer, take_array};
 use crate::products::{Factors, LeftFactor, ProductChecks};
-use crate::publish::{SecondStage, run_second_stage};
+use crate::publish::{Addresses, SecondStage, assemble_bodies, deliver_cells};
 use crate::{Channel, Destination, Lanes, Layout, MpcError, RoundOutput, Session, Step, Tensor};
 
 /// The submissions that a round leaves out, as ascending indices into the concatenated groups, and the cells' identifiers.
@@ -64,67 +70,105 @@ async fn run_shuffle<C: Channel>(
     destination: Destination,
 ) -> Result<(RoundOutput, Rejections), MpcError> {
     let (threshold, client_capacity) = (session.config.threshold, destination.client_capacity);
-    let submission_count = groups.iter().map(|group| group.submission_count).sum();
+    let submission_count = groups.iter().map(|group| group.ids.len()).sum();
     let has_valid_capacity = |group: &InputGroup| group.client_capacity <= client_capacity;
     require_argument(groups.iter().all(has_valid_capacity), "an input group exceeds client_capacity")?;
     let descriptions: Vec<_> =
-        groups.iter().map(|group| (&group.dealers, &group.holders, group.lanes, group.submission_count)).collect();
+        groups.iter().map(|group| (&group.dealers, &group.holders, group.lanes, &group.ids, group.has_tags)).collect();
     let prepared = Vec::from_iter(preparations.iter().map(|preparation| (preparation.id, &preparation.holders)));
     session.extend_transcript(&("shuffle", lanes, client_capacity, descriptions, prepared));
+    destination.extend_transcript(session)?;
 
-    let (grid, first_permutations, second_permutations) = if preparations.is_empty() {
+    let (grid, Permutations { first, second, positions }) = if preparations.is_empty() {
         let grid = Grid::choose(submission_count, lanes.product);
-        let [first, second] = generate_permutations(session, grid, lanes, 1).await?;
-        (grid, first, vec![second])
+        (grid, Permutations::generate_batch(session, grid, lanes, 1).await?.remove(0))
     } else {
         combine_preparations(preparations, submission_count, client_capacity, threshold)?
     };
-    let cell_layout = CellLayout::from_capacity(client_capacity);
-    let Inputs { cells, permutations, slots, mut invalid, unproven, cell_ids, coin } =
-        reshare_inputs(session, (grid, cell_layout, lanes), groups, &first_permutations).await?;
+    let first_position = Position { row: destination.first_row, column: 0 }.to_element();
+    let slot_factors = [first, positions.map(|indices| indices.add_constant(first_position))];
+    let ids = Vec::from_iter(groups.iter().flat_map(|group| &group.ids).copied());
+    let (cell_layout, own_point) = (CellLayout::from_capacity(client_capacity), session.get_own_point());
+    let Inputs { cells, factors, slots, mut invalid, unproven, cell_ids, coin } =
+        reshare_inputs(session, (grid, cell_layout, lanes), groups, &slot_factors).await?;
     #[cfg(feature = "lab")]
     session.channel.get_interceptor().observe_slots(&Vec::from_iter(slots.iter().map(|slot| (slot.plane, slot.block))));
+    let mut bypass = Bypass { cell_layout, submissions: slots.iter().copied().zip(ids).collect(), own_point };
+    invalid.iter().for_each(|&index| _ = bypass.submissions.remove(&slots[index]));
 
     // The constraints share the first stage's layer, which is repeated if one fails.
     let requests = request_constraints(&cells, cell_layout, coin, lanes.check, threshold).into();
-    let (mut stage, mut results) =
-        run_first_stage(session, lanes, cells.clone(), (permutations, second_permutations.clone()), requests).await?;
-    let malformed = find_invalid_cells(session, take_array(&mut results), coin, &slots).await?;
+    let (mut result, mut constraints) =
+        run_first_stage(session, lanes, (&cells, &bypass), (factors, &second), requests).await?;
+    let malformed = find_invalid_cells(session, take_array(&mut constraints), coin, &slots).await?;
     if !malformed.is_empty() {
-        let (slots, own_point) = (malformed.iter().map(|&index| slots[index]), session.get_own_point());
-        let request = lanes.request_factor(first_permutations.map(|all| discard_slots(&all, slots, own_point)));
-        let [permutations] = run_layer(session, Step::Discard, [request]).await?;
-        let permutations = (select_input_planes(permutations, &cells), second_permutations);
-        (stage, _) = run_first_stage(session, lanes, cells, permutations, Vec::new()).await?;
+        let slots = malformed.iter().map(|&index| slots[index]);
+        slots.clone().for_each(|slot| _ = bypass.submissions.remove(&slot));
+        let sources = slot_factors.map(|factor| factor.map(|all| discard_slots(&all, slots.clone(), own_point)));
+        let factors = run_layer(session, Step::Discard, sources.map(|source| lanes.request_factor(source))).await?;
+        (result, _) = run_first_stage(session, lanes, (&cells, &bypass), (factors, &second), Vec::new()).await?;
     }
+    drop(cells);
     invalid.extend(malformed);
-    let output = run_second_stage(session, lanes, stage, cell_layout, destination).await?;
+
+    let FirstStageResult { mut stage, addresses, entries } = result;
+    let (ciphertexts, mut entries) =
+        stage.permute_bodies(session, lanes, &destination, CIPHERTEXT_ELEMENTS.len(), vec![entries]).await?;
+    let [entries] = take_array(&mut entries);
+    #[cfg(feature = "lab")]
+    crate::lab::open_early_entries(session, &entries).await?;
+    let bodies = assemble_bodies(ciphertexts, entries, &bypass.submissions, destination.first_line, own_point);
+    let output = deliver_cells(session, lanes, stage.checks, bodies, addresses, destination).await?;
     Ok((output, Rejections { invalid: invalid.into_iter().collect(), unproven, cell_ids }))
 }
 
-/// Moves position i of each block of `cells`, `[w, i; b]`, to position j. The cells at position j of all blocks form
-/// block j of the second stage. Also returns the results of `requests`.
+/// The unverified results of the first stage's layer.
+struct FirstStageResult {
+    stage: SecondStage,
+    addresses: Addresses,
+    /// `[2, b; i]`.
+    entries: Shared,
+}
+
+/// Moves the ciphertext at position i of each block of `cells`, `[w, i; b]`, to position j. Those at position j of all
+/// blocks form block j of the second stage. `factors` are [`Inputs::factors`]. Also returns the results of `requests`.
 async fn run_first_stage<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
-    cells: Shared,
-    (first_permutations, second_permutations): (Shared, Vec<Shared>),
+    (cells, bypass): (&Shared, &Bypass),
+    (factors, second_permutations): ([Shared; 2], &[Shared]),
     mut requests: Vec<Request>,
-) -> Result<(SecondStage, Vec<Shared>), MpcError> {
-    let Layout { plane_count: block_size, column_count: block_count, .. } = first_permutations.get_layout();
+) -> Result<(FirstStageResult, Vec<Shared>), MpcError> {
+    let input_plane_count = cells.get_layout().row_count;
+    let [permutations, positions] = factors.map(|factor| factor.map(|all| all.slice_rows(0..input_plane_count)));
+    let Layout { plane_count: block_size, column_count: block_count, .. } = permutations.get_layout();
     let stripe_count = Grid { block_size, block_count }.choose_stripe_count(lanes.product);
-    let factors = (first_permutations.zip(cells))
-        .map(|(permutations, cells)| Factors::new(LeftFactor::Dense(permutations), cells).with_stripes(stripe_count));
-    let repeat_blocks = |part: Tensor| {
+    let ciphertexts = permutations.zip(cells.as_ref()).map(|(permutations, cells)| {
+        Factors::new(LeftFactor::Dense(permutations), cells.slice_planes(CIPHERTEXT_ELEMENTS))
+            .with_stripes(stripe_count)
+    });
+    let positions = positions.zip(cells.as_ref()).map(|(positions, cells)| bypass.factor_positions(cells, positions));
+    let products = [
+        (ciphertexts, lanes.fit_columns(stripe_count * block_size)),
+        (positions, lanes.fit_columns(input_plane_count)),
+    ];
+
+    let repeat_blocks = |part: &Tensor| {
         let plane_count = part.get_layout().plane_count;
         part.gather_rows(plane_count, stripe_count * block_size, |plane, row| Some((plane, row % block_size)))
     };
-    let (mut checks, request_count) = (ProductChecks::new(lanes), requests.len());
-    requests.extend(second_permutations.into_iter().map(|part| lanes.request_factor(part.map(repeat_blocks))));
-    let products = &[(factors, lanes.fit_columns(stripe_count * block_size))];
-    let mut results = checks.run_layer(session, Step::FirstStage, products, requests).await?;
-    let permutations = Shared::zip_all(results.split_off(1 + request_count)).map(build_block_diagonal);
-    Ok((SecondStage { cells: results.remove(0), permutations, stripe_count, checks }, results))
+    requests.insert(0, lanes.request_factor(cells.as_ref().map(|cells| bypass.select_other_elements(cells))));
+    requests.extend(second_permutations.iter().map(|part| lanes.request_factor(part.as_ref().map(repeat_blocks))));
+    let mut checks = ProductChecks::new(lanes);
+    let mut results = checks.run_layer(session, Step::FirstStage, &products, requests).await?;
+    let permutations = results.split_off(results.len() - second_permutations.len());
+    let (permutations, other_results) = (Shared::zip_all(permutations).map(build_block_diagonal), results.split_off(3));
+    let [cells, products, other_elements] = take_array(&mut results);
+    let (addresses, entries) = bypass.combine_results(products, other_elements);
+    Ok((
+        FirstStageResult { stage: SecondStage { cells, permutations, stripe_count, checks }, addresses, entries },
+        other_results,
+    ))
 }
 
 /// Returns the matrices `[m, b; j]` that have `parts` on their diagonal.

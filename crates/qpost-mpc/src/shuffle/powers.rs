@@ -120,13 +120,6 @@ impl Basis {
     }
 }
 
-fn concatenate_planes(first: &Tensor, second: &Tensor) -> Tensor {
-    let plane_count = first.get_layout().plane_count;
-    let mut planes = first.slice_planes(0..plane_count + second.get_layout().plane_count);
-    planes.write_block(plane_count, 0, second);
-    planes
-}
-
 /// Runs one layer under the equation of `build_equation`, whose value depends on the keys if a product is wrong. A robust
 /// session keeps its keys in that case, and so uses the ordinary equations.
 async fn run_product_layer<C: Channel>(
@@ -177,7 +170,7 @@ pub(super) async fn compute_powers<C: Channel>(
                 .await?;
         let lower = higher.split_off(extended.len());
         for (tensor, (lower, higher)) in extended.into_iter().zip(lower.into_iter().zip(higher)) {
-            *tensor = lower.zip(higher).map(|(lower, higher)| concatenate_planes(&lower, &higher));
+            *tensor = lower.zip(higher).map(|(lower, higher)| lower.concatenate_planes(&higher));
         }
     }
 

@@ -1,13 +1,15 @@
-//! The part of a shuffle that needs no input: the permutation matrices.
+//! The part of a shuffle that needs no input: the permutation matrices, and the position of each slot.
 
 use std::ops::Range;
 
+use qpost_field::Fp;
 use qpost_protocol::parameters::{COLUMN_COUNT, get_degree};
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::grid::Grid;
 use super::permutation::generate_permutations;
+use super::positions::compute_positions;
 use crate::error::require_argument;
 use crate::layer::Shared;
 use crate::{Channel, Lanes, Layout, MpcError, Session, Tensor, balance_lanes};
@@ -68,7 +70,40 @@ impl PreparationId {
 #[derive(Clone)]
 pub struct Preparation {
     id: PreparationId,
-    permutations: [Tensor; 2],
+    /// The fields of [`Permutations`], in their order.
+    tensors: Vec<Tensor>,
+}
+
+/// The shared permutations of one shuffle.
+pub(super) struct Permutations {
+    /// The first stage, `[j, b; i]`.
+    pub first: Shared,
+    /// The second stage of each preparation, `[m, j; b]`, which permutes only its own blocks.
+    pub second: Vec<Shared>,
+    /// `[1, b; i]`: the index of each slot's cell in the output.
+    pub positions: Shared,
+}
+
+impl Permutations {
+    /// Computes and verifies those of `grid_count` grids.
+    pub async fn generate_batch<C: Channel>(
+        session: &mut Session<C>,
+        grid: Grid,
+        lanes: Lanes,
+        grid_count: usize,
+    ) -> Result<Vec<Self>, MpcError> {
+        let [first, second] = generate_permutations(session, grid, lanes, grid_count).await?;
+        let extract_grid = |index: usize| {
+            [(&first, grid.block_count), (&second, grid.block_size)].map(|(blocks, count)| {
+                blocks.as_ref().map(|blocks| blocks.slice_rows(index * count..(index + 1) * count))
+            })
+        };
+        let grids = Vec::from_iter((0..grid_count).map(extract_grid));
+        let positions = compute_positions(session, lanes, &grids).await?;
+        let combine_parts =
+            |([first, second], positions): ([Shared; 2], _)| Self { first, second: vec![second], positions };
+        Ok(grids.into_iter().zip(positions).map(combine_parts).collect())
+    }
 }
 
 impl Preparation {
@@ -89,12 +124,17 @@ pub struct PreparedShuffle {
 }
 
 impl PreparedShuffle {
-    fn into_permutations(self) -> [Shared; 2] {
+    fn into_tensors(self) -> [Shared; 3] {
         let Grid { block_size, block_count } = self.id.get_grid();
-        let mut shares = self.shares.filter(|shares| shares.id == self.id).into_iter().flat_map(|own| own.permutations);
-        [(block_size, block_count), (block_count, block_size)].map(|(size, count)| {
-            let lanes = balance_lanes(size, self.id.lanes);
-            let layout = Layout::new([size, count, size], lanes, get_degree(self.id.threshold, lanes));
+        let mut shares = self.shares.filter(|shares| shares.id == self.id).into_iter().flat_map(|own| own.tensors);
+        let shapes = [
+            [block_size, block_count, block_size],
+            [block_count, block_size, block_count],
+            [1, block_count, block_size],
+        ];
+        shapes.map(|shape| {
+            let lanes = balance_lanes(shape[2], self.id.lanes);
+            let layout = Layout::new(shape, lanes, get_degree(self.id.threshold, lanes));
             Shared::new(layout, self.holders.clone(), shares.next())
         })
     }
@@ -111,14 +151,24 @@ pub fn choose_batch_size(cell_count: usize) -> u64 {
     ((MAX_BATCH_CELLS / cell_count.max(1)) as u64).clamp(2, MAX_BATCH_SIZE)
 }
 
-/// Concatenates the blocks of one or more `preparations`. Returns their grid, the first stage's permutations
-/// `[j, b; i]`, and the second stage's `[m, j; b]` of each preparation, which permute only its own blocks.
+/// Concatenates the rows of one or more `parts`.
+fn concatenate_blocks(parts: Vec<Tensor>) -> Tensor {
+    let row_count = parts.iter().map(|part| part.get_layout().row_count).sum();
+    let (mut blocks, mut first_block) = (Tensor::zeros(Layout { row_count, ..parts[0].get_layout() }), 0);
+    for part in parts {
+        blocks.write_block(0, first_block, &part);
+        first_block += part.get_layout().row_count;
+    }
+    blocks
+}
+
+/// Concatenates the blocks of one or more `preparations`.
 pub(super) fn combine_preparations(
     preparations: Vec<PreparedShuffle>,
     submission_count: usize,
     client_capacity: usize,
     threshold: usize,
-) -> Result<(Grid, Shared, Vec<Shared>), MpcError> {
+) -> Result<(Grid, Permutations), MpcError> {
     let ids = Vec::from_iter(preparations.iter().map(|preparation| preparation.id));
     let are_compatible = ids.iter().all(|id| id.is_valid(client_capacity, threshold))
         && ids.is_sorted_by(|left, right| left.serial < right.serial && left.is_compatible(right));
@@ -130,19 +180,16 @@ pub(super) fn combine_preparations(
         is_last_needed && submission_count <= count_slots(&ids),
         "preparations must be the fewest that have a slot for each submission",
     )?;
-    let block_count = ids.iter().map(|id| id.get_grid().block_count).sum();
-    let (first, second): (Vec<_>, Vec<_>) =
-        preparations.into_iter().map(|each| each.into_permutations().into()).unzip();
-    let layout = Layout { row_count: block_count, ..Shared::get_layout(&first[0]) };
-    let first = Shared::zip_all(first).map(|parts| {
-        let (mut blocks, mut first_block) = (Tensor::zeros(layout), 0);
-        for part in parts {
-            blocks.write_block(0, first_block, &part);
-            first_block += part.get_layout().row_count;
-        }
-        blocks
-    });
-    Ok((Grid { block_size: layout.plane_count, block_count }, first, second))
+    let (mut first, mut second, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, preparation) in preparations.into_iter().enumerate() {
+        let [own_first, own_second, own_positions] = preparation.into_tensors();
+        first.push(own_first);
+        second.push(own_second);
+        positions.push(own_positions.map(|own| own.add_constant(Fp::from_u64(count_slots(&ids[..index]) as u64))));
+    }
+    let [first, positions] = [first, positions].map(|parts| Shared::zip_all(parts).map(concatenate_blocks));
+    let Layout { plane_count: block_size, row_count: block_count, .. } = first.get_layout();
+    Ok((Grid { block_size, block_count }, Permutations { first, second, positions }))
 }
 
 /// Computes and verifies one preparation for each of `serials`, each for up to `cell_count` submissions of a later
@@ -155,14 +202,15 @@ pub async fn prepare_shuffles<C: Channel>(
 ) -> Result<Vec<Preparation>, MpcError> {
     session.extend_transcript(&("prepare", lanes, cell_count, &serials));
     let (grid, grid_count) = (Grid::choose(cell_count, lanes.product), serials.clone().count());
-    let result = generate_permutations(session, grid, lanes, grid_count.max(1)).await;
-    let [first, second] = session.abort_on_error(result)?;
-    let Some((first, second)) = first.zip(second).into_held() else { return Ok(Vec::new()) };
+    let result = Permutations::generate_batch(session, grid, lanes, grid_count.max(1)).await;
+    let batch = session.abort_on_error(result)?;
     let (transcript, threshold) = (session.get_transcript(), session.config.threshold);
-    let extract_preparation = |(index, serial): (usize, u64)| Preparation {
-        id: PreparationId { serial, transcript, cell_count, lanes: lanes.product, threshold },
-        permutations: [(&first, grid.block_count), (&second, grid.block_size)]
-            .map(|(blocks, count)| blocks.slice_rows(index * count..(index + 1) * count)),
+    let create_preparation = |(serial, Permutations { first, second, positions })| {
+        let tensors = Shared::zip_all([first].into_iter().chain(second).chain([positions])).into_held()?;
+        Some(Preparation {
+            id: PreparationId { serial, transcript, cell_count, lanes: lanes.product, threshold },
+            tensors,
+        })
     };
-    Ok(serials.enumerate().map(extract_preparation).collect())
+    Ok(serials.zip(batch).filter_map(create_preparation).collect())
 }

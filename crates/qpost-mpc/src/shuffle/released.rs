@@ -1,14 +1,17 @@
 //! A round that version 0.1.0 sealed after its first stage, and did not commit before the upgrade.
 
-use qpost_field::Elements;
+use qpost_field::{Elements, Fp};
 use qpost_protocol::ServerSet;
-use qpost_protocol::parameters::{COLUMN_COUNT, CellLayout, get_degree};
+use qpost_protocol::legacy::{POWER_SUMS, encode_position};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, get_degree};
+use qpost_protocol::position::Position;
+use qpost_protocol::table::CommitLines;
 use serde::{Deserialize, Serialize};
 
 use crate::error::require_argument;
 use crate::layer::{Shared, run_layer};
-use crate::products::ProductChecks;
-use crate::publish::{SecondStage, run_second_stage};
+use crate::products::{PowerFamily, ProductChecks};
+use crate::publish::{Addresses, SecondStage, deliver_cells, replace_tags};
 use crate::{Channel, Destination, Lanes, Layout, MpcError, RoundOutput, Session, Step, Tensor};
 
 /// The bound on each dimension of a valid layout, which keeps size computations from overflowing.
@@ -48,15 +51,19 @@ pub struct ShuffledShares {
 }
 
 /// Runs the second stage of the sealed round of `layout`, and delivers its cells to `destination`. Every repetition
-/// gives the same rows and mailbox contents.
+/// gives the same rows and mailbox contents. The senders of its cells are unknown, so it is delivered as in protocol 3, and
+/// each body ends with `stamp`.
 pub async fn complete_sealed_round<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
     (layout, holders, shares): (ShuffledLayout, ServerSet, Option<ShuffledShares>),
+    stamp: Fp,
     destination: Destination,
 ) -> Result<RoundOutput, MpcError> {
     session.abort_on_error(require_argument(layout.is_valid(), "the sealed layout is out of range"))?;
-    session.extend_transcript(&("sealed round", lanes, layout, &holders));
+    session.extend_transcript(&("sealed round", lanes, layout, &holders, stamp));
+    let result = destination.extend_transcript(session);
+    session.abort_on_error(result)?;
     let ShuffledLayout { block_count, block_size, cell_layout, .. } = layout;
     let mut tensors = shares.filter(|shares| shares.layout == layout).into_iter().flat_map(|own| own.tensors).skip(1);
     let shapes = [[cell_layout.get_element_count(), block_size, block_count], [block_size, block_count, block_size]];
@@ -72,7 +79,19 @@ pub async fn complete_sealed_round<C: Channel>(
     };
     let requests = [cells, permutations].map(|source| lanes.request_factor(source.map(pad_blocks)));
     let [cells, permutations] = run_layer(session, Step::FirstStage, requests).await?;
-    let stage = SecondStage { cells, permutations, stripe_count: 1, checks: ProductChecks::new(lanes) };
-    let result = run_second_stage(session, lanes, stage, cell_layout, destination).await;
+    let mut stage = SecondStage { cells, permutations, stripe_count: 1, checks: ProductChecks::new(lanes) };
+    let deliver = async {
+        let (bodies, _) = stage.permute_bodies(session, lanes, &destination, BODY_ELEMENTS, Vec::new()).await?;
+        let bodies = (bodies.map(|bodies| replace_tags(bodies, stamp)), CommitLines::default());
+        let elements = CellLayout::HIGH_DIGIT_INDEX..cell_layout.get_element_count();
+        let (digits, _) = stage.permute_elements(session, elements, lanes.fit_columns(block_size), Vec::new()).await?;
+        let (block_count, first_index) = (digits.get_layout().row_count, destination.first_row * COLUMN_COUNT as u64);
+        let indices = (0..block_count).flat_map(|block| (0..block_size).map(move |index| index * block_count + block));
+        let points = indices.map(|index| encode_position(Position::from_linear_index(first_index + index as u64)));
+        let families = vec![PowerFamily { rows: POWER_SUMS, points: points.collect() }];
+        let addresses = Addresses { digits, high_digit_base: cell_layout.high_digit_base, families };
+        deliver_cells(session, lanes, stage.checks, bodies, addresses, destination).await
+    };
+    let result = deliver.await;
     session.abort_on_error(result)
 }

@@ -99,15 +99,15 @@ pub(super) async fn find_invalid_cells<C: Channel>(
     Ok((0..slots.len()).filter(is_invalid).collect())
 }
 
-/// Returns `permutations`, `[j, b; i]`, without the entries of `slots`, whose cells then leave the first stage as zeros.
-pub(super) fn discard_slots(permutations: &Tensor, slots: impl Iterator<Item = Slot>, own_point: Fp) -> Tensor {
-    let layout @ Layout { lanes, plane_count, row_count, .. } = permutations.get_layout();
+/// Returns `factor`, `[j, b; i]`, with zeros in `slots`, whose cells then leave the first stage as zeros.
+pub(super) fn discard_slots(factor: &Tensor, slots: impl Iterator<Item = Slot>, own_point: Fp) -> Tensor {
+    let layout @ Layout { lanes, plane_count, row_count, .. } = factor.get_layout();
     let lane_weights = compute_lane_weights(lanes, own_point);
     let mut selectors = Tensor::from_fn(Layout { plane_count: 1, degree: lanes - 1, ..layout }, |_, _, _| Fp::ONE);
     slots.for_each(|slot| {
         selectors.get_plane_mut(slot.plane / lanes, 0)[slot.block] -= lane_weights[slot.plane % lanes]
     });
-    permutations.multiply_elements(&selectors.gather_rows(plane_count, row_count, |_, block| Some((0, block))))
+    factor.multiply_elements(&selectors.gather_rows(plane_count, row_count, |_, block| Some((0, block))))
 }
 
 #[cfg(test)]

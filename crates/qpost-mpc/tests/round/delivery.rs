@@ -4,10 +4,15 @@ use std::collections::BTreeMap;
 
 use qpost_field::{Elements, Fp};
 use qpost_mpc::memory::share_tensor;
-use qpost_mpc::{BodyLayout, Lanes, Layout, MpcError, RowEncoder, RowPart, complete_sealed_round, decode_rows};
-use qpost_protocol::ServerId;
+use qpost_mpc::{
+    BodyLayout, Lanes, Layout, MailboxLayout, MailboxShares, MpcError, RowEncoder, RowPart, complete_sealed_round,
+    decode_rows,
+};
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::table::TAG_INDEX;
+use qpost_protocol::{ClientId, ServerId, legacy};
 
 use crate::world::*;
 
@@ -66,32 +71,33 @@ fn corrupt_part(part: &mut RowPart, index: usize) {
 #[tokio::test(start_paused = true)]
 async fn checksums_complete_a_quorum_only_if_they_match_the_shares() {
     let mut world = World::new(20, 9, 2);
-    let ((layout, encoders), code, receiver) = (create_row_encoders(&mut world).await, world.code, get_server(7));
+    let ((layout, encoders), target @ (_, receiver)) =
+        (create_row_encoders(&mut world).await, (world.code, get_server(7)));
     let all_shares = encoders.iter().map(|(&id, encoder)| (id, encoder.encode_shares(receiver))).collect();
-    let expected = decode_rows(layout, code, &all_shares, 4, &mut world.rng).unwrap();
+    let expected = decode_rows(layout, target, &all_shares, 4, &mut world.rng).unwrap();
     let mut received = BTreeMap::from_iter(all_shares.into_iter().take(layout.degree + 1));
     received
         .extend(encoders.iter().rev().take(4).map(|(&id, own)| (id, own.encode_checksum(receiver, &mut world.rng))));
-    assert!(decode_rows(layout, code, &received, 4, &mut world.rng) == Some(expected));
+    assert!(decode_rows(layout, target, &received, 4, &mut world.rng) == Some(expected));
     for sender in received.keys() {
         let mut altered = received.clone();
         corrupt_part(altered.get_mut(sender).unwrap(), 3);
-        assert!(decode_rows(layout, code, &altered, 4, &mut world.rng).is_none(), "server {sender} is wrong");
+        assert!(decode_rows(layout, target, &altered, 4, &mut world.rng).is_none(), "server {sender} is wrong");
         altered.remove(sender);
-        assert!(decode_rows(layout, code, &altered, 4, &mut world.rng).is_none(), "server {sender} is missing");
+        assert!(decode_rows(layout, target, &altered, 4, &mut world.rng).is_none(), "server {sender} is missing");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn rows_decode_despite_threshold_wrong_senders_and_never_from_fewer_than_a_quorum() {
     let mut world = World::new(20, 9, 2);
-    let ((layout, encoders), code) = (create_row_encoders(&mut world).await, world.code);
+    let ((layout, encoders), target) = (create_row_encoders(&mut world).await, (world.code, get_server(7)));
     let mut received = BTreeMap::from_iter(encoders.iter().map(|(&id, own)| (id, own.encode_shares(get_server(7)))));
-    let expected = decode_rows(layout, code, &received, 4, &mut world.rng).unwrap();
+    let expected = decode_rows(layout, target, &received, 4, &mut world.rng).unwrap();
     received.values_mut().take(4).zip(0..).for_each(|(part, index)| corrupt_part(part, index));
     while !received.is_empty() {
         let has_quorum = received.len() > layout.degree + 2 * 4;
-        assert!(decode_rows(layout, code, &received, 4, &mut world.rng) == has_quorum.then(|| expected.clone()));
+        assert!(decode_rows(layout, target, &received, 4, &mut world.rng) == has_quorum.then(|| expected.clone()));
         received.pop_last();
     }
 }
@@ -151,7 +157,10 @@ async fn completes_a_round_that_the_first_release_sealed_with_the_same_rows_each
                 decode(&encode(&(layout, tensors))).unwrap()
             });
             let sealed = (decode(&encode(&layout)).unwrap(), holders.clone(), shares);
-            Ok((complete_sealed_round(session, lanes, sealed, create_destination(own_id)).await?, Default::default()))
+            Ok((
+                complete_sealed_round(session, lanes, sealed, STAMP, create_destination(own_id)).await?,
+                Default::default(),
+            ))
         });
         let shuffled = unwrap_results(results.await);
         all_bodies.push(world.decode_bodies(&shuffled));
@@ -160,6 +169,27 @@ async fn completes_a_round_that_the_first_release_sealed_with_the_same_rows_each
             assert_eq!(world.commit_round(&shuffled, &messages)[..3], [0, 13, 26]);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_mailboxes_of_protocol_3_and_tags_its_submissions_with_their_rounds() {
+    let mut world = World::new(15, 3, 5);
+    let get_sum = |_, client: usize, exponent: usize| Fp::new(client as u32 + 2).pow(exponent as u64);
+    let layout = MailboxLayout { client_count: 3, lanes: 3, degree: 5, sum_set: SumSet::Legacy };
+    for (id, own) in share_tensor(Layout::new([1, 3, 512], 3, 5), &world.servers, &mut world.rng, get_sum) {
+        let shares = (0..3).flat_map(|client| own.slice_rows(client..client + 1).get_shares().to_vec());
+        world.mailboxes.insert(id, MailboxShares::new(layout, Vec::from_iter(shares).into()).unwrap());
+    }
+    for client in 0..3 {
+        let sums = Vec::from_iter((0..512).map(|exponent| get_sum(0, client, exponent)));
+        world.delivered.insert(ClientId(client as u32), legacy::convert_sums(&sums));
+    }
+    let mut messages = world.create_messages(20, 15);
+    let groups =
+        [SharedGroup { has_tags: false, ..world.share_messages(&messages[..7]) }, world.share_messages(&messages[7..])];
+    let shuffled = unwrap_results(world.run_shuffle(&groups).await);
+    (0..7).for_each(|index| messages[index].body[TAG_INDEX] = Fp::from_u64(create_submission_id(index).round));
+    world.commit_round(&shuffled, &messages);
 }
 
 #[tokio::test(start_paused = true)]

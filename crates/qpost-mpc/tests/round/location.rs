@@ -13,10 +13,12 @@ use rand_chacha::ChaCha20Rng;
 use crate::world::*;
 
 /// Each step that deals, and the first step that must not follow its corruption, since it reveals something.
-const DEALING_STEPS: [(Step, Option<Step>); 8] = [
+const DEALING_STEPS: [(Step, Option<Step>); 10] = [
     (Step::Powers, Some(Step::PowerSums)),
     (Step::ProductCheck, Some(Step::ProductErrors)),
     (Step::Permutations, Some(Step::Input)),
+    (Step::Inversion, Some(Step::Positions)),
+    (Step::Positions, Some(Step::Input)),
     (Step::Input, Some(Step::FirstStage)),
     (Step::FirstStage, Some(Step::Validation)),
     (Step::SecondStage, Some(Step::Addresses)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qpost_field::{Fp, Matrix};
+use qpost_field::{Fp, Matrix, add_assign};
 use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_tensor};
 use qpost_mpc::{
     Destination, InputGroup, Lanes, Layout, MailboxShares, MpcError, Preparation, PreparedShuffle, PreviousMailboxes,
@@ -11,14 +11,16 @@ use qpost_mpc::{
 };
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::code::Code;
-use qpost_protocol::index::STAMP_INDEX;
+use qpost_protocol::legacy;
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, add_cells};
 use qpost_protocol::parameters::*;
 use qpost_protocol::position::Position;
-use qpost_protocol::{ClientId, ServerId, ServerSet};
+use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, MASK_INDEX, TAG_INDEX};
+use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-const STAMP: Fp = Fp::new(77);
+pub const STAMP: Fp = Fp::new(77);
 
 pub type Results<T> = BTreeMap<ServerId, Result<T, MpcError>>;
 
@@ -27,6 +29,11 @@ pub type Shuffled = (RoundOutput, Rejections);
 /// Returns the cell identifier of the submission with `index` in its group.
 pub fn create_cell_id(index: usize) -> Fp {
     Fp::new(index as u32 + 1).pow(5)
+}
+
+/// Returns the submission with `index` among all groups. Each sender has three, and the senders span two rows of a line.
+pub fn create_submission_id(index: usize) -> SubmissionId {
+    SubmissionId { round: 40_000 - index as u64 % 3, client: ClientId(1110 + index as u32 / 3) }
 }
 
 /// Returns servers with sparse identifiers.
@@ -65,6 +72,7 @@ pub struct Message {
 #[derive(Clone)]
 pub struct SharedGroup {
     pub lanes: usize,
+    pub has_tags: bool,
     pub shares: BTreeMap<ServerId, Vec<Vec<Fp>>>,
 }
 
@@ -78,7 +86,9 @@ pub struct World {
     pub rng: ChaCha20Rng,
     pub mailboxes: BTreeMap<ServerId, MailboxShares>,
     row_count: u64,
-    delivered: BTreeMap<ClientId, Vec<Fp>>,
+    line_count: u64,
+    /// The expected sums of each mailbox that is not empty.
+    pub delivered: BTreeMap<ClientId, Vec<Fp>>,
 }
 
 impl World {
@@ -94,6 +104,7 @@ impl World {
             rng: ChaCha20Rng::seed_from_u64(seed),
             mailboxes: BTreeMap::new(),
             row_count: 7,
+            line_count: 556,
             delivered: BTreeMap::new(),
         }
     }
@@ -119,7 +130,8 @@ impl World {
         let create_message = |index: usize| {
             let client =
                 if index.is_multiple_of(3) { capacity - 1 } else { Fp::random(&mut self.rng).value() % capacity };
-            let body = (0..BODY_ELEMENTS).map(|_| Fp::random(&mut self.rng)).collect();
+            let mut body = Vec::from_iter((0..BODY_ELEMENTS).map(|_| Fp::random(&mut self.rng)));
+            body[CIPHERTEXT_ELEMENTS.start] = Fp::new(index as u32);
             Message { body, recipient: (index < real_count).then_some(ClientId(client)) }
         };
         (0..count).map(create_message).collect()
@@ -138,7 +150,7 @@ impl World {
             let get_cell = |cell| (0..layout.get_tile_count()).map(|tile| tensor.get_share(tile, 0, cell)).collect();
             (id, (0..cells.len()).map(get_cell).collect())
         });
-        SharedGroup { lanes, shares: shares.collect() }
+        SharedGroup { lanes, has_tags: true, shares: shares.collect() }
     }
 
     /// Shares `cells` among all servers, with the default lanes.
@@ -170,7 +182,7 @@ impl World {
     ) -> Results<Shuffled> {
         let create_destination = self.build_destination_factory();
         let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
-        let create_input = |group: &SharedGroup, own_id| InputGroup {
+        let create_input = |group: &SharedGroup, own_id, indices: &mut std::ops::RangeFrom<usize>| InputGroup {
             dealers: (group.shares.keys().copied())
                 .filter(|_| group.shares.values().flatten().all(|share| !share.is_empty()))
                 .collect(),
@@ -178,7 +190,8 @@ impl World {
             lanes: group.lanes,
             threshold,
             client_capacity: parameters.client_capacity,
-            submission_count: group.shares.values().next().map_or(0, Vec::len),
+            ids: indices.take(group.shares.values().next().map_or(0, Vec::len)).map(create_submission_id).collect(),
+            has_tags: group.has_tags,
             shares: (group.shares.get(&own_id))
                 .map(|shares| shares.iter().map(|share| (!share.is_empty()).then(|| share.clone())).collect()),
             refuted: Default::default(),
@@ -189,7 +202,8 @@ impl World {
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
                 let own_id = session.get_config().own_id;
-                let groups = Vec::from_iter(groups.iter().map(|group| create_input(group, own_id)));
+                let mut indices = 0..;
+                let groups = Vec::from_iter(groups.iter().map(|group| create_input(group, own_id, &mut indices)));
                 let own = preparations.get(&own_id);
                 let describe_preparation = |(index, any): (usize, &Preparation)| PreparedShuffle {
                     id: any.get_id(),
@@ -199,7 +213,7 @@ impl World {
                 let mut preparation = Vec::from_iter(
                     own.or(preparations.values().next()).into_iter().flatten().enumerate().map(describe_preparation),
                 );
-                let submission_count: usize = groups.iter().map(|group| group.submission_count).sum();
+                let submission_count: usize = groups.iter().map(|group| group.ids.len()).sum();
                 preparation.pop_if(|last| submission_count <= last.id.get_slot_count());
                 require_send(shuffle_cells(session, lanes, groups, preparation, create_destination(own_id))).await
             })
@@ -207,13 +221,13 @@ impl World {
     }
 
     pub fn build_destination_factory(&self) -> impl Fn(ServerId) -> Destination + use<> {
-        let (all, client_capacity, first_row) =
-            (self.mailboxes.clone(), self.parameters.client_capacity, self.row_count);
+        let (all, client_capacity, first_row, first_line) =
+            (self.mailboxes.clone(), self.parameters.client_capacity, self.row_count, self.line_count);
         move |own_id| {
             let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
             let mailboxes =
                 all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares });
-            Destination { mailboxes, client_capacity, first_row, stamp: STAMP, spare_holder_count: 0 }
+            Destination { mailboxes, client_capacity, first_row, first_line, spare_holder_count: 0 }
         }
     }
 
@@ -229,8 +243,8 @@ impl World {
         let encoders = Vec::from_iter(shuffled.iter().filter_map(create_encoder));
         let decode_own_rows = |receiver| {
             let received = encoders.iter().map(|(id, encoder)| (*id, encoder.encode_shares(receiver))).collect();
-            let rows =
-                decode_rows(layout, code, &received, self.threshold, &mut self.rng).expect("the holders are a quorum");
+            let rows = decode_rows(layout, (code, receiver), &received, self.threshold, &mut self.rng)
+                .expect("the holders are a quorum");
             assert_eq!(rows.len() as u64, layout.get_row_count());
             (receiver, rows.concat())
         };
@@ -244,20 +258,43 @@ impl World {
     /// index of each among the new cells.
     pub fn commit_round(&mut self, shuffled: &BTreeMap<ServerId, Shuffled>, messages: &[Message]) -> Vec<usize> {
         let bodies = self.decode_bodies(shuffled);
-        let mut indices = BTreeMap::new();
+        let layout = shuffled.values().next().expect("the round has holders").0.body_layout;
+        let (bodies, lines) = bodies.split_at(layout.block_count * layout.block_size * BODY_ELEMENTS);
+        let (mut indices, is_legacy) = (BTreeMap::new(), bodies[TAG_INDEX] == STAMP);
         for (index, body) in bodies.chunks(BODY_ELEMENTS).enumerate() {
-            assert_eq!(body[STAMP_INDEX], STAMP);
-            if body[..STAMP_INDEX] != [Fp::ZERO; STAMP_INDEX] {
-                assert_eq!(indices.insert(&body[..STAMP_INDEX], index), None, "a body is published twice");
+            assert!(if is_legacy {
+                body[TAG_INDEX] == STAMP
+            } else {
+                [body[MASK_INDEX], body[TAG_INDEX]] == [Fp::ZERO, Fp::ONE]
+            });
+            if body[CIPHERTEXT_ELEMENTS].iter().any(|&element| element != Fp::ZERO) {
+                assert_eq!(indices.insert(&body[CIPHERTEXT_ELEMENTS], index), None, "a body is published twice");
             }
         }
-        assert_eq!(indices.len(), messages.len());
-        let indices = Vec::from_iter(messages.iter().map(|message| indices[&message.body[..STAMP_INDEX]]));
-        for (message, &index) in messages.iter().zip(&indices) {
-            let element = Position::from_linear_index(self.row_count * COLUMN_COUNT as u64 + index as u64).to_element();
-            message.recipient.iter().for_each(|&recipient| self.delivered.entry(recipient).or_default().push(element));
+        let mut entries = layout.lines.read_entries(lines);
+        assert_eq!((indices.len(), entries.len()), (messages.len(), if is_legacy { 0 } else { messages.len() }));
+        let indices = Vec::from_iter(messages.iter().map(|message| indices[&message.body[CIPHERTEXT_ELEMENTS]]));
+        for (Message { body, recipient }, &index) in messages.iter().zip(&indices) {
+            let position = Position::from_linear_index(self.row_count * COLUMN_COUNT as u64 + index as u64);
+            let (mut sums, value) = (vec![Fp::ZERO; MAILBOX_ELEMENTS], position.to_element());
+            if is_legacy {
+                assert_eq!(bodies[index * BODY_ELEMENTS], body[0]);
+                sums = legacy::convert_sums(&legacy::compute_power_sums(&[legacy::encode_position(position)]));
+            } else {
+                let entry_index =
+                    entries.iter().position(|(.., entry)| entry.masked_position == value + body[MASK_INDEX]);
+                let (_, sender, entry) = entries.swap_remove(entry_index.expect("each submission has an entry"));
+                // The index of the submission is in its ciphertext.
+                let id = create_submission_id(body[CIPHERTEXT_ELEMENTS.start].value() as usize);
+                assert_eq!((sender, entry.tag), (id.client, body[TAG_INDEX]));
+                add_cells(&mut sums, [CellTerm { id, value }].into_iter());
+            }
+            if let Some(recipient) = *recipient {
+                add_assign(self.delivered.entry(recipient).or_insert_with(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]), &sums);
+            }
         }
-        self.row_count += (bodies.len() / BODY_ELEMENTS / COLUMN_COUNT) as u64;
+        self.row_count += layout.get_row_count();
+        self.line_count += u64::from(layout.lines.line_count);
         self.mailboxes =
             shuffled.iter().filter_map(|(&id, (own, _))| Some((id, own.shares.clone()?.mailboxes))).collect();
         self.verify_mailboxes();
@@ -284,9 +321,7 @@ impl World {
         let elements =
             reconstruct_elements(&shares, layout.lanes, layout.degree).expect("mailbox shares are consistent");
         for (client, mailbox) in clients.clone().zip(elements.chunks(layout.get_row_count() * layout.lanes)) {
-            let positions = self.delivered.get(&client).map_or(&[][..], Vec::as_slice);
-            let sum_powers = |exponent| positions.iter().map(|position| position.pow(exponent)).sum();
-            let expected: Vec<Fp> = (0..MAILBOX_ELEMENTS as u64).map(sum_powers).collect();
+            let expected = self.delivered.get(&client).cloned().unwrap_or(vec![Fp::ZERO; MAILBOX_ELEMENTS]);
             assert!(mailbox[..MAILBOX_ELEMENTS] == expected, "the mailbox of client {client} is wrong");
         }
     }

@@ -16,7 +16,6 @@ pub use self::admission::{
 };
 pub use self::gateways::list_gateways;
 pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length};
-use crate::SubmissionId;
 use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::input::{InputSharing, generate_nonce};
@@ -25,21 +24,37 @@ use crate::keys::LinkKey;
 use crate::parameters::FETCH_CELLS;
 use crate::reply::PadSyndromes;
 use crate::selector::{get_entry_pair, write_digits};
+use crate::table::Page;
+use crate::window::PageKind;
 pub use crate::window::Window;
+use crate::{Round, SubmissionId};
 
 /// 31 bits. A holder verifies one part per client, candidate gateway and attempt. A right guess gives that holder a
 /// wrong share, which any client can do to its own fetch, and whose effect does not depend on the polled row.
 pub const FETCH_MAC_ELEMENTS: usize = 1;
 /// The most bytes of an encoded [`FetchHeader`], valid or not.
-pub const MAX_HEADER_BYTES: usize = 112;
+pub const MAX_HEADER_BYTES: usize = 148;
 
 /// What one poll reads from its column. It is secret.
 #[derive(Clone, Copy, PartialEq, Eq, Zeroize)]
 pub enum PollTarget {
     /// The cell in this row.
     Cell(u64),
-    /// The index page that lists this row.
+    /// A page of the sender table.
+    Page(Page),
+    /// The [legacy](crate::legacy) index page with this index.
     IndexPage(u64),
+}
+
+impl PollTarget {
+    /// Returns its entry in a fetch of `round`, if `window` covers it.
+    pub fn find_entry(self, scheme: &FetchScheme, window: &Window, round: Round) -> Option<u64> {
+        match self {
+            Self::Cell(row) => window.find_row_entry(&scheme.levels, round, row),
+            Self::Page(page) => window.list_pages(scheme, round).find_table_entry(page),
+            Self::IndexPage(index) => window.list_pages(scheme, round).find_entry(PageKind::Index, index),
+        }
+    }
 }
 
 /// Everything to which the MACs of a fetch and the pads of its replies are bound. It is public.
@@ -106,11 +121,8 @@ impl PollSecret {
     /// Writes the selector, or its digits, to the zeros in `elements`.
     fn write_selector(&self, context: &FetchContext, elements: &mut [Fp]) {
         let (scheme, window) = (&context.scheme, &context.header.window);
-        let entry = match self.target {
-            PollTarget::Cell(row) => window.find_row_entry(&scheme.levels, context.id.round, row),
-            PollTarget::IndexPage(row) => window.find_page_entry(scheme, row),
-        };
-        let entry = entry.expect("the row of a target must be in header.window");
+        let entry =
+            self.target.find_entry(scheme, window, context.id.round).expect("a target must be in header.window");
         if window.is_long() {
             write_digits(entry, self.factors, elements);
         } else {

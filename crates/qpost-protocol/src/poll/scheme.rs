@@ -33,6 +33,8 @@ pub struct FetchHeader {
     pub is_upper_half: bool,
     /// Whether a batch has so few columns that the gateway corrects t wrong shares. It costs up to six times as much.
     pub is_narrow: bool,
+    /// Whether the mailbox reply has all sums, and not only the [short](crate::mailbox::SumSet::Short) set.
+    pub has_all_sums: bool,
     /// The client's claim on the budget of long fetches.
     pub request: LongRequest,
 }

@@ -10,7 +10,7 @@ use crate::window::{Depth, LaggingRange, MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES
 
 fn create_long_header(entry_count: u64) -> FetchHeader {
     let window = Window::from_end(9 + entry_count).with_lagging_rows(9..9 + entry_count, 0);
-    FetchHeader { window, ..create_short_header() }
+    FetchHeader { window: Window { pages: create_short_header().window.pages, ..window }, ..create_short_header() }
 }
 
 fn expand_digits(digits: &[Fp]) -> Vec<Fp> {
@@ -38,10 +38,7 @@ fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
         for (poll, elements) in secrets.polls.iter().zip(elements.chunks(elements.len() / FETCH_CELLS)) {
             let selector = if window.is_long() { expand_digits(elements) } else { elements.to_vec() };
             let expected = poll.iter().flat_map(|poll| {
-                let entry = match poll.target {
-                    PollTarget::Cell(row) => window.find_row_entry(&scheme.levels, ID.round, row),
-                    PollTarget::IndexPage(row) => window.find_page_entry(&scheme, row),
-                };
+                let entry = poll.target.find_entry(&scheme, window, ID.round);
                 get_entry_pair(entry.unwrap()).into_iter().zip(poll.factors)
             });
             assert!(selector.into_iter().enumerate().filter(|&(_, element)| element != Fp::ZERO).eq(expected));
@@ -60,7 +57,7 @@ fn upload_has_one_size_for_every_header() {
         ];
         let sizes = headers.map(|header| encode(&split_fetch(&epoch, ID, &keys, header, &[None; 6], &mut rng).0).len());
         assert_eq!(BTreeSet::from(sizes).len(), 1, "{sizes:?}");
-        assert!(sizes[0] <= 14_600, "{holder_count} holders: {sizes:?}");
+        assert!(sizes[0] <= 14_650, "{holder_count} holders: {sizes:?}");
     }
 }
 
@@ -87,7 +84,7 @@ fn truncated_upload_is_refused() {
 fn fuzz_part_opens_only_unmodified_and_under_its_own_code() {
     let Fixture { epoch, keys, mut rng } = Fixture::new(500);
     let part = split_fetch(&epoch, ID, &keys, create_short_header(), &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
-    assert!(encode(&part).len() <= 48);
+    assert!(encode(&part).len() <= 56);
     qpost_simulation::fuzz_values(std::slice::from_ref(&part), 2000, |mutated| {
         assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
     });
@@ -108,7 +105,16 @@ fn longest_short_window_fits_the_upload_of_a_large_network() {
 fn largest_header_fits_its_padding() {
     let range = LaggingRange { distance: u32::MAX, row_count: u32::MAX, level: u8::MAX };
     let lagging_ranges = [range; MAX_LAGGING_RANGES].into();
-    let window = Window { end: u64::MAX, depth: Depth::Full, phase: u8::MAX, repeat_lag: u8::MAX, lagging_ranges };
+    let line = 1 << 39;
+    let pages = crate::window::PageWindow {
+        first_line: line,
+        end_line: line,
+        slice_count: u16::MAX,
+        long_line_count: line,
+        legacy_rows: (1 << 47, 1 << 47),
+    };
+    let window =
+        Window { pages, end: u64::MAX, depth: Depth::Full, phase: u8::MAX, repeat_lag: u8::MAX, lagging_ranges };
     let header = FetchHeader { window, request: LongRequest::new(u64::MAX, u8::MAX), ..FetchHeader::default() };
     assert!(encode(&header).len() <= MAX_HEADER_BYTES);
 }

@@ -17,9 +17,11 @@ use crate::confirmation::Confirmation;
 use crate::epoch::Epoch;
 use crate::input::Packing;
 use crate::keys::LinkKey;
-use crate::parameters::{MAILBOX_ELEMENTS, get_dealer_quorum, get_degree};
+use crate::mailbox::SumSet;
+use crate::parameters::{get_dealer_quorum, get_degree};
 use crate::poll::{FetchContext, FetchSecrets, FetchUpload};
 use crate::restart::RestartLog;
+use crate::table::TableExtent;
 
 /// The elements of the MAC that follows a padded share.
 const AUTHENTICATOR_ELEMENTS: usize = 2;
@@ -41,6 +43,10 @@ pub struct MailboxFormat {
     pub degree: usize,
     /// The secrets per row.
     pub lanes: usize,
+    /// The sums that the reply holds.
+    pub sum_set: SumSet,
+    /// The lines of the sender table at that commit.
+    pub table: TableExtent,
     /// The number of revoked clients at that commit, which an entry committee could conceal.
     pub revoked_count: u32,
     /// What the organizer's restarts have discarded.
@@ -73,7 +79,11 @@ impl MailboxFormat {
 
     fn get_packing(&self) -> Option<Packing> {
         let is_valid = self.degree <= u16::MAX.into() && (1..=self.degree + 1).contains(&self.lanes);
-        is_valid.then_some(Packing { segment_count: 1, segment_length: MAILBOX_ELEMENTS, lanes: self.lanes })
+        is_valid.then_some(Packing {
+            segment_count: 1,
+            segment_length: self.sum_set.get_indices().len(),
+            lanes: self.lanes,
+        })
     }
 
     fn encode_pad_label(&self, context: &FetchContext) -> Vec<u8> {
@@ -174,7 +184,7 @@ struct Entry<'a> {
 }
 
 impl FetchSecrets {
-    /// Returns the power sums of a mailbox, or `None` unless a [quorum](MailboxFormat::get_quorum) of servers
+    /// Returns the first sums of a mailbox, or `None` unless a [quorum](MailboxFormat::get_quorum) of servers
     /// authenticates shares of one polynomial. That depends on the errors only, and not on the mailbox.
     pub fn open_mailbox(&self, epoch: &Epoch, keys: &[LinkKey], reply: &MailboxReply) -> Option<Vec<Fp>> {
         self.challenge_seeds.iter().find_map(|seed| self.open_entries(epoch, keys, reply, seed))
@@ -207,6 +217,6 @@ impl FetchSecrets {
             create_entry(&entry.pad.seal_share(share), entry.share.is_some(), coefficients) == entry.values
         };
         (entries.iter().zip(shares.iter_rows()).filter(is_authentic).count() >= format.get_quorum(epoch))
-            .then(|| packing.unpack_elements(&interpolate(&get_lane_points(format.lanes))))
+            .then(|| format.sum_set.expand_sums(packing.unpack_elements(&interpolate(&get_lane_points(format.lanes)))))
     }
 }

@@ -9,13 +9,11 @@ use crate::ServerSet;
 use crate::code::Code;
 use crate::codec::encode;
 use crate::epoch::Epoch;
-use crate::index::{IndexEntry, get_page_rows, read_entries};
 use crate::keys::LinkKey;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS};
 use crate::poll::{
     FetchContext, FetchHeader, FetchScheme, FetchSecrets, FetchUpload, PollSecret, PollTarget, PriorityLimit,
 };
-use crate::window::intersect_rows;
 
 /// One of the independent sets of pads, syndromes and checksum seeds of a fetch. Each answers at most one attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,8 +68,8 @@ pub struct PollReply {
 pub enum Polled {
     /// A body. Only its decryption shows whether a server has altered it, but two altered bodies are never equal.
     Cell(Vec<Fp>),
-    /// The entries of the page's stored rows within the window, on the same terms.
-    IndexPage(Vec<IndexEntry>),
+    /// A page in stored order, on the same terms.
+    Page(Vec<Fp>),
 }
 
 pub(super) fn encode_pad_label(context: &FetchContext, format: PollFormat) -> Vec<u8> {
@@ -239,7 +237,7 @@ impl FetchSecrets {
     }
 
     fn open_cell(&self, poll: &PollSecret, scaled_cell: &[Fp]) -> Option<Polled> {
-        let (code, inverse_scale) = (self.context.scheme.code, (poll.factors[0] * poll.factors[1]).inverse()?);
+        let inverse_scale = (poll.factors[0] * poll.factors[1]).inverse()?;
         let mut cell = Vec::from_iter(scaled_cell.iter().map(|&element| element * inverse_scale));
         match poll.target {
             PollTarget::Cell(_) => {
@@ -248,11 +246,7 @@ impl FetchSecrets {
                 cell.rotate_left(1);
                 cell.iter().any(|&element| element != Fp::ZERO).then_some(Polled::Cell(cell))
             }
-            PollTarget::IndexPage(row) => {
-                let indexed_rows = self.context.header.window.get_indexed_rows(&self.context.scheme);
-                let entries = read_entries(code, &cell, intersect_rows(&indexed_rows, &get_page_rows(code, row)));
-                (!entries.is_empty()).then_some(Polled::IndexPage(entries))
-            }
+            PollTarget::Page(_) | PollTarget::IndexPage(_) => Some(Polled::Page(cell)),
         }
     }
 }

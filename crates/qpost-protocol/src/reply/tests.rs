@@ -4,7 +4,8 @@ use super::*;
 use crate::codec::{decode, encode};
 use crate::fixtures::{Fixture, ID, create_short_header, generate_elements};
 use crate::input::Packing;
-use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS};
+use crate::mailbox::{MAILBOX_ELEMENTS, SumSet};
+use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS};
 use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
 
 fn create_mailbox_format() -> MailboxFormat {
@@ -17,6 +18,8 @@ fn create_mailbox_format() -> MailboxFormat {
         confirmation,
         degree: 6,
         lanes: 3,
+        sum_set: SumSet::All,
+        table: Default::default(),
         revoked_count: 0,
         restarts: Default::default(),
     }
@@ -277,7 +280,7 @@ fn mailbox_is_never_wrong_although_errors_cancel_in_the_checksums() {
         };
         let shares = exchange.label_shares(keys.iter().enumerate().map(create_share));
         let reply = MailboxReply::from_shares(epoch, &exchange.upload, format, &shares).unwrap();
-        assert_eq!(reply.values.len(), 11 * (171 + 1) + 4 * 3);
+        assert_eq!(reply.values.len(), 11 * (418 + 1) + 4 * 3);
         assert!(exchange.open_mailbox(&reply) == is_open.then(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]));
     }
 }
@@ -319,6 +322,6 @@ fn fuzz_replies_cause_no_panic_and_no_wrong_mailbox() {
 #[test]
 fn quorum_of_a_mailbox_includes_the_honest_servers_that_repair_needs() {
     let epoch = Epoch { code_lanes: 72, ..Fixture::new(500).epoch };
-    let format = MailboxFormat { degree: 156, lanes: 57, ..create_mailbox_format() };
+    let format = MailboxFormat { degree: 156, lanes: 57, sum_set: SumSet::Short, ..create_mailbox_format() };
     assert_eq!(format.get_quorum(&epoch) - epoch.threshold, epoch.code_lanes + epoch.threshold);
 }

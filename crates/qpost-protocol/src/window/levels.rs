@@ -30,6 +30,12 @@ static STRIDE_CANDIDATES: LazyLock<Vec<u32>> = LazyLock::new(|| {
     powers.take(320).filter_map(|power| (((power + (1 << 15)) >> 16) as u32..).find(has_no_divisor)).collect()
 });
 
+/// Returns the first stride from `min_stride` on.
+pub(super) fn round_up_stride(min_stride: u64) -> u64 {
+    let index = STRIDE_CANDIDATES.partition_point(|&stride| u64::from(stride) < min_stride);
+    STRIDE_CANDIDATES.get(index).map_or(min_stride, |&stride| stride.into())
+}
+
 /// The dimensions of the common window. Level 0 is *dense*: it has the newest rows, with stride 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Levels {
@@ -151,7 +157,7 @@ mod tests {
         assert_eq!(
             [derive_levels(500, 500, 5000), derive_levels(1000, 1000, 50_000)].map(describe_levels),
             [
-                (2841, 864, vec![2, 7, 17, 37, 83, 199, 491, 1171, 2903]),
+                (2841, 864, vec![2, 7, 17, 37, 83, 211, 491, 1223, 3037]),
                 (16_338, 8496, vec![3, 11, 37, 103, 337, 1087, 3449])
             ]
         );

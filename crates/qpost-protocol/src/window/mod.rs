@@ -17,6 +17,7 @@ pub use self::levels::{Level, Levels, MAX_STRIDED_LEVELS};
 pub(crate) use self::levels::{
     MIN_STRIDED_LEVELS, PLANNED_STRIDED_LEVELS, count_required_entries, derive_level_entries,
 };
+pub use self::pages::{PageKind, PageRanges, PageWindow};
 use crate::Round;
 
 /// The rounds of a *pass*, in which a client fetches each half of the columns once, with the same residues.
@@ -79,6 +80,8 @@ pub struct Window {
     pub repeat_lag: u8,
     /// A window with any of these is *long*.
     pub lagging_ranges: ArrayVec<[LaggingRange; MAX_LAGGING_RANGES]>,
+    /// The part of the sender table that it has.
+    pub pages: PageWindow,
 }
 
 /// The rows that are congruent to `residue` modulo `stride`. The *index* of one is its quotient.
@@ -140,6 +143,12 @@ impl ResidueClass {
 }
 
 impl StridedRange {
+    /// Returns its part in `rows`, with the same entries.
+    pub fn clip_rows(self, rows: &Range<u64>) -> Self {
+        let indices = intersect_rows(&self.indices, &self.class.get_indices(rows));
+        Self { first_entry: self.first_entry + (indices.start - self.indices.start), indices, ..self }
+    }
+
     /// Returns the entry of `row`, if the range has it.
     pub fn find_entry(&self, row: u64) -> Option<u64> {
         let ResidueClass { stride, residue } = self.class;
@@ -180,6 +189,7 @@ impl Window {
                 && range.get_distances().end <= self.end.min((1 << DISTANCE_BITS) - 1)
         };
         self.end < 1 << ROW_BITS
+            && self.pages.is_valid()
             && self.phase < PHASE_COUNT
             && self.repeat_lag <= MAX_REPEAT_LAG
             && self.lagging_ranges.iter().all(is_valid_range)

@@ -4,6 +4,7 @@ use super::*;
 use crate::fixtures::Fixture;
 use crate::poll::FetchScheme;
 use crate::selector::{MAX_SELECTOR_LENGTH, get_entry_pair};
+use crate::table::PageShape;
 
 const ROUND_ROWS: u64 = 430;
 
@@ -51,9 +52,31 @@ fn phases_have_distinct_classes_only_in_the_first_levels() {
     }
 }
 
+const PAGES: PageWindow = PageWindow {
+    first_line: 5000,
+    end_line: 15_080,
+    slice_count: 14,
+    long_line_count: 4320,
+    legacy_rows: (900, 800_000),
+};
+
+#[test]
+fn short_windows_cover_every_short_and_index_page_and_long_ones_the_long_pages() {
+    let (scheme, window) = (create_scheme(), Window { pages: PAGES, ..Window::from_end(9_000_000) });
+    assert!(window.count_pages(&scheme) <= scheme.get_page_capacity());
+    let is_covered = |window: Window, pass_count: u64, kind, mut indices: Range<u64>| {
+        let passes = Vec::from_iter((0..pass_count).map(|pass| window.list_pages(&scheme, PASS_ROUNDS * pass)));
+        indices.all(|index| passes.iter().any(|pages| pages.find_entry(kind, index).is_some()))
+    };
+    let [short, long] = [PageShape::Short, PageShape::Long].map(PageKind::Table);
+    assert!(is_covered(window, 1, short, 820 * 14..838 * 14) && is_covered(window, 31, short, 277 * 14..838 * 14));
+    assert!(is_covered(window, 131, PageKind::Index, 4..4279) && !is_covered(window, 1, long, 27 * 434..27 * 434 + 1));
+    assert!(is_covered(window.with_lagging_rows(0..9, 0), 1, long, 19 * 434..28 * 434));
+}
+
 #[test]
 fn fuzz_valid_window_gives_its_rows_and_pages_distinct_entries_within_its_selector() {
-    let (scheme, common) = (create_scheme(), Window::from_end(9_000_000));
+    let (scheme, common) = (create_scheme(), Window { pages: PAGES, ..Window::from_end(9_000_000) });
     let long = common.with_lagging_rows(4_000_000..8_400_000, 0).with_lagging_rows(5..4_000_000, 6);
     let windows = [Window::default(), Window::from_end(3000), Window { repeat_lag: 2, phase: 5, ..common }, long];
     qpost_simulation::fuzz_values(&windows, 2000, |window| {
@@ -67,8 +90,12 @@ fn fuzz_valid_window_gives_its_rows_and_pages_distinct_entries_within_its_select
             end_entry = range.find_entry(last_row).unwrap() + 1;
         }
         assert!(end_entry <= window.count_row_entries(&scheme.levels));
+        for (_, range) in window.list_pages(&scheme, 77).ranges {
+            assert!(range.first_entry >= end_entry);
+            end_entry = range.first_entry + range.indices.count() as u64;
+        }
         let length = scheme.get_selector_length(&window);
-        assert!(get_entry_pair(end_entry)[1] < length && length <= MAX_SELECTOR_LENGTH);
+        assert!(get_entry_pair(end_entry.saturating_sub(1))[1] < length && length <= MAX_SELECTOR_LENGTH);
         assert!(scheme.get_input_rows(&window) <= scheme.get_max_input_rows());
     });
 }

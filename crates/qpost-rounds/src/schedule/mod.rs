@@ -6,6 +6,7 @@
 mod backoff;
 mod forecast;
 mod own_ages;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use std::ops::Range;
 
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::poll::{FetchHeader, FetchScheme, LongRequest, PriorityLimit};
+use qpost_protocol::table::TableExtent;
 use qpost_protocol::window::{Depth, Levels, MAX_REPEAT_LAG, PASS_ROUNDS, PHASE_COUNT, REPEATED_LEVEL_COUNT, Window};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
@@ -21,11 +23,14 @@ use serde::{Deserialize, Serialize};
 use self::backoff::OldRowBackoff;
 pub use self::forecast::ScanForecast;
 use self::own_ages::OwnAges;
+use self::table::KnownTable;
 
 /// The rounds after a fetch in which its reply counts.
 pub const REPLY_ROUNDS: u64 = 2;
 /// The rounds after a mailbox reply in which a window that ends at its version [is current](Window::is_current).
 const MAX_VERSION_AGE_ROUNDS: u64 = 8;
+/// The rounds between two replies that have all sums of a mailbox.
+pub const ALL_SUMS_PERIOD: u64 = 4;
 /// The highest niceness of a request. It bounds the advantage of clients that always state 0.
 const MAX_NICENESS: u32 = 15;
 
@@ -59,6 +64,32 @@ pub struct ReplySummary {
     pub priority_limit: PriorityLimit,
 }
 
+/// What a mailbox reply shows without its sums.
+pub struct MailboxSummary {
+    /// The rows within retention.
+    pub rows: Range<u64>,
+    /// The lines of the sender table.
+    pub table: TableExtent,
+    /// The round of its commit.
+    pub commit_round: Round,
+}
+
+impl MailboxSummary {
+    /// Returns the reply of `commit_round` in a modelled network, whose commits each have `commit_rows` rows and one line of
+    /// `sender_count` senders.
+    pub fn from_uniform_commits(commit_round: Round, rows: Range<u64>, commit_rows: u64, sender_count: u32) -> Self {
+        let [first_line, line_count] = [rows.start, rows.end].map(|row| row / commit_rows);
+        let table = TableExtent {
+            first_line,
+            line_count,
+            first_mailbox_line: first_line,
+            sender_count,
+            ..TableExtent::default()
+        };
+        Self { rows, table, commit_round }
+    }
+}
+
 /// The windows of one mailbox's fetches.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Schedule {
@@ -72,6 +103,7 @@ pub struct Schedule {
     round_rows: u64,
     /// By half of the columns.
     own_ages: [OwnAges; 2],
+    table: KnownTable,
     #[serde(skip)]
     recent: RecentFetches,
 }
@@ -81,6 +113,8 @@ pub struct Schedule {
 struct RecentFetches {
     /// The round of the latest fetch, and whether it read the upper half.
     latest_fetch: Option<(Round, bool)>,
+    /// The round of the commit of the latest mailbox reply.
+    commit_round: Option<Round>,
     /// The fetches that wait for their cells.
     unanswered: BTreeMap<Round, FetchHeader>,
     /// Whether the latest reply arrived after the next fetch was built.
@@ -126,8 +160,13 @@ impl Schedule {
         let phase = get_phase(inputs.mailbox_index as u64, inputs.mailbox_count as u64);
         let repeat_lag = self.choose_repeat_lag(&scheme.levels, round, is_upper_half);
         let window = Window { end: self.version, depth, phase, repeat_lag, ..Window::default() };
-        let mut header = FetchHeader { window, is_upper_half, is_narrow, request: LongRequest::default() };
+        // Lost replies do not count, or a slow link would get ever more of the large ones.
+        let was_offline = self.recent.latest_fetch.is_none_or(|(other, _)| other.abs_diff(round) > REPLY_ROUNDS);
+        let has_all_sums = was_offline || (round + u64::from(inputs.mailbox.0)).is_multiple_of(ALL_SUMS_PERIOD);
+        let mut header =
+            FetchHeader { window, is_upper_half, is_narrow, has_all_sums, request: LongRequest::default() };
         self.add_lagging_rows(inputs, &mut header);
+        header.window.pages = self.table.choose_pages(&header.window, self.first_row);
         self.recent.unanswered.retain(|other, _| other.abs_diff(round) <= REPLY_ROUNDS);
         self.recent.unanswered.insert(round, header);
         self.recent.latest_fetch = Some((round, is_upper_half));
@@ -198,6 +237,9 @@ impl Schedule {
 
     /// Forgets the rows from `row_count` on, whose numbers a restart uses again.
     pub fn truncate_rows(&mut self, row_count: u64) {
+        if self.version > row_count {
+            self.table = KnownTable::default();
+        }
         (self.first_row, self.version) = (self.first_row.min(row_count), self.version.min(row_count));
         self.own_ages.iter_mut().for_each(|ages| ages.retain_rows(&(0..row_count)));
     }
@@ -207,8 +249,12 @@ impl Schedule {
         self.first_row..self.version
     }
 
-    /// Records that the fetch of `round` got a verified mailbox, which states the `rows` within retention.
-    pub fn record_rows(&mut self, round: Round, rows: Range<u64>) {
+    /// Records that the fetch of `round` got a verified mailbox reply.
+    pub fn record_mailbox(&mut self, round: Round, MailboxSummary { rows, table, commit_round }: MailboxSummary) {
+        if rows.end >= self.version {
+            self.table.record_extent(self.version, table);
+            self.recent.commit_round = Some(commit_round);
+        }
         let round_count = round.saturating_sub(std::mem::replace(&mut self.version_round, round));
         if rows.end <= self.version {
             return;

@@ -52,7 +52,15 @@ impl Mailbox {
             let (header, end) = (self.schedule.choose_header(&self.inputs), (self.inputs.round + 1) * ROUND_ROWS);
             let levels = &self.inputs.scheme.levels;
             assert!(header.window.is_valid(levels) && header.window.is_current(levels, end), "{header:?}");
-            self.schedule.record_rows(self.inputs.round, end - RETENTION_ROUNDS * ROUND_ROWS..end);
+            self.schedule.record_mailbox(
+                self.inputs.round,
+                MailboxSummary::from_uniform_commits(
+                    self.inputs.round,
+                    end - RETENTION_ROUNDS * ROUND_ROWS..end,
+                    ROUND_ROWS,
+                    5000,
+                ),
+            );
             get_reply(index, &header).inspect(|&reply| self.schedule.record_reply(&self.inputs, reply));
             self.inputs.round += 1;
             header
@@ -78,7 +86,9 @@ fn outage_of_the_network_causes_no_long_window() {
     for index in 0..20 {
         inputs.round += if index == 0 { 1000 } else { 1 };
         assert!(!schedule.choose_header(&inputs).window.is_long());
-        schedule.record_rows(inputs.round, 0..schedule.version + ROUND_ROWS * if index == 0 { 4 } else { 1 });
+        let rows = 0..schedule.version + ROUND_ROWS * if index == 0 { 4 } else { 1 };
+        schedule
+            .record_mailbox(inputs.round, MailboxSummary::from_uniform_commits(inputs.round, rows, ROUND_ROWS, 5000));
         schedule.record_reply(&inputs, SUCCESS);
     }
 }

@@ -7,6 +7,7 @@ use qpost_field::Fp;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
 use qpost_protocol::submission::{CellShare, get_part_length, get_piece_length, open_part, reconstruct_pieces};
+use qpost_protocol::table::MAX_SENDER_SUBMISSIONS;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use tokio::time::sleep;
 
@@ -40,12 +41,21 @@ impl ReconstructedShares {
     }
 
     /// Keeps as many shares as one attempt of `round` shuffles. The others stay pending.
+    ///
+    /// Each submission of a sender adds a line to the sender table.
     fn limit_shares(&mut self, state: &LedgerState, round: Round) {
         let ids = self.held.iter().flat_map(|(&epoch, shares)| shares.keys().map(move |&id| (id, epoch)));
-        let (mut ids, max_count) = (Vec::from_iter(ids), get_max_cell_count(state));
-        if ids.len() > max_count {
-            sort_by_priority(&mut ids, round, state.get_overdue_end_round());
-            ids[max_count..].iter().for_each(|(id, epoch)| _ = self.held.entry(*epoch).or_default().remove(id));
+        let (mut ids, mut free_count) = (Vec::from_iter(ids), get_max_cell_count(state));
+        sort_by_priority(&mut ids, round, state.get_overdue_end_round());
+        let mut kept_counts: BTreeMap<_, usize> = BTreeMap::new();
+        for (id, epoch) in ids {
+            let kept_count = kept_counts.entry(id.client).or_default();
+            if free_count > 0 && *kept_count < MAX_SENDER_SUBMISSIONS {
+                *kept_count += 1;
+                free_count -= 1;
+            } else {
+                self.held.entry(epoch).or_default().remove(&id);
+            }
         }
     }
 }
@@ -270,17 +280,29 @@ mod tests {
     use super::*;
     use crate::ledger::tests::create_genesis_state;
 
-    #[test]
-    fn attempt_takes_its_own_round_and_the_oldest_submissions_up_to_its_cap() {
+    /// Returns how many of `ids` an attempt of round 9 keeps of each round.
+    fn count_kept_submissions(ids: impl Iterator<Item = (Round, u32)>) -> Vec<(Round, usize)> {
         let (mut state, mut reconstructed) = (create_genesis_state(10), ReconstructedShares::default());
         state.parameters.value.client_capacity = 100;
-        for (round, client) in (1..=9).flat_map(|round| (0..100).map(move |client| (round, ClientId(client)))) {
+        for (round, client) in ids {
             let share = CellShare { nonce: Default::default(), elements: Vec::new() };
-            reconstructed.held.entry(round / 3).or_default().insert(SubmissionId { round, client }, share);
+            reconstructed
+                .held
+                .entry(round / 3)
+                .or_default()
+                .insert(SubmissionId { round, client: ClientId(client) }, share);
         }
         reconstructed.limit_shares(&state, 9);
-        let held = SubmissionSet::from_iter(reconstructed.held.values().flat_map(BTreeMap::keys).copied());
-        let counts = Vec::from_iter(held.iter_rounds().map(|(round, clients)| (round, clients.len())));
-        assert_eq!(counts, [(1, 100), (2, 100), (3, 12), (9, 100)]);
+        let mut counts = BTreeMap::new();
+        reconstructed.held.values().flat_map(BTreeMap::keys).for_each(|id| *counts.entry(id.round).or_default() += 1);
+        Vec::from_iter(counts)
+    }
+
+    #[test]
+    fn attempt_takes_its_own_round_and_the_oldest_submissions_up_to_its_caps() {
+        let list_ids =
+            |client_count| (1..=9).flat_map(move |round| (0..client_count).map(move |client| (round, client)));
+        assert_eq!(count_kept_submissions(list_ids(100)), [(1, 100), (2, 100), (9, 100)]);
+        assert_eq!(count_kept_submissions(list_ids(150)), [(1, 150), (2, 12), (9, 150)]);
     }
 }

@@ -79,7 +79,7 @@ impl Holdings {
 }
 
 /// The inputs of one group in a manifest.
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     pub inputs: SubmissionSet,
     /// The servers that deal in a correction.

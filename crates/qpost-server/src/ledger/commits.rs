@@ -1,5 +1,7 @@
 //! What a round's commit changes, and what the ledger keeps of it.
 
+use std::sync::Arc;
+
 use qpost_mpc::{BodyLayout, MailboxLayout, ShuffledLayout};
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
@@ -61,7 +63,8 @@ impl LedgerState {
     /// Applies the `action` of this stage.
     pub(super) fn apply_commit(&mut self, action: &Action) {
         let result = &action.result;
-        if self.sealed.take().is_none() {
+        let is_v1_round = self.sealed.take().is_some();
+        if !is_v1_round {
             self.commits.coin = result.coin;
             self.submissions.rejected = self.submissions.rejected.union(&result.rejected);
             self.record_seal(result.round);
@@ -69,8 +72,15 @@ impl LedgerState {
         self.submissions.delivered = self.submissions.delivered.union(&result.accepted);
         self.submissions.committed_rounds.insert_submissions(&result.accepted, self.parameters.value.client_capacity);
         self.record_cell_ids(result.accepted.iter().zip(action.cell_ids.iter().copied()));
-        self.rows.end = self.rows.end.saturating_add(result.body_layout.get_row_count());
+        let new_rows = self.rows.end..self.rows.end.saturating_add(result.body_layout.get_row_count());
+        self.rows.end = new_rows.end;
         self.expire_rows();
+        let lines = Arc::make_mut(&mut self.lines);
+        lines.remove_rows_before(self.rows.start);
+        match is_v1_round {
+            true => lines.legacy_row_count = new_rows.end,
+            false => lines.append_commit(new_rows, result.body_layout.lines),
+        }
         self.close_epochs();
         // An excluded member is not silent: it stays in the membership, and in its disputes.
         self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));

@@ -13,6 +13,7 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::table::LineIndex;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round, ServerId, ServerSet, SubmissionId};
 use serde::{Deserialize, Serialize};
@@ -72,6 +73,8 @@ pub struct LedgerState {
     // The dropbox
     /// The stored rows: those within retention, and those that left it in the last few rounds.
     pub rows: Range<u64>,
+    /// The rows of the sender table.
+    pub lines: Arc<LineIndex>,
     pub codes: DropboxCodes,
     /// The codes of 0.1.0, which servers keep until a quorum of them has re-encoded its rows.
     pub v1_codes: Vec<V1Code>,
@@ -115,6 +118,10 @@ impl LedgerState {
             commits: Commits { coin, threshold, ..Commits::default() },
             submissions: Submissions::default(),
             rows: 0..genesis.row_count,
+            lines: Arc::new(LineIndex::from_prefilled_rows(
+                genesis.row_count,
+                genesis.parameters.value.client_capacity as u32,
+            )),
             codes: DropboxCodes::from_lanes(code_lanes),
             v1_codes: Vec::new(),
             reencoding: Reencoding::default(),

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use qpost_field::Elements;
-use qpost_mpc::{MailboxShares, RoundShares};
+use qpost_mpc::{MailboxLayout, MailboxShares, RoundShares};
 use qpost_protocol::Digest;
+use qpost_protocol::mailbox::SumSet;
 use qpost_runtime::Environment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,10 +18,28 @@ use crate::ServerError;
 use crate::ledger::{Action, LedgerState};
 use crate::storage::{get_file_name, read_record, write_record};
 
-const RESULT_VERSION: u8 = 3;
+const RESULT_VERSION: u8 = 4;
+/// The format of the commits of versions 0.2.0 and 0.3.0.
+const V2_RESULT_VERSION: u8 = 3;
 /// The format of the seals and commits of version 0.1.0.
 const V1_RESULT_VERSION: u8 = 2;
 const RESULT_DIRECTORY: &str = "results/";
+
+/// The mailboxes that the versions up to 0.3.0 have stored.
+#[derive(Serialize, Deserialize)]
+pub struct V1MailboxShares {
+    client_count: usize,
+    lanes: usize,
+    degree: usize,
+    shares: Elements,
+}
+
+impl V1MailboxShares {
+    fn convert_shares(self) -> Option<MailboxShares> {
+        let Self { client_count, lanes, degree, shares } = self;
+        MailboxShares::new(MailboxLayout { client_count, lanes, degree, sum_set: SumSet::Legacy }, shares)
+    }
+}
 
 /// The shares of a commit of version 0.1.0.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +47,7 @@ pub struct PublishedShares {
     pub first_row: u64,
     /// The rows in each published code, by its lanes.
     pub rows: BTreeMap<usize, Vec<Elements>>,
-    pub mailboxes: MailboxShares,
+    pub mailboxes: V1MailboxShares,
 }
 
 pub struct ResultStore {
@@ -85,13 +104,18 @@ impl ResultStore {
 
     /// Returns this server's shares of the latest commit, unless version 0.1.0 made it.
     pub async fn load_round_shares(&self, state: &LedgerState) -> Option<RoundShares> {
-        self.load_shares(state.find_committed_bodies().and(find_committed_name(state)), RESULT_VERSION).await
+        let ((committed, _), name) = (state.find_committed_bodies()?, find_committed_name(state));
+        if committed.mailbox_layout.sum_set != SumSet::Legacy {
+            return self.load_shares(name, RESULT_VERSION).await;
+        }
+        let (bodies, mailboxes): (_, V1MailboxShares) = self.load_shares(name, V2_RESULT_VERSION).await?;
+        Some(RoundShares { bodies, mailboxes: mailboxes.convert_shares()? })
     }
 
     pub async fn load_mailboxes(&self, state: &LedgerState) -> Option<MailboxShares> {
         match state.find_committed_bodies() {
             Some(_) => Some(self.load_round_shares(state).await?.mailboxes),
-            None => Some(self.load_published_shares(state).await?.mailboxes),
+            None => self.load_published_shares(state).await?.mailboxes.convert_shares(),
         }
     }
 

@@ -198,7 +198,8 @@ mod tests {
     use qpost_mpc::Step;
     use qpost_mpc::cost::Traffic;
     use qpost_protocol::codec::encode;
-    use qpost_protocol::parameters::{MAILBOX_ELEMENTS, get_round_quorum, get_threshold};
+    use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
+    use qpost_protocol::parameters::{get_round_quorum, get_threshold};
     use qpost_protocol::poll::{MAX_HEADER_BYTES, list_gateways};
     use qpost_protocol::reply::{PollOutcome, PollReply};
     use qpost_protocol::submission::SUBMISSION_MAC_ELEMENTS;
@@ -327,7 +328,7 @@ mod tests {
     fn rows_of_a_commit_above_the_cap_fit() {
         let mut state = crate::ledger::tests::create_genesis_state(10);
         state.parameters.value.client_capacity = 10;
-        let layout = BodyLayout { block_count: 120, block_size: 100, lanes: 1, degree: 2 };
+        let layout = BodyLayout { block_count: 120, block_size: 100, lanes: 1, degree: 2, lines: Default::default() };
         let sizes = NetworkSizes { body_layout: Some(layout), ..NetworkSizes::from_state(&state) };
         let max_bytes = sizes.derive_limits().frame_bytes[&(Topic::Rows as u8)];
         assert!(layout.get_message_elements(sizes.code) * ELEMENT_BYTES < max_bytes);

@@ -43,7 +43,7 @@ fn count_step(steps: &[String], name: &str) -> usize {
 #[test]
 fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_serves_eight_rounds() {
     let (mut cluster, mut all_steps) = (Cluster::start_network(1, 10, ParameterChanges::default()), Vec::new());
-    let uncritical_steps = ["powers", "power_sums", "permutations", "poll_selectors", "poll_endorsement"];
+    let uncritical_steps = ["powers", "power_sums", "permutations", "positions", "poll_selectors", "poll_endorsement"];
     cluster.simulation.run_for(ROUND * 9 / 10).unwrap();
     for _ in 0..16 {
         let [critical_steps, other_steps] = record_round(&mut cluster);

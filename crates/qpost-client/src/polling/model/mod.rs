@@ -1,28 +1,30 @@
 //! One client's real schedules and backlog, against a dropbox that holds only positions.
 
+mod mail;
 mod network;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qpost_field::{Fp, add_assign};
-use qpost_protocol::index::IndexEntry;
-use qpost_protocol::mailbox::compute_power_sums;
-use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
+use qpost_field::Fp;
+use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::poll::{FetchHeader, PriorityLimit, select_deferred_fetches};
 use qpost_protocol::position::Position;
+use qpost_protocol::table::MAX_SENDER_SUBMISSIONS;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
 use qpost_runtime::Rng;
 use rand::{RngExt, SeedableRng};
 
+use self::mail::Deliveries;
 pub use self::network::{MassReturn, ModelNetwork};
-use super::{Backlog, Extent, MailboxReading, Poll};
+use super::{Backlog, CellKey, Extent, MailboxReading, Poll};
 
 /// A modelled client.
 pub struct Model {
-    network: ModelNetwork,
+    pub(crate) network: ModelNetwork,
     /// Those of the first mailbox, in the current round.
     pub inputs: PublicInputs,
     /// The rows that the network has published.
@@ -34,15 +36,14 @@ pub struct Model {
     /// The probability that it alters every cell and page of a reply.
     pub alteration_probability: f64,
     pub(crate) backlog: Backlog,
-    /// The cells that have a tag of the client, with its mailbox.
-    pub tagged: BTreeMap<Position, ClientId>,
+    pub(crate) deliveries: Deliveries,
     /// The cells that decrypt, and have not been read.
     pub unread: BTreeSet<Position>,
     /// The round in which each cell was read, in ascending order.
     pub read_rounds: Vec<Round>,
-    /// The row from which the mailboxes hold cells.
-    reset_row: u64,
-    mailboxes: Vec<(Schedule, Vec<Fp>)>,
+    /// The round from which the mailboxes hold cells.
+    reset_round: Round,
+    mailboxes: Vec<Schedule>,
     /// It draws the faults. They are independent of the mail, which `mail_rng` draws.
     fault_rng: Rng,
     mail_rng: Rng,
@@ -61,11 +62,11 @@ impl Model {
             loss_probability: 0.0,
             alteration_probability: 0.0,
             backlog: Backlog::default(),
-            tagged: BTreeMap::new(),
+            deliveries: Deliveries::default(),
             unread: BTreeSet::new(),
             read_rounds: Vec::new(),
-            reset_row: 0,
-            mailboxes: (0..mailbox_count).map(|_| (Schedule::default(), compute_power_sums(&[]))).collect(),
+            reset_round: 0,
+            mailboxes: vec![Schedule::default(); mailbox_count],
             mail_rng: Rng::seed_from_u64(!seed),
             fault_rng,
         }
@@ -74,7 +75,7 @@ impl Model {
     /// Runs one round as a client that has always been online.
     pub fn skip_stored_rows(&mut self) {
         let online_schedule = self.network.create_online_schedule(self.inputs.round);
-        self.mailboxes.iter_mut().for_each(|(schedule, _)| schedule.clone_from(&online_schedule));
+        self.mailboxes.fill(online_schedule);
         self.run_round(0);
     }
 
@@ -87,20 +88,33 @@ impl Model {
         indices.into_iter().map(to_position).collect()
     }
 
-    /// Lets `round_count` rounds pass without a fetch, in which cells arrive in random mailboxes. Returns their rows.
+    /// Lets `round_count` rounds pass without a fetch, in which cells of random senders arrive. Returns their rows.
     pub fn publish_rounds(&mut self, round_count: u64, mail_count: usize, junk_count: usize) -> Range<u64> {
         let rows = self.row_count..self.row_count + round_count * self.network.rows_per_round;
         for (index, position) in self.draw_cells(mail_count + junk_count, rows.clone()).into_iter().enumerate() {
-            let offset = self.mail_rng.random_range(0..self.mailboxes.len());
-            add_assign(&mut self.mailboxes[offset].1, &compute_power_sums(&[position.to_element()]));
-            if index < mail_count {
-                self.tagged.insert(position, ClientId(self.inputs.mailbox.0 + offset as u32));
-                self.unread.insert(position);
-            }
+            let (round, sender_count) = (position.row / self.network.rows_per_round, self.network.sender_count);
+            let first_sender = self.mail_rng.random_range(0..sender_count);
+            // If all senders have a cell in the round, the commit also has submissions of earlier rounds, without entries.
+            let create_id = |offset: u32| SubmissionId {
+                round: round - u64::from(offset / sender_count),
+                client: ClientId((first_sender + offset) % sender_count),
+            };
+            let id = (0..).map(create_id).find(|id| !self.deliveries.submissions.contains_key(&(id.client, id.round)));
+            self.deliver_cell(id.filter(|_| round >= self.network.legacy_round_count), position, index < mail_count);
         }
         self.row_count = rows.end;
         self.inputs.round += round_count;
         rows
+    }
+
+    /// Delivers the submission `id`, or a legacy cell, to a random mailbox. Unless it `is_mail`, it does not decrypt.
+    pub fn deliver_cell(&mut self, id: Option<SubmissionId>, position: Position, is_mail: bool) {
+        let mailbox = ClientId(self.inputs.mailbox.0 + self.mail_rng.random_range(0..self.mailboxes.len()) as u32);
+        self.deliveries.add_cell(id, mailbox, position);
+        if is_mail {
+            self.deliveries.tagged_cells.extend(id.is_none().then_some((position, mailbox)));
+            self.unread.insert(position);
+        }
     }
 
     /// Returns the oldest row within retention.
@@ -112,13 +126,13 @@ impl Model {
     #[cfg(test)]
     pub fn forget_scans(&mut self) {
         let upgraded = Schedule::from_unscanned_rows(self.network.get_rows(self.inputs.round), self.inputs.round - 1);
-        self.mailboxes.iter_mut().for_each(|(schedule, _)| schedule.clone_from(&upgraded));
+        self.mailboxes.iter_mut().for_each(|schedule| schedule.clone_from(&upgraded));
     }
 
     #[cfg(test)]
     pub fn reset_mailboxes(&mut self) {
-        self.reset_row = self.row_count;
-        self.mailboxes.iter_mut().for_each(|(_, sums)| sums.fill(Fp::ZERO));
+        self.reset_round = self.inputs.round;
+        self.deliveries.reset_sums();
     }
 
     /// Sends the fetches of the current round, commits it with `mail_count` cells for the client, and applies the replies.
@@ -127,7 +141,7 @@ impl Model {
         let extent = Extent { first_row: self.get_first_row(), row_count: self.row_count, retention_rounds };
         self.backlog.record_extent(extent);
         let mut fetches: Vec<(PublicInputs, FetchHeader, Vec<Poll>)> = Vec::new();
-        for (mailbox_index, (schedule, _)) in self.mailboxes.iter_mut().enumerate() {
+        for (mailbox_index, schedule) in self.mailboxes.iter_mut().enumerate() {
             let mailbox = ClientId(self.inputs.mailbox.0 + mailbox_index as u32);
             let inputs = PublicInputs { mailbox, mailbox_index, ..self.inputs };
             self.backlog.add_mailbox(mailbox);
@@ -143,9 +157,15 @@ impl Model {
             if self.fault_rng.random_bool(self.loss_probability) {
                 continue;
             }
-            let (schedule, sums) = &mut self.mailboxes[inputs.mailbox_index];
-            schedule.record_rows(round, self.network.get_rows(round + 1));
-            let reading = MailboxReading { sums: sums.clone(), rows: self.reset_row..self.row_count };
+            let (schedule, mut summary) =
+                (&mut self.mailboxes[inputs.mailbox_index], self.network.summarize_mailbox(round));
+            let reset_line = self.reset_round.saturating_sub(self.network.legacy_round_count);
+            summary.table.first_mailbox_line = summary.table.first_line.max(reset_line);
+            let sum_set = if header.has_all_sums { SumSet::All } else { SumSet::Short };
+            let sums = self.deliveries.compute_sums(inputs.mailbox)[sum_set.get_indices()].to_vec();
+            let rows = self.network.get_rows(self.reset_round).end..self.row_count;
+            let reading = MailboxReading { sums, rows, table: summary.table, round };
+            schedule.record_mailbox(round, summary);
             self.backlog.apply_reading(inputs.mailbox, Some(reading));
             let has_cells = !deferred.contains(&SubmissionId { round, client: inputs.mailbox });
             schedule.record_reply(inputs, ReplySummary { has_cells, priority_limit, ..ReplySummary::default() });
@@ -155,7 +175,7 @@ impl Model {
             let is_altered = self.fault_rng.random_bool(self.alteration_probability);
             polls.iter().for_each(|poll| self.answer_poll(inputs.round, *header, poll.clone(), is_altered));
             if let Some(position) = self.unread.range(Position { row: extent.first_row, column: 0 }..).next() {
-                assert!(self.backlog.find_lowest_pending_row().is_some_and(|row| row <= position.row));
+                assert!(self.backlog.find_lowest_pending_row(|_| true).is_some_and(|row| row <= position.row));
             }
         }
         fetches.into_iter().map(|(_, header, _)| header).collect()
@@ -181,26 +201,40 @@ impl Model {
     fn answer_poll(&mut self, round: Round, header: FetchHeader, poll: Poll, is_altered: bool) {
         let content = if is_altered { Fp::random_nonzero(&mut self.mail_rng) } else { Fp::ONE };
         let (scheme, window, columns) = (&self.network.scheme, &header.window, header.get_columns());
+        assert!(poll.to_target().find_entry(scheme, window, round).is_some());
+        let column = poll.get_column();
+        assert!(columns.contains(&column));
         match poll {
-            Poll::Cell(position @ Position { row, column }) => {
-                assert!(window.find_row_entry(&scheme.levels, round, row).is_some() && columns.contains(&column));
-                if !is_altered && self.unread.remove(&position) {
-                    self.backlog.remove_cell(position, round);
+            Poll::Cell(cell @ CellKey { position, sender }) => {
+                let cell_round = position.row / self.network.rows_per_round;
+                let is_sender = |sender| {
+                    let submissions = self.deliveries.submissions.range((sender, 0)..=(sender, cell_round));
+                    submissions.rev().take(MAX_SENDER_SUBMISSIONS).any(|(_, other)| other.1 == position)
+                };
+                if !is_altered && sender.is_none_or(is_sender) && self.unread.remove(&position) {
+                    self.backlog.remove_cell(cell, round);
                     self.read_rounds.push(round + 1);
                 } else {
-                    self.backlog.record_failure(position, Some(&[content]), round);
+                    self.backlog.record_failure(cell, Some(&[content]), round);
                 }
             }
-            Poll::Page { column, rows } => {
-                let has_page = |row| window.find_page_entry(scheme, row).is_some();
-                assert!(has_page(rows.start) && has_page(rows.end - 1) && columns.contains(&column));
-                let body = [content; BODY_ELEMENTS];
-                let entries = Vec::from_iter(rows.clone().map(|row| IndexEntry::from_body(row, &body)));
-                self.backlog.record_page(column, rows, &entries, |mailbox, entries| {
-                    let is_tagged =
-                        |&row: &u64| !is_altered && self.tagged.get(&Position { row, column }) == Some(&mailbox);
-                    entries.iter().map(|entry| entry.row).filter(is_tagged).collect()
-                });
+            Poll::Page { page, .. } => {
+                self.deliveries.answer_page(
+                    &mut self.backlog,
+                    &self.network,
+                    window.pages.get_lines(),
+                    (page, column),
+                    content,
+                );
+            }
+            Poll::IndexPage { index, .. } => {
+                self.deliveries.answer_index_page(
+                    &mut self.backlog,
+                    scheme.code,
+                    &window.pages,
+                    (index, column),
+                    content,
+                );
             }
         }
     }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::poll::{Demand, FetchScheme, PriorityLimit, get_long_budget, select_deferred_fetches};
+use qpost_protocol::table::TableExtent;
 use qpost_protocol::{ClientId, Round, SubmissionId};
-use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
+use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
 /// The rounds for which a modelled client has been online, so that its newest rows have their own ages.
 pub const WARM_UP_ROUNDS: u64 = 140;
@@ -25,18 +26,45 @@ pub struct ModelNetwork {
     pub rows_per_round: u64,
     /// The rounds for which a row is kept.
     pub retention_rounds: u64,
+    /// The mailboxes that send. Each commit has one line of their entries.
+    pub sender_count: u32,
+    /// The rounds before the upgrade from protocol 3.
+    pub legacy_round_count: u64,
 }
 
 impl ModelNetwork {
     /// Returns a network of `server_count` servers, which all hold keys.
     pub fn new(parameters: &Parameters, server_count: usize, rows_per_round: u64, retention_rounds: u64) -> Self {
         let scheme = FetchScheme::from_parameters(parameters, server_count);
-        Self { scheme, long_budget: get_long_budget(parameters), rows_per_round, retention_rounds }
+        Self {
+            scheme,
+            long_budget: get_long_budget(parameters),
+            rows_per_round,
+            retention_rounds,
+            sender_count: parameters.client_capacity as u32,
+            legacy_round_count: 0,
+        }
     }
 
     /// Returns the rows within retention before the commit of `round`.
     pub fn get_rows(&self, round: Round) -> Range<u64> {
         round.saturating_sub(self.retention_rounds) * self.rows_per_round..round * self.rows_per_round
+    }
+
+    /// Returns the public part of the mailbox reply to a fetch of `round`.
+    pub fn summarize_mailbox(&self, round: Round) -> MailboxSummary {
+        let mut summary = MailboxSummary::from_uniform_commits(
+            round,
+            self.get_rows(round + 1),
+            self.rows_per_round,
+            self.sender_count,
+        );
+        let TableExtent { first_line, line_count, first_mailbox_line, legacy_row_count, .. } = &mut summary.table;
+        [first_line, line_count, first_mailbox_line]
+            .into_iter()
+            .for_each(|line| *line = line.saturating_sub(self.legacy_round_count));
+        *legacy_row_count = self.legacy_round_count.min(round + 1) * self.rows_per_round;
+        summary
     }
 
     /// Returns the inputs of a client with one mailbox.
@@ -51,7 +79,7 @@ impl ModelNetwork {
         let mut schedule = Schedule::from_unscanned_rows(row_count..row_count, first_round - 1);
         for inputs in (first_round..end_round).map(|round| self.create_inputs(round, ClientId(0))) {
             schedule.choose_header(&inputs);
-            schedule.record_rows(inputs.round, self.get_rows(inputs.round + 1));
+            schedule.record_mailbox(inputs.round, self.summarize_mailbox(inputs.round));
             schedule.record_reply(&inputs, ReplySummary { has_cells: true, ..ReplySummary::default() });
         }
         schedule
@@ -112,7 +140,7 @@ impl MassReturn {
         let priority_limit = PriorityLimit::from_requests(requests, *long_budget);
         let deferred = select_deferred_fetches(demands.iter().copied(), *long_budget);
         for ((id, _), (_, schedule)) in fetches.iter().zip(&mut *schedules) {
-            schedule.record_rows(round, network.get_rows(round + 1));
+            schedule.record_mailbox(round, network.summarize_mailbox(round));
             let reply = ReplySummary { has_cells: !deferred.contains(id), priority_limit, ..ReplySummary::default() };
             schedule.record_reply(&network.create_inputs(round, id.client), reply);
         }

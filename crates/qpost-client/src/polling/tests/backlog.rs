@@ -1,19 +1,57 @@
-use qpost_field::Fp;
-use qpost_protocol::ClientId;
-use qpost_protocol::mailbox::compute_power_sums;
-use qpost_protocol::parameters::MAILBOX_ELEMENTS;
+use std::collections::BTreeMap;
+
+use qpost_field::{Elements, Fp};
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, MAX_DECODED_CELLS, add_cells};
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::position::Position;
+use qpost_protocol::table::TableExtent;
+use qpost_protocol::{ClientId, SubmissionId, legacy};
 
 use super::model::*;
 use crate::MailboxHealth;
-use crate::polling::{Backlog, Extent, MailboxReading, Poll};
+use crate::polling::{Backlog, CellKey, Extent, MailboxReading, Poll, V2Backlog};
 
-const POSITION: Position = Position { row: 3, column: 5 };
+const CELL: CellKey = create_cell(3);
+
+const fn create_cell(row: u64) -> CellKey {
+    CellKey { position: Position { row, column: 5 }, sender: Some(ClientId(5)) }
+}
+
+/// Returns a reading of `positions`. Each row is a commit with one line, and each column has its own sender.
+fn create_reading(
+    positions: impl Iterator<Item = Position> + Clone,
+    rows: std::ops::Range<u64>,
+) -> Option<MailboxReading> {
+    let create_term = |position @ Position { row, column }| CellTerm {
+        id: SubmissionId { round: row, client: ClientId(column as u32) },
+        value: position.to_element(),
+    };
+    let mut sums = vec![Fp::ZERO; MAILBOX_ELEMENTS];
+    add_cells(&mut sums, positions.map(create_term));
+    let table =
+        TableExtent { line_count: rows.end, first_mailbox_line: rows.start, sender_count: 12, ..Default::default() };
+    Some(MailboxReading { sums, round: rows.end, rows, table })
+}
+
+/// Returns an online client of each protocol. [`Model::upgrade_network`] makes both use the current one.
+fn start_models(mailbox_count: usize, rows_per_round: u64, seed: u64) -> [Model; 2] {
+    [Model::start_before_upgrade, Model::start_online]
+        .map(|start_model| start_model(mailbox_count, rows_per_round, seed))
+}
+
+/// Applies `reading`, and the expiry of the rows and lines before `first_row`.
+fn expire_rows(backlog: &mut Backlog, reading: &Option<MailboxReading>, first_row: u64) {
+    let mut reading = reading.clone().unwrap();
+    reading.table.first_line = first_row.min(reading.table.line_count);
+    let extent = Extent { first_row, row_count: reading.rows.end, retention_rounds: 10 };
+    backlog.apply_reading(ClientId(0), Some(reading));
+    backlog.record_extent(extent);
+}
 
 fn create_backlog() -> Backlog {
     let mut backlog = Backlog::default();
-    let reading = MailboxReading { sums: compute_power_sums(&[POSITION.to_element()]), rows: 0..100 };
-    backlog.apply_reading(ClientId(0), Some(reading));
+    backlog.apply_reading(ClientId(0), create_reading([CELL.position].into_iter(), 0..100));
     backlog
 }
 
@@ -21,25 +59,31 @@ fn create_backlog() -> Backlog {
 fn undecryptable_cell_is_removed_only_when_its_body_repeats() {
     let mut backlog = create_backlog();
     for (element, is_pending) in [(None, true), (None, true), (Some(2), true), (Some(3), true), (Some(3), false)] {
-        backlog.record_failure(POSITION, element.map(Fp::new).as_ref().map(std::slice::from_ref), 0);
-        assert_eq!(backlog.is_pending(POSITION), is_pending);
+        backlog.record_failure(CELL, element.map(Fp::new).as_ref().map(std::slice::from_ref), 0);
+        assert_eq!(backlog.is_pending(CELL), is_pending);
     }
 }
 
 #[test]
 fn ignores_old_and_corrupt_replies_and_advances_past_an_overflow() {
-    const CAPACITY: u64 = MAILBOX_ELEMENTS as u64 - 1;
+    const CAPACITY: u64 = MAX_DECODED_CELLS as u64;
     let mut backlog = Backlog::default();
     for (cell_count, version, health, waiting_count) in [
         (Some(2), 1, MailboxHealth::Ok, 2),
         (Some(0), 0, MailboxHealth::Ok, 2),
         (None, 2, MailboxHealth::Corrupt, 2),
         (Some(CAPACITY + 2), 50, MailboxHealth::Ok, CAPACITY + 2),
-        (Some(2 * CAPACITY + 3), 100, MailboxHealth::Overflow, 2 * CAPACITY + 3),
-        (Some(2 * CAPACITY + 4), 101, MailboxHealth::Overflow, 2 * CAPACITY + 4),
+        (Some(2 * CAPACITY + 3), 100, MailboxHealth::Overflow, CAPACITY + 2 + 12),
+        (Some(2 * CAPACITY + 4), 101, MailboxHealth::Overflow, CAPACITY + 3 + 12),
     ] {
-        let sums = cell_count.map(|count| compute_power_sums(&Vec::from_iter((1..=count).map(Fp::from_u64))));
-        backlog.apply_reading(ClientId(0), sums.map(|sums| MailboxReading { sums, rows: 0..version }));
+        // Each reading's new cells start at the version of the previous one.
+        let get_offset =
+            |index| [(2, 10), (CAPACITY + 2, 86), (2 * CAPACITY + 3, 173)].into_iter().rfind(|pair| pair.0 <= index);
+        let get_position = |index| Position::from_linear_index(index + get_offset(index).map_or(0, |pair| pair.1));
+        backlog.apply_reading(
+            ClientId(0),
+            cell_count.and_then(|count| create_reading((0..count).map(get_position), 0..version)),
+        );
         assert_eq!((backlog.get_health(), backlog.count_waiting_cells(u64::MAX)), (health, waiting_count));
     }
 }
@@ -55,17 +99,18 @@ fn expiry_is_predicted_and_every_expired_cell_is_counted() {
     model.drain_backlog(0);
     model.run_round(0);
     assert!(model.unread.len() > 170);
-    assert_eq!(model.backlog.count_expired_cells(), model.unread.len() as u64);
+    assert_eq!(model.backlog.count_expired_cells(), [model.unread.len() as u64; 2]);
     assert_eq!(model.backlog.estimate_expiry_round(model.inputs.round), None);
 }
 
 #[test]
-fn overflowed_mailbox_yields_its_cells_with_one_reading_of_each_page_despite_false_tags() {
-    let mut model = Model::start_online(1, 1, 2);
+fn overflowed_legacy_mailbox_yields_its_cells_with_one_reading_of_each_page_despite_false_tags() {
+    let mut model = Model::start_before_upgrade(1, 1, 2);
     let rows = model.publish_rounds(1870, 1200, 0);
     for position in model.draw_cells(20, rows) {
-        model.tagged.insert(position, model.inputs.mailbox);
+        model.deliveries.tagged_cells.insert(position, model.inputs.mailbox);
     }
+    model.upgrade_network();
     let round_count = model.drain_backlog(0);
     assert!(model.unread.is_empty() && round_count < 270, "round_count is {round_count}");
 }
@@ -73,22 +118,43 @@ fn overflowed_mailbox_yields_its_cells_with_one_reading_of_each_page_despite_fal
 #[test]
 fn new_mail_is_read_within_one_pass_during_a_search() {
     let mut model = Model::start_online(1, ROWS_PER_ROUND, 3);
-    let rows = model.publish_rounds(100, 0, 3000);
+    (0..100).for_each(|index| model.deliver_cells(model.inputs.round + index, &Vec::from_iter(0..30), false));
+    let rows = model.publish_rounds(100, 0, 0);
     model.run_round(0);
     model.run_round(1);
     model.run_rounds(2);
     assert!(model.unread.is_empty());
-    assert_eq!(model.backlog.find_lowest_pending_row(), Some(rows.start));
+    assert_eq!(model.backlog.find_lowest_pending_row(|_| true), Some(rows.start));
 }
 
 #[test]
 fn mail_among_junk_is_found_although_pages_are_altered() {
-    let mut model = Model::start_online(1, 1, 4);
-    model.publish_rounds(1500, 300, 10_000);
-    model.alteration_probability = 0.4;
-    model.drain_backlog(0);
-    assert!(model.unread.is_empty());
-    assert_eq!(model.backlog.count_expired_cells(), 0);
+    for mut model in start_models(1, 1, 4) {
+        model.network.sender_count = 200;
+        model.publish_rounds(1500, 300, 1000);
+        model.upgrade_network();
+        model.alteration_probability = 0.4;
+        model.drain_backlog(0);
+        assert!(model.unread.is_empty());
+        assert_eq!(model.backlog.count_expired_cells(), [0; 2]);
+    }
+}
+
+#[test]
+fn difference_across_the_upgrade_needs_no_search_up_to_511_old_and_256_new_cells() {
+    for (old_count, new_count, has_gaps) in
+        [(511, 256, false), (0, 512, false), (512, 9, true), (9, 257, true), (600, 600, true)]
+    {
+        let mut model = Model::start_before_upgrade(1, 10, 9);
+        model.network.sender_count = 100;
+        model.publish_rounds(100, old_count, 0);
+        model.upgrade_network();
+        model.publish_rounds(100, new_count, 0);
+        model.run_round(0);
+        assert_eq!(model.backlog.has_gaps(), has_gaps, "{old_count} old and {new_count} new cells");
+        model.drain_backlog(0);
+        assert!(model.unread.is_empty() && model.backlog.count_expired_cells() == [0; 2]);
+    }
 }
 
 #[test]
@@ -103,22 +169,31 @@ fn junk_that_was_tried_once_does_not_delay_new_mail() {
 
 #[test]
 fn expired_cells_of_an_overflow_are_counted_and_do_not_hide_the_others() {
-    let mut model = Model::start_online(1, 1, 6);
-    model.publish_rounds(1000, 900, 0);
-    model.publish_rounds(RETENTION_ROUNDS, 0, 0);
-    model.publish_rounds(1000, 700, 0);
-    model.drain_backlog(0);
-    assert_eq!((model.unread.len(), model.backlog.count_expired_cells()), (900, 900));
-    assert_eq!(model.backlog.get_health(), MailboxHealth::Ok);
+    for (mut model, expected_counts) in start_models(1, 1, 6).into_iter().zip([[900, 900], [513, 9000]]) {
+        model.network.sender_count = 3;
+        model.publish_rounds(1000, 0, 0);
+        for position in model.draw_cells(900, model.row_count - 1000..model.row_count) {
+            let id = SubmissionId { round: model.inputs.round - 1 - model.unread.len() as u64, client: ClientId(0) };
+            model.deliver_cell(Some(id).filter(|_| model.network.legacy_round_count == 0), position, true);
+        }
+        model.publish_rounds(RETENTION_ROUNDS, 0, 0);
+        model.publish_rounds(8000, 700, 0);
+        model.upgrade_network();
+        model.drain_backlog(0);
+        let [min_count, max_count] = model.backlog.count_expired_cells();
+        assert_eq!((model.unread.len(), [min_count, max_count.min(9000)]), (900, expected_counts));
+        assert_eq!(model.backlog.get_health(), MailboxHealth::Ok);
+    }
 }
 
 #[test]
 fn cells_from_before_a_reset_of_the_mailboxes_are_found() {
-    for mailbox_count in [1, 3] {
-        let mut model = Model::start_online(mailbox_count, 1, 7);
+    for mut model in [1, 3].into_iter().flat_map(|mailbox_count| start_models(mailbox_count, 1, 7)) {
+        model.network.sender_count = 200;
         model.publish_rounds(600, 40, 0);
         model.reset_mailboxes();
         model.publish_rounds(100, 3, 0);
+        model.upgrade_network();
         model.drain_backlog(0);
         assert!(model.unread.is_empty());
     }
@@ -126,10 +201,10 @@ fn cells_from_before_a_reset_of_the_mailboxes_are_found() {
 
 #[test]
 fn altered_cell_of_a_small_backlog_precedes_later_cells_for_two_retries() {
-    let (mut backlog, later) = (create_backlog(), Position { row: 4, ..POSITION });
+    let (mut backlog, later) = (create_backlog(), create_cell(4));
     backlog.add_cells([later]);
-    for (element, expected) in [(1, POSITION), (2, POSITION), (3, later)] {
-        backlog.record_failure(POSITION, Some(&[Fp::new(element)]), 0);
+    for (element, expected) in [(1, CELL), (2, CELL), (3, later)] {
+        backlog.record_failure(CELL, Some(&[Fp::new(element)]), 0);
         assert!(backlog.choose_polls(&create_forecast(100), &[])[5] == Some(Poll::Cell(expected)));
     }
 }
@@ -145,32 +220,24 @@ fn overflow_long_before_the_ordinary_window_is_read() {
 }
 
 #[test]
-fn cell_waits_for_no_cell_of_a_later_commit() {
+fn cell_waits_for_no_cell_of_a_later_commit_or_another_sender() {
     let mut backlog = create_backlog();
-    backlog.add_cells([99, 100, 150].map(|row| Position { row, ..POSITION }));
-    assert_eq!([3..200, 3..50, 100..200].map(|rows| backlog.find_highest_row(rows)), [Some(99), Some(3), Some(150)]);
-}
-
-#[test]
-fn dummy_reads_the_stamps_only_if_a_later_cell_may_be_in_the_commit_of_a_polled_one() {
-    let scans = create_forecast(120);
-    for (later_row, expected) in [(99, Some(Poll::Page { column: 0, rows: 0..120 })), (100, None)] {
-        let mut backlog = create_backlog();
-        backlog.add_cells([Position { row: later_row, ..POSITION }]);
-        let mut polls = backlog.choose_polls(&scans, &[]);
-        backlog.add_stamp_polls(&mut polls, &scans);
-        assert!(polls == [expected, None, None, None, None, Some(Poll::Cell(POSITION))], "later_row is {later_row}");
+    backlog.add_cells([99, 100, 150].map(create_cell));
+    for (sender, expected_rows, pending_row) in [(5, [99, 150], Some(3)), (6, [3, 100], None)] {
+        let is_sender = |other| other == ClientId(sender);
+        assert_eq!([3, 100].map(|row| backlog.find_last_commit_row(row, is_sender)), expected_rows);
+        assert_eq!(backlog.find_lowest_pending_row(is_sender), pending_row);
     }
 }
 
 #[test]
 fn only_a_mailbox_that_was_read_before_a_reset_reports_the_expiry_of_its_search() {
     for (mut backlog, expected_count) in [(Backlog::default(), 0), (create_backlog(), 1)] {
-        backlog.remove_cell(POSITION, 0);
-        backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&[]), rows: 200..300 }));
+        backlog.remove_cell(CELL, 0);
+        backlog.apply_reading(ClientId(0), create_reading([].into_iter(), 200..300));
         for first_row in [150, 250] {
-            backlog.record_extent(Extent { first_row, row_count: 300, retention_rounds: 10 });
-            assert_eq!(backlog.count_expired_cells(), expected_count);
+            expire_rows(&mut backlog, &create_reading([].into_iter(), 200..300), first_row);
+            assert_eq!(backlog.count_expired_cells(), [0, expected_count * 12 * (first_row.min(200) - 100)]);
         }
     }
 }
@@ -178,45 +245,63 @@ fn only_a_mailbox_that_was_read_before_a_reset_reports_the_expiry_of_its_search(
 #[test]
 fn reset_within_a_converted_row_is_searched_up_to_its_last_cell() {
     // Row 5 of 16 columns starts at cell 80, which is column 8 of row 6.
-    for (column_count, expected_columns) in [(16, 0..8), (12, 0..0)] {
-        let (mut backlog, reading) = (Backlog::default(), MailboxReading { sums: compute_power_sums(&[]), rows: 6..9 });
+    for (column_count, expected_count) in [(16, 80), (12, 72)] {
+        let table = TableExtent { legacy_row_count: 9, ..TableExtent::default() };
+        let (mut backlog, reading) =
+            (Backlog::default(), MailboxReading { table, ..create_reading([].into_iter(), 6..9).unwrap() });
         backlog.search_reset_row(ClientId(0), &reading, column_count);
         backlog.apply_reading(ClientId(0), Some(reading));
-        let is_searched = |&column: &usize| backlog.gaps.iter().any(|gap| gap.iter_open_rows(column, 6..7).count() > 0);
-        assert!((0..12).filter(is_searched).eq(expected_columns));
+        assert_eq!(
+            backlog.gaps.iter().map(|gap| gap.index_search.count_expired_cells(9)[1]).sum::<u64>(),
+            expected_count
+        );
     }
 }
 
+/// No mailbox of a fixed size determines the exact number before the search ends.
 #[test]
-#[should_panic(expected = "the count omits the unsearched cells")]
-fn cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire() {
-    let elements = Vec::from_iter((0..600).map(|index| Position::from_linear_index(index).to_element()));
-    let mut backlog = Backlog::default();
-    backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&elements), rows: 0..100 }));
-    backlog.record_extent(Extent { first_row: 50, row_count: 100, retention_rounds: 10 });
-    assert_eq!(backlog.count_expired_cells(), 600, "the count omits the unsearched cells");
-}
-
-#[test]
-fn cells_of_an_overflow_are_counted_as_possibly_expired_as_soon_as_their_rows_expire() {
-    let elements = Vec::from_iter((0..600).map(|index| Position::from_linear_index(index).to_element()));
-    let mut backlog = Backlog::default();
-    backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&elements), rows: 0..100 }));
-    for (first_row, expected_counts) in [(0, (0, 0)), (50, (1, 599)), (100, (600, 0))] {
-        backlog.record_extent(Extent { first_row, row_count: 100, retention_rounds: 10 });
-        assert_eq!((backlog.count_expired_cells(), backlog.count_possibly_expired_cells()), expected_counts);
+fn range_of_expired_cells_has_the_true_number_throughout_an_overflow() {
+    let positions = (0..600).map(|index| Position::from_linear_index(360 + index));
+    let sums = legacy::compute_power_sums(&Vec::from_iter(positions.clone().map(legacy::encode_position)));
+    let table = TableExtent { legacy_row_count: 100, ..TableExtent::default() };
+    let legacy_reading = Some(MailboxReading { sums: legacy::convert_sums(&sums), rows: 0..100, table, round: 100 });
+    for (reading, final_counts) in
+        [(legacy_reading, [600, 600]), (create_reading(positions.clone(), 0..100), [513, 1200])]
+    {
+        let mut backlog = Backlog::default();
+        for first_row in 0..=100 {
+            expire_rows(&mut backlog, &reading, first_row);
+            let [min_count, max_count] = backlog.count_expired_cells();
+            let count = positions.clone().filter(|position| position.row < first_row).count() as u64;
+            assert!(min_count <= count && (count..=12 * first_row).contains(&max_count), "first_row is {first_row}");
+        }
+        assert_eq!(backlog.count_expired_cells(), final_counts);
     }
 }
 
 /// The reply does not say that the client is new if the reset has no record, or an earlier restart may have discarded its join.
 #[test]
-#[should_panic(expected = "the new client still searches")]
-fn client_that_joins_after_a_reset_of_the_mailboxes_ends_its_search_within_a_day() {
-    let mut model = Model::new(1, ROWS_PER_ROUND, 1);
-    model.reset_mailboxes();
-    model.publish_rounds(100, 0, 0);
-    model.run_rounds(DAY_ROUNDS);
-    assert_eq!(model.backlog.get_health(), MailboxHealth::Ok, "the new client still searches");
+fn client_that_joins_after_a_reset_of_the_mailboxes_reports_no_search_and_ends_that_of_a_contact() {
+    for legacy_round_count in [0, u64::MAX] {
+        let mut model = Model::new(1, ROWS_PER_ROUND, 1);
+        (model.network.legacy_round_count, model.backlog.contacts) =
+            (legacy_round_count, [ClientId(9)].into_iter().collect());
+        model.network.retention_rounds *= 2;
+        model.reset_mailboxes();
+        model.publish_rounds(100, 0, 0);
+        model.upgrade_network();
+        for _ in 0..1000 {
+            model.run_round(0);
+            let status = (
+                model.backlog.get_health(),
+                model.backlog.count_waiting_cells(u64::MAX),
+                model.backlog.count_expired_cells(),
+            );
+            assert_eq!(status, (MailboxHealth::Ok, 0, [0; 2]), "the new client reports a search");
+        }
+        let pending_row = model.backlog.find_lowest_pending_row(|sender| sender == ClientId(9));
+        assert_eq!(pending_row.is_some(), legacy_round_count > 0, "only legacy rows cannot be searched by sender");
+    }
 }
 
 /// Its readings do not tell it from a client that joins after the reset.
@@ -226,8 +311,7 @@ fn client_without_a_reply_before_a_reset_of_the_mailboxes_finds_its_earlier_mail
     model.publish_rounds(10, 3, 0);
     model.reset_mailboxes();
     model.publish_rounds(100, 0, 0);
-    model.run_rounds(DAY_ROUNDS);
-    assert!(model.unread.is_empty(), "the cells from before the reset are not read");
+    model.read_mail(&[]);
 }
 
 #[test]
@@ -236,21 +320,21 @@ fn only_unread_cells_count_as_expired_after_the_readings_are_forgotten() {
     for (cell_count, expected_count) in [(10, 1), (600, 0)] {
         let positions =
             Vec::from_iter((0..cell_count).map(|row| Position { row: row.max(1), column: usize::from(row == 0) }));
-        let create_reading = |row_count: u64| {
-            let elements = Vec::from_iter(positions[..row_count as usize].iter().map(|position| position.to_element()));
-            Some(MailboxReading { sums: compute_power_sums(&elements), rows: 0..row_count })
-        };
+        let create_reading =
+            |row_count: u64| create_reading(positions[..row_count as usize].iter().copied(), 0..row_count);
         let mut backlog = Backlog::default();
         backlog.extent.first_row = 1;
         backlog.apply_reading(ClientId(0), create_reading(cell_count / 2));
         backlog.apply_reading(ClientId(0), create_reading(cell_count));
-        positions[expected_count as usize..].iter().for_each(|&position| backlog.remove_cell(position, 0));
+        positions[expected_count as usize..].iter().for_each(|&position| {
+            backlog.remove_cell(CellKey { position, sender: Some(ClientId(position.column as u32)) }, 0)
+        });
         backlog.forget_readings();
         backlog.apply_reading(ClientId(0), create_reading(cell_count));
-        assert!(backlog.count_waiting_cells(u64::MAX) > 0);
+        assert!(!backlog.is_empty());
         for first_row in [cell_count / 2, cell_count] {
             backlog.record_extent(Extent { first_row, row_count: cell_count, retention_rounds: 1 });
-            assert_eq!(backlog.count_expired_cells(), expected_count, "cell_count is {cell_count}");
+            assert_eq!(backlog.count_expired_cells(), [expected_count; 2], "cell_count is {cell_count}");
         }
     }
 }
@@ -260,8 +344,9 @@ fn count_cells_missed_by_rescan(cell_count: usize) -> usize {
     let (mut model, mut rescan_backlog) = (Model::start_online(1, ROWS_PER_ROUND, 1), Backlog::default());
     model.publish_rounds(3 * DAY_ROUNDS, cell_count, 0);
     model.run_round(0);
-    let elements = Vec::from_iter(model.tagged.keys().map(|position| position.to_element()));
-    let reading = MailboxReading { sums: compute_power_sums(&elements), rows: 0..model.row_count };
+    let (sums, round) = (model.deliveries.compute_sums(model.inputs.mailbox).to_vec(), model.inputs.round - 1);
+    let reading =
+        MailboxReading { sums, rows: 0..model.row_count, table: model.network.summarize_mailbox(round).table, round };
     let unread_cells = std::mem::take(&mut model.unread);
     rescan_backlog.start_rescan(&model.backlog, model.inputs.mailbox, &reading);
     model.forget_scans();
@@ -276,4 +361,20 @@ fn rescan_polls_500_cells_before_they_expire_in_the_reference_network() {
     let missed_counts = [100, 500, 600].map(count_cells_missed_by_rescan);
     assert_eq!(missed_counts[0], 0, "the control failed");
     assert_eq!(missed_counts, [0; 3], "cells expire during the rescan");
+}
+
+#[test]
+fn search_that_a_release_has_stored_continues_after_the_upgrade() {
+    let mut model = Model::start_before_upgrade(1, 10, 1);
+    let rows = model.publish_rounds(20, 5, 600);
+    let (mailbox, extent) = (model.inputs.mailbox, model.backlog.extent);
+    let sums = Elements::from(model.deliveries.compute_sums(mailbox)[legacy::POWER_SUMS].to_vec());
+    let segments = [(); COLUMN_COUNT].map(|()| BTreeMap::from([(rows.end, (rows.start, 0u32, None::<u32>))]));
+    let gaps = vec![(mailbox, rows.end, Some(&sums), Vec::<Position>::new(), segments)];
+    let snapshots = BTreeMap::from([(mailbox, (&sums, 0..rows.end, MailboxHealth::Ok))]);
+    let bytes = encode(&(snapshots, gaps, Vec::<Position>::new(), extent, 0u64));
+    model.backlog = decode::<V2Backlog>(&bytes).unwrap().into();
+    model.upgrade_network();
+    model.forget_scans();
+    assert!(model.read_mail(&[]) <= 20);
 }

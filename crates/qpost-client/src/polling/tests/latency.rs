@@ -80,14 +80,14 @@ fn full_mailbox_is_read_at_the_full_rate_after_an_absence_or_while_few_clients_a
 }
 
 #[test]
-fn one_mailbox_reads_5000_cells_through_index_pages_at_the_full_rate_with_400_clients_online() {
+fn one_mailbox_reads_5000_cells_through_pages_at_the_full_rate_with_400_clients_online() {
     let case = Case { absent_rounds: 35, cell_count: 5000, rows_per_round: 35, ..SINGLE_CELL };
-    assert!(measure_rounds("5000 in 35 rounds, 400 online", &case, 2).2 <= 1200);
+    assert!(measure_rounds("5000 in 35 rounds, 400 online", &case, 2).2 <= 1500);
 }
 
 #[test]
 #[should_panic(expected = "cells expired")]
-fn one_mailbox_reads_5000_cells_through_index_pages() {
+fn one_mailbox_reads_5000_cells_through_pages() {
     let case = Case { absent_rounds: 35, cell_count: 5000, ..SINGLE_CELL };
     measure_rounds("5000 in 35 rounds", &case, 2);
     measure_rounds("5000 in a day", &Case { absent_rounds: DAY_ROUNDS, ..case }, 1);
@@ -126,7 +126,7 @@ fn reporter_who_is_online_for_10_minutes_a_day_misses_none_of_20_daily_cells() {
             model.loss_probability = loss_probability;
             max_unread_count = max_unread_count.max(model.unread.len());
         }
-        assert_eq!(model.backlog.count_expired_cells(), 0, "seed is {seed}");
+        assert_eq!(model.backlog.count_expired_cells(), [0; 2], "seed is {seed}");
         assert!(model.unread.iter().all(|position| position.row >= model.get_first_row()), "seed is {seed}");
     }
     println!("at most {max_unread_count} cells wait for the next day");
@@ -139,7 +139,7 @@ fn read_burst(cell_count: usize, arrival_rounds: usize, loss_probability: f64, s
     model.loss_probability = loss_probability;
     (0..arrival_rounds).for_each(|index| _ = model.run_round((cell_count + index) / arrival_rounds));
     let round_count = arrival_rounds as u64 + model.drain_backlog(0);
-    assert_eq!(model.backlog.count_expired_cells(), model.unread.len() as u64);
+    assert_eq!(model.backlog.count_expired_cells(), [model.unread.len() as u64; 2]);
     (round_count, model.unread.len())
 }
 

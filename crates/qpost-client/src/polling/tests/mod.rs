@@ -1,4 +1,5 @@
 mod backlog;
+mod floods;
 mod headers;
 mod latency;
 mod mass_return;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use qpost_protocol::ClientId;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::poll::{FetchHeader, Window};
+use qpost_protocol::{ClientId, SubmissionId};
 use qpost_rounds::schedule::{ScanForecast, Schedule};
 
 pub use crate::polling::model::{MassReturn, Model, ModelNetwork};
@@ -49,6 +49,40 @@ impl Model {
         let start_round = self.inputs.round;
         self.run_round(mail_count);
         self.finish_reading();
+        self.inputs.round - start_round
+    }
+}
+
+impl Model {
+    /// Returns a client that has always been online in a network of protocol 3.
+    pub fn start_before_upgrade(mailbox_count: usize, rows_per_round: u64, seed: u64) -> Self {
+        let mut model = Self::new(mailbox_count, rows_per_round, seed);
+        model.network.legacy_round_count = u64::MAX;
+        model.skip_stored_rows();
+        model
+    }
+
+    /// Ends protocol 3, unless that has been done.
+    pub fn upgrade_network(&mut self) {
+        self.network.legacy_round_count = self.network.legacy_round_count.min(self.inputs.round);
+    }
+
+    /// Delivers one cell of each of `senders` in the commit of `round`.
+    pub fn deliver_cells(&mut self, round: u64, senders: &[u32], is_mail: bool) {
+        let rows = round * self.network.rows_per_round..(round + 1) * self.network.rows_per_round;
+        for (&sender, position) in senders.iter().zip(self.draw_cells(senders.len(), rows)) {
+            self.deliver_cell(Some(SubmissionId { round, client: ClientId(sender) }), position, is_mail);
+        }
+    }
+
+    /// Runs rounds until all mail is read, and returns their number. Each commits junk of `flooders`.
+    pub fn read_mail(&mut self, flooders: &[u32]) -> u64 {
+        let start_round = self.inputs.round;
+        while !self.unread.is_empty() {
+            assert!(self.inputs.round < start_round + DAY_ROUNDS, "{} cells stay unread", self.unread.len());
+            self.deliver_cells(self.inputs.round, flooders, false);
+            self.run_round(0);
+        }
         self.inputs.round - start_round
     }
 }

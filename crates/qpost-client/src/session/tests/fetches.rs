@@ -1,19 +1,21 @@
 //! The mock servers' replies to a fetch. Every server's share of a value is the value itself.
 
-use qpost_field::Fp;
+use qpost_field::{Fp, add_scaled};
 use qpost_protocol::confirmation::Confirmation;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::index::{STAMP_INDEX, TAG_INDEX, get_page_length};
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS};
+use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::poll::{FetchContext, FetchShare, FetchUpload};
 use qpost_protocol::reply::{
     MailboxFormat, MailboxReply, PaddedShares, PollFormat, PollReply, pad_mailbox_share, pad_poll_share,
 };
 use qpost_protocol::selector::get_entry_pair;
-use qpost_protocol::{ServerId, SubmissionId};
+use qpost_protocol::table::{CommitLines, Entry, Page, PageGeometry, PageShape, TableExtent};
+use qpost_protocol::window::intersect_rows;
+use qpost_protocol::{ClientId, ServerId, SubmissionId};
 
-use super::servers::{Fault, Servers, reconstruct_elements};
+use super::servers::{Fault, SENDER_COUNT, Servers, reconstruct_elements};
 
 pub struct OpenedFetch<'a> {
     epoch: &'a Epoch,
@@ -22,6 +24,14 @@ pub struct OpenedFetch<'a> {
     context: FetchContext,
     selectors: Vec<Fp>,
     fault: Option<Fault>,
+}
+
+/// Returns the bodies of the row that a real dropbox has for `line`.
+fn build_line(line: u64, rows: &[Vec<Vec<Fp>>]) -> Vec<Fp> {
+    let entries = (0..).zip(rows[line as usize][COLUMN_COUNT].as_chunks().0);
+    let entries =
+        entries.map(|(sender, &[tag, masked_position])| (0, ClientId(sender), Entry { tag, masked_position }));
+    CommitLines { first_line: line, line_count: 1, sender_count: SENDER_COUNT, first_round: 0 }.build_rows(entries)
 }
 
 impl<'a> OpenedFetch<'a> {
@@ -61,6 +71,8 @@ impl<'a> OpenedFetch<'a> {
 
     pub fn build_mailbox_reply(&self, sums: &[Fp], servers: &Servers, confirmation: Confirmation) -> MailboxReply {
         let (commit_round, degree) = (self.context.id.round, self.epoch.threshold);
+        let sum_set = if self.context.header.has_all_sums { SumSet::All } else { SumSet::Short };
+        let (line_count, first_mailbox_line) = (servers.rows.len() as u64, servers.mailbox_first_row);
         let format = MailboxFormat {
             version: servers.rows.len() as u64,
             first_row: servers.mailbox_first_row,
@@ -69,10 +81,14 @@ impl<'a> OpenedFetch<'a> {
             confirmation,
             degree,
             lanes: 1,
+            sum_set,
+            table: TableExtent { line_count, first_mailbox_line, sender_count: SENDER_COUNT, ..TableExtent::default() },
             revoked_count: servers.revoked.len() as u32,
             restarts: servers.restarts,
         };
-        let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
+        let shares = self.pad_shares(&sums[sum_set.get_indices()], |key, share| {
+            pad_mailbox_share(key, &self.context, format, share)
+        });
         let mut reply = MailboxReply::from_shares(self.epoch, &self.upload, format, &shares).unwrap();
         self.corrupt_values(&mut reply.values);
         reply
@@ -91,9 +107,22 @@ impl<'a> OpenedFetch<'a> {
                 let (body, weight) =
                     (&bodies[column], get_weight(header.window.find_row_entry(&scheme.levels, id.round, row)));
                 (0..BODY_ELEMENTS).for_each(|index| cell[(index + 1) % BODY_ELEMENTS] += weight * body[index]);
-                let entry = &mut cell[2 * (row % get_page_length(code)) as usize..];
-                for (element, index) in entry.iter_mut().zip([STAMP_INDEX, TAG_INDEX]) {
-                    *element += get_weight(header.window.find_page_entry(&scheme, row)) * body[index];
+            }
+            let (geometry, lines) = (PageGeometry::new(PageShape::Short, code), header.window.pages.get_lines());
+            for block in geometry.get_blocks(&lines) {
+                let (page, lines) = (
+                    Page { shape: PageShape::Short, block, slice: 0 },
+                    intersect_rows(&lines, &geometry.get_lines(block)),
+                );
+                let weight = get_weight(header.window.list_pages(&scheme, id.round).find_table_entry(page));
+                if weight != Fp::ZERO && lines.end <= rows.len() as u64 {
+                    let shares =
+                        Vec::from_iter(lines.clone().map(|line| code.stripe_cells(&build_line(line, rows)).into_vec()));
+                    add_scaled(
+                        &mut cell,
+                        weight,
+                        &geometry.assemble_share(page, lines, &shares)[code.get_column_codewords(column)],
+                    );
                 }
             }
             cells.extend(cell);

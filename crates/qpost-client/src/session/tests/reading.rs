@@ -39,7 +39,7 @@ fn traffic_is_the_same_when_idle_sending_reading_and_overflowing_also_when_polls
 }
 
 #[test]
-fn mail_among_a_flood_of_junk_is_read_through_index_pages_across_a_restart() {
+fn mail_among_a_flood_of_junk_is_read_through_pages_across_a_restart() {
     let mut network = Network::new(2);
     network.simulation.crash_host(network.clients[1].host);
     let texts = ["a", "b", "c"];
@@ -54,6 +54,25 @@ fn mail_among_a_flood_of_junk_is_read_through_index_pages_across_a_restart() {
     network.run_rounds(30.0);
     assert_eq!(network.list_texts(1), ["a", "b", "c", "d"]);
     assert_eq!(network.get_status(1).mailbox, MailboxHealth::Ok);
+}
+
+/// Client 0 names a position that holds the cell of client 2, as it could with a copied body or a false entry.
+#[test]
+fn cell_under_another_sender_is_junk_and_does_not_suppress_the_original() {
+    for (senders, expected_count) in [(&[2][..], 1), (&[0], 0), (&[0, 2], 1)] {
+        let mut network = Network::new(3);
+        network.simulation.crash_host(network.clients[1].host);
+        network.queue_message(2, 1, "a");
+        network.run_rounds(3.0);
+        network.simulation.crash_host(network.clients[2].host);
+        network.servers.lock().mailboxes.entry(ClientId(1)).and_modify(|terms| {
+            *terms = vec![terms[0]; senders.len()];
+            terms.iter_mut().zip(senders).for_each(|(term, &sender)| term.id.client = ClientId(sender));
+        });
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(12.0);
+        assert_eq!(network.list_texts(1).len(), expected_count, "senders is {senders:?}");
+    }
 }
 
 #[test]
@@ -127,11 +146,15 @@ fn idle_client_fills_no_mailbox_and_its_own_keys_recognize_none_of_its_dummies()
             Ok((crate::creation::derive_message_secret(&client.identity), contact.unwrap()))
         })
         .unwrap();
-    let (servers, tag_key) = (network.servers.lock(), secret.derive_incoming_tag_key(&contact, contact.id));
+    let (servers, entry_key) = (network.servers.lock(), secret.derive_incoming_entry_key(&contact, contact.id));
     let is_recognized = |body: &&Vec<_>| {
-        secret.decrypt_body(body).is_some() || (0..12).any(|round| body[0] == tag_key.compute_tag(round))
+        secret.decrypt_body(body).is_some() || (0..12).any(|round| body[0] == entry_key.compute_tag(round))
     };
-    assert_eq!((servers.rows.iter().flatten().filter(is_recognized).count(), servers.kept_cells.len()), (1, 1));
+    assert_eq!(
+        (servers.rows.iter().flatten().filter(is_recognized).count(), servers.kept_cells.len()),
+        (2, 1),
+        "only the body and the entry of the control"
+    );
 }
 
 #[test]

@@ -12,15 +12,15 @@ use qpost_protocol::chain::{ChainElement, ChainPosition, EpochCertificate, Epoch
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation, Outcome, get_cell_id};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
-use qpost_protocol::index::{STAMP_INDEX, encode_stamp};
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret, Signed};
-use qpost_protocol::mailbox::compute_power_sums;
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, add_cells};
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::position::Position;
 use qpost_protocol::restart::RestartLog;
 use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, reconstruct_pieces};
+use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
 use qpost_protocol::wire::{
     Hello, MAX_REQUEST_BYTES, PublicStatus, Refusal, Request, Response, ShareSource, compute_directory_digest,
 };
@@ -114,7 +114,8 @@ pub struct Servers {
     pub frames: BTreeMap<ClientId, Vec<Observation>>,
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
     cell_ids: BTreeMap<SubmissionId, Fp>,
-    pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
+    pub mailboxes: BTreeMap<ClientId, Vec<CellTerm>>,
+    /// Each row has its bodies, and then the entries of the line with its number, by sender.
     pub rows: Vec<Vec<Vec<Fp>>>,
     /// The row of the latest reset of the mailboxes.
     pub mailbox_first_row: u64,
@@ -460,7 +461,9 @@ impl Servers {
             };
             self.cell_ids.insert(id, cell_id);
             let column = (id.client.0 as usize + 5 * row as usize) % COLUMN_COUNT;
-            bodies[column] = cell[..BODY_ELEMENTS].to_vec();
+            let value = Position { row, column }.to_element();
+            bodies[column] = [&[Fp::ZERO], &cell[MASK_INDEX + 1..TAG_INDEX], &[Fp::ONE]].concat();
+            bodies[COLUMN_COUNT].as_chunks_mut().0[id.client.0 as usize] = [cell[TAG_INDEX], value + cell[MASK_INDEX]];
             if cell[CellLayout::FLAG_INDEX] != Fp::ONE {
                 continue;
             }
@@ -468,9 +471,8 @@ impl Servers {
                 [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
             let recipient = ClientId(qpost_protocol::cell::combine_digits(high, low) as u32);
             self.kept_cells.push((id, recipient));
-            self.mailboxes.entry(recipient).or_default().push(Position { row, column }.to_element());
+            self.mailboxes.entry(recipient).or_default().push(CellTerm { id, value });
         }
-        bodies.iter_mut().for_each(|body| body[STAMP_INDEX] = encode_stamp(round.saturating_sub(1)..=round));
         self.rows.push(bodies);
         for (id, fetch) in self.fetches.extract_if(.., |(id, _)| id.round <= round).collect::<Vec<_>>() {
             self.answer_fetch(id, fetch);
@@ -481,7 +483,8 @@ impl Servers {
         let (round, fault) = (id.round, self.faults.get(&id.round).copied());
         let fetch =
             OpenedFetch::new(&self.epochs[epoch as usize], id, self.derive_link_keys(id.client, epoch), upload, fault);
-        let sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
+        let mut sums = vec![Fp::ZERO; MAILBOX_ELEMENTS];
+        add_cells(&mut sums, self.mailboxes.get(&id.client).into_iter().flatten().copied());
         let delivered = (self.outcomes.iter())
             .filter(|&(other, &outcome)| other.client == id.client && outcome == Outcome::Delivered)
             .map(|(other, _)| other.round..other.round + 1)
@@ -509,11 +512,14 @@ impl Servers {
         cells.map(|(id, _)| id.round).collect()
     }
 
-    /// Publishes `row_count` rows of random cells, and delivers all of them to `recipient`.
+    /// Publishes `row_count` rows of random cells, and delivers all of them to `recipient`. Each column has its own sender.
     pub fn deliver_junk(&mut self, row_count: usize, recipient: Option<ClientId>) {
         for row in (self.rows.len() as u64..).take(row_count) {
             self.rows.push(generate_fillers(row));
-            let elements = (0..COLUMN_COUNT).map(|column| Position { row, column }.to_element());
+            let elements = (0..COLUMN_COUNT).map(|column| CellTerm {
+                id: SubmissionId { round: row, client: ClientId(SENDER_COUNT - 1 - column as u32) },
+                value: Position { row, column }.to_element(),
+            });
             recipient
                 .iter()
                 .for_each(|&recipient| self.mailboxes.entry(recipient).or_default().extend(elements.clone()));
@@ -521,9 +527,12 @@ impl Servers {
     }
 }
 
+/// The senders that a line has.
+pub const SENDER_COUNT: u32 = 372;
+
 fn generate_fillers(row: u64) -> Vec<Vec<Fp>> {
     let mut fillers = Prf::new(&[4; 32], &row.to_le_bytes());
-    (0..COLUMN_COUNT).map(|_| fillers.take_elements(BODY_ELEMENTS)).collect()
+    (0..=COLUMN_COUNT).map(|_| fillers.take_elements(BODY_ELEMENTS)).collect()
 }
 
 /// Listens on every server's port, and commits each round at 0.3 of the next.

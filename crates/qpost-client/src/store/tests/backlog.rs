@@ -29,7 +29,7 @@ fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, bac
                 Arrival { round, row },
             )?;
         }
-        let watermark = records.compute_watermark(backlog, round, RETENTION_ROUNDS)?;
+        let watermark = backlog.extend_watermark(records.compute_watermark(round, RETENTION_ROUNDS)?, |_| true);
         records.decrypt_cells(&recipient.secret, watermark)?;
         records.read_messages(&recipient.secret, watermark, |_| Ok(false))
     });
@@ -40,9 +40,10 @@ fn list_expected_texts(count: usize) -> Vec<String> {
 }
 
 #[test]
-fn newer_cells_wait_for_an_index_search() {
+fn newer_cells_wait_for_a_search() {
     let (mut sender, recipient, mut model) = (Party::create(0), Party::create(1), Model::start_online(1, 1, 1));
     sender.receive_cell(&recipient, &recipient.send_message(&sender, "starts forward secrecy", 0), None);
+    model.network.sender_count = 400;
     model.publish_rounds(600, 600, 0);
     model.run_round(0);
     model.publish_rounds(20, 20, 0);
@@ -87,13 +88,13 @@ fn newer_cell_waits_for_deferred_cells() {
 fn mailbox_whose_admission_a_restart_has_discarded_leaves_no_pending_row() {
     let (mut backlog, mailboxes) = (Backlog::default(), [0, 1].map(qpost_protocol::ClientId));
     let create_reading = |row_count| {
-        let sums = qpost_protocol::mailbox::compute_power_sums(&[]);
-        Some(crate::polling::MailboxReading { sums, rows: 0..row_count })
+        let sums = vec![qpost_field::Fp::ZERO; qpost_protocol::mailbox::MAILBOX_ELEMENTS];
+        Some(crate::polling::MailboxReading { sums, rows: 0..row_count, ..Default::default() })
     };
     mailboxes.into_iter().for_each(|mailbox| _ = backlog.apply_reading(mailbox, create_reading(20)));
     backlog.apply_restart(&qpost_protocol::restart::RestartRecord { row_count: 10, ..Default::default() });
     backlog.apply_reading(mailboxes[0], create_reading(15));
-    assert!(backlog.find_lowest_pending_row() == Some(10) && backlog.has_unread_mailbox());
+    assert!(backlog.find_lowest_pending_row(|_| true) == Some(10) && backlog.has_unread_mailbox());
     backlog.remove_unread_mailbox(mailboxes[1]);
-    assert_eq!(backlog.find_lowest_pending_row(), None);
+    assert_eq!(backlog.find_lowest_pending_row(|_| true), None);
 }

@@ -27,10 +27,14 @@ fn released_positions_and_rows_keep_their_linear_indices() {
         let waiting_count = records.load_backlog_for_status()?.count_waiting_cells(u64::MAX);
 
         let backlog = records.migrate_rows(ClientId(1), 16)?.unwrap();
-        let indices = Vec::from_iter((0..1000).filter(|&index| backlog.is_pending(Position::from_linear_index(index))));
+        let indices =
+            Vec::from_iter((0..1000).filter(|&index| backlog.is_pending(Position::from_linear_index(index).into())));
         assert_eq!(indices, Vec::from_iter((672..704).chain([717, 722, 743])));
         assert_eq!(backlog.count_waiting_cells(u64::MAX), waiting_count);
-        assert_eq!((backlog.get_health(), backlog.find_lowest_pending_row()), (MailboxHealth::Overflow, Some(0)));
+        assert_eq!(
+            (backlog.get_health(), backlog.find_lowest_pending_row(|_| true)),
+            (MailboxHealth::Overflow, Some(0))
+        );
         assert_eq!(records.list_values(WAITING_CELLS, ALL_KEYS, 2)?[0].arrival.row, 59);
         assert_eq!(records.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?[0].get_key(), (59, 11, 0));
         assert!(

@@ -130,7 +130,7 @@ fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
     let blocks = std::collections::BTreeSet::from_iter(left[64..].windows(16));
     assert!(right[64..].windows(16).all(|block| !blocks.contains(block)));
 
-    // Even for the same frame, the bodies that servers publish agree only in the round's tag.
+    // Even for the same frame, the bodies agree only in the round's mask and tag.
     let frame = decode(&left).unwrap();
     let [left, right] = copies.each_ref().map(|copy| {
         copy.update(|records| {
@@ -143,7 +143,10 @@ fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
             ))
         })
     });
-    assert_eq!(Vec::from_iter((0..left.len()).filter(|&index| left[index] == right[index])), [0]);
+    assert_eq!(
+        Vec::from_iter((0..left.len()).filter(|&index| left[index] == right[index])),
+        [0, qpost_protocol::table::TAG_INDEX]
+    );
     let distance: u32 = left.iter().zip(&right).map(|(left, right)| (left.value() ^ right.value()).count_ones()).sum();
     // The standard deviation is 93.
     assert!(distance.abs_diff(31 * left.len() as u32 / 2) < 500, "distance is {distance}");
@@ -763,9 +766,10 @@ fn backup_ratchets_are_erased_once_a_cell_may_be_missed_and_the_waiting_mail_is_
         let missed_cell = alice.send_message(&bob, "missed", 1);
         let expire_ratchets = |first_row, lowest_pending_row, has_lost_rows| {
             let (mut backlog, sums) =
-                (Backlog::default(), vec![qpost_field::Fp::ZERO; qpost_protocol::parameters::MAILBOX_ELEMENTS]);
+                (Backlog::default(), vec![qpost_field::Fp::ZERO; qpost_protocol::mailbox::MAILBOX_ELEMENTS]);
             backlog.record_extent(Extent { first_row, row_count: 10, retention_rounds: 1000 });
-            backlog.apply_reading(bob.contact.id, Some(MailboxReading { sums, rows: 0..10 }));
+            backlog
+                .apply_reading(bob.contact.id, Some(MailboxReading { sums, rows: 0..10, ..MailboxReading::default() }));
             let watermark =
                 Watermark { round: 10, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
             bob.update(|records| records.expire_backup_ratchets(&backlog, watermark, has_lost_rows));

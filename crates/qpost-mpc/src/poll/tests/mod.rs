@@ -380,6 +380,7 @@ fn create_constant_scan(
         code: scheme.code,
         rows: 0..window.end,
         voided_rows: Vec::new(),
+        lines: Default::default(),
         priority_limit: Default::default(),
         fetches: vec![fetch; fetch_count],
     };

@@ -8,14 +8,15 @@ use qpost_field::{Fp, Prf, get_party_point};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::code::Code;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
-use qpost_protocol::index::{IndexEntry, get_page_rows};
 use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
+use qpost_protocol::legacy::{get_page_length, read_entries};
 use qpost_protocol::parameters::{
     BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_input_lanes, get_threshold,
 };
 use qpost_protocol::poll::{FetchHeader, FetchSecrets, FetchShare, FetchUpload, PollTarget, split_fetch};
 use qpost_protocol::reply::{PaddedShares, PollFormat, PollOutcome, PollReply, Polled, pad_poll_share};
-use qpost_protocol::window::{Window, intersect_rows};
+use qpost_protocol::table::{CommitLines, Entry, LineIndex, Page, PageGeometry, PageShape};
+use qpost_protocol::window::{PageWindow, Window, intersect_rows};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -34,7 +35,35 @@ pub fn create_long_window(rows: Range<u64>) -> Window {
     Window { end: rows.end + 10_000, ..Window::default() }.with_lagging_rows(rows, 0)
 }
 
+/// The stored rows before this one are legacy rows. Each later commit has one row of bodies and one line.
+const LEGACY_ROW_COUNT: u64 = 56_104;
+const FIRST_LINE: u64 = 14;
+const SENDER_COUNT: u32 = 400;
+
+fn describe_commit(line: u64) -> CommitLines {
+    CommitLines { first_line: line, line_count: 1, sender_count: SENDER_COUNT, first_round: 0 }
+}
+
+fn create_entry(sender: ClientId, line: u64) -> Entry {
+    Entry { tag: Fp::new(sender.0), masked_position: Fp::from_u64(line) }
+}
+
+/// Returns the index of the lines below `row_count`. Those before [`FIRST_LINE`] have no stored row.
+fn create_line_index(row_count: u64) -> LineIndex {
+    let mut index = LineIndex::default();
+    let first_rows =
+        (0..FIRST_LINE).map(|line| 2 * line).chain((LEGACY_ROW_COUNT..row_count.saturating_sub(1)).step_by(2));
+    first_rows.for_each(|row| index.append_commit(row..row + 2, describe_commit(0)));
+    index.legacy_row_count = LEGACY_ROW_COUNT.min(row_count);
+    index
+}
+
 fn generate_cells(row: u64) -> Vec<Fp> {
+    if row > LEGACY_ROW_COUNT && row % 2 == 1 {
+        let line = FIRST_LINE + (row - LEGACY_ROW_COUNT) / 2;
+        return describe_commit(line)
+            .build_rows((0..SENDER_COUNT).map(ClientId).map(|sender| (0, sender, create_entry(sender, line))));
+    }
     Prf::new(&[0; 32], &row.to_le_bytes()).take_elements(COLUMN_COUNT * BODY_ELEMENTS)
 }
 
@@ -150,11 +179,19 @@ impl Scenario {
         scenario
     }
 
-    /// Polls the first, the last and a random stored row of the window, two index pages, and a dummy.
-    pub fn add_fetch(&mut self, header: FetchHeader) {
+    /// Polls the first, the last and a random stored row of the window, an index page, its newest page, and a dummy.
+    pub fn add_fetch(&mut self, mut header: FetchHeader) {
         let rows = intersect_rows(&(0..header.window.end), &STORED_ROWS);
         let cells = [rows.start, rows.end - 1, self.rng.random_range(rows.clone())].map(PollTarget::Cell);
-        let pages = [rows.start, rows.end - 1].map(PollTarget::IndexPage);
+        let (table, code) = (create_line_index(rows.end).get_extent(rows.start, 0), self.epoch.get_code());
+        let long_line_count = table.line_count - table.first_line;
+        header.window.pages = PageWindow { long_line_count, ..PageWindow::from_extent(&table, rows.start) };
+        let mut pages =
+            [rows.start, table.legacy_row_count - 1].map(|row| PollTarget::IndexPage(row / get_page_length(code)));
+        let shape = if header.window.is_long() { PageShape::Long } else { PageShape::Short };
+        if let Some(block) = PageGeometry::new(shape, code).get_blocks(&header.window.pages.get_lines()).next_back() {
+            pages[0] = PollTarget::Page(Page { shape, block, slice: 1 });
+        }
         let targets = [Some(cells[0]), Some(pages[0]), None, Some(cells[1]), Some(pages[1]), Some(cells[2])];
         self.add_polls(1, header, targets);
     }
@@ -182,7 +219,8 @@ impl Scenario {
         let (leader, code) = (participants.iter().last().unwrap(), epoch.get_code());
         let results = network.run_attempt(participants, leader, epoch.threshold, async |session| {
             let id = session.config.own_id;
-            let plan = PollPlan::new(&session.config, code, rows.clone(), planned.clone(), *long_budget);
+            let mut plan = PollPlan::new(&session.config, code, rows.clone(), planned.clone(), *long_budget);
+            plan.lines = create_line_index(STORED_ROWS.end).into();
             let clients = Vec::from_iter(plan.fetches.iter().map(|fetch| fetch.id.client.0 as usize));
             let shares = clients.iter().map(|&client| fetches[client].shares[usize::from(id.0)].as_ref()).collect();
             let inputs =
@@ -225,18 +263,32 @@ impl Scenario {
             "fetch {index}: {:?}",
             reply.outcome
         );
-        let expected = targets.iter().zip(header.get_columns()).map(|(target, column)| {
+        let (results, code) = (secrets.open_polls(epoch, &self.keys, &reply).unwrap(), self.epoch.get_code());
+        for ((target, result), column) in targets.iter().zip(results).zip(header.get_columns()) {
             let get_body = |row| generate_cells(row)[column * BODY_ELEMENTS..][..BODY_ELEMENTS].to_vec();
-            target.map(|target| match target {
-                PollTarget::Cell(row) => Polled::Cell(get_body(row)),
-                PollTarget::IndexPage(row) => {
-                    let rows = intersect_rows(&(0..header.window.end), &get_page_rows(self.epoch.get_code(), row));
-                    let rows = rows.filter(|row| STORED_ROWS.contains(row));
-                    Polled::IndexPage(rows.map(|row| IndexEntry::from_body(row, &get_body(row))).collect())
+            let is_expected = match (*target, result) {
+                (Some(PollTarget::Cell(row)), Some(Polled::Cell(body))) => body == get_body(row),
+                (Some(PollTarget::Page(page)), Some(Polled::Page(cell))) => {
+                    let geometry = PageGeometry::new(page.shape, code);
+                    let lines = intersect_rows(&geometry.get_lines(page.block), &header.window.pages.get_lines());
+                    geometry.iter_senders(page, column).all(|sender| {
+                        let expected =
+                            lines.clone().filter(|_| sender.0 < SENDER_COUNT).map(|line| create_entry(sender, line));
+                        expected.eq(geometry.read_entries(sender, page.block, &cell, geometry.get_lines(page.block)))
+                    })
                 }
-            })
-        });
-        assert!(expected.eq(secrets.open_polls(epoch, &self.keys, &reply).unwrap()), "fetch {index}");
+                (Some(PollTarget::IndexPage(page)), Some(Polled::Page(cell))) => {
+                    let rows = page * get_page_length(code)..(page + 1) * get_page_length(code);
+                    let expected =
+                        intersect_rows(&rows, &header.window.pages.get_legacy_rows()).map(|row| (row, get_body(row)));
+                    let entries =
+                        read_entries(code, &cell, rows).into_iter().map(|entry| (entry.row, entry.tag, entry.stamp));
+                    entries.eq(expected.map(|(row, body)| (row, body[0], body[BODY_ELEMENTS - 1])))
+                }
+                (target, result) => target.is_none() && result.is_none(),
+            };
+            assert!(is_expected, "fetch {index}, column {column}");
+        }
     }
 
     /// Returns the bytes that all servers have sent in `step`.

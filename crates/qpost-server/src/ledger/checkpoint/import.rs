@@ -11,6 +11,8 @@ use qpost_mpc::{BodyLayout, MailboxLayout};
 use qpost_protocol::ServerId;
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::table::{CommitLines, LineIndex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -106,6 +108,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
             backlog_cursor: activation.backlog_cursor,
         },
         rows: old.rows.clone(),
+        lines: Arc::new(LineIndex::from_legacy_rows(old.rows.end)),
         codes: DropboxCodes {
             polled_lanes: old.codes.polled_lanes,
             target_lanes: old.codes.target_lanes,
@@ -222,7 +225,12 @@ fn import_latest_commit(old: &V3State) -> Option<CommittedRound> {
         attempt_count: committed.attempt_count,
         participants: convert_value(&committed.participants),
         delivered: convert_value(&committed.delivered),
-        mailbox_layout: MailboxLayout { client_count: layout.client_count, lanes: layout.lanes, degree: layout.degree },
+        mailbox_layout: MailboxLayout {
+            client_count: layout.client_count,
+            lanes: layout.lanes,
+            degree: layout.degree,
+            sum_set: SumSet::Legacy,
+        },
     })
 }
 
@@ -236,6 +244,7 @@ fn import_commits(old: &V3State) -> Commits {
             block_size: layout.block_size,
             lanes: layout.lanes,
             degree: layout.degree,
+            lines: CommitLines::default(),
         }),
         row_senders: convert_value(&old.extension.row_senders),
         first_retained_row: old.extension.first_retained_row,

@@ -69,7 +69,8 @@ fn supported_threshold_leaves_all_mail_recoverable_and_lets_a_healthy_network_gr
         let (member_count, old) = (usize::from(count), state.threshold);
         let lanes = Lanes::choose(member_count, member_count, old);
         let degree = get_degree(old, lanes.body.max(lanes.mailbox));
-        state.commits.body_layout = Some(BodyLayout { block_count: 12, block_size: 1, lanes: lanes.body, degree });
+        state.commits.body_layout =
+            Some(BodyLayout { block_count: 12, block_size: 1, lanes: lanes.body, degree, lines: Default::default() });
         let code = Code::from_lanes(state.codes.polled_lanes);
         for holder_count in [count / 2, count * 3 / 4, count] {
             (0..holder_count).for_each(|id| state.record_row_report(&state.create_row_report(id)));

@@ -166,9 +166,20 @@ impl LedgerState {
             rejected: SubmissionSet::default(),
             coin: hash_value("test coin", &round),
             preparation_serial: 0,
-            body_layout: BodyLayout { block_count: 12, block_size: 1, lanes: 1, degree: self.threshold },
+            body_layout: BodyLayout {
+                block_count: 12,
+                block_size: 1,
+                lanes: 1,
+                degree: self.threshold,
+                lines: Default::default(),
+            },
             row_senders: participants.clone(),
-            mailbox_layout: MailboxLayout { client_count: 8, lanes: 1, degree: self.threshold },
+            mailbox_layout: MailboxLayout {
+                client_count: 8,
+                lanes: 1,
+                degree: self.threshold,
+                sum_set: Default::default(),
+            },
         };
         let action = Action {
             stage,

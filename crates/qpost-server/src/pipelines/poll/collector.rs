@@ -269,7 +269,7 @@ mod tests {
         relayed.fetches.insert(client, fetch);
         for index in 0..100 {
             let format =
-                MailboxFormat { version: index % 10, degree: 2, lanes: 1, ..postcard::from_bytes(&[0; 16]).unwrap() };
+                MailboxFormat { version: index % 10, degree: 2, lanes: 1, ..postcard::from_bytes(&[0; 32]).unwrap() };
             let message = ReplyShares {
                 clients: vec![(client, Some(Confirmation::new(index, 0, &[])))],
                 shares: vec![Fp::ZERO; format.get_share_length().unwrap()].into(),

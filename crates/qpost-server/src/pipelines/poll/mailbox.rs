@@ -1,16 +1,18 @@
 //! Every client that fetched in a round gets its mailbox.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_protocol::Round;
+use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::reply::MailboxFormat;
 use qpost_protocol::schedule::{MAILBOX_FALLBACK_TIME, MAILBOX_REPEAT_TIME};
 use tokio::sync::watch;
 
 use super::Polls;
-use super::fetches::{OpenedFetches, run_forwarding};
+use super::fetches::{OpenedFetch, OpenedFetches, run_forwarding};
 use super::replies::{ReplyKind, send_reply_shares};
 use super::scans::run_long_scans;
 use crate::pipelines::publish::CommittedMailboxes;
@@ -28,16 +30,23 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         confirmation: Default::default(),
         degree: layout.degree,
         lanes: layout.lanes,
+        sum_set: layout.sum_set,
+        table: mailboxes.table,
         revoked_count: mailboxes.revoked_count,
         restarts: mailboxes.restarts,
     };
-    let shares = opened.fetches.keys().map(|&client| {
-        // A mailbox that was added after the commit is empty.
-        let mut share = mailboxes.shares.get_share(client).to_vec();
-        share.resize(layout.get_row_count(), Fp::ZERO);
-        (client, Some(mailboxes.confirmations.build_confirmation(client)), Some(share))
-    });
-    send_reply_shares(polls, opened, ReplyKind::Mailbox(format), None, shares);
+    let short_set = if layout.sum_set == SumSet::All { SumSet::Short } else { layout.sum_set };
+    let get_sum_set =
+        |fetch: &OpenedFetch| if fetch.share.context.header.has_all_sums { layout.sum_set } else { short_set };
+    for sum_set in BTreeSet::from([short_set, layout.sum_set]) {
+        let shares = opened.fetches.iter().filter(|(_, fetch)| get_sum_set(fetch) == sum_set).map(|(&client, _)| {
+            // A mailbox that was added after the commit is empty.
+            let mut share = mailboxes.shares.get_share(client).to_vec();
+            share.resize(sum_set.get_indices().len().div_ceil(layout.lanes), Fp::ZERO);
+            (client, Some(mailboxes.confirmations.build_confirmation(client)), Some(share))
+        });
+        send_reply_shares(polls, opened, ReplyKind::Mailbox(MailboxFormat { sum_set, ..format }), None, shares);
+    }
 }
 
 /// Does all work on fetches that must not wait for a poll attempt.

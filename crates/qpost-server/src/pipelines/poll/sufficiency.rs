@@ -21,7 +21,7 @@ pub fn assess_readiness(
 ) -> Readiness {
     let indices = BTreeMap::from_iter(plan.get_fetches().iter().enumerate().map(|(index, fetch)| (fetch.id, index)));
     let assess_fetch = |fetch @ PlannedFetch { id, scheme, header }| {
-        let has_window = |rows| has_window_rows(&fetch, rows, &has_rows);
+        let has_window = |rows| has_window_rows(&fetch, rows, &plan.lines, &has_rows);
         match indices.get(&id) {
             // An honest leader's plan can defer these too.
             None if header.window.is_long() || !header.window.is_current(&scheme.levels, ledger_rows.end) => None,
@@ -29,6 +29,8 @@ pub fn assess_readiness(
             Some(index) if selectors.unreceived_fetches.contains(index) => Some(Readiness::Obstructed),
             Some(_) if has_window(plan.get_rows()) => Some(Readiness::Ready),
             Some(_) if has_window(ledger_rows) => Some(Readiness::Obstructed),
+            // Its header names lines that the ledger does not have.
+            Some(_) if !has_window_rows(&fetch, ledger_rows, &plan.lines, |_| true) => None,
             Some(_) => Some(Readiness::LacksData),
         }
     };

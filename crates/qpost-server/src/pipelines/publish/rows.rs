@@ -193,9 +193,9 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
         {
             // Each failure costs a decoding, so the next one waits for several further shares or for the timeout.
             required_count = received.len() + share_senders.len() + threshold.div_ceil(4);
-            let (received, store) = (received.clone(), store.clone());
+            let (received, store, target) = (received.clone(), store.clone(), (code, context.id));
             let store_rows = move || {
-                let rows = decode_rows(layout, code, &received, threshold, &mut rng);
+                let rows = decode_rows(layout, target, &received, threshold, &mut rng);
                 rows.map_or(Ok(()), |rows| store.write_rows(first_row, &rows.concat()))
             };
             context.environment.run_blocking(store_rows).await?;
@@ -228,7 +228,7 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
     }
     #[cfg(feature = "lab")]
     if let Ok(shares) = store.read_rows(first_row..state.rows.end) {
-        context.observer.observe_rows(code, first_row, &shares);
+        context.observer.observe_rows(code, first_row, layout.lines, &shares);
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
 use qpost_protocol::restart::RestartLog;
+use qpost_protocol::table::TableExtent;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::{SetOnce, watch};
@@ -30,6 +31,7 @@ pub struct CommittedMailboxes {
     pub confirmations: Confirmations,
     pub revoked_count: u32,
     pub restarts: RestartLog,
+    pub table: TableExtent,
     pub shares: MailboxShares,
 }
 
@@ -70,6 +72,7 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
         confirmations: Confirmations::from_state(state),
         revoked_count: state.commits.revoked_count,
         restarts: state.build_restart_log(),
+        table: state.lines.get_extent(state.commits.first_retained_row, state.restarts.mailbox_first_row),
         shares,
     }))
 }

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use qpost_field::Fp;
 use qpost_mpc::{Preparation, PreparationId, PreparedShuffle, Rejections, shuffle_cells};
-use qpost_protocol::{ServerId, ServerSet, SubmissionSet};
+use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::Rounds;
 use super::destination::{AttemptResult, build_destination, build_result};
 use super::manifest::{
     Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions, describe_holdings,
-    select_submissions,
+    remove_duplicates, select_submissions,
 };
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
@@ -36,12 +36,7 @@ struct ManifestDetails {
     mailbox_holders: ServerSet,
 }
 
-fn list_submissions(submissions: &Submissions) -> SubmissionSet {
-    submissions.values().fold(SubmissionSet::default(), |all, selection| all.union(&selection.inputs))
-}
-
-/// Returns the identifier of each accepted cell, in ascending order of submission. If copies of a client have submitted
-/// in two epochs, both cells are published, and one is confirmed.
+/// Returns the identifier of each accepted cell, in ascending order of submission.
 fn list_cell_ids(submissions: &Submissions, Rejections { invalid, cell_ids, .. }: &Rejections) -> Vec<Fp> {
     let cells = submissions.values().flat_map(|selection| selection.inputs.iter()).zip(cell_ids).enumerate();
     let accepted = cells.filter(|(index, _)| invalid.binary_search(index).is_err());
@@ -89,8 +84,10 @@ pub async fn run_shuffle(
         let fault = ManifestFault::TooManyPreparations { count: preparations.len(), max_count: MAX_POOL_SIZE };
         return Err(manifest.describe_refusal(fault));
     }
+    let comparisons = compare_submissions(attempt, submissions, &report.holdings);
+    let submissions = &remove_duplicates(submissions.clone());
     let mailbox_holders = mailbox_holders.intersection(participants);
-    let destination = build_destination(attempt, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
+    let destination = build_destination(attempt, mailbox_holders, mailboxes)?;
     #[cfg(feature = "lab")]
     rounds
         .context
@@ -109,7 +106,6 @@ pub async fn run_shuffle(
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest);
     let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?) };
-    let comparisons = compare_submissions(attempt, submissions, &report.holdings);
     let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     let cell_ids = list_cell_ids(submissions, &rejections);

@@ -4,7 +4,6 @@ use qpost_consensus::MAX_BLOCK_BYTES;
 use qpost_field::Fp;
 use qpost_mpc::{Destination, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
 use qpost_protocol::codec::{encode, hash_value};
-use qpost_protocol::index::encode_stamp;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
 
@@ -29,22 +28,20 @@ pub fn check_holders(
     if holder_count < quorum { Err(AttemptError::TooFewHolders { shares, holder_count, quorum }) } else { Ok(()) }
 }
 
-/// Returns the destination of the `submissions` of `round`. `holders` hold the mailboxes, and this server has `shares`.
+/// Returns the destination of `attempt`. `holders` hold the mailboxes, and this server has `shares`.
 pub fn build_destination(
     attempt: &Attempt<'_>,
-    (round, submissions): (Round, &SubmissionSet),
     holders: ServerSet,
     shares: Option<MailboxShares>,
 ) -> Result<Destination, AttemptError> {
     let state = attempt.state;
     let layout = state.committed.as_ref().map(|committed| committed.mailbox_layout);
     layout.iter().try_for_each(|layout| check_holders(state, "mailboxes", &holders, layout.degree))?;
-    let first_round = submissions.iter_rounds().map(|(round, _)| round).fold(round, Round::min);
     Ok(Destination {
         mailboxes: layout.map(|layout| PreviousMailboxes { layout, holders, shares }),
         client_capacity: state.get_parameters().client_capacity,
         first_row: state.rows.end,
-        stamp: encode_stamp(first_round..=round),
+        first_line: state.lines.get_lines().end,
         spare_holder_count: if attempt.id.index > 0 || has_recent_failures(attempt) { state.threshold } else { 0 },
     })
 }

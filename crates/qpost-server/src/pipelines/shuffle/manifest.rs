@@ -111,6 +111,17 @@ pub fn compare_submissions(
     comparisons.collect()
 }
 
+/// Keeps only the first cell of a client and round. Copies of a client can submit in two epochs, and their entries would have
+/// the same tag and mask if both write to one mailbox. The other copy resends its cell.
+pub fn remove_duplicates(mut submissions: Submissions) -> Submissions {
+    let mut kept = SubmissionSet::default();
+    for selection in submissions.values_mut() {
+        selection.inputs = selection.inputs.difference(&kept);
+        kept = kept.union(&selection.inputs);
+    }
+    submissions
+}
+
 /// `inputs` must have passed [`check_submissions`].
 pub fn build_input_groups(
     attempt: &Attempt<'_>,
@@ -130,7 +141,8 @@ pub fn build_input_groups(
             lanes: epoch.input_lanes,
             threshold: epoch.threshold,
             client_capacity: epoch.parameters.value.client_capacity,
-            submission_count: inputs.len(),
+            ids: inputs.iter().collect(),
+            has_tags: !epoch.is_v3,
             shares: held.map(|held| inputs.iter().map(|id| Some(held.remove(&id)?.elements)).collect()),
             nonces,
             refuted: inputs.iter().zip(0..).filter(|&(id, _)| is_refuted(id)).map(|(_, index)| index).collect(),
@@ -164,12 +176,20 @@ mod tests {
 
     use super::*;
 
+    fn create_set(clients: &[u32]) -> SubmissionSet {
+        clients.iter().map(|&client| SubmissionId { round: 7, client: ClientId(client) }).collect()
+    }
+
     #[test]
     fn unproven_submission_is_neither_accepted_nor_rejected() {
-        let create_set = |clients: &[u32]| -> SubmissionSet {
-            clients.iter().map(|&client| SubmissionId { round: 7, client: ClientId(client) }).collect()
-        };
         let inputs = Submissions::from([(0, Selection { inputs: create_set(&[0, 1, 2]), ..Selection::default() })]);
         assert_eq!(classify_submissions(&inputs, &[1, 2], &[1]), (create_set(&[0]), create_set(&[2])));
+    }
+
+    #[test]
+    fn submission_in_two_epochs_is_shuffled_only_in_the_first() {
+        let inputs = [[0, 1], [1, 2]].map(|clients| Selection { inputs: create_set(&clients), ..Selection::default() });
+        let kept = remove_duplicates((0..).zip(inputs).collect()).into_values().map(|selection| selection.inputs);
+        assert!(kept.eq([create_set(&[0, 1]), create_set(&[2])]));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::complete_sealed_round;
+use qpost_protocol::legacy::encode_stamp;
 use qpost_protocol::{ServerId, ServerSet, SubmissionSet};
 
 use super::Rounds;
@@ -30,11 +31,13 @@ pub async fn run_completion(
     let [holders, mailbox_holders] =
         manifest.inputs.each_ref().map(|holders| holders.intersection(&manifest.participants));
     check_holders(state, "sealed shares", &holders, seal.layout.get_degree())?;
-    let destination = build_destination(attempt, (seal.round, &seal.accepted), mailbox_holders, mailboxes)?;
+    let destination = build_destination(attempt, mailbox_holders, mailboxes)?;
+    let stamp =
+        encode_stamp(seal.accepted.iter_rounds().map(|(round, _)| round).fold(seal.round, u64::min)..=seal.round);
 
     rounds.context.report_phase(seal.round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest);
-    let output = complete_sealed_round(&mut session, lanes, (seal.layout, holders, shares), destination).await?;
+    let output = complete_sealed_round(&mut session, lanes, (seal.layout, holders, shares), stamp, destination).await?;
     build_result(
         attempt,
         manifest.participants,

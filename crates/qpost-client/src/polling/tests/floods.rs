@@ -1,0 +1,99 @@
+//! Ordinary mail among floods and after overflows, in the reference network.
+
+use qpost_protocol::mailbox::LOCATOR_ROUND_PERIOD;
+use qpost_protocol::{ClientId, ClientSet};
+
+use super::model::*;
+use crate::MailboxHealth;
+use crate::polling::backlog::MAX_PENDING_CELLS;
+
+const SENDER: u32 = 4000;
+
+fn list_flooders(count: u32) -> Vec<u32> {
+    (0..count).map(|index| 7 * index).collect()
+}
+
+/// Returns a client after an absence, in each round of which `flooders` have sent junk. A contact has sent `cell_count` cells.
+fn return_after_flood(round_count: u64, flooders: &[u32], cell_count: u64, seed: u64) -> Model {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+    let first_round = model.inputs.round;
+    (0..round_count).for_each(|index| model.deliver_cells(first_round + index, flooders, false));
+    (0..cell_count)
+        .for_each(|index| model.deliver_cells(first_round + index * round_count / cell_count, &[SENDER], true));
+    model.publish_rounds(round_count, 0, 0);
+    model.backlog.contacts = ClientSet::from_iter([ClientId(SENDER)]);
+    model
+}
+
+#[test]
+fn contact_is_read_during_a_flood_of_any_size() {
+    for (flooder_count, max_round_count) in [(4, 3), (60, 3), (125, 6), (300, 40)] {
+        let (flooders, mut model) = (list_flooders(flooder_count), return_after_flood(0, &[], 0, 1));
+        for _ in 0..3 {
+            model.deliver_cells(model.inputs.round, &[SENDER], true);
+            let round_count = model.read_mail(&flooders);
+            assert!(round_count <= max_round_count, "{round_count} rounds under {flooder_count} flooders");
+        }
+    }
+}
+
+#[test]
+fn residual_names_a_single_cell_and_pages_name_several() {
+    for (flooder_count, cell_count, max_round_count) in [(4, 1, 4), (60, 1, 4), (60, 2, 7), (60, 30, 35), (200, 2, 7)] {
+        let round_count = return_after_flood(DAY_ROUNDS, &list_flooders(flooder_count), cell_count, 2).read_mail(&[]);
+        assert!(
+            round_count <= max_round_count,
+            "{round_count} rounds for {cell_count} cells and {flooder_count} flooders"
+        );
+    }
+}
+
+#[test]
+fn burst_of_one_sender_is_found_although_pages_are_altered() {
+    let mut model = return_after_flood(700, &[], 700, 3);
+    model.alteration_probability = 0.3;
+    model.run_rounds(20);
+    assert_eq!(model.backlog.count_waiting_cells(u64::MAX), model.unread.len() as u64);
+    assert!(!model.backlog.has_gaps() && model.backlog.get_health() == MailboxHealth::Ok);
+}
+
+#[test]
+fn flood_neither_fills_the_backlog_nor_adds_gaps_without_bound() {
+    let mut model = return_after_flood(0, &[], 0, 4);
+    for (flooders, absence_count) in [(list_flooders(100), 135), (list_flooders(110), 20)] {
+        for _ in 0..absence_count {
+            (0..5).for_each(|index| model.deliver_cells(model.inputs.round + index, &flooders, false));
+            model.publish_rounds(5, 0, 0);
+            model.run_round(0);
+        }
+        assert!(model.backlog.cells.len() <= MAX_PENDING_CELLS + 1000 && (1..=16).contains(&model.backlog.gaps.len()));
+        model.deliver_cells(model.inputs.round, &[SENDER], true);
+        assert!(model.read_mail(&[]) <= 3);
+    }
+}
+
+#[test]
+fn cells_with_the_same_locator_are_both_read() {
+    let mut network = create_network(1);
+    network.retention_rounds = 100_000;
+    let mut model = Model::join_network(network, 1, 200, 5);
+    model.skip_stored_rows();
+    [300, 300 + LOCATOR_ROUND_PERIOD].into_iter().for_each(|round| model.deliver_cells(round, &[SENDER], true));
+    // The sum of their positions is a stored position.
+    model.publish_rounds(40_000, 0, 0);
+    model.read_mail(&[]);
+}
+
+#[test]
+#[ignore = "it prints the figures of docs/protocol/sender-table.md"]
+fn print_rounds_after_an_absence_of_three_days() {
+    for (flooder_count, cell_count) in [(4, 1), (60, 1), (60, 2), (60, 30), (200, 1), (200, 30)] {
+        let measure_run = |seed| {
+            let mut model = return_after_flood(3 * DAY_ROUNDS, &list_flooders(flooder_count), cell_count, seed);
+            model.loss_probability = 0.01;
+            model.read_mail(&[])
+        };
+        let round_counts = Vec::from_iter((0..9).map(measure_run));
+        println!("{flooder_count} flooders, {cell_count} cells: {round_counts:?}");
+    }
+}
