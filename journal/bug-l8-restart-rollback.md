@@ -33,7 +33,7 @@ another model showed to void the new key of a restored directory. The registry n
 (`restart_by_an_old_copy_of_the_directory_keeps_its_new_revocation_key_valid`).
 
 If no client has a copy either, every remaining party has the state that it would have without the revocation, so no rule can restore it.
-`restart_keeps_an_online_revocation_of_which_no_copy_remains` is expected to fail. `sign` asks the organizer to repeat such revocations.
+`online_revocation_of_which_no_copy_remains_is_undone_until_it_is_repeated` tests that outcome. `sign` asks the organizer to repeat such revocations.
 
 **Unproven reports.** A model that read the survey found that it accepted the state of a majority of the answers without a proof. If only one
 known server answered, that could invent members, and get their keys signed as the new root. The majority must now also exceed t

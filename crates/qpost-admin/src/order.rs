@@ -77,6 +77,9 @@ pub fn describe_order(order: &Order) -> String {
     match order {
         Order::RevokeServerGrant(target) => format!("the revocation of server {} of {:?}", target.id, target.name),
         Order::RevokeClientGrant(target, _) => format!("the revocation of client {:?} (id {})", target.name, target.id),
+        Order::ReinstateClient(target, _) => {
+            format!("the reinstatement of client {:?} (id {})", target.name, target.id)
+        }
         Order::RevokeOnlineKey(_) => "the revocation of an online key".into(),
         Order::RevokeOnlineKeysBefore(_) => {
             "the revocation of every earlier online key and monitoring credential".into()
@@ -147,9 +150,13 @@ async fn submit_batch(
         && let Some((address, results)) = answers.next().await
     {
         let results = results.inspect_err(|cause| last_failure = format!("{address}: {cause}")).unwrap_or_default();
-        for ((confirmation_count, last_refusal), result) in progress.iter_mut().zip(results) {
+        for (((confirmation_count, last_refusal), result), order) in progress.iter_mut().zip(results).zip(orders) {
             match result {
                 Ok(()) => *confirmation_count += 1,
+                Err(refusal @ (Refusal::TooFewServers | Refusal::Unavailable)) if order.value.is_access_order() => {
+                    *last_refusal =
+                        Some(format!("{address}: {refusal}; the servers keep the order, and apply it once they can"))
+                }
                 Err(refusal) => *last_refusal = Some(format!("{address}: {refusal}")),
             }
         }
@@ -248,6 +255,7 @@ pub async fn list_remaining_namesakes(environment: &Environment, file: &OrderFil
             Order::RevokeOnlineKey(_)
             | Order::RevokeOnlineKeysBefore(_)
             | Order::RevokeOperatorKey(_)
+            | Order::ReinstateClient(..)
             | Order::RevokeInvitation(_) => {}
             _ => return Ok(Vec::new()),
         }

@@ -7,7 +7,7 @@ use qpost_client::{SearchQuery, compute_name_key};
 use qpost_protocol::admission::Order;
 use qpost_protocol::codec::{decode_record, encode_record, hash_value};
 use qpost_protocol::keys::{NetworkId, Secret, Signed, SigningKey};
-use qpost_protocol::revocation::RevocationPermit;
+use qpost_protocol::revocation::{OnlineRevocation, RevocationPermit};
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,11 @@ impl RevocationKey {
         let admissions = query_admissions(environment, &mut self.credential).await?;
         let (network, key, mut orders) = (self.credential.network, SigningKey::from_seed(&self.seed), Vec::new());
         let mut revoked_names = Vec::new();
+        let is_revoked = |order: &Signed<Order>| {
+            admissions.revoked.contains_target(&order.value)
+                && matches!(&order.value, Order::RevokeClientGrant(target, _)
+                    if !matches!(admissions.online_revocations.get(target), Some(OnlineRevocation::Suspended(_))))
+        };
         for name in names {
             let (name_key, earlier_count) = (compute_name_key(name), orders.len());
             for grant in admissions.clients.iter().filter(|grant| compute_name_key(&grant.value.name) == name_key) {
@@ -51,7 +56,7 @@ impl RevocationKey {
                 let admitted_names = admissions.clients.iter().map(|grant| grant.value.name.as_str());
                 return Err(AdminError::InvalidInput(describe_unknown_name(name, admitted_names.collect())));
             }
-            if orders[earlier_count..].iter().all(|order| admissions.revoked.contains_target(&order.value)) {
+            if orders[earlier_count..].iter().all(is_revoked) {
                 revoked_names.push(name);
             }
         }

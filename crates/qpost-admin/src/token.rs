@@ -10,6 +10,7 @@ use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::keys::Signed;
+use qpost_protocol::query::AdmissionList;
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Clock;
 use serde::Serialize;
@@ -147,16 +148,16 @@ impl Token for MonitorCredential {
 
 impl Token for MembersFile {
     const KIND: &'static str = "members";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
-    /// Also decodes version 3, of 0.2.0.
+    /// Also decodes version 3, of 0.2.0, and version 4, of 0.3.0.
     fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
-        match record.first() {
-            Some(&version @ 3) => {
-                decode_record(version, record).map(|(proof, admissions)| Self { proof, admissions, anchor: None })
-            }
-            _ => decode_record(Self::VERSION, record),
-        }
+        let ((proof, (servers, clients, revoked)), anchor) = match record.first() {
+            Some(&version @ 3) => (decode_record(version, record)?, None),
+            Some(&version @ 4) => decode_record(version, record)?,
+            _ => return decode_record(Self::VERSION, record),
+        };
+        Ok(Self { proof, admissions: AdmissionList { servers, clients, revoked, ..Default::default() }, anchor })
     }
 
     fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {

@@ -38,7 +38,6 @@ fn client_of_a_lost_restart_follows_the_next_one() {
 }
 
 #[test]
-#[should_panic(expected = "violates NoRevocationIsUndone")]
 fn online_revocation_that_only_revoked_servers_hold_takes_effect() {
     assert_invariants("revocation_in_revoked_majority");
 }

@@ -215,6 +215,12 @@ pub enum Order {
     RevokeOperatorKey(VerifyingKey),
     /// Ends the invitation that has this key, like its expiry. Whoever has joined with it stays admitted.
     RevokeInvitation(VerifyingKey),
+    /// Has the effect of an order by a revoked online key that was issued at this Unix time in milliseconds.
+    SuspendClient(Target<ClientId>, u64),
+    /// Voids the client's revocations by the online keys that were issued before this Unix time in milliseconds.
+    ReinstateClient(Target<ClientId>, u64),
+    /// States that the grants with this invitation key are slots. An unused one then admits a server without its assignment.
+    RegisterOperatorKey(VerifyingKey),
 }
 
 impl Signable for Order {

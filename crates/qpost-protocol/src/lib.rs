@@ -26,6 +26,7 @@ pub mod restart;
 pub mod revocation;
 pub mod schedule;
 pub mod selector;
+pub mod statement;
 pub mod submission;
 pub mod table;
 pub mod window;

@@ -3,6 +3,8 @@
 //! The server answers the [`Query`] of a [`Hello`](crate::wire::Hello) with one frame. No answer depends on
 //! a recipient, or on whether a cell is real.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{Endpoint, Grant};
@@ -11,7 +13,7 @@ use crate::codec::hash_value;
 use crate::delegation::ServerCredential;
 use crate::keys::{ExchangeKey, NetworkId, Signable, Signed};
 use crate::parameters::Parameters;
-use crate::revocation::RevokedTargets;
+use crate::revocation::{OnlineRevocation, RevokedTargets, Target};
 use crate::wire::Refusal;
 use crate::{ClientId, Digest, Round, ServerId};
 
@@ -190,8 +192,10 @@ pub struct AdmissionList {
     pub servers: Vec<AdmittedServer>,
     /// In the order of joining.
     pub clients: Vec<Signed<Grant<ClientId>>>,
-    /// The revocations that are in effect.
+    /// The revocations and suspensions that are in effect.
     pub revoked: RevokedTargets,
+    /// The clients that only online keys have revoked.
+    pub online_revocations: BTreeMap<Target<ClientId>, OnlineRevocation>,
 }
 
 impl AdmissionList {

@@ -63,6 +63,40 @@ impl RevokedTargets {
     }
 }
 
+/// The state of a client that online keys have revoked, and the organizer has not. Times are Unix milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OnlineRevocation {
+    /// One of the keys is not revoked. The latest was issued at this time.
+    Revoked(u64),
+    /// All of the keys are revoked, so the client is refused until the organizer decides. The latest was issued at this time.
+    Suspended(u64),
+    /// The organizer has voided the orders of the keys that were issued before this time.
+    Reinstated(u64),
+}
+
+impl OnlineRevocation {
+    /// Returns the Unix time in the variant.
+    pub fn get_unix_millis(self) -> u64 {
+        let (Self::Revoked(unix_millis) | Self::Suspended(unix_millis) | Self::Reinstated(unix_millis)) = self;
+        unix_millis
+    }
+
+    /// Returns whichever state follows the other.
+    pub fn select_later(self, other: Self) -> Self {
+        let get_rank = |state: &Self| {
+            (state.get_unix_millis(), !matches!(state, Self::Reinstated(_)), matches!(state, Self::Suspended(_)))
+        };
+        std::cmp::max_by_key(self, other, get_rank)
+    }
+}
+
+impl Order {
+    /// Returns the permit, if an online key signs the order.
+    pub fn get_permit(&self) -> Option<&RevocationPermit> {
+        if let Self::RevokeClientGrant(_, Some(permit)) = self { Some(&permit.value) } else { None }
+    }
+}
+
 impl Signed<Order> {
     /// Returns whether the organizer, or an online key with its permit, has signed the order and all values in it.
     pub fn is_authentic(&self, network: NetworkId) -> bool {
@@ -91,6 +125,8 @@ pub struct RevokedClients {
     pub unadmitted_by_organizer: BTreeSet<Target<ClientId>>,
     /// The same for online keys.
     pub unadmitted_by_online_keys: BTreeSet<Target<ClientId>>,
+    /// Whether an order reinstates a client, so that the result depends on the sequence of the orders.
+    pub has_reinstatement: bool,
 }
 
 /// Returns the clients that a page of `orders` revokes, up to the first order that is not authentic. An order with a
@@ -107,12 +143,19 @@ pub fn list_revoked_clients(
             Order::RevokeClientGrant(target, None) if admitted.contains(target) => {
                 clients.by_organizer.insert(target.id)
             }
-            Order::RevokeClientGrant(target, Some(_)) if admitted.contains(target) => {
+            Order::RevokeClientGrant(target, Some(_)) | Order::SuspendClient(target, _)
+                if admitted.contains(target) =>
+            {
                 clients.by_online_keys.insert(target.id)
             }
             Order::RevokeClientGrant(target, None) => clients.unadmitted_by_organizer.insert(target.clone()),
-            Order::RevokeClientGrant(target, Some(_)) => clients.unadmitted_by_online_keys.insert(target.clone()),
-            _ => continue,
+            Order::RevokeClientGrant(target, Some(_)) | Order::SuspendClient(target, _) => {
+                clients.unadmitted_by_online_keys.insert(target.clone())
+            }
+            order => {
+                clients.has_reinstatement |= matches!(order, Order::ReinstateClient(..));
+                continue;
+            }
         };
     }
     clients

@@ -52,6 +52,8 @@ pub enum Hello {
     /// The bearer of the restart order with these parameters, with any static key. The order can exceed a hello, so it
     /// follows in a frame if the server sends [`Response::OrderRequested`]. The answer is that of [`Self::Orders`].
     Restart(Signed<Parameters>),
+    /// A server, even a revoked one, that [offers](crate::statement) its permanent statements.
+    Statements(Box<ServerCredential>),
 }
 
 /// How a member of the entry committee gets its share.
@@ -176,7 +178,7 @@ pub enum Response {
         /// At most [`DIRECTORY_PAGE_ENTRIES`] admissions.
         admissions: Vec<ClientAdmission>,
     },
-    /// At most [`DIRECTORY_PAGE_ENTRIES`] of the organizer's orders that revoke clients.
+    /// At most [`DIRECTORY_PAGE_ENTRIES`] of the orders that revoke, suspend or reinstate clients.
     Revocations(Vec<Signed<Order>>),
     /// The ledger's state.
     Snapshot(Vec<u8>),
@@ -298,4 +300,7 @@ pub enum Refusal {
     /// The order raises `client_capacity` above what a round of the current members can carry.
     #[error("the client capacity exceeds what the current servers can carry")]
     CapacityTooLarge,
+    /// An online key has revoked the client, and the organizer has revoked that key.
+    #[error("it is suspended: it was revoked with a key that the organizer no longer trusts")]
+    Suspended,
 }

@@ -33,6 +33,7 @@ pub fn describe_refusal(refusal: Refusal) -> String {
                 .to_owned();
         }
         Refusal::Revoked | Refusal::InvitationExpired | Refusal::Rejected => "ask the organizer for a new invitation",
+        Refusal::Suspended => "ask the organizer to reinstate it; mail stays queued on this device until then",
         Refusal::InvitationUsed => "unless you used it yourself, tell the organizer at once; ask for a new invitation",
         Refusal::WrongRound => "check this device's clock",
         Refusal::OverQuota => "check that no second copy of this client is running",

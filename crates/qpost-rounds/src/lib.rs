@@ -21,6 +21,7 @@ mod prepared_rounds;
 mod private;
 pub mod public_files;
 mod query;
+mod reinstatements;
 mod request_file;
 mod request_state;
 mod request_state_v1;

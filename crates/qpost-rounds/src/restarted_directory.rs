@@ -168,6 +168,11 @@ impl Entries {
         if self.progress.order_count == order_count {
             self.unattributed_ids.iter().for_each(|&id| revoked.remove(id));
         }
+        for target in &revocations.reinstated_targets {
+            if names.get(&target.id).is_none_or(|&name| *name == target.name) {
+                revoked.remove(target.id);
+            }
+        }
         let revoked = revoked.union(&ids);
         if revoked != self.revoked {
             self.revoked = revoked;

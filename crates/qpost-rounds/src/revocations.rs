@@ -17,6 +17,7 @@ use qpost_protocol::{ClientId, ClientSet};
 use crate::online_orders::store_online_orders;
 use crate::public_files::PublicFiles;
 use crate::query::ServerQuery;
+use crate::reinstatements::download_order_sequence;
 use crate::session::Session;
 use crate::view::View;
 
@@ -34,7 +35,7 @@ pub fn has_recent_check(session: &Session, view: &View, max_rounds: u64) -> bool
     check_millis.is_some_and(|check_millis| check_millis.abs_diff(session.get_local_time()) <= max_age_millis)
 }
 
-fn count_sample_majority(view: &View) -> usize {
+pub fn count_sample_majority(view: &View) -> usize {
     view.epoch.holders.len().min(SAMPLE_SIZE) / 2 + 1
 }
 
@@ -72,12 +73,16 @@ pub struct Revocations {
     pub listed_targets: BTreeSet<Target<ClientId>>,
     /// The targets of those that the organizer has signed. The ledger's list may lack one, so they do not count as its entries.
     pub signed_targets: BTreeSet<Target<ClientId>>,
+    /// The targets whose last order reinstates them.
+    pub reinstated_targets: BTreeSet<Target<ClientId>>,
+    /// The number of reinstatements, and of the orders that they have voided.
+    pub void_order_count: usize,
 }
 
 impl Revocations {
     /// Returns the number of the ledger's orders that these account for.
     pub fn count_orders(&self) -> usize {
-        self.ids.len() + self.listed_targets.len()
+        self.ids.len() + self.listed_targets.len() + self.void_order_count
     }
 }
 
@@ -115,10 +120,13 @@ pub async fn download_revocations(
             };
             let Response::Revocations(orders) = exchange.response else { continue };
             answer_count += 1;
-            let admitted = admitted.clone();
+            let targets = admitted.clone();
             let verify_page =
-                move |files: &PublicFiles| (list_revoked_clients(files.identity.network, &admitted, &orders), orders);
+                move |files: &PublicFiles| (list_revoked_clients(files.identity.network, &targets, &orders), orders);
             let (clients, orders) = session.files.run_blocking(verify_page).await;
+            if clients.has_reinstatement {
+                return download_order_sequence(session, view, &admitted, revoked, target_count).await;
+            }
             page.ids = page.ids.union(&clients.by_organizer);
             for id in clients.by_online_keys.iter() {
                 let sender_count = sender_counts.entry(id).or_default();

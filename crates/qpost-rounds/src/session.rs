@@ -73,10 +73,11 @@ impl Session {
     pub fn set_problem(&self, problem: Option<Problem>) {
         let (id, status) = (self.admission.get_id(), &self.rounds.status);
         // No server tells a revoked client anything else.
+        let refusal = problem.as_ref().and_then(|problem| problem.refusal);
         if id == self.rounds.identity.get_id()
-            && problem.as_ref().is_none_or(|problem| problem.refusal == Some(Refusal::Revoked))
+            && (problem.is_none() || matches!(refusal, Some(Refusal::Revoked | Refusal::Suspended)))
         {
-            status.set_stated_revocation(problem.is_some());
+            status.set_stated_revocation(refusal == Some(Refusal::Revoked));
         }
         status.report_problem(ProblemSource::Mailbox(id), problem.map(|problem| problem.description));
     }

@@ -25,6 +25,7 @@ use crate::error::{Result, RoundsError};
 use crate::online_orders::{are_orders_missing, download_missing_orders};
 use crate::public_files::{BOOTSTRAP_FILE, EPOCH_FILE, PublicFiles, read_record_file, write_record_file};
 use crate::query::{MAX_CANDIDATES, ServerQuery};
+use crate::reinstatements::{read_void_order_count, write_void_order_count};
 use crate::restarted_directory::RestartedDirectory;
 use crate::revocations::{
     RENEWED_CHECK_ROUNDS, Revocations, download_revocations, has_recent_check, query_revoked_count,
@@ -79,6 +80,8 @@ struct Synchronizer<'a> {
     views: watch::Sender<Option<Arc<View>>>,
     /// The admissions and the revocations in the directory after its latest refresh.
     directory_counts: (usize, usize),
+    /// The [`Revocations::void_order_count`] of that directory.
+    void_order_count: usize,
     restarted_directory: RestartedDirectory,
 }
 
@@ -135,6 +138,7 @@ async fn follow_statuses(
         released_generation,
         views,
         directory_counts: (0, 0),
+        void_order_count: 0,
         restarted_directory: RestartedDirectory::default(),
     };
     if let Some(view) = view {
@@ -352,7 +356,8 @@ impl Synchronizer<'_> {
         let (generation, shared) = (self.verifier.get_next_position().generation, &self.session.shared);
         let checked_count = if generation == 0 {
             let has_all_revocations = self.refresh_directory(view, status).await?;
-            (self.directory_counts.1 as u32).max(if has_all_revocations { status.revoked_count } else { 0 })
+            let order_count = (self.directory_counts.1 + self.void_order_count) as u32;
+            order_count.max(if has_all_revocations { status.revoked_count } else { 0 })
         } else {
             let checked_count =
                 self.restarted_directory.refresh_entries(self.session, view, generation, status).await?;
@@ -360,8 +365,9 @@ impl Synchronizer<'_> {
             checked_count
         };
         let ((length, revoked_count), mut counts) = (self.directory_counts, shared.directory_counts.lock());
-        // The ledger's counts fall only at a restart. After one, an order need not add a revoked identifier.
-        let min_revoked_count = if generation == 0 { counts.1.min(status.revoked_count as usize) } else { 0 };
+        // The ledger's counts fall only at a restart or a reinstatement. After one, an order need not add a revoked identifier.
+        let is_monotonic = generation == 0 && self.void_order_count == 0;
+        let min_revoked_count = if is_monotonic { counts.1.min(status.revoked_count as usize) } else { 0 };
         *counts = (counts.0.min(status.directory_length as usize).max(length), min_revoked_count.max(revoked_count));
         shared.checked_revoked_count.store(checked_count, Ordering::Relaxed);
         Ok(checked_count)
@@ -384,12 +390,14 @@ impl Synchronizer<'_> {
     async fn refresh_directory(&mut self, view: &View, status: PublicStatus) -> Result<bool> {
         let files = &self.session.files;
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
-        let target_revoked_count = (status.revoked_count as usize).min(view.get_parameters().client_capacity);
+        let target_revoked_count = status.revoked_count as usize;
         // The file can be removed at any time, so no earlier count is trusted.
         let directory = files.run_blocking(PublicFiles::open_directory).await?;
         let (old_length, revoked) = (directory.get_length(), directory.get_revoked().clone());
-        let old_revoked_count = revoked.len();
-        self.directory_counts = (old_length, old_revoked_count);
+        let ids = revoked.clone();
+        self.void_order_count = files.run_blocking(move |files| read_void_order_count(files, &ids)).await?;
+        let old_revoked_count = revoked.len().saturating_add(self.void_order_count);
+        self.directory_counts = (old_length, revoked.len());
         if old_length >= target_length && old_revoked_count >= target_revoked_count {
             return Ok(true);
         }
@@ -414,8 +422,13 @@ impl Synchronizer<'_> {
         let has_all_revocations =
             download_revocations(self.session, view, &admissions, &mut revocations, target_count).await;
         let old_revoked = files.run_blocking(PublicFiles::open_directory).await?.get_revoked().clone();
-        let revoked = revocations.ids.union(&old_revoked);
-        self.directory_counts.1 = revoked.len();
+        let grants = admissions.iter().map(|admission| &admission.grant.value);
+        let reinstated = grants.filter(|&grant| revocations.reinstated_targets.contains(&grant.into()));
+        let revoked = revocations.ids.union(&old_revoked.difference(&reinstated.map(|grant| grant.id).collect()));
+        (self.directory_counts.1, self.void_order_count) = (revoked.len(), revocations.void_order_count);
+        if let (ids, count @ 1..) = (revoked.clone(), self.void_order_count) {
+            files.run_blocking(move |files| write_void_order_count(files, &ids, count)).await?;
+        }
         if revoked != old_revoked {
             files.run_blocking(move |files| Directory::replace(&files.environment, &admissions, revoked)).await?;
         }

@@ -61,6 +61,8 @@ impl LedgerProbe<'_> {
     /// Summarizes the current state.
     pub fn build_facts(&self) -> LedgerFacts {
         let state = self.state;
+        let targets = state.revocations.reversible.keys().filter(|target| state.revocations.is_suspended(target));
+        let suspended_clients = ClientSet::from_iter(targets.map(|target| target.id));
         LedgerFacts {
             lineage: state.chain.get_position().generation,
             height: state.height,
@@ -72,8 +74,8 @@ impl LedgerProbe<'_> {
             rows: state.rows.clone(),
             code: Code::from_lanes(state.codes.polled_lanes),
             revoked_servers: state.revocations.servers.clone(),
-            revoked_clients: state.revocations.clients.clone(),
-            suspended_clients: ClientSet::default(),
+            revoked_clients: state.revocations.clients.difference(&suspended_clients),
+            suspended_clients,
         }
     }
 

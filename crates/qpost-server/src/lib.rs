@@ -20,6 +20,7 @@ mod monitoring;
 mod observer;
 mod pipelines;
 mod server;
+mod statements;
 mod storage;
 mod transport;
 

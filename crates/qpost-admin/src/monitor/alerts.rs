@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
 use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, MIN_SERVERS, get_round_quorum, get_threshold};
+use qpost_protocol::query::AdmissionList;
+use qpost_protocol::revocation::OnlineRevocation;
 use serde::Serialize;
 
 use super::health::{NetworkHealth, NetworkTotals, RoundOutcome};
@@ -17,6 +19,7 @@ const ABORT_WINDOW_ROUNDS: usize = 20;
 const CHURN_DIVISOR: usize = 50;
 /// The rounds after which the ledger knows that a server has stopped. In a stall it probes the members every 20 rounds.
 pub(crate) const STOP_DETECTION_ROUNDS: u64 = 25;
+const MAX_NAMED_CLIENTS: usize = 10;
 const EXPIRY_WARNING_DAYS: u64 = 14;
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;
 
@@ -97,6 +100,24 @@ fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
             "the network has shrunk to {live_count} live servers, and its privacy threshold of {threshold} stops rounds below {quorum}"
         ),
         action,
+    })
+}
+
+/// Names the clients whose revocation by a revoked online key awaits the organizer's decision.
+pub(super) fn find_suspension_alert(admissions: &AdmissionList) -> Option<Alert> {
+    let suspended =
+        admissions.online_revocations.iter().filter(|(_, state)| matches!(state, OnlineRevocation::Suspended(_)));
+    let mut targets = Vec::from_iter(suspended.map(|(target, _)| target));
+    // The mailboxes of a client have consecutive identifiers.
+    targets.dedup_by_key(|target| &target.name);
+    let named_targets = targets.iter().take(MAX_NAMED_CLIENTS);
+    let mut names = Vec::from_iter(named_targets.map(|target| format!("{:?} (id {})", target.name, target.id)));
+    names
+        .extend((targets.len() > MAX_NAMED_CLIENTS).then(|| format!("and {} more", targets.len() - MAX_NAMED_CLIENTS)));
+    (!names.is_empty()).then(|| Alert {
+        severity: Severity::Warning,
+        condition: format!("clients are suspended, because no valid key confirms their revocation: {}", names.join(", ")),
+        action: "run `qpost network import-members`, then for each `qpost network revoke --client-id ID` or `qpost network reinstate --client NAME`".into(),
     })
 }
 

@@ -6,7 +6,7 @@ use qpost_protocol::admission::Grant;
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signable, Signed, SigningKey};
 use qpost_protocol::query::{AdmissionList, MonitorPermit, MonitorRegistration};
-use qpost_protocol::revocation::Target;
+use qpost_protocol::revocation::{OnlineRevocation, Target};
 
 use super::operators::derive_operator_seed;
 use super::{Invitee, Organizer, Registry, Revocation, SheetKind};
@@ -44,17 +44,18 @@ impl Organizer {
     /// Returns the names whose invitations are void, because the ledger has given their identifiers to other names.
     pub fn import_membership(&mut self, file: MembersFile) -> Result<Vec<String>, AdminError> {
         let (network, epoch, seed) = (self.get_network(), file.proof.epoch.clone(), self.seed.clone());
+        let unix_millis = self.registry.online_key_times.values().copied().fold(self.get_registration_time(), u64::max);
         self.update_registry(|registry| {
             let has_advanced = (registry.membership.accept_anchor(network, file.anchor.as_ref()))
                 .and_then(|_| registry.membership.accept_proof(network, file.proof))
                 .map_err(|cause| AdminError::InvalidInput(format!("the members file is not authentic: {cause}")))?;
             if has_advanced && epoch.is_none() {
-                return import_admissions(registry, network, &seed, &file.admissions);
+                return import_admissions(registry, network, &seed, &file.admissions, unix_millis);
             }
             let epoch = epoch.filter(|epoch| registry.membership.get_epoch() == Some(epoch)).ok_or_else(|| {
                 AdminError::InvalidInput("the members file is older than one that was imported before".into())
             })?;
-            let void_names = import_admissions(registry, network, &seed, &file.admissions)?;
+            let void_names = import_admissions(registry, network, &seed, &file.admissions, unix_millis)?;
             // The ledger refuses every order with a later start than its own.
             if let Some(signed) = &mut registry.parameters {
                 signed.start_unix_millis = signed.start_unix_millis.min(epoch.parameters.value.start_unix_millis);
@@ -119,11 +120,34 @@ fn confirm_revocations<'a, Id: DenseId + 'a>(
     }
 }
 
+/// The file's times are unverified, and one in the future would prevent a reinstatement or a revocation by a later key. So
+/// `max_issue_unix_millis` bounds them.
+fn import_online_revocations(clients: &mut [Invitee], admissions: &AdmissionList, max_issue_unix_millis: u64) {
+    use OnlineRevocation::{Reinstated, Revoked, Suspended};
+    for (target, mut state) in admissions.online_revocations.iter().map(|(target, &state)| (target, state)) {
+        let Some(client) = clients.get_mut(target.id.to_index()).filter(|client| client.name == target.name) else {
+            continue;
+        };
+        let (Revoked(unix_millis) | Suspended(unix_millis) | Reinstated(unix_millis)) = &mut state;
+        *unix_millis = max_issue_unix_millis.min(*unix_millis);
+        client.revocation = match (client.revocation, state) {
+            // The ledger lacks the organizer's order, so the next one repeats it.
+            (Revocation::Signed | Revocation::Confirmed, _) => Revocation::Signed,
+            (Revocation::Online(known), _) if known.select_later(state) == known => continue,
+            // Later orders repeat each recorded reinstatement, so the file could have any client reinstated.
+            (Revocation::Online(Reinstated(_)), Reinstated(_)) => continue,
+            (_, Reinstated(_)) => Revocation::None,
+            _ => Revocation::Online(state),
+        };
+    }
+}
+
 fn import_admissions(
     registry: &mut Registry,
     network: NetworkId,
     seed: &Secret,
     admissions: &AdmissionList,
+    max_issue_unix_millis: u64,
 ) -> Result<Vec<String>, AdminError> {
     let mut void_names = Vec::new();
     for grant in admissions.servers.iter().map(|server| &server.grant) {
@@ -148,7 +172,10 @@ fn import_admissions(
     }
     registry.max_slot_counts = registry.list_max_slot_counts();
     confirm_revocations(&mut registry.servers, &admissions.revoked.servers);
-    confirm_revocations(&mut registry.clients, &admissions.revoked.clients);
+    let permanent =
+        admissions.revoked.clients.iter().filter(|target| !admissions.online_revocations.contains_key(target));
+    confirm_revocations(&mut registry.clients, permanent);
+    import_online_revocations(&mut registry.clients, admissions, max_issue_unix_millis);
     let operators = admissions
         .revoked
         .servers

@@ -9,7 +9,7 @@ use qpost_protocol::epoch::Epoch;
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::parameters::{Parameters, get_threshold};
-use qpost_protocol::revocation::Target;
+use qpost_protocol::revocation::{OnlineRevocation, Target};
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ pub enum Revocation {
     Signed,
     /// An imported members file shows that it is in effect.
     Confirmed,
+    /// Only online keys have revoked the client, so the organizer can reinstate it, or has done so.
+    Online(OnlineRevocation),
 }
 
 /// What the rows of a sheet name.
@@ -63,9 +65,14 @@ impl Invitee {
         Self { name, expiry_unix_millis, ..Self::default() }
     }
 
-    /// Returns whether the organizer has signed a revocation.
+    /// Returns whether the invitee is revoked or suspended, or the organizer has signed its revocation.
     pub fn is_revoked(&self) -> bool {
-        self.revocation != Revocation::None
+        !matches!(self.revocation, Revocation::None | Revocation::Online(OnlineRevocation::Reinstated(_)))
+    }
+
+    /// Returns whether the invitee cannot be reinstated.
+    pub(super) fn is_revoked_permanently(&self) -> bool {
+        matches!(self.revocation, Revocation::Signed | Revocation::Confirmed)
     }
 
     pub(super) fn is_active(&self) -> bool {
@@ -181,6 +188,7 @@ impl Registry {
         let cutoff = Some(self.online_key_cutoff_unix_millis).filter(|&unix_millis| unix_millis > 0);
         orders.extend(cutoff.map(Order::RevokeOnlineKeysBefore));
         orders.extend(self.revoked_operator_keys.iter().copied().map(Order::RevokeOperatorKey));
+        orders.extend(self.iter_online_orders().filter(|order| matches!(order, Order::ReinstateClient(..))));
         let parameters = self.membership.get_epoch().map(|epoch| (&epoch.parameters.value, epoch.first_round));
         let ledger_unix_millis = parameters.map_or(0, |(parameters, round)| parameters.get_round_time(round, 0.0));
         let is_active = |name: &str| {
@@ -191,6 +199,15 @@ impl Registry {
         });
         orders.extend(usable.map(|(&key, _)| Order::RevokeInvitation(key)));
         orders
+    }
+
+    /// Iterates over an order for each client that only online keys have revoked. It keeps the client refused or reinstated.
+    pub(super) fn iter_online_orders(&self) -> impl Iterator<Item = Order> {
+        iter_with_ids(&self.clients).filter_map(|(id, client)| {
+            let Revocation::Online(state) = client.revocation else { return None };
+            let create_order = if client.is_revoked() { Order::SuspendClient } else { Order::ReinstateClient };
+            Some(create_order(Target { id, name: client.name.clone() }, state.get_unix_millis()))
+        })
     }
 
     /// Returns an order for each revocation that is in `state`.

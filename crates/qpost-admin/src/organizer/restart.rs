@@ -62,7 +62,7 @@ impl Organizer {
             let is_needed = match &order.value {
                 Order::RevokeClientGrant(target, Some(_)) => {
                     let client = self.registry.clients.get(target.id.0 as usize);
-                    Some(!client.is_some_and(|client| client.name == target.name && client.is_revoked()))
+                    Some(!client.is_some_and(|client| client.name == target.name && client.is_revoked_permanently()))
                 }
                 Order::RegisterOnlineKey(..) => Some(true),
                 _ => None,
@@ -73,14 +73,6 @@ impl Organizer {
             orders.extend(is_needed.then(|| order.clone()));
         }
         Ok(orders)
-    }
-
-    /// Registers the online keys that were issued since the latest revocation of all. A restart can discard their
-    /// registrations, without which the ledger refuses the orders that clients repeat.
-    fn list_key_registrations(&self) -> Vec<Order> {
-        let valid_keys = self.registry.online_keys.iter().filter(|&&(_, revocation)| revocation == Revocation::None);
-        let times = valid_keys.filter_map(|(key, _)| self.registry.online_key_times.get_key_value(key));
-        times.map(|(&key, &unix_millis)| Order::RegisterOnlineKey(key, unix_millis)).collect()
     }
 
     /// Returns an error that names each operator with more than `threshold` of the `survivors`.
@@ -231,7 +223,7 @@ impl Organizer {
             unconfirmed.into_iter().take(MAX_VOTED_REVOCATIONS).map(sign_order).collect()
         } else {
             let orders =
-                [self.list_key_registrations(), unconfirmed, self.registry.list_revocations(Revocation::Confirmed)];
+                [self.list_discardable_orders(), unconfirmed, self.registry.list_revocations(Revocation::Confirmed)];
             // The orders of an online key precede the revocation of that key.
             online_orders.into_iter().chain(orders.into_iter().flatten().map(sign_order)).collect()
         };

@@ -1,15 +1,17 @@
 //! The signatures of revocations, and of the online keys that may revoke clients.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qpost_protocol::admission::Order;
-use qpost_protocol::keys::{Secret, SigningKey};
-use qpost_protocol::revocation::RevocationPermit;
+use qpost_protocol::keys::{Secret, SigningKey, VerifyingKey};
+use qpost_protocol::revocation::{OnlineRevocation, RevocationPermit};
 use qpost_protocol::{ClientId, ServerId};
 
 use super::Organizer;
+use super::name::compute_name_key;
 use super::operators::derive_operator_seed;
-use super::registry::Revocation;
+use super::registry::{Invitee, Registry, Revocation};
 use crate::error::AdminError;
 use crate::order::OrderFile;
 use crate::revocation_key::RevocationKey;
@@ -25,6 +27,42 @@ pub struct RevocationTargets {
     pub clients: Vec<ClientId>,
     /// Whether it revokes every online key and monitoring credential.
     pub has_online_keys: bool,
+    /// Whether it makes every imported revocation by an online key permanent.
+    pub has_online_revocations: bool,
+}
+
+fn derive_operator_key(seed: &Secret, slot: &Invitee) -> VerifyingKey {
+    SigningKey::from_seed(&derive_operator_seed(seed, &slot.name, slot.expiry_unix_millis)).get_verifying_key()
+}
+
+fn list_active_name_keys(registry: &Registry) -> BTreeSet<String> {
+    registry.clients.iter().filter(|client| client.is_active()).map(|client| compute_name_key(&client.name)).collect()
+}
+
+/// Records the reinstatement of all mailboxes of the client `id`.
+fn reinstate_client(registry: &mut Registry, id: ClientId) -> Result<(), AdminError> {
+    let (client, cutoff) = (registry.get_client_mut(id)?.clone(), registry.online_key_cutoff_unix_millis);
+    let is_replaced = client.is_revoked() && list_active_name_keys(registry).contains(&compute_name_key(&client.name));
+    let mailboxes = registry.find_mailboxes(id);
+    for mailbox in &mut registry.clients[mailboxes] {
+        let cause = match mailbox.revocation {
+            Revocation::None => "no imported members file shows it as suspended: run `qpost network import-members`",
+            Revocation::Signed | Revocation::Confirmed => "its revocation is permanent: invite the name again",
+            Revocation::Online(_) if is_replaced => "its name has been invited again",
+            Revocation::Online(state) if mailbox.is_revoked() && state.get_unix_millis() >= cutoff => {
+                "this directory has not revoked the key that revoked it: run `qpost network revoke --online-keys` first"
+            }
+            Revocation::Online(_) => {
+                mailbox.revocation = Revocation::Online(OnlineRevocation::Reinstated(cutoff));
+                continue;
+            }
+        };
+        return Err(AdminError::InvalidInput(format!(
+            "cannot reinstate client {:?} (id {id}), because {cause}",
+            client.name
+        )));
+    }
+    Ok(())
 }
 
 impl Organizer {
@@ -45,12 +83,21 @@ impl Organizer {
             for slot in
                 targets.operators.iter().map(|id| &registry.servers[usize::from(id.0)]).filter(|server| server.is_slot)
             {
-                let operator_seed = derive_operator_seed(&seed, &slot.name, slot.expiry_unix_millis);
-                registry.revoked_operator_keys.insert(SigningKey::from_seed(&operator_seed).get_verifying_key());
+                registry.revoked_operator_keys.insert(derive_operator_key(&seed, slot));
+            }
+            // A client whose name has been invited again cannot be reinstated.
+            let active_keys = list_active_name_keys(registry);
+            for client in
+                registry.clients.iter_mut().filter(|client| client.is_revoked() && !client.is_revoked_permanently())
+            {
+                if targets.has_online_revocations || active_keys.contains(&compute_name_key(&client.name)) {
+                    client.revocation = Revocation::Signed;
+                }
             }
             if targets.has_online_keys {
-                registry.online_key_cutoff_unix_millis =
-                    unix_millis.max(registry.online_key_cutoff_unix_millis.saturating_add(1));
+                let latest_unix_millis =
+                    registry.online_key_times.values().copied().fold(registry.online_key_cutoff_unix_millis, u64::max);
+                registry.online_key_cutoff_unix_millis = unix_millis.max(latest_unix_millis.saturating_add(1));
                 registry.online_keys.iter_mut().for_each(|(_, revocation)| *revocation = Revocation::Signed);
             }
             Ok(registry.list_unconfirmed_revocations())
@@ -61,6 +108,29 @@ impl Organizer {
             ));
         }
         Ok(self.sign_orders(orders))
+    }
+
+    /// Signs the reinstatement of suspended `clients`, and every earlier revocation that is not confirmed.
+    pub fn reinstate_clients(&mut self, clients: &[ClientId]) -> Result<OrderFile, AdminError> {
+        let orders = self.update_registry(|registry| {
+            clients.iter().try_for_each(|&id| reinstate_client(registry, id))?;
+            Ok(registry.list_unconfirmed_revocations())
+        })?;
+        Ok(self.sign_orders(orders))
+    }
+
+    /// Returns the orders that replace what delegated keys have put on the ledger, which a restart can discard: the
+    /// registrations of the valid online keys and operator keys, and a suspension for each imported online revocation.
+    pub(super) fn list_discardable_orders(&self) -> Vec<Order> {
+        let registry = &self.registry;
+        let valid_keys = registry.online_keys.iter().filter(|&&(_, revocation)| revocation == Revocation::None);
+        let times = valid_keys.filter_map(|(key, _)| registry.online_key_times.get_key_value(key));
+        let slots = registry.servers.iter().filter(|server| server.is_slot && server.is_active());
+        let operator_keys = BTreeSet::from_iter(slots.map(|slot| derive_operator_key(&self.seed, slot)));
+        (times.map(|(&key, &unix_millis)| Order::RegisterOnlineKey(key, unix_millis)))
+            .chain(operator_keys.into_iter().map(Order::RegisterOperatorKey))
+            .chain(registry.iter_online_orders().filter(|order| matches!(order, Order::SuspendClient(..))))
+            .collect()
     }
 
     /// Signs the revocation of one server.

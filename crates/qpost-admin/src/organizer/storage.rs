@@ -22,7 +22,9 @@ pub(super) const GENESIS_FILE: &str = "genesis.bin";
 /// The version of all three files in 0.1.0.
 const RELEASED_VERSION: u8 = 2;
 const KEY_VERSION: u8 = 3;
-const REGISTRY_VERSION: u8 = 4;
+const REGISTRY_VERSION: u8 = 5;
+/// The version of the registry in 0.3.0, which lacks [`Revocation::Online`].
+const V3_REGISTRY_VERSION: u8 = 4;
 /// The version of the registry in 0.2.0.
 const PREVIOUS_REGISTRY_VERSION: u8 = 3;
 const GENESIS_VERSION: u8 = 2;
@@ -159,6 +161,11 @@ pub(super) fn read_registry(environment: &Environment) -> Result<Registry, Admin
             decode_record(PREVIOUS_REGISTRY_VERSION, &record)
     {
         return Ok(Registry { servers, clients, membership, online_keys, ..migrate_parameters(parameters) });
+    }
+    if let Some(record) = read_file(environment, REGISTRY_FILE)?
+        && let Ok(registry) = decode_record(V3_REGISTRY_VERSION, &record)
+    {
+        return Ok(registry);
     }
     read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_registry)
 }

@@ -7,6 +7,7 @@ mod organizer;
 mod query;
 mod quota;
 mod standby;
+mod statements;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use crate::membership::Presence;
 use crate::monitoring::Monitoring;
 use crate::pipelines::ResultStore;
 use crate::pipelines::poll::Polls;
+use crate::statements::Statements;
 use crate::{Observer, ServerError};
 
 /// The time in which an initiator must read a response.
@@ -50,6 +52,7 @@ pub struct Inbound {
     pub monitoring: Arc<Monitoring>,
     pub results: Arc<ResultStore>,
     pub dropbox: Dropbox,
+    pub statements: Arc<Statements>,
 }
 
 /// The reason that an initiator's connection ended. All are the initiator's or the network's doing.
@@ -150,13 +153,17 @@ async fn serve_connection(
             }
             client::serve_client(inbound, quotas, open_connections, *client, connection).await
         }
-        Hello::JoiningServer(server) => {
-            if server.admission.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) {
-                return Err(InboundError::Unauthorized);
-            }
-            bootstrap::serve_joining_server(inbound, quotas, *server, connection).await
+        Hello::JoiningServer(server) | Hello::Statements(server)
+            if server.admission.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) =>
+        {
+            Err(InboundError::Unauthorized)
+        }
+        Hello::JoiningServer(server) => bootstrap::serve_joining_server(inbound, quotas, *server, connection).await,
+        Hello::Statements(server) => {
+            statements::serve_offer(inbound, quotas, server.admission.get_id(), connection).await
         }
         Hello::Orders(orders) if orders.iter().all(|order| order.is_authentic(network)) => {
+            orders.iter().for_each(|order| inbound.statements.insert_access_order(order));
             organizer::serve_orders(inbound, orders, connection).await
         }
         Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
@@ -170,7 +177,7 @@ async fn serve_connection(
         Hello::Introduction(member) => inbound
             .presence
             .record_introduction(network, remote_key, &member)
-            .then_some(())
+            .then(|| inbound.statements.record_introducer(*member))
             .ok_or(InboundError::Unauthorized),
     }
 }

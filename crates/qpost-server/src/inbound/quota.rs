@@ -28,6 +28,7 @@ pub enum Resource {
     /// Counted per serial number of the parameters.
     RestartOrder(u32),
     Probe(ServerId),
+    StatementOffer(ServerId),
     /// Counted over all initiators, since they are anonymous.
     SignerProof,
     Monitor(ExchangeKey),

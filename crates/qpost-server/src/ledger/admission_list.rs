@@ -30,6 +30,6 @@ impl LedgerState {
         revoked
             .clients
             .extend(client_grants.filter(|grant| self.revocations.clients.contains(grant.id)).map(Into::into));
-        AdmissionList { servers, clients, revoked }
+        AdmissionList { servers, clients, revoked, online_revocations: self.revocations.list_online_revocations() }
     }
 }

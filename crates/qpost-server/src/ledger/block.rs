@@ -7,6 +7,7 @@ use qpost_protocol::chain::{ChainKeyAnnouncement, EpochCertificate};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::Signed;
+use qpost_protocol::statement::OrderCertificate;
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,10 @@ pub enum Transaction {
     AssignSlot(Box<(ServerAdmission, Delegation)>, Signed<KeyAnnouncement>),
     /// Records whether a member holds all rows of the dropbox.
     ReportRows(Signed<RowReport>),
+    /// Applies an order of an online key that a discarded block has applied, even if the key's permit has ended.
+    ApplyCertifiedOrder(Box<OrderCertificate>),
+    /// Records the assignment of a slot without adding its server, and removes the slot's earlier server or address.
+    RecordSlot(Box<(ServerAdmission, Delegation)>),
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

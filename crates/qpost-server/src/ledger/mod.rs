@@ -7,6 +7,7 @@ mod budget_code;
 mod chain;
 mod chain_store;
 mod checkpoint;
+mod client_revocations;
 mod closing;
 mod commits;
 mod confirmations;
@@ -40,7 +41,7 @@ use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
 
 pub use self::application::LedgerApplication;
-pub use self::block::{Action, RoundResult, Transaction};
+pub use self::block::{Action, MAX_BLOCK_TRANSACTIONS, RoundResult, Transaction};
 pub use self::chain_store::ChainStore;
 pub use self::checkpoint::ReplicatedState;
 pub use self::closing::{EpochRelease, MAX_LEDGER_LAG_ROUNDS, OpenEpoch};

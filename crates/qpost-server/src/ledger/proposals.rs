@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use qpost_protocol::admission::Order;
-use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::{ClientId, Digest, Round, ServerId};
 
@@ -31,6 +30,7 @@ enum TransactionKey {
     JoinClient(ClientId),
     ReleaseEpoch(u64, ServerId),
     ReportEncoding(ServerId),
+    RecordSlot(ServerId),
 }
 
 impl TransactionKey {
@@ -47,13 +47,15 @@ impl TransactionKey {
             Transaction::ReleaseEpoch(release) => Self::ReleaseEpoch(release.value.epoch, release.value.server),
             Transaction::ReportRows(report) => Self::ReportRows(report.value.server),
             Transaction::ReportEncoding(report) => Self::ReportEncoding(report.value.server),
+            Transaction::RecordSlot(slot) => Self::RecordSlot(slot.0.get_id()),
+            Transaction::ApplyCertifiedOrder(certificate) => Self::Revoke(certificate.order.value.compute_digest()),
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeOnlineKey(key) => Self::RevokeOnlineKey(*key),
                 Order::SetParameters(parameters) => Self::SetParameters(parameters.value.serial),
                 Order::Restart(restart) | Order::ExtendedRestart(restart, _) => {
                     Self::Restart(restart.parameters.value.serial)
                 }
-                revocation => Self::Revoke(hash_value("pooled order", revocation)),
+                revocation => Self::Revoke(revocation.compute_digest()),
             },
         }
     }
@@ -108,7 +110,7 @@ impl Proposals {
                 let is_routine = match &pooled.transaction {
                     Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
                     Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
-                    Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) => true,
+                    Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) | Transaction::RecordSlot(_) => true,
                     Transaction::ReportRows(report) => !state.is_stalled(round) || report.value.round >= round,
                     _ => false,
                 };

@@ -1,4 +1,4 @@
-//! The rules of the orders that revoke servers, clients and online keys.
+//! The rules of the orders that revoke servers, and the record of all revocations.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,32 +6,31 @@ use std::sync::Arc;
 use qpost_protocol::admission::{Grant, MAX_NAME_BYTES, Order};
 use qpost_protocol::keys::{Signed, VerifyingKey};
 use qpost_protocol::parameters::get_product_quorum;
-use qpost_protocol::revocation::{RevocationPermit, RevokedTargets, Target};
+use qpost_protocol::revocation::{RevokedTargets, Target};
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use super::client_revocations::RevocationSource;
 use super::state::LedgerState;
 use super::transactions::require_condition;
 
 /// Refuses a target whose identifier the ledger has admitted under another name.
-fn check_target<Id>(target: &Target<Id>, admitted: Option<&Grant<Id>>) -> Result<(), Refusal> {
+pub(super) fn check_target<Id>(target: &Target<Id>, admitted: Option<&Grant<Id>>) -> Result<(), Refusal> {
     require_condition(target.name.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
     require_condition(admitted.is_none_or(|grant| grant.name == target.name), Refusal::OtherName)
-}
-
-fn find_client_target(order: &Signed<Order>) -> Option<Target<ClientId>> {
-    if let Order::RevokeClientGrant(target, _) = &order.value { Some(target.clone()) } else { None }
 }
 
 /// The revocations that are in effect, and the online keys that may sign further ones.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Revocations {
     pub servers: ServerSet,
+    /// The revoked and the suspended clients.
     pub clients: ClientSet,
-    /// The order that revoked each of `clients`, oldest first. Clients verify them.
+    /// The orders that have revoked, suspended or reinstated a client, oldest first. Clients verify them. The last one
+    /// for a target states whether it is refused.
     pub client_orders: Arc<Vec<Signed<Order>>>,
-    /// The targets of `client_orders`. It is rebuilt when a snapshot is decoded.
+    /// The refused targets of `client_orders`. It is rebuilt when a snapshot is decoded.
     #[serde(skip)]
     pub client_order_targets: Arc<BTreeSet<Target<ClientId>>>,
     /// The round of each client's revocation, or a later one if 0.1.0 or 0.2.0 applied it.
@@ -47,8 +46,11 @@ pub struct Revocations {
     pub online_key_cutoff_unix_millis: u64,
     /// The time at which each registered online key was issued.
     pub online_key_times: BTreeMap<VerifyingKey, u64>,
-    /// The orders that have revoked servers, keys or invitations, or registered online keys. A server proposes them again
-    /// if a restart discards them.
+    /// The sources of the revocations in `targets` that the organizer has not signed, and can thus reverse.
+    pub reversible: Arc<BTreeMap<Target<ClientId>, BTreeSet<RevocationSource>>>,
+    /// The time in the latest [`Order::ReinstateClient`] of each target.
+    pub reinstatements: Arc<BTreeMap<Target<ClientId>, u64>>,
+    /// The applied revocations and registrations that `client_orders` may lack.
     pub repeatable_orders: Arc<Vec<Signed<Order>>>,
 }
 
@@ -99,38 +101,15 @@ impl LedgerState {
         }
     }
 
-    pub(super) fn check_client_revocation(
-        &self,
-        target: &Target<ClientId>,
-        permit: Option<&RevocationPermit>,
-        round: Round,
-    ) -> Result<(), Refusal> {
-        check_target(target, self.directory.find_client(target.id).map(|client| &client.grant.value))?;
-        let is_valid = |permit: &RevocationPermit| {
-            self.get_parameters().get_round_time(round, 0.0) <= permit.expiry_unix_millis
-                && self.revocations.online_order_counts.get(&permit.key).map_or(0, |&count| count)
-                    < permit.max_order_count
-                && !self.revocations.targets.online_keys.contains(&permit.key)
-                && self.revocations.online_key_times.get(&permit.key).map_or(0, |&unix_millis| unix_millis)
-                    >= self.revocations.online_key_cutoff_unix_millis
-        };
-        require_condition(permit.is_none_or(is_valid), Refusal::PermitInvalid)
-    }
-
-    /// Keeps `order` unless it sets parameters, or revokes an admitted client, which [`Self::revoke_client`] records.
+    /// Keeps `order`, which is about to be applied, unless it sets parameters or is certain to enter `client_orders`.
     pub(super) fn record_repeatable_order(&mut self, order: &Signed<Order>) {
         let is_repeatable = match order.value {
-            Order::RevokeServer(_)
-            | Order::RevokeServerGrant(_)
-            | Order::RevokeOnlineKey(_)
-            | Order::RevokeOnlineKeysBefore(_)
-            | Order::RegisterOnlineKey(..)
-            | Order::RevokeOperatorKey(_)
-            | Order::RevokeInvitation(_) => true,
-            Order::RevokeClient(id) | Order::RevokeClientGrant(Target { id, .. }, _) => {
-                self.directory.find_client(id).is_none()
+            Order::RevokeClient(id)
+            | Order::RevokeClientGrant(Target { id, .. }, _)
+            | Order::SuspendClient(Target { id, .. }, _) => {
+                self.directory.find_client(id).is_none() || self.revocations.clients.contains(id)
             }
-            Order::SetParameters(_) | Order::Restart(_) | Order::ExtendedRestart(..) => false,
+            _ => order.value.is_access_order(),
         };
         // Only this kind is applied repeatedly. A search for each of a restart's revocations would take quadratic time.
         let is_new = || {
@@ -150,53 +129,11 @@ impl LedgerState {
         }
     }
 
-    fn append_client_revocation(&mut self, order: &Signed<Order>) {
-        Arc::make_mut(&mut self.revocations.client_orders).push(order.clone());
-        Arc::make_mut(&mut self.revocations.client_order_targets).extend(find_client_target(order));
-    }
-
-    pub(super) fn rebuild_revocation_index(&mut self) {
-        self.revocations.client_order_targets =
-            Arc::new(self.revocations.client_orders.iter().filter_map(find_client_target).collect());
-    }
-
-    pub(super) fn revoke_client(&mut self, id: ClientId, order: &Signed<Order>) {
-        if self.revocations.clients.insert(id) {
-            self.append_client_revocation(order);
-            Arc::make_mut(&mut self.revocations.client_rounds).entry(id).or_insert(self.round);
-        }
-    }
-
     /// An identifier that is not admitted yet stays usable by a grant with another name.
     pub(super) fn revoke_server_grant(&mut self, target: &Target<ServerId>) {
         Arc::make_mut(&mut self.revocations.targets).servers.insert(target.clone());
         if self.find_server_grant(target.id).is_some() {
             self.revoke_server(target.id);
-        }
-    }
-
-    /// Returns whether clients lack an order for `target`, although a restart may have discarded a join that they still know.
-    /// Release 0.2.0 has kept no such order, so it is allowed again.
-    pub(super) fn is_revocation_unlisted(&self, target: &Target<ClientId>) -> bool {
-        self.chain.get_position().generation > 0
-            && self.directory.find_client(target.id).is_none()
-            && !self.revocations.client_order_targets.contains(target)
-    }
-
-    pub(super) fn revoke_client_grant(
-        &mut self,
-        target: &Target<ClientId>,
-        permit: Option<&RevocationPermit>,
-        order: &Signed<Order>,
-    ) {
-        Arc::make_mut(&mut self.revocations.targets).clients.insert(target.clone());
-        if let Some(permit) = permit {
-            *self.revocations.online_order_counts.entry(permit.key).or_default() += 1;
-        }
-        if self.directory.find_client(target.id).is_some() {
-            self.revoke_client(target.id, order);
-        } else if self.is_revocation_unlisted(target) {
-            self.append_client_revocation(order);
         }
     }
 }

@@ -45,7 +45,7 @@ pub struct LedgerState {
     /// The number of actions and restarts so far.
     pub stage: u64,
     pub parameters: Signed<Parameters>,
-    /// The latest order for parameters. A server proposes it again if it is later than a restart that discards it.
+    /// The latest order for parameters.
     pub parameter_order: Option<Arc<Signed<Order>>>,
     /// t, the privacy threshold.
     pub threshold: usize,

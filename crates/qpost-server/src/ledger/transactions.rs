@@ -69,6 +69,10 @@ impl LedgerState {
                 self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
             }
             Transaction::ApplyOrder(order) => order.is_authentic(self.network),
+            Transaction::ApplyCertifiedOrder(certificate) => certificate.is_authentic(self.network),
+            Transaction::RecordSlot(slot) => {
+                slot.0.is_authentic(self.network) && slot.1.is_authentic(self.network, &slot.0)
+            }
         };
         require_condition(is_authentic, Refusal::Rejected)
     }
@@ -129,6 +133,8 @@ impl LedgerState {
                 require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
                 self.check_order(&order.value, round)
             }
+            Transaction::ApplyCertifiedOrder(certificate) => self.check_order_certificate(certificate),
+            Transaction::RecordSlot(slot) => self.check_slot_record(&slot.0, &slot.1, round),
         }
     }
 
@@ -159,15 +165,16 @@ impl LedgerState {
             Some(_) if member_key.is_some() || !self.departures.pruned_servers.contains(id) => {
                 Err(Refusal::InvitationUsed)
             }
+            None if self.slots.operator_keys.contains(&server.grant.value.invitation_key) => Ok(()),
             _ => self.check_grant(&server.grant.value, round, |&(_, server_count, _)| u32::from(id.0) < server_count),
         }
     }
 
     /// Checks that the holder of an authentic admission is in the directory, or may be added.
     pub fn check_client_admission(&self, client: &ClientAdmission, round: Round) -> Result<(), Refusal> {
-        let id = client.get_id();
-        let is_revoked = self.revocations.clients.contains(id)
-            || self.revocations.targets.clients.contains(&(&client.grant.value).into());
+        let (id, target) = (client.get_id(), (&client.grant.value).into());
+        require_condition(!self.revocations.is_suspended(&target), Refusal::Suspended)?;
+        let is_revoked = self.revocations.clients.contains(id) || self.revocations.targets.clients.contains(&target);
         require_condition(!is_revoked, Refusal::Revoked)?;
         if let Some(known) = self.directory.find_client(id) {
             return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
@@ -226,7 +233,13 @@ impl LedgerState {
             Order::RegisterOnlineKey(key, _) => self.revocations.online_key_times.contains_key(key),
             Order::RevokeOperatorKey(key) => self.is_operator_revoked(key),
             Order::RevokeInvitation(key) => self.revocations.invitation_keys.contains(key),
-            Order::RevokeClientGrant(target, None) if self.is_revocation_unlisted(target) => false,
+            Order::RegisterOperatorKey(key) => self.slots.operator_keys.contains(key),
+            Order::RevokeClientGrant(target, _) | Order::SuspendClient(target, _) => {
+                self.is_client_order_applied(target, order)
+            }
+            Order::ReinstateClient(target, unix_millis) => {
+                self.revocations.reinstatements.get(target) >= Some(unix_millis)
+            }
             _ => self.revocations.targets.contains_target(order),
         }
     }
@@ -242,12 +255,14 @@ impl LedgerState {
             Order::ExtendedRestart(..) => self.is_restart_order_allowed(order, None),
             Order::RevokeOnlineKeysBefore(_)
             | Order::RegisterOnlineKey(..)
+            | Order::RegisterOperatorKey(_)
+            | Order::ReinstateClient(..)
             | Order::RevokeInvitation(_)
             | Order::RevokeOnlineKey(_) => true,
             Order::RevokeOperatorKey(key) => return self.check_operator_revocation(key),
             Order::RevokeServerGrant(target) => return self.check_server_revocation(target),
-            Order::RevokeClientGrant(target, permit) => {
-                return self.check_client_revocation(target, permit.as_ref().map(|permit| &permit.value), round);
+            Order::RevokeClientGrant(target, _) | Order::SuspendClient(target, _) => {
+                return self.check_client_order(target, order, round);
             }
         };
         require_condition(is_allowed, Refusal::Rejected)
@@ -315,7 +330,7 @@ impl LedgerState {
                 self.record_announcement(&announcement.value);
             }
             Transaction::AssignSlot(slot, announcement) => {
-                self.assign_slot(&slot.0, &slot.1.assignment.value);
+                self.assign_slot(&slot.0, &slot.1);
                 self.record_announcement(&announcement.value);
             }
             Transaction::JoinClient(client) => Arc::make_mut(&mut self.directory).append_client((**client).clone()),
@@ -332,6 +347,8 @@ impl LedgerState {
             Transaction::ReportEncoding(report) => _ = self.reencoding.complete_members.insert(report.value.server),
             Transaction::ReportRows(report) => self.record_row_report(&report.value),
             Transaction::ApplyOrder(order) => self.apply_order(order),
+            Transaction::ApplyCertifiedOrder(certificate) => self.apply_order(&certificate.order),
+            Transaction::RecordSlot(slot) => self.record_slot(&slot.0, &slot.1),
         }
     }
 
@@ -352,9 +369,11 @@ impl LedgerState {
             Order::RevokeServer(id) => self.revoke_server(*id),
             Order::RevokeClient(id) => self.revoke_client(*id, order),
             Order::RevokeServerGrant(target) => self.revoke_server_grant(target),
-            Order::RevokeClientGrant(target, permit) => {
-                self.revoke_client_grant(target, permit.as_ref().map(|permit| &permit.value), order)
+            Order::RevokeClientGrant(target, _) | Order::SuspendClient(target, _) => {
+                self.revoke_client_grant(target, order)
             }
+            Order::ReinstateClient(target, unix_millis) => self.reinstate_client(target, *unix_millis, order),
+            Order::RegisterOperatorKey(key) => _ = Arc::make_mut(&mut self.slots.operator_keys).insert(*key),
             Order::RevokeOnlineKey(key) => _ = Arc::make_mut(&mut self.revocations.targets).online_keys.insert(*key),
             Order::SetParameters(parameters) => {
                 self.parameter_order = Some(Arc::new(order.clone()));

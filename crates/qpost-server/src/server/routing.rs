@@ -14,6 +14,7 @@ use crate::epochs::Chain;
 use crate::pipelines::poll::Polls;
 use crate::pipelines::publish::deliver_row_message;
 use crate::pipelines::shuffle::Rounds;
+use crate::statements::Statements;
 use crate::transport::Topic;
 
 /// The modules that receive messages from other servers.
@@ -23,6 +24,7 @@ pub struct Router {
     pub entry: Arc<Entry>,
     pub rounds: Arc<Rounds>,
     pub polls: Arc<Polls>,
+    pub statements: Arc<Statements>,
     pub repair: RepairHandle,
     pub backlog: Arc<MessageBacklog>,
 }
@@ -37,6 +39,7 @@ impl Router {
             Topic::Transaction => ledger.deliver_transaction(from, &message, self.context.get_round()),
             Topic::Held => ledger.deliver_held_digest(from, &message),
             Topic::ChainSignature => self.chain.signatures.deliver_signature(from, &message),
+            Topic::Attestation => self.statements.deliver_attestations(from, &message),
             Topic::Relay => deliver_relayed_share(&self.entry, from, &message),
             Topic::Forward => self.entry.forwarded_pieces.deliver_batch(from, message),
             Topic::Pieces => self.entry.requested_pieces.deliver_batch(from, message),

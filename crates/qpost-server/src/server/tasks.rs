@@ -31,6 +31,7 @@ use crate::pipelines::poll::{PollPipeline, Polls, run_gateway};
 use crate::pipelines::prepare::Preparations;
 use crate::pipelines::publish::{Publisher, run_repair_updates, run_row_receiver, run_row_sender, run_settlement};
 use crate::pipelines::shuffle::Rounds;
+use crate::statements::{Statements, run_statement_offers, run_statement_updates};
 use crate::transport::Topic;
 
 /// The most database transactions for saved submissions per round. Acknowledgements that arrive in
@@ -91,6 +92,7 @@ pub(super) async fn start_tasks(
     });
     let (epoch_keys, presence) = (Arc::new(EpochKeys::open(&environment, id)?), process.presence.clone());
     let dropbox = Dropbox::open(&environment, context.parameters.founding_column_count)?;
+    let statements = Arc::new(Statements::open(context.clone())?);
     let results = Arc::new(ResultStore::new(&environment));
     let (evidence, history): (Arc<EvidenceStore>, Arc<AttemptHistory>) = Default::default();
     let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), history.clone());
@@ -120,6 +122,7 @@ pub(super) async fn start_tasks(
         monitoring: monitoring.clone(),
         results: results.clone(),
         dropbox: dropbox.clone(),
+        statements: statements.clone(),
     });
 
     let consensus_config = qpost_consensus::Config {
@@ -189,6 +192,8 @@ pub(super) async fn start_tasks(
     spawn_task!(|membership| run_membership(&membership, bootstrap));
     spawn_task!(|membership| run_link_key_derivation(&membership));
     spawn_task!(|membership| run_introductions(&membership));
+    spawn_task!(|statements| run_statement_updates(&statements));
+    spawn_task!(|statements, chain| run_statement_offers(&statements, &chain.chain_store));
     spawn_task!(|chain| run_signer(&chain));
     spawn_task!(|chain| run_certification(&chain));
     spawn_task!(|membership| run_chain_downloads(&membership));
@@ -221,7 +226,7 @@ pub(super) async fn start_tasks(
     tasks.spawn(serve_connections(inbound, inbound_queue));
     spawn_task!(|monitoring| run_status_reports(&monitoring));
 
-    let router = Router { context, chain, entry, rounds, polls, repair: repair_handle, backlog };
+    let router = Router { context, chain, entry, rounds, polls, statements, repair: repair_handle, backlog };
     let instance = Arc::new(Instance { router, membership, monitoring });
     *process.instance.write() = Arc::downgrade(&instance);
     Ok(instance)

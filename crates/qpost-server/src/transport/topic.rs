@@ -35,10 +35,12 @@ pub enum Topic {
     ChainSignature = 13,
     /// Key holders' reports of submissions that they can never open, to the members of entry committees.
     Undeliverable = 14,
+    /// Attestations of the orders of online keys.
+    Attestation = 16,
 }
 
 impl Topic {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
@@ -55,6 +57,7 @@ impl Topic {
         Self::Preparation,
         Self::ChainSignature,
         Self::Undeliverable,
+        Self::Attestation,
     ];
 
     /// Returns the priority of the topic's messages. The round that the ledger waits for has the highest.

@@ -33,6 +33,7 @@ mod resize;
 mod restart;
 mod second_attempt;
 mod stalls;
+mod statements;
 mod stored_network;
 mod stored_releases;
 mod timeline;

@@ -161,7 +161,7 @@ fn later_orders_do_not_inherit_the_threshold_of_an_unsubmitted_restart() {
 }
 
 /// Returns a network of 16 servers and 3 clients, in which servers 0 to 4 have been down for two epochs or more.
-fn start_network_with_former_members(seed: u64) -> Cluster {
+pub fn start_network_with_former_members(seed: u64) -> Cluster {
     let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
     let mut cluster = Cluster::start_with_options(
         seed,
@@ -177,14 +177,14 @@ fn start_network_with_former_members(seed: u64) -> Cluster {
 
 /// Fails if `server` saves or commits a submission of `client` in the next rounds.
 #[track_caller]
-fn assert_revoked(cluster: &mut Cluster, server: usize, client: ClientId) {
+pub fn assert_revoked(cluster: &mut Cluster, server: usize, client: ClientId) {
     cluster.servers[server].log.lock().delivered = Default::default();
     cluster.run_rounds(4);
     let delivered = cluster.servers[server].log.lock().delivered.clone();
     assert!(!delivered.is_empty() && delivered.iter().all(|id| id.client != client), "{delivered:?}");
 }
 
-fn revoke_online(cluster: &mut Cluster, mut key: RevocationKey, name: &'static str) -> Result<(), AdminError> {
+pub fn revoke_online(cluster: &mut Cluster, mut key: RevocationKey, name: &'static str) -> Result<(), AdminError> {
     let sign_order = move |environment| async move { key.revoke_clients(&environment, &[name.into()]).await };
     let order = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, sign_order).unwrap()?;
     cluster.submit_order(order)
@@ -443,13 +443,13 @@ fn remove_client_copies(cluster: &mut Cluster) {
     }
 }
 
-fn remove_all_copies(cluster: &mut Cluster) {
+pub fn remove_all_copies(cluster: &mut Cluster) {
     remove_revocation_log(cluster);
     remove_client_copies(cluster);
 }
 
 /// Returns a network whose restart has discarded the block in which an online key revoked client 2.
-fn discard_online_revocation(prepare_restart: fn(&mut Cluster)) -> Cluster {
+pub fn discard_online_revocation(prepare_restart: fn(&mut Cluster)) -> Cluster {
     discard_online_revocation_in(start_network_with_former_members(15), prepare_restart)
 }
 
@@ -477,7 +477,6 @@ fn restart_keeps_an_online_revocation_whose_key_was_revoked_since() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked client submits")]
 fn returning_servers_repeat_an_online_revocation_whose_key_the_restart_has_revoked() {
     let mut cluster = discard_online_revocation(|cluster| {
         remove_revocation_log(cluster);
@@ -496,13 +495,6 @@ fn restart_keeps_an_online_revocation_whose_servers_and_log_are_lost() {
     let delivered = discard_online_revocation(remove_revocation_log).servers[0].log.lock().delivered.clone();
     let (_, latest_clients) = delivered.iter_rounds().next_back().unwrap();
     assert!(!latest_clients.contains(ClientId(2)), "the revoked client submits");
-}
-
-#[test]
-#[should_panic(expected = "the revoked client submits")]
-fn restart_keeps_an_online_revocation_of_which_no_copy_remains() {
-    let delivered = discard_online_revocation(remove_all_copies).servers[0].log.lock().delivered.clone();
-    assert!(!delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)), "the revoked client submits");
 }
 
 #[test]
@@ -707,7 +699,6 @@ fn slot_server_with_only_its_identity_joins_again_after_a_restart_has_discarded_
 
 /// Neither this file nor the ledger has the assignment, which only the operator's key can sign.
 #[test]
-#[should_panic(expected = "the slot's server is refused")]
 fn slot_server_with_only_a_released_identity_joins_after_a_restart_has_discarded_its_assignment() {
     use qpost_protocol::admission::ServerAdmission;
     use qpost_protocol::chain::Checkpoint;
@@ -1658,31 +1649,6 @@ fn replaced_majority_that_returns_after_a_restart_stops_serving() {
     (10..21).for_each(|server| cluster.wait_for_status(server, 30, |status| !status.is_member));
 }
 
-/// The majority is cut off, so it accepts the order although the restart has revoked its key.
-#[test]
-fn returning_servers_do_not_repeat_an_order_that_follows_the_revocation_of_its_key() {
-    let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
-    let mut cluster = Cluster::start_with_options(143, 16, ParameterChanges::default(), options);
-    let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
-    cluster.crash_servers(5..16);
-    cluster.run_rounds(6);
-    let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
-    cluster.network.organizer.revoke_targets(&targets).unwrap();
-    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    cluster.submit_order(order).unwrap();
-    cluster.run_rounds(4);
-    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host).chain([cluster.organizer_host]));
-    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
-    (5..16).for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(6);
-    revoke_online(&mut cluster, key, "client2").unwrap();
-    cluster.simulation.heal_partitions();
-    cluster.wait_for_status(0, 30, |status| status.member_count == 16);
-    cluster.run_rounds(6);
-    let delivered = cluster.servers[0].log.lock().delivered.clone();
-    assert!(delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(2)), "a revoked key has revoked client 2");
-}
-
 /// The second restart has a vote, so its ledger has a higher generation than that of the first, but a lower height.
 #[test]
 #[should_panic(expected = "the servers of the first restart refuse clients")]
@@ -1746,7 +1712,6 @@ fn monitor_reports_an_outage_of_servers_whose_ledger_is_superseded() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked client submits")]
 fn online_revocation_that_a_revoked_majority_has_confirmed_reaches_the_restarted_network() {
     let mut cluster = Cluster::start_network(163, 16, ParameterChanges::default());
     let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
@@ -1755,7 +1720,11 @@ fn online_revocation_that_a_revoked_majority_has_confirmed_reaches_the_restarted
     (0..5).for_each(|server| cluster.restart_server(server));
     (5..16).for_each(|server| cluster.wait_for_status(server, 40, |status| !status.is_member));
     cluster.start_client(1);
-    cluster.run_rounds(20);
-    let delivered = cluster.servers[0].log.lock().delivered.clone();
-    assert!(!delivered.iter_rounds().next_back().unwrap().1.contains(ClientId(1)), "the revoked client submits");
+    cluster.run_rounds(16);
+    cluster.servers[0].log.lock().delivered = Default::default();
+    cluster.run_rounds(4);
+    assert!(cluster.servers[0].log.lock().delivered.is_empty(), "the revoked client submits");
+    cluster.start_client(0);
+    cluster.run_rounds(4);
+    assert_revoked(&mut cluster, 0, ClientId(1));
 }

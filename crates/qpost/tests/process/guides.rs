@@ -262,5 +262,13 @@ fn guides_build_a_network_that_admits_and_revokes() {
         list_strings(&registry["servers"], "state")[9..],
         ["confirmed", "revoked", "revoked", "revoked", "invited"]
     );
+    deployment.submit_order("--online-keys");
+    let log_path = deployment.get_directory("ben").join("log");
+    wait_until("the client is suspended", || fs::read_to_string(&log_path).unwrap().contains("suspended"));
+    deployment.submit_order("network reinstate");
+    wait_until("the client is reinstated", || {
+        let status = query_json(&deployment.get_directory("ben"), "client status --dir client");
+        status["is_revoked"] == false && status["network"].get("problem") == Some(&serde_json::Value::Null)
+    });
     assert_eq!(deployment.used_commands, deployment.commands.iter().cloned().collect());
 }

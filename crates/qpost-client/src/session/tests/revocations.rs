@@ -128,3 +128,60 @@ fn orders_of_known_online_revocations_are_downloaded_if_their_file_is_missing() 
     network.run_rounds(3.0);
     assert!(read_orders(&network) == Some(expected_orders), "the orders are not stored");
 }
+
+#[test]
+fn t_servers_cannot_reorder_a_reinstatement_and_a_revocation() {
+    use super::servers::{sign_online_revocation, sign_reinstatement};
+    let mut network = Network::new(12);
+    let orders = [sign_online_revocation, sign_reinstatement].map(|sign_order| [0, 1].map(ClientId).map(sign_order));
+    network.servers.lock().client_orders = orders[0].to_vec();
+    network.run_rounds(2.0);
+    network.servers.lock().client_orders = [orders.concat(), vec![sign_online_revocation(ClientId(0))]].concat();
+    network.run_rounds(2.0);
+    for index in 2..12 {
+        let result = network.call_client(index, async |client| client.queue_message("client0", "text").await);
+        assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "client {index}");
+        let card = network.call_client(index, async |client| client.resolve_contact("client1").await).unwrap();
+        assert!(!card.is_revoked, "client {index}");
+    }
+    // After its next start, the client sends although no server answers a request for the orders.
+    network.servers.lock().online_revoked = (0..10).map(|server| (ServerId(server), None)).collect();
+    network.simulation.restart_host(network.clients[2].host);
+    network.run_rounds(1.0);
+    network.queue_message(2, 1, "text");
+    network.run_rounds(6.0);
+    assert_eq!(network.list_texts(1), ["text"]);
+}
+
+#[test]
+fn held_mail_leaves_once_its_recipient_is_reinstated() {
+    let mut network = Network::new(2);
+    network.servers.lock().client_orders.push(super::servers::sign_online_revocation(ClientId(0)));
+    network.queue_message(1, 0, "text");
+    network.run_rounds(5.0);
+    assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the suspended device");
+    network.servers.lock().client_orders.push(super::servers::sign_reinstatement(ClientId(0)));
+    network.run_rounds(6.0);
+    assert_eq!(network.list_texts(0), ["text"]);
+}
+
+#[test]
+fn all_servers_together_can_neither_forge_an_order_nor_reverse_a_permanent_revocation() {
+    use qpost_protocol::admission::Order;
+
+    use super::servers::{sign_online_revocation, sign_reinstatement};
+    let (reinstatement, mut forged) = (sign_reinstatement(ClientId(0)), sign_reinstatement(ClientId(2)));
+    forged.value = reinstatement.value.clone();
+    let Order::ReinstateClient(target, _) = forged.value.clone() else { unreachable!() };
+    let permanent = qpost_fixtures::get_organizer_key()
+        .sign_value(qpost_fixtures::get_network(), Order::RevokeClientGrant(target, None));
+    for (revocation, reinstatement) in [(sign_online_revocation(ClientId(0)), forged), (permanent, reinstatement)] {
+        let mut network = Network::new(2);
+        network.servers.lock().client_orders.push(revocation);
+        network.run_rounds(2.0);
+        network.servers.lock().client_orders.extend([sign_reinstatement(ClientId(2)), reinstatement]);
+        network.run_rounds(3.0);
+        let result = network.call_client(1, async |client| client.queue_message("client0", "text").await);
+        assert!(matches!(result, Err(ClientError::RevokedRecipient(_))));
+    }
+}

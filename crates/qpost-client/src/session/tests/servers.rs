@@ -90,6 +90,8 @@ pub struct Servers {
     pub revoked: ClientSet,
     /// The revoked clients that are not admitted. Their orders follow those of `revoked`.
     pub revoked_targets: Vec<Target<ClientId>>,
+    /// Unless empty, the ledger's orders for clients. Servers 0 and 1 send them in reverse.
+    pub client_orders: Vec<Signed<Order>>,
     /// The directory whose pages servers 0 and 1 send instead of `directory`.
     pub forged_directory: Option<Vec<ClientAdmission>>,
     /// The mailboxes that servers do not admit.
@@ -136,7 +138,12 @@ fn get_seed(server: u16) -> IdentitySeed {
     IdentitySeed(Secret::from_bytes([3; 32]).derive_secret("server", &server))
 }
 
-fn sign_online_revocation(id: ClientId) -> Signed<Order> {
+pub fn sign_reinstatement(id: ClientId) -> Signed<Order> {
+    let order = Order::ReinstateClient(Target { id, name: format!("client{}", id.0) }, 1);
+    get_organizer_key().sign_value(get_network(), order)
+}
+
+pub fn sign_online_revocation(id: ClientId) -> Signed<Order> {
     let key = get_seed(SERVER_COUNT).get_signing_key();
     let permit = RevocationPermit { key: key.get_verifying_key(), expiry_unix_millis: u64::MAX, max_order_count: 100 };
     let permit = get_organizer_key().sign_value(get_network(), permit);
@@ -226,6 +233,7 @@ impl Servers {
             revoked,
             faults,
             revoked_targets: Vec::new(),
+            client_orders: Vec::new(),
             forged_directory: None,
             forged_revoked: None,
             online_revoked: BTreeMap::new(),
@@ -291,8 +299,9 @@ impl Servers {
             row_count: self.rows.len() as u64,
             retention_rounds: self.get_parameters().retention_rounds,
             directory_length: self.directory.len() as u32,
-            revoked_count: (self.forged_revoked.as_ref().unwrap_or(&self.revoked).len() + self.revoked_targets.len())
-                as u32,
+            revoked_count: (self.forged_revoked.as_ref().unwrap_or(&self.revoked).len()
+                + self.revoked_targets.len()
+                + self.client_orders.len()) as u32,
         };
         let directory = self.forged_directory.as_ref().filter(|_| server.0 < 2).unwrap_or(&self.directory);
         let response = match request.clone() {
@@ -372,6 +381,10 @@ impl Servers {
                     ),
                     None => Response::Refused(Refusal::OverQuota),
                 }
+            }
+            Request::GetRevocations { start_index } if !self.client_orders.is_empty() => {
+                let orders = self.client_orders.iter().skip(start_index as usize).cloned();
+                Response::Revocations(if server.0 < 2 { orders.rev().collect() } else { orders.collect() })
             }
             Request::GetRevocations { start_index } => {
                 let (signer, revoked) = match &self.forged_revoked {

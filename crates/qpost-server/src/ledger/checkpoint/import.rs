@@ -85,6 +85,8 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         slots: Slots {
             assignments: convert_value(&extension.slot_assignments),
             admissions: convert_value(&activation.slot_admissions),
+            delegations: Arc::default(),
+            operator_keys: Arc::default(),
         },
         exclusions: import_exclusions(old),
         directory: Arc::new(old.directory.admissions.iter().map(convert_value).collect()),
@@ -195,6 +197,9 @@ fn import_revocations(old: &V3State) -> Revocations {
         online_order_counts: convert_value(&old.extension.online_order_counts),
         online_key_cutoff_unix_millis: old.activation.online_key_cutoff_unix_millis,
         online_key_times: convert_value(&old.activation.online_key_times),
+        // The old rules made every revocation permanent.
+        reversible: Arc::default(),
+        reinstatements: Arc::default(),
         repeatable_orders: convert_value(&old.activation.repeatable_orders),
     }
 }

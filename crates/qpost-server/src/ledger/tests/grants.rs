@@ -9,32 +9,41 @@ use super::*;
 use crate::ledger::LedgerView;
 use crate::ledger::proposals::Proposals;
 
-const OPERATOR: u16 = 1000;
+pub(super) const OPERATOR: u16 = 1000;
 const ONLINE_KEY: u16 = 1001;
 
+pub(super) fn create_delegation(admission: &ServerAdmission, unix_millis: u64) -> Delegation {
+    Delegation {
+        permit: sign_value(ORGANIZER, OperatorPermit { operator_key: get_key(OPERATOR).get_verifying_key() }),
+        assignment: sign_value(
+            OPERATOR,
+            SlotAssignment { admission_digest: compute_admission_digest(admission), unix_millis },
+        ),
+    }
+}
+
 /// Returns the assignment of `slot` to the server with the keys of `key_id`.
-fn create_assignment(slot: u16, key_id: u16, unix_millis: u64, round: Round) -> Transaction {
+pub(super) fn create_assignment(slot: u16, key_id: u16, unix_millis: u64, round: Round) -> Transaction {
     let (operator_key, id) = (get_key(OPERATOR).get_verifying_key(), ServerId(slot));
     let grant = Grant { id, name: "operator".into(), invitation_key: operator_key, expiry_unix_millis: 0 };
     let keys = sign_value(OPERATOR, create_admission(key_id, "").keys.value);
     let admission = ServerAdmission { grant: sign_value(ORGANIZER, grant), keys };
-    let delegation = Delegation {
-        permit: sign_value(ORGANIZER, OperatorPermit { operator_key }),
-        assignment: sign_value(
-            OPERATOR,
-            SlotAssignment { admission_digest: compute_admission_digest(&admission), unix_millis },
-        ),
-    };
+    let delegation = create_delegation(&admission, unix_millis);
     let announcement = KeyAnnouncement { server: id, ..create_announcement(key_id, round).value };
     Transaction::AssignSlot(Box::new((admission, delegation)), sign_value(key_id, announcement))
 }
 
-fn assign_slot(state: &mut LedgerState, slot: u16, key_id: u16, unix_millis: u64) -> Result<(), InvalidBlock> {
+pub(super) fn assign_slot(
+    state: &mut LedgerState,
+    slot: u16,
+    key_id: u16,
+    unix_millis: u64,
+) -> Result<(), InvalidBlock> {
     state.round += 1;
     state.try_transaction(create_assignment(slot, key_id, unix_millis, state.round))
 }
 
-fn join_client(state: &mut LedgerState, id: u32, name: &str) -> Result<(), InvalidBlock> {
+pub(super) fn join_client(state: &mut LedgerState, id: u32, name: &str) -> Result<(), InvalidBlock> {
     let (invitation_key, key) = (get_key(0).get_verifying_key(), ExchangeKey([1; 32]));
     let grant = Grant { id: ClientId(id), name: name.into(), invitation_key, expiry_unix_millis: u64::MAX };
     let keys = sign_value(0, ClientKeys { transport_key: key, link_key: key, message_key: key.0 });
@@ -44,7 +53,7 @@ fn join_client(state: &mut LedgerState, id: u32, name: &str) -> Result<(), Inval
     })))
 }
 
-fn create_target<Id>(id: Id, name: &str) -> Target<Id> {
+pub(super) fn create_target<Id>(id: Id, name: &str) -> Target<Id> {
     Target { id, name: name.into() }
 }
 
@@ -267,7 +276,7 @@ fn backup_from_before_a_change_of_address_is_admitted() {
     let backup = (*state.members[&ServerId(10)].admission).clone();
     let mut moved = backup.clone();
     moved.keys.value.endpoint.address = "moved:1".into();
-    state.assign_slot(&moved, &SlotAssignment { admission_digest: compute_admission_digest(&moved), unix_millis: 201 });
+    state.assign_slot(&moved, &create_delegation(&moved, 201));
     let result = state.check_server_admission(&backup, None, state.round);
     assert_eq!(result, Ok(()), "the backup from before the change of address is refused");
 }
@@ -279,7 +288,7 @@ fn earlier_address_of_a_departed_server_neither_joins_nor_undoes_the_change() {
     let backup = (*state.members[&ServerId(10)].admission).clone();
     let mut moved = backup.clone();
     moved.keys.value.endpoint.address = "moved:1".into();
-    state.assign_slot(&moved, &SlotAssignment { admission_digest: compute_admission_digest(&moved), unix_millis: 201 });
+    state.assign_slot(&moved, &create_delegation(&moved, 201));
     state.run_rounds(5, &create_set(0..10));
     assert_eq!((state.members.len(), state.find_moved_admission(&backup, None)), (10, Some(&moved)));
     assert_eq!(assign_slot(&mut state, 10, 200, 200), Err(Refusal::SlotReassigned.into()));

@@ -227,8 +227,7 @@ fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_
     let mut state = create_state_with_open_first_epoch();
     for id in 0..2 {
         let admission = ServerAdmission { keys: create_admission(200 + id, "").keys, ..create_admission(id, "") };
-        let admission_digest = qpost_protocol::delegation::compute_admission_digest(&admission);
-        state.assign_slot(&admission, &qpost_protocol::delegation::SlotAssignment { admission_digest, unix_millis: 1 });
+        state.assign_slot(&admission, &super::grants::create_delegation(&admission, 1));
     }
     state.run_rounds(3, &create_set(0..14));
     state.epochs.earlier.truncate(1);
@@ -250,8 +249,7 @@ fn replacement_of_a_departed_key_holder_counts_for_its_own_join() {
         let admission = create_admission(id, &format!("operator{id}"));
         let admission = ServerAdmission { keys: create_admission(200 + id, "").keys, ..admission };
         assert_eq!(state.check_slot_assignment(&admission, state.round), Ok(()), "id is {id}");
-        let admission_digest = qpost_protocol::delegation::compute_admission_digest(&admission);
-        state.assign_slot(&admission, &qpost_protocol::delegation::SlotAssignment { admission_digest, unix_millis: 1 });
+        state.assign_slot(&admission, &super::grants::create_delegation(&admission, 1));
     }
     assert_eq!((state.members.len(), state.threshold), (15, 3));
 }

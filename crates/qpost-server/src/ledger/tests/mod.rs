@@ -16,6 +16,7 @@ mod retention;
 mod rules;
 mod scale;
 mod snapshots;
+mod statements;
 
 use std::ops::Range;
 use std::sync::Arc;

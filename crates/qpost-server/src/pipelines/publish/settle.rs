@@ -104,7 +104,7 @@ pub async fn run_settlement(
     report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
     let mut rollback = RollbackState::default();
-    // A snapshot can replace the state of an earlier release, and only that state shows which rows and orders it discards.
+    // A snapshot can replace the state of an earlier release, and only that state shows which rows it discards.
     while !upgrade.initialized() {
         let view = publisher.context.get_view();
         rollback.follow_state(publisher, &view.state).await?;

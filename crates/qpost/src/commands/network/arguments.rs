@@ -107,6 +107,14 @@ pub enum NetworkCommand {
         #[command(flatten)]
         targets: RevokeArgs,
     },
+    /// Sign an order that admits suspended clients again: those that only a revoked key of `authorize-revoker` has revoked
+    Reinstate {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// The name of a client; it may be repeated
+        #[arg(long, value_name = "NAME", required = true)]
+        client: Vec<String>,
+    },
     /// Generate a key for an online machine that can revoke clients, and nothing else
     AuthorizeRevoker {
         #[command(flatten)]
@@ -250,9 +258,12 @@ pub struct RevokeArgs {
     /// The id of a client, as `network list` shows it
     #[arg(long, value_name = "ID")]
     pub client_id: Vec<u32>,
-    /// Revoke every earlier key of `authorize-revoker` and `authorize-monitor`
+    /// Revoke every earlier key of `authorize-revoker` and `authorize-monitor`; the clients that they have revoked become suspended
     #[arg(long)]
     pub online_keys: bool,
+    /// Make every imported revocation by `revoke-online` permanent; check `network list` first if a key was stolen
+    #[arg(long)]
+    pub keep_online_revocations: bool,
 }
 
 #[derive(Args)]

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use qpost_admin::{Invitee, Organizer, Revocation};
+use qpost_protocol::revocation::OnlineRevocation;
 use serde::Serialize;
 use serde_json::json;
 
@@ -12,6 +13,9 @@ struct Row<'a> {
     id: usize,
     name: &'a str,
     state: &'static str,
+    /// Whether only online keys have revoked the client.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_revoked_online: bool,
     expiry_unix_millis: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     address: Option<&'a str>,
@@ -21,7 +25,9 @@ fn list_rows(invitees: &[Invitee]) -> Vec<Row<'_>> {
     let rows = invitees.iter().enumerate().map(|(id, invitee)| {
         let address = invitee.endpoint.as_ref().map(|endpoint| endpoint.address.as_str());
         let state = match invitee.revocation {
-            Revocation::Confirmed => "revoked",
+            Revocation::Confirmed | Revocation::Online(OnlineRevocation::Revoked(_)) => "revoked",
+            Revocation::Online(OnlineRevocation::Suspended(_)) => "suspended",
+            Revocation::Online(OnlineRevocation::Reinstated(_)) => "joined",
             Revocation::Signed => "revoking",
             Revocation::None if invitee.name.is_empty() => "unknown",
             Revocation::None if invitee.is_absent => "absent",
@@ -29,7 +35,15 @@ fn list_rows(invitees: &[Invitee]) -> Vec<Row<'_>> {
             Revocation::None if invitee.has_joined => "joined",
             Revocation::None => "invited",
         };
-        Row { id, name: &invitee.name, state, expiry_unix_millis: invitee.expiry_unix_millis, address }
+        let is_revoked_online = invitee.is_revoked() && matches!(invitee.revocation, Revocation::Online(_));
+        Row {
+            id,
+            name: &invitee.name,
+            state,
+            is_revoked_online,
+            expiry_unix_millis: invitee.expiry_unix_millis,
+            address,
+        }
     });
     rows.collect()
 }
@@ -57,10 +71,11 @@ pub fn print_registry(organizer: &Organizer, json: bool) -> Result<()> {
     }
     for (title, rows) in [("Servers", servers), ("Clients", clients)] {
         print_line(format!("\n{title}"))?;
-        for Row { id, name, state, address, .. } in rows {
+        for Row { id, name, state, is_revoked_online, address, .. } in rows {
             // A volunteer chose the address, so it may hold terminal control characters.
             let address = address.map_or(String::new(), |address| format!("  {}", address.escape_debug()));
-            print_line(format!("{id:6}  {state:9}  {name}{address}"))?;
+            let remark = if is_revoked_online { "  (by revoke-online)" } else { "" };
+            print_line(format!("{id:6}  {state:9}  {name}{address}{remark}"))?;
         }
     }
     print_line("\nJoins and revocations are confirmed by `qpost network import-members`.")

@@ -88,12 +88,12 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
         NetworkCommand::Revoke { signing, targets } => {
             write_signed(&signing, |organizer| orders::sign_revocation(organizer, &targets))
         }
+        NetworkCommand::Reinstate { signing, client } => {
+            write_signed(&signing, |organizer| orders::sign_reinstatement(organizer, &client))
+        }
         NetworkCommand::AuthorizeRevoker { signing, valid_days, limit } => write_signed(&signing, |organizer| {
             let key = organizer.authorize_revoker(limit, convert_days(valid_days))?;
-            Ok((
-                encode_token(&key),
-                format!("Whoever holds the key can list all names, and revoke {limit} mailboxes permanently."),
-            ))
+            Ok((encode_token(&key), format!("Whoever holds the key can list all names, and revoke {limit} mailboxes.")))
         }),
         NetworkCommand::RevokeOnline { key, client, members } => orders::revoke_online(&key, &client, members),
         NetworkCommand::SetParameters { signing, changes } => {

@@ -1,4 +1,4 @@
-//! `qpost network revoke`, `revoke-online` and `submit`.
+//! `qpost network revoke`, `reinstate`, `revoke-online` and `submit`.
 
 use std::path::PathBuf;
 
@@ -22,6 +22,7 @@ pub fn sign_revocation(organizer: &mut Organizer, args: &RevokeArgs) -> Result<(
         clients: args.client_id.iter().copied().map(ClientId).collect(),
         operators: Vec::new(),
         has_online_keys: args.online_keys,
+        has_online_revocations: args.keep_online_revocations,
     };
     for operator in &args.operator {
         targets.operators.extend(organizer.get_registry().find_servers(operator)?);
@@ -31,8 +32,26 @@ pub fn sign_revocation(organizer: &mut Organizer, args: &RevokeArgs) -> Result<(
     }
     let file = organizer.revoke_targets(&targets)?;
     warn_of_operator_limit(organizer);
+    if args.online_keys {
+        print_remark(
+            "Clients that only `revoke-online` has revoked stay blocked as suspended. `qpost network status` names them until \
+             you revoke or reinstate them.",
+        );
+    }
+    Ok(encode_orders(&file))
+}
+
+/// Returns the order and its remark.
+pub fn sign_reinstatement(organizer: &mut Organizer, names: &[String]) -> Result<(String, String)> {
+    let clients: Vec<_> =
+        names.iter().map(|name| organizer.get_registry().find_clients(name)).collect::<Result<_, _>>()?;
+    Ok(encode_orders(&organizer.reinstate_clients(&clients.concat())?))
+}
+
+/// Returns the token of `file`, and a remark that lists its orders.
+fn encode_orders(file: &OrderFile) -> (String, String) {
     let lines: String = file.orders.iter().map(|order| format!("Signed {}.\n", describe_order(&order.value))).collect();
-    Ok((encode_token(&file), lines + ORDER_REMARK))
+    (encode_token(file), lines + ORDER_REMARK)
 }
 
 /// Returns the order, and a remark with every value that it sets, including those of earlier orders.
