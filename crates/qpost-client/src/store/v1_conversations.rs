@@ -18,7 +18,7 @@ use super::ratchets::SENT_FRAMES;
 use super::resends::{PENDING_ROLLBACKS, REQUEUED_MESSAGES};
 use super::sending::PART_COUNTS;
 use super::task_index::Peer;
-use super::{ALL_KEYS, HISTORY, OUTBOX, Readable, Records, TASK_INDEX, Table, Transaction, get_peer_keys};
+use super::{ALL_KEYS, HISTORY, OUTBOX, Readable, Records, SINGLE_KEY, TASK_INDEX, Table, Transaction, get_peer_keys};
 use crate::MessageState;
 use crate::error::{ClientError, Result};
 
@@ -57,6 +57,10 @@ const CLEARED_TABLES: [u8; 12] = [
     77,
     79,
 ];
+
+/// Releases 0.2.0 and 0.3.0 read this table at each opening, and refuse this version. They would otherwise find no conversations,
+/// and start new ones, whose migration would replace the real ones.
+const DOWNGRADE_MARKER: Table<()> = Table::with_version(14, 4);
 
 /// All that the old tables have of one peer.
 struct V1Peer {
@@ -151,6 +155,10 @@ impl<Raw: Readable> Records<Raw> {
 impl Transaction<'_> {
     /// Converts the conversations of an earlier release, if there are any.
     pub(super) fn migrate_conversations(&mut self) -> Result<()> {
+        // Those releases stored a setting there, which no longer exists.
+        if !matches!(self.get(DOWNGRADE_MARKER, SINGLE_KEY), Ok(Some(()))) {
+            self.insert(DOWNGRADE_MARKER, SINGLE_KEY, &())?;
+        }
         let ids = self.list_v1_contacts()?;
         if ids.is_empty() {
             return Ok(());

@@ -42,6 +42,7 @@ test("a message whose successors have left is cancelled only together with them"
     await retryUntilSuccess(async () => assert.equal((await listMessages("outbox --dir ben"))[3]?.state, "resending"));
     await assert.rejects(network.runQpost("cancel --dir ben 2"), /--with-successors 2/);
     assert.match(await network.runQpost("cancel --dir ben --with-successors 2"), /message 2\..*\n.*message 3\./);
+    await page.getByRole("button", { name: /^Ana/ }).click();
     await page.locator(".sent", { hasText: "One" }).getByText("Cancel sending").click();
     await page.getByText("Your later messages that have begun to leave").waitFor();
     await checkView(page, "cancel-successors");

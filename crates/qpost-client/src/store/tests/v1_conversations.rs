@@ -137,3 +137,13 @@ fn backup_of_an_upgraded_store_requests_a_session() {
         assert!(matches!(frame, Some(Frame::SessionRequest(_))), "a client of {release} sends no request");
     }
 }
+
+#[test]
+fn store_with_a_conversation_fails_the_opening_of_an_earlier_release() {
+    let (upgraded, new) = (decode::<Fixture>(FIXTURES[2].1).unwrap().0.open_party(false, 7), Party::create(1));
+    new.accept_contact(&upgraded);
+    for party in [upgraded, new] {
+        let error = party.client.store.read(|records| records.get(Table::<u8>::new(14), SINGLE_KEY)).unwrap_err();
+        assert!(error.to_string().contains("format version is 4, but this release reads version 3"), "{error}");
+    }
+}
