@@ -56,3 +56,7 @@ what both devices have deleted. With a sender that never returns instead of a re
 
 A restored recipient also cannot know what it showed after its backup, nor a restored sender what it sent, so repeats and late
 messages remain.
+
+## Later
+
+[Backup keys](backup-keys.md) have fixed the cases that this entry leaves open.

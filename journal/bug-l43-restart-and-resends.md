@@ -60,3 +60,7 @@ follows its successor.
 three and a half retention periods or later if the client is offline, or when the contact is blocked or revoked. A silent contact gets two resends after a deletion, where it got none.
 No later message waits for a deleted one, so it can be reported as missing and then shown late. Its resend does not count toward "safe to go
 offline". A sender that is restored from a backup has no such copies.
+
+## Later
+
+[Backup keys](backup-keys.md) have fixed the cases that this entry leaves open.

@@ -39,3 +39,7 @@ Another model found that the first version missed a request that had left but ha
 and the contact ignored the repeat. The snapshot now covers that request too.
 
 **Tests.** `second_restore_requests_a_session_after_a_deletion` and `second_restore_gets_a_session_after_an_unanswered_request_and_a_deletion`.
+
+## Later
+
+[Backup keys](backup-keys.md) have fixed the cases that this entry leaves open.

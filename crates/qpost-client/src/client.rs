@@ -110,11 +110,6 @@ impl Client {
         self.run_blocking(reload_identity).await
     }
 
-    /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.
-    pub async fn create_backup(&self) -> Result<Vec<u8>> {
-        self.run_blocking(crate::backup::create_backup).await
-    }
-
     /// Returns the client's state.
     pub async fn get_status(&self) -> Result<ClientStatus> {
         self.run_blocking(Self::load_status).await
@@ -213,6 +208,7 @@ impl Client {
             forecast,
             expired_cell_count: backlog.count_expired_cells()[0],
             undecryptable_cell_count: counters.undecryptable_count,
+            backups: self.load_backup_status(&directory)?,
             mailbox: backlog.get_health(),
             directory_length: self.open_directory()?.get_length(),
             network,

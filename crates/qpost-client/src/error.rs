@@ -102,6 +102,12 @@ pub enum ClientError {
     /// A backup cannot be decoded.
     #[error("cannot read the backup: {0}")]
     DamagedBackup(DecodeError),
+    /// A backup has the keys of another client.
+    #[error("the backup belongs to another client")]
+    ForeignBackup,
+    /// The client does not announce the backup key with this identifier.
+    #[error("the client has no backup key with id {0}: a later backup has replaced it, or it was withdrawn")]
+    UnknownBackupKey(u32),
     /// The identity cannot be read or written.
     #[error(transparent)]
     Keystore(#[from] KeystoreError),
@@ -139,11 +145,14 @@ impl ClientError {
     /// Returns the kind of the error.
     pub fn get_kind(&self) -> ErrorKind {
         match self {
-            Self::UnknownMessage(_) | Self::UnknownContact(_) => ErrorKind::NotFound,
+            Self::UnknownMessage(_) | Self::UnknownContact(_) | Self::UnknownBackupKey(_) => ErrorKind::NotFound,
             Self::UnknownRecipient(_)
             | Self::InexactRecipient { .. }
             | Self::RevokedRecipient(_)
             | Self::NoRecipient
+            | Self::DamagedBackup(_)
+            | Self::ForeignBackup
+            | Self::Keystore(KeystoreError::WrongPassphrase | KeystoreError::EmptyPassphrase)
             | Self::EmptyText
             | Self::TextTooLong => ErrorKind::InvalidInput,
             Self::KeyChanged(_)

@@ -19,7 +19,9 @@ mod store;
 mod testing;
 mod usage;
 
-pub use backup::restore_backup;
+pub use backup::{
+    BackupKeyStatus, BackupStatus, Recovery, UndecryptableMail, find_backup_key_id, is_backup_encrypted, restore_backup,
+};
 pub use client::{Client, add_bootstrap_server};
 pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust};
 pub use creation::{init_client, init_protected_client};

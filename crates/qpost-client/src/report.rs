@@ -229,6 +229,8 @@ pub struct ClientStatus {
     pub expired_cell_count: u64,
     /// The authentic cells whose key this client lacked, after a restore at either end. The same applies to them.
     pub undecryptable_cell_count: u64,
+    /// The backups that can read this client's mail.
+    pub backups: crate::BackupStatus,
     /// The result of the latest mailbox read.
     pub mailbox: MailboxHealth,
     /// The number of admitted clients that this client knows.

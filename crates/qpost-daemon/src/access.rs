@@ -191,18 +191,13 @@ impl LocalClient {
         self.call("identity/reload", Some(&body), Command::ReloadIdentity { key })
     }
 
-    /// See [`Client::create_backup`].
-    pub fn create_backup(&self) -> Result<Vec<u8>> {
-        self.run_command("backup", None, Command::CreateBackup)
-    }
-
     /// Parses the output of [`Self::run_command`].
-    fn call<T: DeserializeOwned>(&self, route: &str, body: Option<&[u8]>, command: Command) -> Result<T> {
+    pub(crate) fn call<T: DeserializeOwned>(&self, route: &str, body: Option<&[u8]>, command: Command) -> Result<T> {
         parse_json(self.run_command(route, body, command)?)
     }
 
     /// Returns the output of `command`. A running daemon gets it as a request for `route`, a POST if it has a `body`.
-    fn run_command(&self, route: &str, body: Option<&[u8]>, command: Command) -> Result<Vec<u8>> {
+    pub(crate) fn run_command(&self, route: &str, body: Option<&[u8]>, command: Command) -> Result<Vec<u8>> {
         let environment = open_environment(&self.directory)?;
         let lock_path = self.directory.join(STORE_LOCK_FILE);
         // A lock needs no write access. A read-only directory without the file has no daemon.

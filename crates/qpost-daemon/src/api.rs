@@ -15,7 +15,7 @@ use crate::command::{Command, Output, execute_command};
 use crate::error::{DaemonError, Result};
 use crate::guard::{Guard, create_page_link, log_in, require_own_origin, require_token, resume_session};
 use crate::http::{escape_response, receive_body};
-use crate::{ApiEndpoint, conversations, page};
+use crate::{ApiEndpoint, backups, conversations, page};
 
 /// JSON escapes a byte to at most 6.
 const MAX_BODY_BYTES: usize = 8 * MAX_TEXT_BYTES;
@@ -63,9 +63,9 @@ struct CancelQuery {
 
 pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
     let guard = Guard::new(endpoint, &client);
+    let token_layer = from_fn_with_state(guard.clone(), require_token);
     Router::new()
         .route("/v1/status", get(get_status))
-        .route("/v1/backup", get(create_backup))
         .route("/v1/identity/reload", post(reload_identity))
         .route("/v1/inbox", get(list_inbox))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
@@ -73,14 +73,16 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/outbox/{id}/cancel", post(cancel_message))
         .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
         .merge(conversations::create_router())
-        .with_state(client)
-        .route_layer(from_fn_with_state(guard.clone(), require_token))
-        // The routes from here on need no token.
+        .merge(backups::create_router())
+        .with_state(client.clone())
+        .route_layer(token_layer.clone())
+        // These two routes and the page's files need no token.
         .route("/v1/login", post(log_in).with_state(guard.clone()))
         .route("/v1/resume", post(resume_session).with_state(guard.clone()))
         .merge(page::create_router())
         .layer(from_fn(receive_body))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .merge(backups::create_recovery_router().with_state(client).route_layer(token_layer))
         .layer(map_response(convert_rejection))
         .layer(map_response(escape_response))
         .layer(from_fn_with_state(guard, require_own_origin))
@@ -119,10 +121,6 @@ impl IntoResponse for DaemonError {
 
 async fn get_status(State(client): State<Client>) -> Result<Output> {
     execute_command(&client, Command::GetStatus).await
-}
-
-async fn create_backup(State(client): State<Client>) -> Result<Output> {
-    execute_command(&client, Command::CreateBackup).await
 }
 
 async fn reload_identity(State(client): State<Client>, Json(request): Json<ReloadRequest>) -> Result<Output> {

@@ -2,7 +2,7 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use qpost_client::{Client, ContactCard, ConversationSummary, Draft, KeyApproval, OutboxMessage};
+use qpost_client::{Client, ContactCard, ConversationSummary, Draft, KeyApproval, OutboxMessage, Passphrase};
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,12 @@ use crate::error::Result;
 /// Each variant has the arguments of the method of [`Client`] with its name.
 pub enum Command {
     GetStatus,
-    CreateBackup,
+    CreateBackup(Option<Passphrase>),
+    ConfirmBackup(u32),
+    WithdrawBackup(u32),
+    ForgetBackups,
+    RecoverMail { backup: Vec<u8>, passphrase: Option<Passphrase> },
+    DismissUndecryptableMail(ClientId),
     ReloadIdentity { key: Option<Secret> },
     ListInbox { start_index: u64 },
     ListOutbox,
@@ -83,7 +88,14 @@ fn encode_json(value: impl Serialize) -> Result<Output> {
 pub async fn execute_command(client: &Client, command: Command) -> Result<Output> {
     match command {
         Command::GetStatus => encode_json(client.get_status().await?),
-        Command::CreateBackup => Ok(Output::Binary(client.create_backup().await?)),
+        Command::CreateBackup(passphrase) => {
+            Ok(Output::Binary(client.create_backup_with_passphrase(passphrase).await?))
+        }
+        Command::ConfirmBackup(id) => client.confirm_backup(id).await.map(encode_json)?,
+        Command::WithdrawBackup(id) => client.withdraw_backup(id).await.map(encode_json)?,
+        Command::ForgetBackups => client.forget_backups().await.map(encode_json)?,
+        Command::RecoverMail { backup, passphrase } => encode_json(client.recover_mail(backup, passphrase).await?),
+        Command::DismissUndecryptableMail(id) => client.dismiss_undecryptable_mail(id).await.map(encode_json)?,
         Command::ReloadIdentity { key } => client.reload_identity(key).await.map(encode_json)?,
         Command::ListInbox { start_index } => encode_json(client.list_inbox(start_index).await?),
         Command::ListOutbox => encode_json(client.list_outbox().await?),

@@ -32,6 +32,9 @@ pub enum DaemonError {
         "the daemon did not answer ({0}), so the outcome is unknown; `qpost outbox` shows whether a message was queued"
     )]
     UnknownOutcome(Box<ureq::Error>),
+    /// A request's backup is not Base64.
+    #[error("backup is not valid Base64: {0}")]
+    InvalidBase64(base64::DecodeError),
     /// A response cannot be parsed.
     #[error("the running client is of another release ({0}); restart `qpost client run`")]
     OtherRelease(serde_json::Error),
@@ -40,7 +43,11 @@ pub enum DaemonError {
 impl DaemonError {
     /// Returns the kind of an error of this process's client.
     pub(crate) fn get_kind(&self) -> ErrorKind {
-        if let Self::Client(error) = self { error.get_kind() } else { ErrorKind::Other }
+        match self {
+            Self::Client(error) => error.get_kind(),
+            Self::InvalidBase64(_) => ErrorKind::InvalidInput,
+            _ => ErrorKind::Other,
+        }
     }
 }
 

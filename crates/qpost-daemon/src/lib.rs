@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod backups;
 mod command;
 mod conversations;
 mod daemon;
@@ -41,7 +42,7 @@ struct ApiEndpoint {
 }
 
 /// Returns the environment of an existing client, without creating `directory`.
-fn open_environment(directory: &Path) -> Result<Environment> {
+pub fn open_environment(directory: &Path) -> Result<Environment> {
     let path = directory.join(IDENTITY_FILE);
     if !path.try_exists().map_err(|error| add_path(error, &path))? {
         return Err(KeystoreError::NotInitialized.into());

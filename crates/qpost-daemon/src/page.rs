@@ -18,6 +18,7 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("style.css", "text/css; charset=utf-8"),
     include_asset!("icon.svg", "image/svg+xml"),
     include_asset!("api.js", JAVASCRIPT),
+    include_asset!("backups.js", JAVASCRIPT),
     include_asset!("composer.js", JAVASCRIPT),
     include_asset!("contact.js", JAVASCRIPT),
     include_asset!("dom.js", JAVASCRIPT),

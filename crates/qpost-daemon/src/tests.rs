@@ -342,3 +342,21 @@ fn store_is_readable_while_a_first_start_waits_for_space_to_publish_its_endpoint
     runtime.block_on(run_daemon(directory.path(), options, read_inbox)).unwrap();
     assert!(result.unwrap().unwrap().is_empty());
 }
+
+#[test]
+fn recovery_needs_the_token_and_accepts_more_than_the_body_limit_of_other_routes() {
+    let directory = create_directory();
+    let (client, _daemon) = (LocalClient::new(directory.path()), start_daemon(directory.path()));
+    wait_until_running(&client);
+    (0..10).for_each(|_| _ = client.queue_message("client0", &"x".repeat(MAX_TEXT_BYTES)).unwrap());
+    let backup = client.create_backup().unwrap();
+    assert!(matches!(client.recover_mail(backup[1..].to_vec(), None), Err(DaemonError::Refused { status: 400, .. })));
+    assert_eq!(client.recover_mail(backup, None).unwrap().recovered_cell_count, 0);
+    let endpoint: ApiEndpoint = serde_json::from_reader(File::open(directory.path().join(API_FILE)).unwrap()).unwrap();
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let result = agent.post(format!("http://{}/v1/recover", endpoint.address)).send_empty();
+    assert!(matches!(result, Err(ureq::Error::StatusCode(401))));
+    let request = agent.get(format!("http://{}/v1/backup", endpoint.address));
+    let response = request.header("Authorization", format!("Bearer {}", endpoint.token)).call().unwrap();
+    assert_eq!(response.headers()["Backup-Key-Id"], client.get_status().unwrap().backups.keys[0].id.to_string());
+}

@@ -41,6 +41,11 @@ impl Passphrase {
         Err(KeystoreError::PassphraseRequired)
     }
 
+    /// Returns the normalized text.
+    pub fn expose_text(&self) -> &str {
+        &self.0
+    }
+
     fn derive_key(&self, salt: &[u8; 16]) -> Result<Secret> {
         let mut memory = Zeroizing::new(vec![Block::default(); ARGON2_PARAMETERS.block_count()]);
         let mut key = Zeroizing::new([0; 32]);
@@ -52,7 +57,7 @@ impl Passphrase {
 }
 
 /// Bytes that are encrypted if their owner has chosen a passphrase.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Protected {
     /// There is no passphrase.
     Plain(Vec<u8>),

@@ -248,7 +248,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::conversation::{Ratchet, RatchetMessage, SendOrder};
+    use crate::conversation::{Announcements, BackupSecret, Ratchet, RatchetMessage, SendOrder};
     use crate::messages::MAX_PAYLOAD_BYTES;
 
     fn create_party(index: u8) -> (MessageSecret, Contact) {
@@ -258,12 +258,18 @@ mod tests {
         (secret, Contact { id, name: String::new(), message_key })
     }
 
+    fn create_largest_message() -> RatchetMessage {
+        let (pair_key, rng) = (&Secret::from_bytes([0; 32]), &mut Rng::seed_from_u64(0));
+        let backup_keys = [Some(BackupSecret::generate(rng).1); 2];
+        let (mut sender, mut recipient, announcements) =
+            (Ratchet::default(), Ratchet::default(), &mut Announcements::default());
+        recipient.request_session(rng);
+        sender.answer_request(&recipient.take_request(0, backup_keys).unwrap(), pair_key, announcements, rng);
+        sender.encrypt_payload(&[0; MAX_PAYLOAD_BYTES], pair_key, backup_keys, announcements, rng)
+    }
+
     fn create_largest_frame() -> Frame {
-        let message = Ratchet::default().encrypt_payload(
-            &[0; MAX_PAYLOAD_BYTES],
-            &Secret::from_bytes([0; 32]),
-            &mut Rng::seed_from_u64(0),
-        );
+        let message = create_largest_message();
         // The index in the chain takes up to 9 more bytes.
         let ciphertext = [&message.ciphertext[..], &[0; 9]].concat();
         Frame::Message(RatchetMessage {
@@ -289,7 +295,7 @@ mod tests {
         let cell = recipient.decrypt_body(&body).unwrap();
         assert_eq!(cell.claimed_sender, sender_contact.id);
         assert_eq!(encode(&recipient.authenticate_cell(cell, &sender_contact).unwrap()), encode(&frame));
-        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 275);
+        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 1);
     }
 
     #[test]
@@ -350,14 +356,18 @@ mod tests {
 
     #[test]
     fn fuzz_content_parses_only_with_its_version_and_does_not_decrypt() {
-        let seeds = [0, 1, 2].map(|kind| [&[ENVELOPE_VERSION, 7, kind][..], &[3; 200]].concat());
+        let mut seeds = [0, 1, 2].map(|kind| [&[ENVELOPE_VERSION, 7, kind][..], &[3; 200]].concat()).to_vec();
+        seeds.push([&[ENVELOPE_VERSION, 7, 3][..], &[1; 200]].concat());
+        seeds.push(encode(&(ENVELOPE_VERSION, ClientId(7), Frame::Message(create_largest_message()))));
         qpost_simulation::fuzz_parser(&seeds, 1000, |content| {
             let Some((sender, frame)) = parse_content(content) else { return false };
             let (version, expected_sender, kind): (u8, ClientId, u32) = postcard::from_bytes(content).unwrap();
-            assert!(version == ENVELOPE_VERSION && sender == expected_sender && kind < 3);
+            assert!(version == ENVELOPE_VERSION && sender == expected_sender && kind < 4);
             if let Frame::Message(message) = frame {
-                let secret = qpost_protocol::keys::Secret::from_bytes([0; 32]);
+                let secret = Secret::from_bytes([1; 32]);
                 assert!(crate::conversation::Ratchet::default().decrypt_message(&message, &secret).is_none());
+                let (backup_secret, _) = BackupSecret::generate(&mut Rng::seed_from_u64(0));
+                assert!(backup_secret.decrypt_message(&message, &secret).is_none());
             }
             true
         });

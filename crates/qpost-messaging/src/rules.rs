@@ -2,20 +2,23 @@
 
 /// Evaluates to `true`. With the feature `mutations`, it is `false` for the [`Rule`] that this thread has removed.
 #[cfg(not(feature = "mutations"))]
+#[macro_export]
 macro_rules! is_rule_enabled {
     ($rule:ident) => {
         true
     };
 }
 
+/// Evaluates to `false` for the [`Rule`] that this thread has removed, and otherwise to `true`.
 #[cfg(feature = "mutations")]
+#[macro_export]
 macro_rules! is_rule_enabled {
     ($rule:ident) => {
-        crate::rules::REMOVED_RULE.get() != Some(crate::rules::Rule::$rule)
+        $crate::REMOVED_RULE.get() != Some($crate::Rule::$rule)
     };
 }
 
-pub(crate) use is_rule_enabled;
+pub(crate) use crate::is_rule_enabled;
 
 #[cfg(feature = "mutations")]
 thread_local! {
@@ -23,7 +26,7 @@ thread_local! {
     pub static REMOVED_RULE: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
 }
 
-/// A rule of docs/protocol/messages.md.
+/// A rule of docs/protocol/messages.md or docs/protocol/backups.md.
 #[cfg(feature = "mutations")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -83,4 +86,40 @@ pub enum Rule {
     OrderBranchesBySubmission,
     /// A late message reports no gap.
     OmitGapOfLateMessage,
+    /// Each Olm message lists its sender's backup keys.
+    AnnounceInMessage,
+    /// So does each session request.
+    AnnounceInRequest,
+    /// A chain uses only the list of the key that it answers.
+    BindListToKey,
+    /// Of that key's lists, it uses the one with the highest index.
+    PreferHighestIndex,
+    /// A list keeps only the files that the later lists of other sessions have too.
+    RestrictLateList,
+    /// A message that only the static prekey decrypts changes no list of an existing session.
+    IgnoreListOfStaticPrekey,
+    /// A retry is encrypted again if either list has changed.
+    RetryWithCurrentLists,
+    /// Unconfirmed keys never displace the newest confirmed one.
+    KeepConfirmedKey,
+    /// A cell that only the backup secret decrypts causes a session request.
+    RequestSessionDespiteSecret,
+    /// A restored client announces a key whose secret it does not have.
+    AnnounceNewGeneration,
+    /// A deletion erases the backup secret.
+    EraseSecretAtDeletion,
+    /// So does a resend of a deleted text that the secret decrypts.
+    EraseSecretAtResend,
+    /// So does the end of a retention period.
+    EraseSecretAfterTimeout,
+    /// An undecryptable cell is kept for a recovery.
+    KeepUndecryptableCell,
+    /// The withdrawal of the backup keys takes a cell in each accepted contact's slot.
+    SendWithdrawal,
+    /// It is sent again after a failed cell and after a rollback.
+    RepeatWithdrawal,
+    /// A store in other files is treated as restored.
+    DetectPlainCopy,
+    /// A restored client does not reply in a session that its original can have answered.
+    AvoidSessionOfOriginal,
 }

@@ -19,7 +19,7 @@ use rustix::io::Errno;
 pub use backoff::Backoff;
 pub use clock::Clock;
 pub use database::open_database;
-pub use disk::{DISK_PAGE_BYTES, DirectoryDisk, Disk, File, MemoryDisk, WriteBackDisk};
+pub use disk::{DISK_PAGE_BYTES, DirectoryDisk, Disk, File, FileIdentity, MemoryDisk, WriteBackDisk};
 pub use entropy::{Entropy, Rng};
 pub use rate_limiter::RateLimiter;
 pub use sockets::{CONNECT_TIMEOUT, Listener, Reader, Sockets, Socks5Sockets, Stream, TcpSockets, Writer};

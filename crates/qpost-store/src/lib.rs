@@ -23,7 +23,7 @@ pub use key_file::{KEY_FILE, KeyKind};
 use key_file::{KeyFile, Slot};
 use parking_lot::Mutex;
 use qpost_keystore::KeyRing;
-use qpost_runtime::{Environment, File};
+use qpost_runtime::{Environment, File, FileIdentity};
 use redb::ReadableDatabase;
 pub use tables::{
     ALL_KEYS, Key, RECORDS, RawKey, RawRecord, ReadOnly, Readable, SINGLE_KEY, Table, Tables, Writable, WriteTables,
@@ -39,6 +39,8 @@ pub const LOCAL_TABLES: [u8; 3] = [erasure::KEY_SLOTS.0, erasure::SLOT_COUNT.0, 
 pub struct EncryptedStore {
     /// The database.
     pub database: DatabaseHandle,
+    /// The identity of [`DATABASE_FILE`].
+    pub file_identity: Option<FileIdentity>,
     key_file: Arc<KeyFile>,
     /// The slots that may hold an older key than the database names. Its lock serializes the updates.
     unerased_slots: Mutex<BTreeSet<Slot>>,
@@ -71,6 +73,7 @@ impl EncryptedStore {
     ) -> Result<Self> {
         let file = environment.disk.open_file(DATABASE_FILE)?;
         file.try_lock()?;
+        let file_identity = file.get_identity()?;
         let file = mirror::attach_database_mirror(environment, file, page_key.clone())?;
         // This fails on a read-only disk, where reading must work.
         let _ = reencryption::replay_journal(&*environment.disk, &*file, &page_key);
@@ -78,6 +81,7 @@ impl EncryptedStore {
         let key_file = mirror::attach_key_mirror(&*environment.disk, key_file, slot_key.clone())?;
         let store = Self {
             database,
+            file_identity,
             key_file: Arc::new(KeyFile::new(key_file, slot_key)),
             unerased_slots: Mutex::default(),
             environment: environment.clone(),

@@ -45,6 +45,8 @@ pub struct ContactCard {
     pub has_answered: bool,
     /// Whether the contact has sent mail that this client cannot decrypt, and asks for again once it is accepted.
     pub has_unreadable_mail: bool,
+    /// The contact's cells that [`crate::Client::recover_mail`] would try, unless the user has dismissed this notice.
+    pub undecryptable_mail: Option<crate::UndecryptableMail>,
     /// The messages from the contact that are not shown yet, because an earlier one has not arrived.
     pub withheld_message_count: usize,
 }

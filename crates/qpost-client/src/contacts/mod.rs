@@ -159,6 +159,7 @@ impl<'a> Contacts<'a> {
             is_blocked: flags.is_blocked,
             has_answered: flags.has_answered,
             has_unreadable_mail: flags.has_unreadable_mail,
+            undecryptable_mail: flags.undecryptable_mail,
             withheld_message_count: flags.withheld_message_count,
         })
     }
@@ -184,13 +185,14 @@ impl<'a> Contacts<'a> {
         let mut cards = Vec::new();
         for id in self.client.store.read(|records| records.list_known_contacts())? {
             let card = self.get_card(id)?;
-            cards.extend((card.withheld_message_count > 0).then(|| card.clone()));
+            cards.extend((card.withheld_message_count > 0 || card.undecryptable_mail.is_some()).then(|| card.clone()));
             cards.push(card.replacement_id.map_or(Ok(card), |id| self.get_card(id))?);
         }
         cards.retain(|card| {
             card.is_revoked
                 || card.trust == Trust::Changed
                 || card.has_unreadable_mail
+                || card.undecryptable_mail.is_some()
                 || card.withheld_message_count > 0
         });
         cards.sort_by_key(|card| card.id);
@@ -224,6 +226,7 @@ fn update_card(records: &Transaction, card: ContactCard) -> Result<ContactCard> 
         is_accepted: flags.is_accepted,
         is_blocked: flags.is_blocked,
         has_unreadable_mail: flags.has_unreadable_mail,
+        undecryptable_mail: flags.undecryptable_mail,
         withheld_message_count: flags.withheld_message_count,
         ..card
     })
@@ -254,7 +257,7 @@ impl Client {
     }
 
     /// Returns the latest client of each name that this client has used or approved, if it is revoked,
-    /// its key has changed, or it has unreadable or withheld mail.
+    /// its key has changed, or it has unreadable, undecryptable or withheld mail.
     pub async fn list_notices(&self) -> Result<Vec<ContactCard>> {
         self.use_contacts(|contacts| contacts.list_notices()).await
     }

@@ -26,6 +26,7 @@ pub struct PeerFlags {
     pub is_blocked: bool,
     pub has_answered: bool,
     pub has_unreadable_mail: bool,
+    pub undecryptable_mail: Option<crate::UndecryptableMail>,
     pub withheld_message_count: usize,
 }
 
@@ -53,13 +54,17 @@ impl<Raw: Readable> Records<Raw> {
             return Ok(PeerFlags { is_blocked: self.get_peer_state(id)?.is_blocked, ..PeerFlags::default() });
         };
         let (is_accepted, is_blocked) = (peer.is_accepted(), peer.state.is_blocked);
-        let has_unreadable_mail = !is_accepted && !is_blocked && self.load_ratchet(id)?.has_request();
+        let undecryptable_mail = self.find_undecryptable_mail(id)?.filter(|_| !is_blocked);
+        let is_read_through_backup = undecryptable_mail.is_none() && self.has_backup_secret()?;
+        let has_unreadable_mail =
+            !is_accepted && !is_blocked && !is_read_through_backup && self.load_ratchet(id)?.has_request();
         let withheld_message_count = if is_blocked { 0 } else { peer.conversation.incoming.count_withheld_messages() };
         Ok(PeerFlags {
             is_accepted,
             is_blocked,
             has_answered: peer.state.has_answered,
             has_unreadable_mail,
+            undecryptable_mail,
             withheld_message_count,
         })
     }

@@ -73,21 +73,22 @@ impl Transaction<'_> {
         for ratchet in &mut ratchets {
             if let Some(output) = ratchet.decrypt_message(message, pair_key) {
                 ratchet.erase_sending_keys();
-                plaintext = Some(output);
+                plaintext = Some(output.payload);
             }
         }
         self.store_backup_ratchets(peer, ratchets)?;
         Ok(plaintext)
     }
 
-    /// Applies [`BackupRatchetExpiry`]. `backlog` must have a current reading of a mailbox, and the cells that `watermark`
-    /// releases must be decrypted. `has_lost_rows` states that a new restart has lost rows.
+    /// Applies [`BackupRatchetExpiry`], and the timeout of the backup secret. `backlog` must have a current reading of a mailbox,
+    /// and the cells that `watermark` releases must be decrypted. `has_lost_rows` states that a new restart has lost rows.
     pub fn expire_backup_ratchets(
         &mut self,
         backlog: &Backlog,
         watermark: Watermark,
         has_lost_rows: bool,
     ) -> Result<()> {
+        self.expire_restore(watermark)?;
         let Some(mut expiry) = self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? else { return Ok(()) };
         if expiry.end_row.is_none() && (has_lost_rows || expiry.unread_row < backlog.get_first_row()) {
             expiry.end_row = Some(backlog.get_newest_version());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use qpost_messaging::is_rule_enabled;
 use qpost_messaging::messages::{CancelScope, Cancellation, ReceivedPayload};
 use qpost_protocol::ClientId;
 use qpost_store::{Erasable, KeyKind};
@@ -14,8 +15,8 @@ use super::timeline::{MessageReference, TimelineEntry};
 use super::{DRAFTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
 use crate::error::{ClientError, Result};
 
-/// By peer: the highest identifier of its messages at the latest deletion.
-const HIGHEST_DELETED_IDS: Table<u64> = Table::new(81);
+/// By peer: the highest identifier of its messages at the latest deletion, or 0.
+pub(super) const HIGHEST_DELETED_IDS: Table<u64> = Table::new(81);
 
 fn get_outbox_id(entry: &TimelineEntry) -> Option<u64> {
     match entry.reference {
@@ -41,6 +42,9 @@ impl Transaction<'_> {
         })?;
         if highest_id.is_some() {
             self.rotate_text_key(peer)?;
+        }
+        if is_rule_enabled!(EraseSecretAtDeletion) {
+            self.erase_backup_secret()?;
         }
         self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id.unwrap_or(0))?;
         Ok(entries.len() as u64)

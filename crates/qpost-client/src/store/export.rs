@@ -1,5 +1,7 @@
 //! The records of a backup: all but the erasable keys. Ratchets become snapshots and backup ratchets, which only decrypt.
 
+use std::collections::BTreeMap;
+
 use qpost_messaging::conversation::{Ratchet, push_bounded};
 use qpost_protocol::ClientId;
 use qpost_rounds::RequestFile;
@@ -8,8 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::backup_ratchets::BACKUP_RATCHETS;
 use super::page_sessions::PAGE_SESSIONS;
-use super::ratchets::{FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES};
+use super::ratchets::{
+    ANNOUNCEMENTS, FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES,
+};
 use super::receiving::PENDING_INDEX_RAISE;
+use super::restores::{BACKUP_SECRET, FILE_IDENTITY, RESTORE_ROUND};
 use super::sealed_messages::{CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
@@ -33,6 +38,9 @@ const OMITTED_TABLES: &[u8] = &[
     RATCHET_SNAPSHOTS.0,
     BACKUP_RATCHETS.0,
     PAGE_SESSIONS.0,
+    ANNOUNCEMENTS.0,
+    BACKUP_SECRET.0,
+    FILE_IDENTITY.0,
 ];
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +49,18 @@ pub struct ExportedRecord {
     /// The peer under whose text key the record is stored, if any.
     peer: Option<ClientId>,
     record: Vec<u8>,
+}
+
+/// Returns all ratchets of `records`, by peer.
+pub fn extract_ratchets(records: Vec<ExportedRecord>) -> Result<BTreeMap<ClientId, Vec<Ratchet>>> {
+    let mut ratchets = BTreeMap::<_, Vec<_>>::new();
+    for ExportedRecord { key, peer, record } in records {
+        let record = zeroize::Zeroizing::new(record);
+        if let Some(peer) = peer.filter(|_| [RATCHET_SNAPSHOTS.0, BACKUP_RATCHETS.0].contains(&key.0)) {
+            ratchets.entry(peer).or_default().extend(decode_value::<Vec<Ratchet>>(&record)?);
+        }
+    }
+    Ok(ratchets)
 }
 
 impl<Raw: Readable> Records<Raw> {
@@ -100,6 +120,7 @@ impl Transaction<'_> {
         self.import_backup_ratchets()?;
         self.restore_requests()?;
         self.restore_conversations()?;
+        self.insert(RESTORE_ROUND, SINGLE_KEY, &None)?;
         // A script can have any inbox index or outbox identifier of the original, or of an earlier restore of this backup.
         let unix_millis = self.local_unix_millis;
         self.update_counters(|counters| counters.next_outbox_id = counters.next_outbox_id.max(unix_millis))?;

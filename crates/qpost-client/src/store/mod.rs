@@ -1,6 +1,7 @@
 //! The durable state of a client: its tables, and the transactions on them.
 
 mod approvals;
+mod backup_keys;
 mod backup_ratchets;
 mod chunks;
 mod deletion;
@@ -13,6 +14,7 @@ mod page_sessions;
 mod ratchets;
 mod receiving;
 mod resends;
+mod restores;
 mod row_ages;
 mod sealed_messages;
 mod sending;
@@ -23,11 +25,13 @@ mod tests;
 mod texts;
 mod timeline;
 mod transaction;
+mod undecryptable;
 mod v1_conversations;
 
 use std::ops::RangeInclusive;
 
-pub use export::ExportedRecord;
+pub use backup_keys::BACKUP_KEY_FILE;
+pub use export::{ExportedRecord, extract_ratchets};
 pub use page_sessions::StoredSession;
 use qpost_messaging::conversation::Ratchet;
 use qpost_messaging::messages::HistoryEntry;
@@ -42,6 +46,7 @@ pub use submissions::PendingSubmissions;
 use task_index::{Peer, PeerState};
 use timeline::{StoredSummary, TimelineEntry};
 pub use transaction::{Records, Store, Transaction};
+pub use undecryptable::RecoveryKeys;
 
 use crate::polling::Backlog;
 use crate::report::ReadingForecast;

@@ -1,9 +1,11 @@
 //! The stored ratchets, and the cells that wait to be decrypted in their sender's order.
 
-use qpost_messaging::conversation::{Frame, Ratchet, RatchetMessage, SessionId, get_payload_bytes, push_bounded};
+use qpost_messaging::conversation::{
+    Announcement, Announcements, Frame, Ratchet, RatchetMessage, SessionId, SessionRequest, push_bounded,
+};
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::messages::{Payload, ReceivedPayload};
-use qpost_messaging::{Arrival, UnreadCells, Watermark};
+use qpost_messaging::{Arrival, UnreadCells, Watermark, is_rule_enabled};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::contact::Contact;
 use qpost_protocol::keys::Secret;
@@ -12,6 +14,7 @@ use qpost_rounds::Directory;
 use qpost_store::{Erasable, KeyKind};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, Readable, Records, SEEN_FRAMES, Table, Transaction, WAITING_CELLS};
 use crate::Event;
@@ -19,8 +22,8 @@ use crate::error::Result;
 
 /// By peer and first part, under the peer's text key, until the frame is delivered.
 pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
-/// By peer, under its text key: the ratchet before each of the latest receiving chains, oldest first. A sender that is
-/// restored from a plain copy repeats keys, which only these states still have. A restored client starts with those of its
+/// By peer, under its text key: the ratchet before each of the latest receiving chains, oldest first. A sender whose
+/// disk is rolled back repeats keys, which only these states still have. A restored client starts with those of its
 /// backup. They reveal no text that the store lacks, because each deletion erases them.
 pub(super) const RATCHET_SNAPSHOTS: Table<Erasable<Vec<Ratchet>>> = Table::new(71);
 /// By peer, only in a backup: the sessions that a pending session request names.
@@ -28,6 +31,8 @@ pub(super) const FAILED_SESSIONS: Table<(ClientId, Vec<SessionId>)> = Table::new
 /// By peer, under its ratchet key: the ratchet with the session request that follows a restore. Storing another ratchet erases it,
 /// because the first cell in either direction also leads to a new session.
 pub(super) const RESTORED_RATCHETS: Table<Erasable<Ratchet>> = Table::new(105);
+/// By peer: the backup keys that it has announced in the sessions of [`RATCHETS`].
+pub(super) const ANNOUNCEMENTS: Table<Announcements> = Table::with_version(170, 1);
 pub(super) const MAX_RATCHET_SNAPSHOTS: usize = 16;
 /// The most rounds between two submissions of one frame. More can be a clock correction, and a frame states its round.
 const MAX_RETRY_INTERVAL_ROUNDS: u64 = 32;
@@ -51,15 +56,30 @@ fn get_sent_frame_key(peer: ClientId, part_keys: &[(u64, u16)]) -> Key {
 /// An authenticated cell that the ratchet has not decrypted yet.
 #[derive(Serialize, Deserialize)]
 pub struct WaitingCell {
-    sender: ClientId,
+    pub(super) sender: ClientId,
     digest: u64,
     pub(super) arrival: Arrival,
-    message: RatchetMessage,
+    pub(super) message: RatchetMessage,
 }
 
 impl WaitingCell {
     pub(super) fn get_key(&self) -> Key {
         (self.sender.0.into(), self.message.order.to_sort_key(), self.digest)
+    }
+
+    /// Returns the payload if one of `snapshots` has its key.
+    pub(super) fn decrypt_with_snapshots(
+        &self,
+        snapshots: &[Ratchet],
+        pair_key: &Secret,
+    ) -> Option<Zeroizing<Vec<u8>>> {
+        Some(
+            snapshots
+                .iter()
+                .rev()
+                .find_map(|snapshot| snapshot.clone().decrypt_message(&self.message, pair_key))?
+                .payload,
+        )
     }
 
     /// Returns whether `ratchet` may decrypt the cell. It keeps the keys that this skips, so a cell waits for earlier rows
@@ -85,6 +105,10 @@ impl<Raw: Readable> Records<Raw> {
     /// A ratchet whose key is erased or damaged starts again, as after a restore.
     pub(super) fn load_ratchet(&self, peer: ClientId) -> Result<Ratchet> {
         Ok(self.get_unless_damaged(RATCHETS, (peer.0.into(), 0, 0))?.unwrap_or_default())
+    }
+
+    fn load_announcements(&self, peer: ClientId) -> Result<Announcements> {
+        Ok(self.get(ANNOUNCEMENTS, (peer.0.into(), 0, 0))?.unwrap_or_default())
     }
 
     pub(super) fn load_snapshots(&self, peer: ClientId) -> Result<Vec<Ratchet>> {
@@ -124,7 +148,9 @@ impl Transaction<'_> {
     ) -> Result<Frame> {
         let mut ratchet = self.load_ratchet(recipient.id)?;
         let (key, round) = (get_sent_frame_key(recipient.id, &payload.list_part_keys()), payload.round);
-        let digest = hash_value("sent frame", &(ratchet.get_sending_context(), payload.get_content()));
+        let announcements = self.load_announcements(recipient.id)?;
+        let key_lists = is_rule_enabled!(RetryWithCurrentLists).then_some((self.backup_keys, &announcements));
+        let digest = hash_value("sent frame", &(ratchet.get_sending_context(), key_lists, payload.get_content()));
         let is_retry = |frame: &SentFrame| {
             frame.digest == digest && round.checked_sub(frame.round).is_some_and(|age| age <= MAX_RETRY_INTERVAL_ROUNDS)
         };
@@ -137,6 +163,8 @@ impl Transaction<'_> {
                 let message = ratchet.encrypt_payload(
                     &payload.to_bytes(),
                     &secret.derive_outgoing_key(recipient),
+                    self.backup_keys,
+                    &announcements,
                     &mut self.tables.rng,
                 );
                 self.store_ratchet(recipient.id, &mut ratchet)?;
@@ -230,7 +258,7 @@ impl Transaction<'_> {
             .into_iter()
             .try_for_each(|(due_round, _)| self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0)))?;
         let mut ratchet = self.load_ratchet(peer)?;
-        let Some(request) = ratchet.take_request(round) else { return Ok(None) };
+        let Some(request) = ratchet.take_request(round, self.backup_keys) else { return Ok(None) };
         self.store_ratchet(peer, &mut ratchet)?;
         Ok(Some(Frame::SessionRequest(request)))
     }
@@ -256,15 +284,30 @@ impl Transaction<'_> {
                 let cell = WaitingCell { sender: sender.id, digest, arrival, message };
                 self.insert(WAITING_CELLS, cell.get_key(), &cell)
             }
-            Frame::SessionRequest(request) => {
-                let mut ratchet = self.load_ratchet(sender.id)?;
-                if !ratchet.answer_request(&request, &secret.derive_outgoing_key(sender), &mut self.tables.rng) {
-                    return Ok(());
-                }
-                self.store_ratchet(sender.id, &mut ratchet)?;
-                self.update_conversation(sender.id, |conversation| conversation.handle_session_request(arrival.round))
-            }
+            Frame::V1SessionRequest(request) => self.answer_request(secret, sender, request.into(), arrival.round),
+            Frame::SessionRequest(request) => self.answer_request(secret, sender, request, arrival.round),
         }
+    }
+
+    fn answer_request(
+        &mut self,
+        secret: &MessageSecret,
+        sender: &Contact,
+        mut request: SessionRequest,
+        round: Round,
+    ) -> Result<()> {
+        let (mut ratchet, mut announcements) = (self.load_ratchet(sender.id)?, self.load_announcements(sender.id)?);
+        let pair_key = secret.derive_outgoing_key(sender);
+        request.round = request.round.min(round);
+        if !ratchet.answer_request(&request, &pair_key, &mut announcements, &mut self.tables.rng) {
+            return Ok(());
+        }
+        if self.precedes_restore(request.round, round)? {
+            ratchet.erase_sending_keys();
+        }
+        self.store_ratchet(sender.id, &mut ratchet)?;
+        self.insert(ANNOUNCEMENTS, (sender.id.0.into(), 0, 0), &announcements)?;
+        self.update_conversation(sender.id, |conversation| conversation.handle_session_request(round))
     }
 
     /// Decrypts every waiting cell that is decryptable.
@@ -284,8 +327,7 @@ impl Transaction<'_> {
         while let Some(cell) = self.find_next_cell(sender.id, &ratchet, watermark)? {
             self.remove(WAITING_CELLS, cell.get_key())?;
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
-            let decode_payload =
-                |plaintext: &[u8]| ReceivedPayload::from_bytes(get_payload_bytes(plaintext), secret, sender);
+            let decode_payload = |plaintext: &[u8]| ReceivedPayload::from_bytes(plaintext, secret, sender);
             match self.decrypt_cell(&mut ratchet, &cell, pair_key, decode_payload)? {
                 Some(payload) => self.record_payload(sender.id, payload, cell.arrival)?,
                 None => {
@@ -297,8 +339,14 @@ impl Transaction<'_> {
         pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &mut ratchet))
     }
 
-    /// Returns the payload of `cell`. If `ratchet` lacks its key, requests a new session, and tries the backup ratchets
-    /// and the snapshots. If the cell repeats a deleted text, no snapshot keeps its key.
+    fn record_announcement(&mut self, cell: &WaitingCell, announcement: Announcement, ratchet: &Ratchet) -> Result<()> {
+        let mut announcements = self.load_announcements(cell.sender)?;
+        announcements.record_announcement(announcement, ratchet);
+        self.insert(ANNOUNCEMENTS, (cell.sender.0.into(), 0, 0), &announcements)
+    }
+
+    /// Returns the payload of `cell`. If `ratchet` lacks its key, requests a new session, and tries the backup ratchets,
+    /// the snapshots and the backup secret, or else keeps the cell. If it repeats a deleted text, none of them keeps its key.
     fn decrypt_cell(
         &mut self,
         ratchet: &mut Ratchet,
@@ -309,21 +357,45 @@ impl Transaction<'_> {
         let (message, key) = (&cell.message, (cell.sender.0.into(), 0, 0));
         let mut snapshots = self.load_snapshots(cell.sender)?;
         let snapshot = (snapshots.is_empty() || !ratchet.has_receiving_chain(message)).then(|| ratchet.clone());
-        let mut plaintext = ratchet.decrypt_message(message, pair_key);
-        let mut snapshot = snapshot.filter(|_| plaintext.is_some());
-        let backup_plaintext = self.advance_backup_ratchets(cell.sender, message, pair_key)?;
-        if plaintext.is_none() {
-            let due_round = ratchet.record_failure(message.session_id, &mut self.tables.rng);
-            self.schedule_request(cell.sender, due_round)?;
-            plaintext = backup_plaintext.or_else(|| {
-                snapshots.iter().rev().find_map(|snapshot| snapshot.clone().decrypt_message(message, pair_key))
-            });
+        let (had_request, mut plaintext) = (ratchet.has_request(), ratchet.decrypt_message(message, pair_key));
+        if had_request && !ratchet.has_request() {
+            self.dismiss_resent_mail(cell)?;
         }
-        let mut has_erased_key = false;
-        let payload = plaintext.and_then(|plaintext| decode_payload(&plaintext));
+        let mut snapshot = snapshot.filter(|_| plaintext.is_some());
+        let is_new_session = plaintext.as_ref().is_some_and(|plaintext| plaintext.is_new_session);
+        let announcement = plaintext.as_mut().and_then(|plaintext| plaintext.announcement.take());
+        let backup_bytes = self.advance_backup_ratchets(cell.sender, message, pair_key)?;
+        let secret_bytes = self.load_backup_secret()?.and_then(|secret| secret.decrypt_message(message, pair_key));
+        let is_wrapped_for_secret = secret_bytes.is_some();
+        let bytes = if let Some(plaintext) = plaintext {
+            Some(plaintext.payload)
+        } else {
+            if !is_wrapped_for_secret || is_rule_enabled!(RequestSessionDespiteSecret) {
+                let due_round = ratchet.record_failure(message.session_id, &mut self.tables.rng);
+                self.schedule_request(cell.sender, due_round)?;
+            }
+            backup_bytes.or(secret_bytes).or_else(|| cell.decrypt_with_snapshots(&snapshots, pair_key))
+        };
+        let Some(bytes) = bytes else { return self.keep_undecryptable_cell(cell).map(|()| None) };
+        let (payload, mut has_erased_key) = (decode_payload(&bytes), false);
+        if let Some(sent_round) = payload.as_ref().map(|payload| payload.get_round().min(cell.arrival.round)) {
+            // Only the first cell of a session states when that began.
+            let start_round =
+                if announcement.as_ref().is_some_and(|entry| entry.chain_index == 0) { sent_round } else { 0 };
+            if let Some(mut announcement) = announcement {
+                announcement.round = sent_round;
+                self.record_announcement(cell, announcement, ratchet)?;
+            }
+            if is_new_session && self.precedes_restore(start_round, cell.arrival.round)? {
+                ratchet.erase_reply_keys(message);
+            }
+        }
         if let Some(payload) = &payload
             && self.repeats_deleted_text(cell.sender, payload)?
         {
+            if is_wrapped_for_secret && is_rule_enabled!(EraseSecretAtResend) {
+                self.erase_backup_secret()?;
+            }
             // A decryption erases the key of this cell, and keeps those of the other cells of its chain.
             for snapshot in &mut snapshots {
                 has_erased_key |= snapshot.decrypt_message(message, pair_key).is_some();

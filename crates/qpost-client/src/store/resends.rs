@@ -86,6 +86,7 @@ impl Transaction<'_> {
             let row = earlier_row.map_or(first_lost_row, |row| row.min(first_lost_row));
             self.insert(PENDING_ROLLBACKS, (id.0.into(), 0, 0), &(id, row))?;
         }
+        self.resend_lost_withdrawals(first_lost_row)?;
         self.apply_pending_rollbacks(files)
     }
 

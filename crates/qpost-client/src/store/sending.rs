@@ -101,6 +101,7 @@ impl Transaction<'_> {
         slot_owner: Option<ClientId>,
     ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
         let (round, mut recipient) = (submission.round, None);
+        self.record_online_round(round)?;
         if let Some(peer) = slot_owner.map(|id| self.get_peer(id)).transpose()?
             && peer.is_accepted()
             && !peer.is_held(directory)?
@@ -112,7 +113,7 @@ impl Transaction<'_> {
                 let submitted = SubmittedPayload { peer: peer.contact.id, part_keys: Vec::new(), is_request: true };
                 return Ok(Some((peer.contact, frame, submitted)));
             }
-            if peer.conversation.is_receipt_due(round) {
+            if peer.conversation.is_receipt_due(round) || self.is_withdrawal_due(peer.contact.id)? {
                 recipient = slot_owner;
             }
         }
@@ -120,6 +121,7 @@ impl Transaction<'_> {
             recipient = self.select_next_peer(directory, round)?;
         }
         let Some(id) = recipient else { return Ok(None) };
+        self.record_withdrawal_submission(id, submission)?;
         self.update_peer(id, |records, peer| {
             let sealed_messages = records.load_next_messages(peer)?;
             let payload = peer.conversation.poll_payload(submission, &sealed_messages);
@@ -162,6 +164,7 @@ impl Transaction<'_> {
         if let CellOutcome::Delivered { .. } = outcome {
             self.remove_sent_frame(payload.peer, &payload.part_keys)?;
         }
+        self.record_withdrawal_outcome(payload.peer, submission, outcome)?;
         self.update_conversation(payload.peer, |conversation| conversation.handle_outcome(submission, outcome))
     }
 

@@ -6,6 +6,7 @@ use qpost_protocol::contact::Contact;
 use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
 
+use super::deletion::HIGHEST_DELETED_IDS;
 use super::{Key, PEER_STATES, PEERS, Readable, Records, SINGLE_KEY, SLOT_OWNERS, TASK_INDEX, Transaction};
 use crate::error::{ClientError, Result};
 
@@ -113,6 +114,7 @@ impl Transaction<'_> {
         }
         let peer =
             Peer { contact: contact.clone(), conversation: Conversation::default(), state: PeerState::default() };
+        self.insert(HIGHEST_DELETED_IDS, (contact.id.0.into(), 0, 0), &0)?;
         self.insert(PEERS, (contact.id.0.into(), 0, 0), &peer)
     }
 

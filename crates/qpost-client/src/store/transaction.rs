@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use qpost_keystore::Identity;
+use qpost_messaging::conversation::BackupKeyList;
 use qpost_protocol::ClientId;
 use qpost_rounds::{NetworkClock, Rounds};
 use qpost_runtime::{Environment, has_file};
@@ -12,6 +14,7 @@ use rand::RngExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::backup_keys::BackupKeyFile;
 use super::receiving::PENDING_INDEX_RAISE;
 use super::{COUNTERS, Counters, Key, Readable, SINGLE_KEY, Table, UNKNOWN_PROXY};
 use crate::creation::NEW_CLIENT_FILE;
@@ -28,6 +31,8 @@ pub struct Records<Raw> {
     pub(super) run_id: u64,
     /// The first is the identifier of the client.
     pub(super) mailbox_ids: Arc<[ClientId]>,
+    /// The keys that the cells of a write transaction announce.
+    pub(super) backup_keys: BackupKeyList,
     pub(super) events: Vec<Event>,
 }
 
@@ -42,6 +47,7 @@ impl<Raw: Readable> Records<Raw> {
             local_unix_millis: store.clock.local.get_unix_millis(),
             run_id: store.run_id,
             mailbox_ids: store.mailbox_ids.clone(),
+            backup_keys: BackupKeyList::default(),
             events: Vec::new(),
         }
     }
@@ -84,6 +90,8 @@ impl Transaction<'_> {
 /// The encrypted store, and the observer of its commits.
 pub struct Store {
     pub(super) encrypted: EncryptedStore,
+    /// Each write transaction holds a read lock.
+    pub(super) backup_key_file: RwLock<BackupKeyFile>,
     clock: Arc<NetworkClock>,
     /// Random, and new at each opening.
     run_id: u64,
@@ -127,6 +135,7 @@ impl Store {
         }
         let store = Self {
             encrypted: encrypted.with_update_hook(move || reserve.allocate_space()),
+            backup_key_file: BackupKeyFile::open(environment, identity.storage_key.derive_keys("backup keys"))?.into(),
             clock: rounds.clock.clone(),
             run_id: environment.entropy.create_rng().random(),
             mailbox_ids: identity.iter_admissions().map(|admission| admission.get_id()).collect(),
@@ -153,14 +162,17 @@ impl Store {
 
     /// Runs `function` like [`EncryptedStore::update`], and reports its events if that commits.
     pub fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
-        let mut events = Vec::new();
+        let (mut events, backup_key_file) = (Vec::new(), self.backup_key_file.read());
         let result = self.encrypted.update(|tables| {
-            let mut records = Records::new(tables, self);
+            let mut records =
+                Records { backup_keys: backup_key_file.keys.list_public_keys(), ..Records::new(tables, self) };
             records.migrate_conversations()?;
+            self.encrypted.file_identity.map_or(Ok(()), |identity| records.detect_plain_copy(identity))?;
             let output = function(&mut records)?;
             events = records.events;
             Ok((records.tables, output))
         });
+        drop(backup_key_file);
         if let Ok(_) | Err(ClientError::Store(StoreError::IncompleteErasure(_))) = result {
             events.into_iter().for_each(|event| self.observer.record_event(event));
         }

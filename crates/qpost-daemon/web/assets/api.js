@@ -14,6 +14,7 @@ import { sendRequest } from "./session.js";
  * @property {boolean} is_blocked
  * @property {boolean} has_answered
  * @property {boolean} has_unreadable_mail
+ * @property {{cell_count: number, last_unix_millis: number} | null} undecryptable_mail
  * @property {number} withheld_message_count
  *
  * @typedef {object} Conversation
@@ -35,6 +36,13 @@ import { sendRequest } from "./session.js";
  * @typedef {{position: number, unix_millis: number, text: string} & (Incoming | Outgoing)} Message
  * @typedef {{peer_id: number, name: string} & Message} SearchResult
  *
+ * @typedef {object} BackupStatus
+ * @property {{id: number, created_unix_millis: number, is_confirmed: boolean}[]} keys
+ * @property {number} pending_withdrawal_count
+ * @property {boolean} has_restored_secret
+ *
+ * @typedef {{recovered_cell_count: number, remaining_cell_count: number, message_count: number}} Recovery
+ *
  * @typedef {object} Status
  * @property {number} id
  * @property {string} name
@@ -52,6 +60,7 @@ import { sendRequest } from "./session.js";
  * @property {{retention_seconds: number, expiry_unix_millis: number | null, old_cell_count: number} | null} forecast
  * @property {number} expired_cell_count
  * @property {number} undecryptable_cell_count
+ * @property {BackupStatus} backups
  * @property {number} directory_length
  * @property {string} mailbox
  * @property {{next_send_unix_millis: number | null, problem: string | null} | null} network
@@ -116,3 +125,12 @@ export const getContact = (id) => sendRequest("GET", `contacts/${id}`);
 /** @type {(contact: Contact, isVerified: boolean) => Promise<Contact>} */
 export const approveKey = ({ id, fingerprint }, isVerified) =>
   sendRequest("POST", `contacts/${id}/approval`, { fingerprint, is_verified: isVerified });
+
+/** @type {() => Promise<void>} */
+export const forgetBackups = () => sendRequest("POST", "backups/forget");
+
+/** @type {(backup: string, passphrase: string | null) => Promise<Recovery>} */
+export const recoverMail = (backup, passphrase) => sendRequest("POST", "recover", { backup, passphrase });
+
+/** @type {(id: number) => Promise<void>} */
+export const dismissUndecryptableMail = (id) => sendRequest("POST", `contacts/${id}/dismiss`);

@@ -149,3 +149,6 @@ export function createTime(unixMillis, style) {
   const format = isToday ? TIME_FORMAT : { short: DATE_FORMAT, full: FULL_FORMAT }[style];
   return createElement("time", { datetime: date.toISOString() }, format.format(date));
 }
+
+/** @param {number} unixMillis */
+export const formatFullTime = (unixMillis) => FULL_FORMAT.format(unixMillis);

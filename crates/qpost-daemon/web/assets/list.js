@@ -118,7 +118,8 @@ function createResult(result, query) {
  */
 function createEntry(contact, conversation, openId) {
   const notice = findNotice(contact);
-  const waitingText = contact.withheld_message_count > 0 ? "New mail waits for an earlier message" : undefined;
+  const failureText = contact.undecryptable_mail ? "Some mail could not be read" : undefined;
+  const waitingText = contact.withheld_message_count > 0 ? "New mail waits for an earlier message" : failureText;
   const warning = notice?.title ?? (contact.has_unreadable_mail ? "Accept to read new mail" : waitingText);
   const draftPrefix = conversation?.has_draft ? "Draft: " : "";
   const preview = warning ?? draftPrefix + (conversation?.preview ?? describeTrust(contact));

@@ -1,6 +1,7 @@
 // The session, the refresh loop and the user's actions.
 
 import * as api from "./api.js";
+import { listenToBackups, renderBackups } from "./backups.js";
 import {
   canLeaveConversation,
   listenToComposer,
@@ -108,6 +109,7 @@ async function refreshPage() {
   getElement("signed-out").hidden = true;
   setText("own-contact", status.name);
   renderStatus(status);
+  renderBackups(status.backups);
   renderEstimate();
   await saveDrafts();
 
@@ -124,7 +126,9 @@ async function refreshPage() {
     conversations = await api.listConversations();
     unreadableSenders =
       status.undecryptable_cell_count + status.withheld_message_count > 0
-        ? (await api.listNotices()).filter((contact) => contact.has_unreadable_mail || contact.withheld_message_count)
+        ? (await api.listNotices()).filter(
+            (contact) => contact.has_unreadable_mail || contact.undecryptable_mail || contact.withheld_message_count,
+          )
         : [];
     listVersion = version;
   }
@@ -318,6 +322,8 @@ async function runRefreshLoop() {
 ignoreRepeatedClicks();
 listenToList(queueSearch, selectThread);
 listenToComposer(() => queueAction(() => thread?.showLatestMessage()));
+listenToBackups(() => queueAction(() => {}));
+listenToButton("dismiss-undecryptable", (contact) => api.dismissUndecryptableMail(contact.id));
 listenToButton("back", closeThread);
 listenToButton("show-fingerprints", (contact) => compareFingerprints(ownId, contact));
 listenToButton("ask-delete", deleteThread);

@@ -1,6 +1,7 @@
 // The open conversation: the messages that are loaded, and those that the user has seen.
 
 import { listMessages } from "./api.js";
+import { renderUndecryptableMail } from "./backups.js";
 import { setRecipientAllowed } from "./composer.js";
 import { describeTrust, findNotice } from "./contact.js";
 import { formatCount, getElement, setText, updateChildren } from "./dom.js";
@@ -189,8 +190,10 @@ function renderContact(contact, messages) {
   setText("notice-action", notice?.action ?? "");
   getElement("notice-action").hidden = !notice?.action;
 
+  renderUndecryptableMail(contact);
   getElement("withheld").hidden = contact.withheld_message_count === 0;
-  setText("withheld-count", formatCount(contact.withheld_message_count, "new message"));
+  const withheldCount = contact.withheld_message_count;
+  setText("withheld-count", withheldCount > 0 ? formatCount(withheldCount, "new message") : "");
   const hasMail = messages.length > 0 || contact.has_unreadable_mail || contact.withheld_message_count > 0;
   getElement("request").hidden = Boolean(notice) || contact.is_accepted || !hasMail;
   getElement("request-unreadable").hidden = !contact.has_unreadable_mail;

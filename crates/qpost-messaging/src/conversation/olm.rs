@@ -42,6 +42,8 @@ enum SendingChain {
         root_key: Secret,
         remote_key: PublicKey,
     },
+    /// The session never sends again. Until the peer answers its last ratchet key, it has that key without the chain key.
+    Erased(Option<Pickle>),
 }
 
 /// A serialized session of the library, or a serialized [`ReceivingChain`].
@@ -76,6 +78,11 @@ impl Pickle {
 
 pub fn derive_public_key(secret: &Secret) -> PublicKey {
     Curve25519PublicKey::from(&Curve25519SecretKey::from_slice(secret.expose_bytes())).to_bytes()
+}
+
+/// Returns the sender's ratchet key of the message `bytes`, and its index in that key's chain.
+pub fn parse_header(bytes: &[u8]) -> Option<(PublicKey, u64)> {
+    Message::from_bytes(bytes).ok().map(|message| (message.ratchet_key().to_bytes(), message.chain_index()))
 }
 
 fn create_session(root_key: &[u8; 32], chain_key: &[u8; 32], ratchet_key: &Secret) -> Session {
@@ -126,11 +133,12 @@ impl OlmSession {
         Some((session, plaintext))
     }
 
-    /// Fails only if the pickle is invalid, because a decryption refuses every ratchet key of small order.
+    /// Fails only without [`Self::can_send`] or a valid pickle, because a decryption refuses every ratchet key of small order.
     pub fn encrypt(&mut self, plaintext: &[u8], rng: &mut Rng) -> Option<Vec<u8>> {
         let mut session = match &self.sending_chain {
             SendingChain::Active(pickle) => pickle.to_session()?,
             SendingChain::Pending { root_key, remote_key } => start_sending_chain(root_key, *remote_key, rng)?,
+            SendingChain::Erased(_) => return None,
         };
         let bytes = match session.encrypt(plaintext).ok()? {
             OlmMessage::Normal(message) => message.to_bytes(),
@@ -156,22 +164,33 @@ impl OlmSession {
         Some(plaintext)
     }
 
-    /// Keeps only the keys that decrypt. The session must not encrypt afterwards.
+    /// Keeps only the keys that decrypt.
     pub fn erase_sending_keys(&mut self) {
-        match &mut self.sending_chain {
-            SendingChain::Pending { root_key, .. } => *root_key = Secret::from_bytes([0; 32]),
+        let pickle = match &self.sending_chain {
+            SendingChain::Erased(_) => return,
+            SendingChain::Pending { .. } => None,
             SendingChain::Active(pickle) => {
                 let state = pickle.to_session().and_then(|session| session.active_sending_state());
                 let session = state
                     .map(|state| create_session(&state.root_key, &[0; 32], &Secret::from_bytes(*state.ratchet_key)));
-                *pickle = session.as_ref().and_then(Pickle::from_session).unwrap_or(Pickle(Vec::new()));
+                session.as_ref().and_then(Pickle::from_session)
             }
-        }
+        };
+        self.sending_chain = SendingChain::Erased(pickle);
+    }
+
+    pub fn can_send(&self) -> bool {
+        !matches!(self.sending_chain, SendingChain::Erased(_))
+    }
+
+    /// Returns the peer's latest ratchet key.
+    pub fn get_remote_key(&self) -> Option<PublicKey> {
+        self.receiving_chains.last().map(|(key, _)| *key)
     }
 
     /// Returns whether `bytes` is a message of a chain that this session has started to receive.
     pub fn has_receiving_chain(&self, bytes: &[u8]) -> bool {
-        let remote_key = Message::from_bytes(bytes).ok().map(|message| message.ratchet_key().to_bytes());
+        let remote_key = parse_header(bytes).map(|(key, _)| key);
         self.receiving_chains.iter().any(|(key, _)| Some(*key) == remote_key)
     }
 
@@ -194,14 +213,19 @@ impl OlmSession {
 
     fn start_receiving_chain(&mut self, remote_key: PublicKey, message: &Message) -> Option<Zeroizing<Vec<u8>>> {
         // The peer takes a new ratchet key only after it has received this side's.
-        let SendingChain::Active(pickle) = &self.sending_chain else { return None };
+        let (SendingChain::Active(pickle) | SendingChain::Erased(Some(pickle))) = &self.sending_chain else {
+            return None;
+        };
         let state = pickle.to_session()?.active_sending_state()?;
         let keys = advance_root_key(&state.root_key, &state.ratchet_key, remote_key)?;
         let mut chain = ReceivingChain::new(Secret::from_bytes(keys[1]));
         let plaintext = chain.decrypt_message(message)?;
         self.receiving_chains.push((remote_key, Pickle(chain.to_bytes())));
         self.receiving_chains.drain(..self.receiving_chains.len().saturating_sub(MAX_RECEIVING_CHAINS));
-        self.sending_chain = SendingChain::Pending { root_key: Secret::from_bytes(keys[0]), remote_key };
+        self.sending_chain = match self.can_send() {
+            true => SendingChain::Pending { root_key: Secret::from_bytes(keys[0]), remote_key },
+            false => SendingChain::Erased(None),
+        };
         Some(plaintext)
     }
 
@@ -284,7 +308,7 @@ mod tests {
         let mut copy = session.clone();
         copy.erase_sending_keys();
         let question = session.encrypt(b"question", rng).unwrap();
-        assert_ne!(copy.clone().encrypt(b"question", rng).unwrap(), question);
+        assert!(copy.encrypt(b"question", rng).is_none());
         decrypt_with_library(&mut peer, &question);
         for text in ["first", "second"] {
             assert_eq!(*copy.decrypt(&encrypt_with_library(&mut peer, text)).unwrap(), text.as_bytes());

@@ -8,17 +8,20 @@
 //! session, which the recipient can decrypt without any state.
 
 use qpost_protocol::Round;
+use qpost_protocol::codec::encode;
 use qpost_protocol::keys::Secret;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::olm::{MAX_SKIPPED_KEYS, OlmSession, PublicKey, derive_public_key};
-use crate::Rng;
+use super::announcements::{Announcement, Announcements, AnsweredKey};
+use super::content_key::{BackupKeyList, Ciphertext, EncryptedPayload, OlmPlaintext};
+use super::olm::{MAX_SKIPPED_KEYS, OlmSession, PublicKey, derive_public_key, parse_header};
+use crate::{Rng, is_rule_enabled};
 
-/// Olm derives its IV from the message key, which a restored copy repeats. A random prefix makes the first block unique.
-const RANDOM_PREFIX_BYTES: usize = 15;
 const MAX_SESSIONS: usize = 4;
+/// The sessions without sending keys. A peer can answer in any of them, and each move of the store or session request adds some.
+const MAX_RECEIVING_SESSIONS: usize = 16;
 const MAX_RETIRED_IDS: usize = 8 * MAX_SESSIONS;
 /// The least distance between two session requests to one peer.
 const REQUEST_INTERVAL_ROUNDS: u64 = 16;
@@ -35,6 +38,8 @@ pub enum Frame {
     Dummy,
     /// A payload.
     Message(RatchetMessage),
+    /// A request of a release up to 0.3.0.
+    V1SessionRequest(V1SessionRequest),
     /// A request for a new session.
     SessionRequest(SessionRequest),
 }
@@ -70,7 +75,7 @@ pub struct RatchetMessage {
     pub order: SendOrder,
     /// The sender's end.
     pub session_id: SessionId,
-    /// The Olm message.
+    /// The Olm message, and the payload under its content key.
     pub ciphertext: Vec<u8>,
 }
 
@@ -79,6 +84,37 @@ pub struct RatchetMessage {
 pub struct SessionRequest {
     prekey: PublicKey,
     failed_ids: Vec<SessionId>,
+    backup_keys: BackupKeyList,
+    /// The order of the requester's next message.
+    next_order: SendOrder,
+    /// The round of its submission, or the highest value if that is unknown.
+    pub round: Round,
+}
+
+/// The first two fields of a [`SessionRequest`].
+#[derive(Serialize, Deserialize)]
+pub struct V1SessionRequest(PublicKey, Vec<SessionId>);
+
+impl From<V1SessionRequest> for SessionRequest {
+    fn from(V1SessionRequest(prekey, failed_ids): V1SessionRequest) -> Self {
+        Self {
+            prekey,
+            failed_ids,
+            backup_keys: BackupKeyList::default(),
+            next_order: SendOrder::default(),
+            round: Round::MAX,
+        }
+    }
+}
+
+/// A decrypted [`RatchetMessage`].
+pub struct Plaintext {
+    /// Empty if the sender has encrypted it wrongly.
+    pub payload: Zeroizing<Vec<u8>>,
+    /// `None` if the session that the message names has not authenticated it. The caller sets its round.
+    pub announcement: Option<Announcement>,
+    /// Whether the ratchet did not have that session.
+    pub is_new_session: bool,
 }
 
 /// The sessions with one peer.
@@ -106,11 +142,6 @@ pub struct Ratchet {
 pub fn push_bounded<T>(values: &mut Vec<T>, value: T, max_length: usize) {
     values.push(value);
     values.drain(..values.len().saturating_sub(max_length));
-}
-
-/// Returns the payload within the `plaintext` of a ratchet message.
-pub fn get_payload_bytes(plaintext: &[u8]) -> &[u8] {
-    &plaintext[RANDOM_PREFIX_BYTES.min(plaintext.len())..]
 }
 
 fn derive_root_key(pair_key: &Secret, initiator_id: SessionId) -> Secret {
@@ -152,7 +183,22 @@ impl Ratchet {
         Self { restore_prekey: self.prekey.clone(), ..Self::default() }
     }
 
-    /// Erases the keys from which those of sent messages follow. The ratchet must not encrypt afterwards.
+    /// Makes the ratchet of a plain copy of a store request a session, as [`Self::create_restored_ratchet`] does.
+    pub fn request_session(&mut self, rng: &mut Rng) {
+        // The peer would answer a further identifier of a pending request too, when the first answer has used the prekey.
+        if !self.has_request() {
+            self.prekey = self.restore_prekey.take();
+            self.record_failure(rng.random(), rng);
+        }
+    }
+
+    /// Like [`Self::erase_sending_keys`], for the session of the peer's `message`.
+    pub fn erase_reply_keys(&mut self, message: &RatchetMessage) {
+        let sessions = self.sessions.iter_mut().filter(|(id, _)| *id == message.session_id ^ 1);
+        sessions.for_each(|(_, session)| session.erase_sending_keys());
+    }
+
+    /// Erases the keys from which those of sent messages follow. The next message starts a session.
     pub fn erase_sending_keys(&mut self) {
         self.sessions.iter_mut().for_each(|(_, session)| session.erase_sending_keys());
     }
@@ -164,7 +210,13 @@ impl Ratchet {
 
     /// Returns whether a message of the chain of `message` has been decrypted.
     pub fn has_receiving_chain(&self, message: &RatchetMessage) -> bool {
-        self.sessions.iter().any(|(_, session)| session.has_receiving_chain(&message.ciphertext))
+        let Some(ciphertext) = Ciphertext::from_bytes(&message.ciphertext) else { return false };
+        self.sessions.iter().any(|(_, session)| session.has_receiving_chain(ciphertext.get_olm_message()))
+    }
+
+    /// Iterates over the key that each session answers.
+    pub(super) fn iter_answered_keys(&self) -> impl Iterator<Item = AnsweredKey> {
+        self.sessions.iter().map(|(id, session)| (*id, session.get_remote_key()))
     }
 
     /// Returns a value that changes whenever a cell of the peer may have changed the sending chain.
@@ -183,9 +235,16 @@ impl Ratchet {
     /// Encrypts `payload` in the most recent session. `pair_key` is that of the outgoing direction.
     ///
     /// If both sides have started a session, each thus continues in the other's, and both advance.
-    pub fn encrypt_payload(&mut self, payload: &[u8], pair_key: &Secret, rng: &mut Rng) -> RatchetMessage {
-        let prefix: [u8; RANDOM_PREFIX_BYTES] = rng.random();
-        let (plaintext, order) = (Zeroizing::new([&prefix[..], payload].concat()), self.next_order);
+    pub fn encrypt_payload(
+        &mut self,
+        payload: &[u8],
+        pair_key: &Secret,
+        own_keys: BackupKeyList,
+        announcements: &Announcements,
+        rng: &mut Rng,
+    ) -> RatchetMessage {
+        let sender_keys = own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInMessage)));
+        let (plaintext, order) = (OlmPlaintext { content_key: Secret::generate(rng), sender_keys }, self.next_order);
         self.next_order = order.get_successor();
         let is_unanswered = self.expected_order == SendOrder::default() && self.retired_ids.is_empty();
         let is_exhausted = is_unanswered && order.serial.is_multiple_of(UNANSWERED_SESSION_MESSAGES);
@@ -194,27 +253,47 @@ impl Ratchet {
         }
         // A failure must not select the static prekey, which would silently end forward secrecy.
         let (id, session) = self.find_sending_session().expect("the static prekey starts a session");
-        let ciphertext = session.encrypt(&plaintext, rng).expect("the library wrote the authenticated pickle");
-        RatchetMessage { order, session_id: *id, ciphertext }
+        let olm_message = session
+            .encrypt(&Zeroizing::new(encode(&plaintext)), rng)
+            .expect("the library wrote the authenticated pickle");
+        let recipient_keys = announcements.find_backup_keys((*id, session.get_remote_key()));
+        let payload = EncryptedPayload::encrypt_bytes(payload, &plaintext.content_key, recipient_keys, pair_key, rng);
+        RatchetMessage { order, session_id: *id, ciphertext: Ciphertext::encode_parts(&olm_message, &payload) }
     }
 
     /// Returns the plaintext of `message`, and erases its key. `pair_key` is that of the incoming direction.
-    pub fn decrypt_message(&mut self, message: &RatchetMessage, pair_key: &Secret) -> Option<Zeroizing<Vec<u8>>> {
+    pub fn decrypt_message(&mut self, message: &RatchetMessage, pair_key: &Secret) -> Option<Plaintext> {
         // Only the peer's newest message selects the sending session, because the peer may have dropped an older one.
         let mut is_newest = message.order.to_sort_key() >= self.expected_order.to_sort_key();
         if is_newest {
             self.expected_order = message.order.get_successor();
         }
-        let root_key = derive_root_key(pair_key, message.session_id);
-        let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, &message.ciphertext);
+        let (root_key, ciphertext) =
+            (derive_root_key(pair_key, message.session_id), Ciphertext::from_bytes(&message.ciphertext)?);
+        let (remote_key, chain_index) = parse_header(ciphertext.get_olm_message())?;
+        let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, ciphertext.get_olm_message());
         let own_id = message.session_id ^ 1;
+        let create_plaintext = |olm_plaintext: &[u8], is_new_session| {
+            let (payload, backup_keys) = ciphertext.decrypt_payload(olm_plaintext).unwrap_or_default();
+            let announcement = Announcement {
+                answered_key: (own_id, Some(remote_key)),
+                chain_index,
+                round: 0,
+                order: message.order,
+                backup_keys,
+            };
+            Plaintext { payload, announcement: Some(announcement), is_new_session }
+        };
         if let Some(index) = self.sessions.iter().position(|(id, _)| *id == own_id) {
-            let Some(plaintext) = self.sessions[index].1.decrypt(&message.ciphertext) else {
+            let Some(plaintext) = self.sessions[index].1.decrypt(ciphertext.get_olm_message()) else {
                 // A restored sender repeats erased keys. Those of the first chain follow from the static prekey.
-                return respond(&derive_static_prekey(pair_key)).map(|(_, plaintext)| plaintext);
+                let mut plaintext = create_plaintext(&respond(&derive_static_prekey(pair_key))?.1, false);
+                // Whoever has the pair's key can forge such a message for any ratchet key.
+                plaintext.announcement.take_if(|_| is_rule_enabled!(IgnoreListOfStaticPrekey));
+                return Some(plaintext);
             };
             self.sessions[index..].rotate_left(is_newest.into());
-            return Some(plaintext);
+            return Some(create_plaintext(&plaintext, false));
         }
         let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
             // A later message may have failed, so the request stays. The next prekey does not reveal the used one.
@@ -234,9 +313,9 @@ impl Ratchet {
             None => respond(&derive_static_prekey(pair_key))?,
         };
         if is_newest {
-            push_bounded(&mut self.sessions, (own_id, session), MAX_SESSIONS);
+            self.add_session(own_id, session);
         }
-        Some(plaintext)
+        Some(create_plaintext(&plaintext, true))
     }
 
     /// Returns the peer's sessions that the request names.
@@ -258,15 +337,28 @@ impl Ratchet {
     }
 
     /// Returns the request to send in `round`, unless the peer has answered it.
-    pub fn take_request(&mut self, round: Round) -> Option<SessionRequest> {
+    pub fn take_request(&mut self, round: Round, own_keys: BackupKeyList) -> Option<SessionRequest> {
         let prekey = derive_public_key(self.prekey.as_ref()?);
         self.next_request_round = round.saturating_add(REQUEST_INTERVAL_ROUNDS);
-        Some(SessionRequest { prekey, failed_ids: self.failed_ids.clone() })
+        let backup_keys = own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInRequest)));
+        Some(SessionRequest {
+            prekey,
+            failed_ids: self.failed_ids.clone(),
+            backup_keys,
+            next_order: self.next_order,
+            round,
+        })
     }
 
     /// Retires every session and starts a new one, unless the failed sessions are already retired.
     /// Returns whether the caller must resend. `pair_key` is that of the outgoing direction.
-    pub fn answer_request(&mut self, request: &SessionRequest, pair_key: &Secret, rng: &mut Rng) -> bool {
+    pub fn answer_request(
+        &mut self,
+        request: &SessionRequest,
+        pair_key: &Secret,
+        announcements: &mut Announcements,
+        rng: &mut Rng,
+    ) -> bool {
         let failed_ids = request.failed_ids.iter().copied().take(MAX_SESSIONS);
         if failed_ids.clone().all(|id| self.retired_ids.contains(&id)) {
             return false;
@@ -275,7 +367,18 @@ impl Ratchet {
             self.retired_ids.retain(|&retired_id| retired_id != id);
             push_bounded(&mut self.retired_ids, id, MAX_RETIRED_IDS);
         }
+        self.erase_sending_keys();
         self.start_session(pair_key, request.prekey, rng);
+        if let Some(answered_key) = self.find_sending_session().map(|(id, _)| (*id, None)) {
+            let announcement = Announcement {
+                answered_key,
+                chain_index: 0,
+                round: request.round,
+                order: request.next_order,
+                backup_keys: request.backup_keys,
+            };
+            announcements.record_announcement(announcement, self);
+        }
         true
     }
 
@@ -283,12 +386,21 @@ impl Ratchet {
         let id = rng.random::<SessionId>() & !1;
         if let Some(session) = OlmSession::initiate(&derive_root_key(pair_key, id), prekey, rng) {
             self.retired_ids.retain(|&retired_id| retired_id != id);
-            push_bounded(&mut self.sessions, (id, session), MAX_SESSIONS);
+            self.add_session(id, session);
+        }
+    }
+
+    fn add_session(&mut self, id: SessionId, session: OlmSession) {
+        self.sessions.push((id, session));
+        for (can_send, max_count) in [(true, MAX_SESSIONS), (false, MAX_RECEIVING_SESSIONS)] {
+            let count = self.sessions.iter().filter(|(_, session)| session.can_send() == can_send).count();
+            let sessions = self.sessions.extract_if(.., |(_, session)| session.can_send() == can_send);
+            sessions.take(count.saturating_sub(max_count)).for_each(drop);
         }
     }
 
     fn find_sending_session(&mut self) -> Option<&mut (SessionId, OlmSession)> {
-        self.sessions.iter_mut().rfind(|(id, _)| !self.retired_ids.contains(id))
+        self.sessions.iter_mut().rfind(|(id, session)| session.can_send() && !self.retired_ids.contains(id))
     }
 }
 
@@ -302,22 +414,25 @@ mod tests {
     #[test]
     fn request_stays_pending_if_an_old_answer_follows_a_newer_failure() {
         let (pair_key, mut rng) = (Secret::from_bytes([1; 32]), Rng::seed_from_u64(1));
-        let (mut sender, mut original) = (Ratchet::default(), Ratchet::default());
-        original.record_failure(sender.encrypt_payload(&[], &pair_key, &mut rng).session_id, &mut rng);
-        assert!(sender.answer_request(&original.take_request(0).unwrap(), &pair_key, &mut rng));
+        let (mut sender, mut original, lists) = (Ratchet::default(), Ratchet::default(), &mut Announcements::default());
+        original
+            .record_failure(sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng).session_id, &mut rng);
+        assert!(sender.answer_request(&original.take_request(0, [None; 2]).unwrap(), &pair_key, lists, &mut rng));
         let mut copy = original.clone();
-        let answer = sender.encrypt_payload(&[], &pair_key, &mut rng);
+        let answer = sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng);
         original.decrypt_message(&answer, &pair_key).unwrap();
         assert!(!original.has_request());
-        sender.decrypt_message(&original.encrypt_payload(&[], &pair_key, &mut rng), &pair_key).unwrap();
+        sender
+            .decrypt_message(&original.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng), &pair_key)
+            .unwrap();
 
-        let newer = sender.encrypt_payload(&[], &pair_key, &mut rng);
+        let newer = sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng);
         assert!(copy.decrypt_message(&newer, &pair_key).is_none());
         copy.record_failure(newer.session_id, &mut rng);
         copy.decrypt_message(&answer, &pair_key).unwrap();
-        let request = copy.take_request(1).expect("the request for the newer message was cleared");
-        assert!(sender.answer_request(&request, &pair_key, &mut rng));
-        copy.decrypt_message(&sender.encrypt_payload(&[], &pair_key, &mut rng), &pair_key).unwrap();
+        let request = copy.take_request(1, [None; 2]).expect("the request for the newer message was cleared");
+        assert!(sender.answer_request(&request, &pair_key, lists, &mut rng));
+        copy.decrypt_message(&sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng), &pair_key).unwrap();
         assert!(!copy.has_request());
     }
 }

@@ -32,6 +32,7 @@ pub use outgoing::{CancelScope, Cancellation, Outgoing, Progress};
 pub use payload::{CHUNK_BYTES, MAX_PAYLOAD_BYTES, Payload};
 pub use resend_timeouts::ResendTimeouts;
 pub use sealing::{EncapsulatedKey, SealedMessage, Sealing};
+pub use transmission::Transmission;
 pub use unconfirmed::{Transition, TransitionKind};
 
 use crate::envelope::MessageSecret;
@@ -56,6 +57,11 @@ impl ReceivedPayload {
             }
             None => v1::convert_payload(bytes, secret, sender),
         }
+    }
+
+    /// Returns the round of its first submission.
+    pub fn get_round(&self) -> Round {
+        self.payload.round
     }
 
     /// Iterates over the identifier of each part.

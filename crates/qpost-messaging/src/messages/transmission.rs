@@ -14,9 +14,10 @@ pub(super) enum Stage {
     Delivered,
 }
 
-/// A [`Stage`] with the latest submission.
+/// How far a transmission has come, with its latest submission.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Transmission {
+#[expect(missing_docs, reason = "the variants are those of `CellOutcome`")]
+pub enum Transmission {
     Queued,
     Submitted(SubmissionId),
     Saved(SubmissionId),
@@ -28,7 +29,7 @@ pub(super) enum Transmission {
 }
 
 impl Transmission {
-    pub fn get_stage(self) -> Stage {
+    pub(super) fn get_stage(self) -> Stage {
         match self {
             Self::Queued => Stage::Queued,
             Self::Submitted(_) => Stage::Submitted,
@@ -37,7 +38,7 @@ impl Transmission {
         }
     }
 
-    pub fn get_submission(self) -> Option<SubmissionId> {
+    pub(super) fn get_submission(self) -> Option<SubmissionId> {
         match self {
             Self::Queued => None,
             Self::Submitted(submission) | Self::Saved(submission) | Self::Delivered { submission, .. } => {

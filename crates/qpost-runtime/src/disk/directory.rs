@@ -255,6 +255,14 @@ impl File for DirectoryFile {
         run_operation("sync", &self.path, |_| self.file.sync_data())
     }
 
+    /// The birth time goes first, because FAT and exFAT assign new inode numbers at each mount, and ext4 reuses them.
+    fn get_identity(&self) -> io::Result<Option<super::FileIdentity>> {
+        let metadata = run_operation("read the metadata of", &self.path, |_| self.file.metadata())?;
+        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+        let inode = std::os::unix::fs::MetadataExt::ino(&metadata);
+        Ok(Some(birth_time.filter(|time| !time.is_zero()).map_or(inode.into(), |time| time.as_nanos())))
+    }
+
     fn try_lock(&self) -> io::Result<()> {
         run_operation("lock", &self.path, |_| {
             self.file.try_lock().map_err(|error| match error {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 
 use super::pages::PagedBytes;
-use super::{Disk, File, create_lock_error, validate_name};
+use super::{Disk, File, FileIdentity, create_lock_error, validate_name};
 
 /// The unit that a power loss keeps or loses as a whole.
 const SECTOR_BYTES: usize = 512;
@@ -23,12 +23,14 @@ struct DiskState {
     files: BTreeMap<String, Arc<Mutex<Content>>>,
     capacity: Option<u64>,
     power_loss_count: u64,
+    last_identity: FileIdentity,
     /// A prefix of names, and the number of further operations under it that fail.
     outage: (String, usize),
 }
 
 #[derive(Clone, Default)]
 struct Content {
+    identity: FileIdentity,
     current: PagedBytes,
     durable: PagedBytes,
     unsynced: Vec<Change>,
@@ -93,6 +95,11 @@ impl Content {
 }
 
 impl DiskState {
+    fn allocate_identity(&mut self) -> FileIdentity {
+        self.last_identity += 1;
+        self.last_identity
+    }
+
     fn check_outage(&mut self, name: &str) -> io::Result<()> {
         let (prefix, failure_count) = &mut self.outage;
         if *failure_count == 0 || !name.starts_with(&*prefix) {
@@ -140,7 +147,17 @@ impl MemoryDisk {
         state.files.values().for_each(|content| content.lock().lose_power(&mut is_kept));
     }
 
-    /// Returns an independent disk with the same capacity and files. Unsynced writes stay unsynced.
+    /// Like [`Self::copy_contents`], but each file gets a new identity, as from `cp -r`.
+    pub fn copy_files(&self) -> Self {
+        let copy = self.copy_contents();
+        let (mut state, mut source) = (copy.0.lock(), self.0.lock());
+        state.files.values().for_each(|content| content.lock().identity = source.allocate_identity());
+        state.last_identity = source.last_identity;
+        drop(state);
+        copy
+    }
+
+    /// Returns an image of the disk, with the same capacity, files and identities. Unsynced writes stay unsynced.
     pub fn copy_contents(&self) -> Self {
         let state = self.0.lock();
         let files = state.files.iter().map(|(name, content)| {
@@ -193,7 +210,11 @@ impl Disk for MemoryDisk {
         validate_name(name)?;
         let mut state = self.0.lock();
         state.check_outage(name)?;
-        let content = state.files.entry(name.to_owned()).or_default().clone();
+        if !state.files.contains_key(name) {
+            let content = Content { identity: state.allocate_identity(), ..Content::default() };
+            state.files.insert(name.to_owned(), Arc::new(Mutex::new(content)));
+        }
+        let content = state.files[name].clone();
         content.lock().open_error.map_or(Ok(()), Err)?;
         let power_loss_count = state.power_loss_count;
         Ok(Arc::new(MemoryFile {
@@ -218,7 +239,12 @@ impl Disk for MemoryDisk {
         state.check_outage(name)?;
         state.check_free_space(content.len() as u64)?;
         let bytes = PagedBytes::from_slice(content);
-        let content = Content { current: bytes.clone(), durable: bytes, ..Content::default() };
+        let content = Content {
+            identity: state.allocate_identity(),
+            current: bytes.clone(),
+            durable: bytes,
+            ..Content::default()
+        };
         state.files.insert(name.to_owned(), Arc::new(Mutex::new(content)));
         Ok(())
     }
@@ -300,6 +326,10 @@ impl File for MemoryFile {
             }
             content.unsynced.clear();
         })
+    }
+
+    fn get_identity(&self) -> io::Result<Option<FileIdentity>> {
+        Ok(Some(self.content.lock().identity))
     }
 
     fn try_lock(&self) -> io::Result<()> {

@@ -46,6 +46,9 @@ pub trait Disk: Send + Sync {
     }
 }
 
+/// A value that stays with a file for its lifetime, and that a copy of the file does not have.
+pub type FileIdentity = u128;
+
 /// An open file. Every operation blocks.
 pub trait File: Send + Sync {
     /// Fills `output` from `offset`. The error has kind [`io::ErrorKind::UnexpectedEof`] if the file is too short.
@@ -77,6 +80,11 @@ pub trait File: Send + Sync {
             }
         }
         self.sync()
+    }
+
+    /// Returns the identity of the file, if its disk has such values.
+    fn get_identity(&self) -> io::Result<Option<FileIdentity>> {
+        Ok(None)
     }
 
     /// Takes an exclusive advisory lock until this handle is dropped. The error has kind

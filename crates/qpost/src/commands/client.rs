@@ -1,16 +1,11 @@
 //! `qpost client`: creating, running and inspecting a client.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use qpost_admin::load_token;
-use qpost_client::{
-    ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client, restore_backup,
-};
+use qpost_client::{ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client};
 use qpost_daemon::{
     DaemonOptions, change_directory_passphrase, record_pending_proxy, run_daemon, unlock_and_pad_identity,
     unlock_identity,
@@ -20,6 +15,7 @@ use qpost_protocol::admission::{Endpoint, Invitation};
 use qpost_runtime::Environment;
 use serde::Serialize;
 
+use super::backup::{describe_backups, forget_backups, recover_mail, restore_client, write_backup};
 use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
 use super::reading::describe_reading;
 use crate::logging::{LogFormat, init_logging};
@@ -80,6 +76,9 @@ pub enum ClientCommand {
         remove: bool,
     },
     /// Write the keys and all messages to one file, under the client's passphrase
+    ///
+    /// The two newest backups also decrypt the mail that the client receives later. That needs the passphrase, even while
+    /// the client runs.
     Backup {
         /// The client's directory
         #[arg(long = "dir", value_name = "DIRECTORY")]
@@ -94,6 +93,26 @@ pub enum ClientCommand {
         directory: PathBuf,
         /// The file that `qpost client backup` wrote
         file: PathBuf,
+    },
+    /// Use a backup's keys on the cells that the client could not decrypt
+    ///
+    /// The backup's passphrase comes from QPOST_BACKUP_PASSPHRASE or QPOST_PASSPHRASE, from a file that either names with the
+    /// suffix _FILE, or from a prompt.
+    Recover {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// The file that `qpost client backup` wrote
+        file: PathBuf,
+        /// Print a JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop all existing backups from decrypting new mail; they still restore what they hold
+    ForgetBackups {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
     },
     /// Show the connection, the backlog and whether it is safe to go offline
     Status {
@@ -138,19 +157,9 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         }
         ClientCommand::Passphrase { directory, remove } => replace_passphrase(&directory, remove),
         ClientCommand::Backup { directory, file } => write_backup(&directory, &file),
-        ClientCommand::Restore { directory, file } => {
-            let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-            for name in restore_backup(&Environment::from_directory(&directory)?, &bytes, read_passphrase)? {
-                let name = escape_line(&name);
-                print_line(format!(
-                    "The backup lacks the conversation with {name}, which an earlier release omitted."
-                ))?;
-            }
-            print_line(format!(
-                "Restored. Start the client with either --socks5 ADDRESS or --no-proxy: qpost client run --dir {}",
-                directory.display()
-            ))
-        }
+        ClientCommand::Restore { directory, file } => restore_client(&directory, &file),
+        ClientCommand::Recover { directory, file, json } => recover_mail(&directory, &file, json),
+        ClientCommand::ForgetBackups { directory } => forget_backups(&directory),
         ClientCommand::Status { directory, json } => {
             let status = &open_client(&directory).get_status()?;
             let epoch = status.network.as_ref().and_then(|network| network.epoch);
@@ -194,26 +203,9 @@ fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
     if let Err(error) = open_client(directory).with_identity(identity).reload_identity(passphrase.as_ref()) {
         print_remark(format!("The store keeps its old key until `qpost client run` next starts: {error}"));
     }
-    print_line(if remove { "Removed the passphrase." } else { "Set the passphrase. Earlier backups keep the old one." })
+    let result = "Set the passphrase. Earlier backups keep the old one, and decrypt new mail until `qpost client forget-backups`.";
+    print_line(if remove { "Removed the passphrase." } else { result })
         .context("the passphrase is changed, but the result cannot be printed")
-}
-
-fn write_backup(directory: &Path, path: &Path) -> Result<()> {
-    let bytes = open_client(directory).create_backup()?;
-    let describe_error = || format!("cannot write {}", path.display());
-    let mut file =
-        OpenOptions::new().write(true).create_new(true).mode(0o600).open(path).with_context(describe_error)?;
-    // The file's sync does not cover its directory entry.
-    let sync_directory = |()| fs::File::open(path.with_file_name("."))?.sync_all();
-    if let Err(error) = file.write_all(&bytes).and_then(|()| file.sync_all()).and_then(sync_directory) {
-        fs::remove_file(path).with_context(describe_error)?;
-        return Err(error).with_context(describe_error);
-    }
-    let protection = match Identity::is_encrypted(&Environment::from_directory(directory)?)? {
-        true => "Restoring it needs the current passphrase.",
-        false => "The client has no passphrase, so whoever has this file can read everything.",
-    };
-    print_line(format!("Wrote {} bytes to {}. {protection}", bytes.len(), path.display()))
 }
 
 fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
@@ -250,6 +242,7 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
         MailboxHealth::Corrupt => add_field("mailbox", "the latest reply was corrupt; the next round reads it again"),
     }
     add_field("outbox", &format!("{} messages, {}", status.outbox_count, super::mail::describe_queue(status)));
+    add_field("backups", &describe_backups(&status.backups));
     let [last_day, total] =
         [status.data_usage.last_day_bytes, status.data_usage.total_bytes].map(indicatif::DecimalBytes);
     add_field("data used", &format!("{last_day} in the last 24 hours, {total} in all"));

@@ -21,7 +21,7 @@ pub struct ContactsArgs {
     /// Show your own fingerprint
     #[arg(long, group = "action", conflicts_with = "name")]
     own: bool,
-    /// Show those of your contacts that are revoked or have a changed key
+    /// Show those of your contacts that are revoked, have a changed key, or have sent mail that is not shown
     #[arg(long, group = "action", conflicts_with = "name")]
     notices: bool,
     /// Check the fingerprint that the contact gave you, and mark the key as verified
@@ -39,6 +39,9 @@ pub struct ContactsArgs {
     /// Show the contact's messages that wait for an earlier one, which has not arrived
     #[arg(long, group = "action", requires = "name")]
     reveal: bool,
+    /// Hide the notice of the contact's undecryptable cells; `qpost client recover` still tries them
+    #[arg(long, group = "action", requires = "name")]
+    dismiss: bool,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
@@ -54,7 +57,7 @@ pub fn run_contacts(args: ContactsArgs) -> Result<()> {
         client.list_notices()?
     } else if args.block || args.unblock {
         vec![client.set_blocked(client.resolve_contact(&name)?.id, args.block)?]
-    } else if args.reveal {
+    } else if args.reveal || args.dismiss {
         let card = client.resolve_contact(&name)?;
         // A revoked device of this name never resends what its messages wait for.
         for sender in client
@@ -62,7 +65,7 @@ pub fn run_contacts(args: ContactsArgs) -> Result<()> {
             .iter()
             .filter(|sender| sender.id == card.id || sender.replacement_id == Some(card.id))
         {
-            client.reveal_messages(sender.id)?;
+            if args.reveal { client.reveal_messages(sender.id) } else { client.dismiss_undecryptable_mail(sender.id) }?;
         }
         vec![client.get_contact(card.id)?]
     } else if args.accept || args.verify.is_some() {
@@ -96,6 +99,7 @@ fn describe_key(card: &ContactCard) -> &'static str {
         _ if card.is_blocked => "BLOCKED",
         Trust::Changed => "KEY CHANGED",
         _ if card.has_unreadable_mail || card.withheld_message_count > 0 => "MAIL WAITS",
+        _ if card.undecryptable_mail.is_some() => "MAIL MISSED",
         Trust::Unverified => "unverified",
         Trust::Accepted => "accepted",
         Trust::Verified => "verified",

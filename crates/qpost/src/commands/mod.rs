@@ -1,5 +1,6 @@
 //! The command line. Each module parses the arguments of one command and prints its result.
 
+mod backup;
 mod client;
 mod contacts;
 mod localnet;

@@ -20,9 +20,19 @@ pub fn open_client(directory: &Path) -> LocalClient {
 
 /// Returns the passphrase of an existing client.
 pub fn read_passphrase() -> Result<Passphrase, KeystoreError> {
+    read_with_prompt("Passphrase: ")
+}
+
+/// Returns the passphrase of a backup, which the client may have changed since.
+pub fn read_backup_passphrase() -> Result<Passphrase, KeystoreError> {
+    let text = read_variable("QPOST_BACKUP_PASSPHRASE", false)?;
+    text.map_or_else(|| read_with_prompt("Passphrase of the backup: "), |text| Passphrase::new(&text))
+}
+
+fn read_with_prompt(prompt: &str) -> Result<Passphrase, KeystoreError> {
     match read_variable(PASSPHRASE_VARIABLE, false)? {
         Some(text) => Passphrase::new(&text),
-        None if io::stderr().is_terminal() => Passphrase::new(&prompt_text("Passphrase: ")?),
+        None if io::stderr().is_terminal() => Passphrase::new(&prompt_text(prompt)?),
         None => Err(KeystoreError::PassphraseRequired),
     }
 }

@@ -109,3 +109,57 @@ fn start_with_a_proxy_that_cannot_unlock_the_identity_prevents_a_direct_connecti
         create_command(root, "client run --dir client").env("QPOST_PASSPHRASE", "stored format test").output().unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--no-proxy"), "{output:?}");
 }
+
+#[test]
+fn restored_client_reads_mail_without_its_sender_and_a_backup_without_a_key_needs_a_recovery() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let (root, original, peer) = (directory.0.path(), "--dir net/clients/client0", "--dir net/clients/client1");
+    let run_unlocked = |arguments: &str| run_successfully(&mut create_unlocked_command(root, arguments));
+    let count_backup_keys = |client: &str| {
+        let status = query_json(root, &format!("client status {client}"));
+        status["backups"]["keys"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .inspect(|key| assert_eq!(key["is_confirmed"], true))
+            .count()
+    };
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
+    fs::write(root.join("passphrase.txt"), "words\n").unwrap();
+    run_successfully(
+        create_command(root, &format!("client passphrase {original}")).env("QPOST_NEW_PASSPHRASE", "words"),
+    );
+    run_qpost(root, &format!("client backup {original} keyless.bin"));
+    assert_eq!(count_backup_keys(original), 0);
+    assert!(run_unlocked(&format!("client backup {original} current.bin")).contains("forget-backups"));
+    let output = create_unlocked_command(root, &format!("client backup {original} current.bin")).output().unwrap();
+    assert!(!output.status.success() && count_backup_keys(original) == 1);
+
+    run_qpost(root, &format!("send {original} client1 question"));
+    run_qpost(root, &format!("inbox {peer} --wait-count 1 --timeout 60"));
+    run_qpost(root, "localnet stop --dir net --client client0");
+    run_qpost(root, &format!("send {peer} client0 report --wait delivered --timeout 60"));
+    run_qpost(root, "localnet stop --dir net --client client1");
+    for name in ["keyless", "current"] {
+        run_unlocked(&format!("client restore --dir {name} {name}.bin"));
+        let mut command = create_unlocked_command(root, &format!("client run --dir {name} --no-proxy"));
+        let _daemon = KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap());
+        wait_until("the daemon listens", || root.join(name).join("api.json").exists());
+        if name == "keyless" {
+            wait_until("the notice names the sender", || {
+                run_qpost(root, "contacts --dir keyless --notices").contains("client1")
+            });
+            let mut command = create_command(root, "client recover --dir keyless current.bin");
+            let output = command.env("QPOST_BACKUP_PASSPHRASE", "other").output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stderr).trim().ends_with("wrong passphrase"), "{output:?}");
+            // A receipt can be the first undecryptable cell.
+            wait_until("the report is recovered", || {
+                run_unlocked("client recover --dir keyless current.bin").contains("added 1 ")
+            });
+        }
+        let inbox = query_json(root, &format!("inbox --dir {name} --wait-count 1 --timeout 60"));
+        assert_eq!(list_strings(&inbox, "text"), ["report"]);
+        run_qpost(root, &format!("client forget-backups --dir {name}"));
+        assert_eq!(count_backup_keys(&format!("--dir {name}")), 0);
+    }
+}

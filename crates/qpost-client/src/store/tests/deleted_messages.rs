@@ -17,6 +17,8 @@ fn count_sealed_texts(party: &Party) -> usize {
 fn deleted_messages_reach_a_restored_recipient_in_order_and_before_their_successor() {
     let (alice, bob) = create_answered_pair();
     let backup = run_call(bob.client.create_backup());
+    // Its key would make the resends needless.
+    run_call(bob.client.forget_backups());
     bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
     alice.receive_cell(&bob, &bob.send_message(&alice, "question", 2), None);
     let bob = restore_from_backup(&backup, 7);
@@ -279,6 +281,9 @@ fn deletion_that_fails_on_a_full_disk_changes_nothing_and_can_be_repeated() {
     (1..300).for_each(|round| drop(alice.submit_cell(round, DELIVERED)));
     let states = alice.list_states();
     alice.disk.set_capacity(Some(alice.disk.get_used_bytes()));
+    let fill_free_pages =
+        |index| alice.client.store.update(|records| records.insert(Table::new(255), (index, 0, 0), &texts[0]));
+    assert!((0..).try_for_each(fill_free_pages).is_err());
     // The remaining texts are encrypted again, which needs space.
     let error = run_call(async { Ok(alice.client.delete_conversation(bob.contact.id, 2).await) }).unwrap_err();
     assert!(error.to_string().contains(DATABASE_FILE), "{error}");

@@ -180,7 +180,7 @@ fn backup_is_refused_while_the_identity_file_lacks_the_newest_key() {
 
     alice.disk.replace_file(IDENTITY_FILE, &older_file).unwrap();
     for _ in 0..2 {
-        let error = crate::backup::create_backup(&alice.client).expect_err("the backup is not restorable");
+        let error = crate::backup::create_backup(&alice.client, None).expect_err("the backup is not restorable");
         assert!(error.to_string().contains("qpost client passphrase"), "{error}");
         run_call(alice.client.reload_identity(None));
     }

@@ -56,7 +56,7 @@ fn database_that_is_older_than_its_key_file_is_reported() {
     disk.replace_file(DATABASE_FILE, &old_database).unwrap();
     let client = open_client(&disk).unwrap();
     let inbox = client.store.read(|records| records.list_inbox(0).map(drop));
-    for result in [inbox, crate::backup::create_backup(&client).map(drop)] {
+    for result in [inbox, crate::backup::create_backup(&client, None).map(drop)] {
         assert!(result.unwrap_err().to_string().contains(KEY_FILE));
     }
 }

@@ -2,6 +2,7 @@
 
 mod acceptance;
 mod backlog;
+mod backup_keys;
 mod commands;
 mod deleted_messages;
 mod disk_faults;
@@ -13,6 +14,7 @@ mod model;
 mod outbox;
 mod ratchets;
 mod resends;
+mod restores;
 mod scale;
 mod v1_conversations;
 

@@ -14,7 +14,7 @@ pub(super) fn erase_snapshots(party: &Party, peer: &Party) {
 }
 
 /// Returns whether the keys that `party` holds after a deletion decrypt `cell`.
-fn can_decrypt(party: &Party, from: &Party, cell: &Cell) -> bool {
+pub(super) fn can_decrypt(party: &Party, from: &Party, cell: &Cell) -> bool {
     let get_snapshots =
         || party.update(|records| records.get_erasable(RATCHET_SNAPSHOTS, (from.contact.id.0.into(), 0, 0)));
     erase_snapshots(party, from);
@@ -23,10 +23,12 @@ fn can_decrypt(party: &Party, from: &Party, cell: &Cell) -> bool {
     let pair_key = party.secret.derive_incoming_key(&from.contact);
     let ratchets = [party.update(|records| records.load_ratchet(from.contact.id)), Ratchet::default()];
     let backup_ratchets = party.update(|records| records.load_backup_ratchets(from.contact.id));
-    ratchets
-        .into_iter()
-        .chain(backup_ratchets)
-        .any(|mut ratchet| ratchet.decrypt_message(&message, &pair_key).is_some())
+    let secret = party.update(|records| records.load_backup_secret());
+    secret.is_some_and(|secret| secret.decrypt_message(&message, &pair_key).is_some())
+        || ratchets
+            .into_iter()
+            .chain(backup_ratchets)
+            .any(|mut ratchet| ratchet.decrypt_message(&message, &pair_key).is_some())
 }
 
 #[test]
@@ -164,10 +166,19 @@ fn check_order_across_restore(has_answer: bool) {
     }
     bob.receive_cell(&alice, &alice.send_message(&bob, "0", 0), None);
     let (alice_copy, bob_copy) = (alice.disk.copy_contents(), bob.disk.copy_contents());
-    let mut cells = Vec::from_iter((1..3).map(|round| alice.send_message(&bob, &round.to_string(), round)));
+    // If all were written in the same millisecond, the random tags of the two runs would decide the order.
+    let send_message = |alice: &Party, round: Round| {
+        let text = round.to_string();
+        alice.update(|records| {
+            records.unix_millis = round;
+            records.queue_message(bob.contact.clone(), text.clone(), &CompressedContent::from_text(&text))
+        });
+        alice.submit_cell(round, DELIVERED).unwrap()
+    };
+    let mut cells = Vec::from_iter((1..3).map(|round| send_message(&alice, round)));
     let restored_disk = {
         let alice = Party::open(alice_copy, 7);
-        cells.extend((3..5).map(|round| alice.send_message(&bob, &round.to_string(), round)));
+        cells.extend((3..5).map(|round| send_message(&alice, round)));
         alice.disk.copy_contents()
     };
     for seed in 0..24 {
@@ -361,8 +372,17 @@ fn unreadable_row_does_not_hold_the_cell_after_a_failed_one() {
 }
 
 pub(super) fn restore_from_backup(backup: &[u8], seed: u64) -> Party {
-    let disk = MemoryDisk::new();
-    crate::restore_backup(&create_environment(&disk, seed), backup, crate::Passphrase::refuse_request).unwrap();
+    restore_after_minutes(backup, seed, 0)
+}
+
+pub(super) fn restore_after_minutes(backup: &[u8], seed: u64, minute_count: u64) -> Party {
+    let (disk, clock) = (MemoryDisk::new(), Clock::from_system().with_offset(60_000 * minute_count as i64));
+    crate::restore_backup(
+        &Environment { clock, ..create_environment(&disk, seed) },
+        backup,
+        crate::Passphrase::refuse_request,
+    )
+    .unwrap();
     Party::open(disk, seed + 1)
 }
 
@@ -429,7 +449,6 @@ fn backup_of_a_restored_recipient_still_decrypts_the_next_chain_of_its_sender() 
 
 /// The recipient's answer has a ratchet key that is newer than its backup.
 #[test]
-#[should_panic(expected = "the delivered message is lost")]
 fn message_after_a_further_exchange_is_read_after_both_ends_restore_earlier_backups() {
     let (alice, bob) = create_answered_pair();
     let backups = [&alice, &bob].map(|party| run_call(party.client.create_backup()));
@@ -637,35 +656,12 @@ fn restored_client_requests_no_session_from_a_peer_that_is_unaccepted_blocked_or
 
 /// The sender writes before it has the session request, and never returns.
 #[test]
-#[should_panic(expected = "the delivered message is lost")]
 fn message_that_precedes_the_request_of_a_restored_recipient_is_read_without_its_sender() {
     let (alice, bob, backup) = create_pair_with_stale_backup();
     let cell = alice.send_message(&bob, "report", 10);
     let bob = restore_from_backup(&backup, 7);
     bob.receive_cell(&alice, &cell, None);
     assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
-}
-
-/// The original's cell is committed after that of the copy, which has the same message key.
-#[test]
-#[should_panic(expected = "the saved message is lost")]
-fn saved_cell_decrypts_after_a_plain_copy_has_used_its_key_and_the_recipient_has_deleted_the_conversation() {
-    let mut texts = Vec::new();
-    for is_chain_started in [true, false] {
-        let (alice, bob) = create_answered_pair();
-        if is_chain_started {
-            bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
-        }
-        let copy = Party::open(alice.disk.copy_contents(), 7);
-        let (_, late_frame) = alice.send_message(&bob, "first", 2);
-        let cell = copy.send_message(&bob, "second", 3);
-        bob.receive_cell(&alice, &cell, None);
-        bob.delete_conversation(&alice);
-        assert!(!can_decrypt(&bob, &alice, &cell));
-        bob.receive_cell(&alice, &(4, late_frame), None);
-        texts.push(bob.list_texts());
-    }
-    assert_eq!(texts, [["first"]; 2], "the saved message is lost");
 }
 
 #[test]
@@ -837,15 +833,17 @@ fn second_restore_requests_a_session_after_a_deletion() {
 
 /// The backup ratchets have expired. The sender writes before it has the session request, and never returns.
 #[test]
-#[should_panic(expected = "the delivered message is lost")]
 fn message_that_precedes_the_request_is_read_after_a_deletion_and_the_expiry_of_the_backup_ratchets() {
     let (alice, bob) = create_answered_pair();
-    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+    let backup = run_call(bob.client.create_backup());
+    let bob = restore_from_backup(&backup, 7);
     let watermark =
         Watermark { round: 1, retention_rounds: 1000, lowest_pending_row: None, lowest_scheduled_row: None };
     bob.update(|records| records.expire_backup_ratchets(&Backlog::default(), watermark, true));
     bob.delete_conversation(&alice);
     bob.receive_cell(&alice, &alice.send_message(&bob, "report", 1), None);
+    assert_eq!(bob.list_undecryptable_mail(), [(alice.contact.id, 1)]);
+    bob.recover_mail(&backup);
     assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
 }
 

@@ -102,6 +102,7 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
             "Mail from {name} cannot be read until you accept that contact with `qpost contacts --accept`."
         ));
     }
+    notices.iter().filter_map(crate::commands::backup::describe_undecryptable_mail).for_each(print_remark);
     let senders = SearchQuery::new(&args.from);
     if args.follow {
         return follow_inbox(&client, &senders, args.json);
@@ -160,7 +161,7 @@ fn write_text(output: &mut impl Write, heading: &str, unix_millis: u64, text: &s
 }
 
 /// A sender can state any `unix_millis`.
-fn format_time(unix_millis: u64) -> String {
+pub fn format_time(unix_millis: u64) -> String {
     match i64::try_from(unix_millis).ok().and_then(|millis| Timestamp::from_millisecond(millis).ok()) {
         Some(time) => time.to_zoned(TimeZone::system()).strftime("%F %R %Z").to_string(),
         None => "invalid time".to_owned(),

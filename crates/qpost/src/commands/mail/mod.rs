@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use qpost_client::escape_line;
 use qpost_daemon::LocalClient;
 
-pub use inbox::{InboxArgs, SearchArgs, run_inbox, run_search};
+pub use inbox::{InboxArgs, SearchArgs, format_time, run_inbox, run_search};
 pub use outbox::{CancelArgs, OutboxArgs, describe_queue, run_cancel, run_outbox};
 pub use send::{SendArgs, run_send};
 

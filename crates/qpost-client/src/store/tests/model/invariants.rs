@@ -47,6 +47,12 @@ pub enum Invariant {
     DeletedTextIsErased,
     /// A copy of a device cannot read what follows the next exchange.
     CopyLosesAccess,
+    /// A client that is restored from a current backup decrypts every cell: at once while it has the secret, or else in a recovery.
+    BackupReadsMail,
+    /// A client that was never restored decrypts every cell, unless its sender's disk was rolled back.
+    CopyRepeatsNoKey,
+    /// A contact that has read a cell from after a withdrawal encrypts to no withdrawn key.
+    WithdrawnKeyIsUnused,
 }
 
 /// What has happened to one text in any copy of its clients. Its index is its position in the order of writing.
@@ -115,6 +121,8 @@ pub struct DeviceLog {
     pub read_rows: BTreeSet<usize>,
     pub rollback_count: usize,
     pub has_undecryptable_cell: bool,
+    /// The texts that were fetched and not shown before a recovery. Their cells may have been undecryptable until then.
+    pub recovered_texts: BTreeSet<usize>,
 }
 
 impl DeviceLog {
@@ -200,7 +208,8 @@ impl Simulation<'_> {
         let (log, written_round) = (&self.logs[side], self.texts[successor.index].written_round);
         let is_earlier =
             |&row: &usize| row < successor.first_row && self.network.get_cell(row).submission.round < written_round;
-        let was_readable = log.fetched[&shown.index].rows.keys().all(is_earlier);
+        let was_readable =
+            log.fetched[&shown.index].rows.keys().all(is_earlier) && !log.recovered_texts.contains(&shown.index);
         self.check_invariant(
             Invariant::SendOrder,
             !was_readable || successor.is_forced || self.texts[shown.index].is_cancelled,

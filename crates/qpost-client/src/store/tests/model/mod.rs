@@ -2,6 +2,7 @@
 //!
 //! `MODEL_SEEDS=1000..11000 cargo test -p qpost-client model::seeds` runs other seeds.
 
+mod backups;
 mod invariants;
 mod network;
 mod scenario;
@@ -45,6 +46,13 @@ const MUTATIONS: &[(Rule, Invariant, u64)] = &[
     (Rule::ShowEarlierMessagesFirst, Invariant::SendOrder, 75),
     (Rule::OrderBranchesBySubmission, Invariant::SendOrder, 23),
     (Rule::OmitGapOfLateMessage, Invariant::ExactMissingCount, 11),
+    (Rule::AnnounceInMessage, Invariant::BackupReadsMail, 0),
+    (Rule::AnnounceInRequest, Invariant::BackupReadsMail, 0),
+    (Rule::EraseSecretAtDeletion, Invariant::DeletedTextIsErased, 0),
+    (Rule::AnnounceNewGeneration, Invariant::CopyLosesAccess, 7),
+    (Rule::RestrictLateList, Invariant::WithdrawnKeyIsUnused, 477),
+    (Rule::AvoidSessionOfOriginal, Invariant::CopyRepeatsNoKey, 821),
+    (Rule::DetectPlainCopy, Invariant::CopyRepeatsNoKey, 0),
 ];
 
 fn find_violation(scenario: &Scenario, removed_rule: Option<Rule>) -> Option<Invariant> {

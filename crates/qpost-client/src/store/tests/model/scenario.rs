@@ -51,6 +51,10 @@ pub enum Action {
     Restore {
         age: usize,
     },
+    Recover,
+    ForgetBackups,
+    /// Continues with a plain copy of the current files.
+    MoveStore,
     Fault(Fault),
     /// No round commits.
     Stall {
@@ -163,7 +167,7 @@ impl Scenario {
             }
         }
         events.sort_by_key(|event| event.0);
-        Self { seed, profile, mailbox_counts: [(); 2].map(|()| rng.random_range(1..=2)), events }
+        Self { seed, profile, mailbox_counts: [(); 2].map(|()| rng.random_range(1..=2)), events }.add_backup_events()
     }
 
     pub fn get_retention_rounds(&self) -> u64 {

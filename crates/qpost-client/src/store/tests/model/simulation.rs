@@ -11,10 +11,11 @@ use qpost_messaging::conversation::{Frame, Ratchet};
 use qpost_messaging::messages::{MessageId, Progress};
 use rand::seq::IteratorRandom;
 
+use super::backups::BackupLog;
 use super::invariants::{DELETED_COPY_COUNT, DeviceLog, Invariant, SentText, Text};
 use super::network::{Network, SentCell};
 use super::scenario::{Action, EVENT_ROUNDS, Fault, Profile, Scenario};
-use crate::store::tests::ratchets::restore_from_backup;
+use crate::store::tests::ratchets::restore_after_minutes;
 use crate::store::tests::*;
 
 const MAX_DRAIN_ROUNDS: Round = 600;
@@ -46,7 +47,8 @@ pub struct Simulation<'a> {
     pub is_restored: [bool; 2],
     /// The first.
     pub violation: OnceCell<Invariant>,
-    parties: [Rc<Party>; 2],
+    pub parties: [Rc<Party>; 2],
+    pub backup_logs: [BackupLog; 2],
     images: [Vec<(Image, DeviceLog)>; 2],
     offline_end_rounds: [Round; 2],
     faults: [Option<Fault>; 2],
@@ -68,6 +70,7 @@ impl<'a> Simulation<'a> {
             is_restored: [false; 2],
             violation: OnceCell::new(),
             parties: [0, 1].map(open_party).map(Rc::new),
+            backup_logs: Default::default(),
             images: Default::default(),
             offline_end_rounds: [0; 2],
             faults: [None; 2],
@@ -92,6 +95,7 @@ impl<'a> Simulation<'a> {
             }
             if self.round >= EVENT_ROUNDS && self.is_idle() {
                 self.check_losses();
+                (0..2).for_each(|side| self.recover_mail(side));
                 self.check_access_of_copy();
                 break;
             }
@@ -127,7 +131,11 @@ impl<'a> Simulation<'a> {
     }
 
     /// Runs `function` in a transaction of `side` at the time of the round, and checks the result.
-    fn update_client<T>(&mut self, side: usize, function: impl FnOnce(&mut Self, &mut Transaction) -> Result<T>) -> T {
+    pub fn update_client<T>(
+        &mut self,
+        side: usize,
+        function: impl FnOnce(&mut Self, &mut Transaction) -> Result<T>,
+    ) -> T {
         self.parties[side].clone().update(|records| {
             let is_slow = self.scenario.profile == Profile::SlowClock && self.is_restored[side];
             records.unix_millis = START_UNIX_MILLIS + self.round * ROUND_MILLIS;
@@ -165,7 +173,9 @@ impl<'a> Simulation<'a> {
             }
             Action::GoOffline { round_count } => self.offline_end_rounds[side] = self.round + round_count,
             Action::CreateBackup => {
-                self.images[side].push((Image::Backup(run_call(party.client.create_backup())), self.logs[side].clone()))
+                let backup = party.write_backup();
+                self.backup_logs[side].record_backup(&backup);
+                self.images[side].push((Image::Backup(backup), self.logs[side].clone()));
             }
             Action::CreateCopy => {
                 let mut log = self.logs[side].clone();
@@ -175,12 +185,22 @@ impl<'a> Simulation<'a> {
             Action::Restore { age } => {
                 let Some((image, log)) = self.images[side].iter().rev().take(age + 1).next_back() else { return };
                 self.parties[side] = Rc::new(match image {
-                    Image::Backup(backup) => restore_from_backup(backup, rng.random::<u32>().into()),
-                    Image::Copy(disk) => Party::open(disk.copy_contents(), rng.random()),
+                    Image::Backup(backup) => {
+                        self.backup_logs[side].record_restore(Some(backup), false);
+                        restore_after_minutes(backup, rng.random::<u32>().into(), self.round)
+                    }
+                    Image::Copy(disk) => {
+                        let is_rolled_back = self.scenario.create_rng("rollback", 0, side).random();
+                        self.backup_logs[side].record_restore(None, is_rolled_back);
+                        Party::open(if is_rolled_back { disk.copy_contents() } else { disk.copy_files() }, rng.random())
+                    }
                 });
                 (self.logs[side], self.is_restored[side]) = (log.clone(), true);
                 self.logs[side].sent.keys().for_each(|&index| self.texts[index].cannot_arrive = false);
             }
+            Action::Recover => self.recover_mail(side),
+            Action::ForgetBackups => self.forget_backups(side),
+            Action::MoveStore => self.parties[side] = Party::open(party.disk.copy_files(), rng.random()).into(),
             Action::Fault(fault) => self.faults[side] = Some(fault),
             Action::Stall { round_count } => self.network.stall_end_round = self.round + round_count,
             Action::RollBack { row_count } => {
@@ -344,6 +364,8 @@ impl<'a> Simulation<'a> {
         let watermark =
             Watermark { round, retention_rounds, lowest_pending_row: lowest_row, lowest_scheduled_row: lowest_row };
         records.decrypt_cells(&self.parties[side].secret, watermark)?;
+        self.check_decryption(records, side)?;
+        records.expire_restore(watermark)?;
         records.read_messages(&self.parties[side].secret, watermark, |_| Ok(false))?;
         self.check_events(side, take(&mut records.events), false);
         self.check_skipped_texts(side, &old_messages, &self.list_progress(records, side)?);
@@ -366,6 +388,7 @@ impl<'a> Simulation<'a> {
         let is_used = mail.as_ref().is_some_and(|(.., payload)| payload.is_request || !payload.part_keys.is_empty());
         self.check_invariant(Invariant::NoIdleCell, is_used || messages.iter().all(|message| !message.is_queued));
         let Some((_, frame, payload)) = mail else { return Ok(()) };
+        self.check_withdrawal(side, &frame);
         let parts = Vec::from_iter(
             payload.part_keys.iter().map(|&(id, part)| (self.text_indices[&(side, MessageId(id))], part)),
         );
@@ -416,7 +439,10 @@ impl<'a> Simulation<'a> {
         for &row in log.shown.iter().rev().take(3).flat_map(|shown| log.fetched[&shown.index].rows.keys()) {
             let Frame::Message(message) = self.network.get_cell(row).decode_frame() else { continue };
             let can_decrypt = |ratchet: &Ratchet| ratchet.clone().decrypt_message(&message, &pair_key).is_some();
-            let is_erased = !ratchets.iter().any(can_decrypt) || can_decrypt(&Ratchet::default());
+            let has_secret = records
+                .load_backup_secret()?
+                .is_some_and(|secret| secret.decrypt_message(&message, &pair_key).is_some());
+            let is_erased = !(has_secret || ratchets.iter().any(can_decrypt)) || can_decrypt(&Ratchet::default());
             // While rows are pending, a fetched cell can still wait for its decryption.
             self.check_invariant(Invariant::DeletedTextIsErased, is_erased || !log.pending_rows.is_empty());
         }

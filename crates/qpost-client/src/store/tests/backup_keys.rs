@@ -1,0 +1,279 @@
+//! What a backup file decrypts, and who else can use its key.
+
+use qpost_messaging::conversation::{BackupKey, Frame, RatchetMessage};
+use qpost_messaging::{REMOVED_RULE, Rule};
+use qpost_runtime::Disk;
+
+use super::ratchets::{can_decrypt, create_answered_pair, restore_after_minutes, restore_from_backup};
+use super::*;
+use crate::backup::{create_backup, load_recovery_keys};
+use crate::{KeystoreError, Passphrase, change_passphrase, find_backup_key_id};
+
+pub(super) fn get_message(cell: &Cell) -> RatchetMessage {
+    let Ok(Frame::Message(message)) = decode(&cell.1) else { panic!("the cell has no message") };
+    message
+}
+
+impl Party {
+    /// Returns a backup whose key is confirmed.
+    pub(super) fn write_backup(&self) -> Vec<u8> {
+        let backup = create_backup(&self.client, None).unwrap();
+        let id = find_backup_key_id(&backup).unwrap().unwrap();
+        assert!(self.client.store.update_backup_keys(|keys| keys.confirm_key(id)).unwrap());
+        backup
+    }
+
+    /// Returns whether the secret of this client's `backup` decrypts `cell`.
+    pub(super) fn is_wrapped_for(&self, backup: &[u8], from: &Party, cell: &Cell) -> bool {
+        let secret = load_recovery_keys(&self.client, backup, None).unwrap().secret.unwrap();
+        secret.decrypt_message(&get_message(cell), &self.secret.derive_incoming_key(&from.contact)).is_some()
+    }
+
+    fn list_key_ids(&self) -> Vec<Option<u32>> {
+        run_call(self.client.get_status()).backups.keys.iter().map(|key| Some(key.id)).collect()
+    }
+
+    fn forget_backups(&self) {
+        run_call(self.client.forget_backups());
+    }
+}
+
+/// Makes `sender` answer a new ratchet key of `recipient`, in `round` and the next.
+pub(super) fn advance_ratchets(sender: &Party, recipient: &Party, round: Round) {
+    recipient.receive_cell(sender, &sender.send_message(recipient, "greeting", round), None);
+    sender.receive_cell(recipient, &recipient.send_message(sender, "question", round + 1), None);
+}
+
+#[test]
+fn two_newest_backups_read_mail_after_further_exchanges() {
+    let (alice, bob) = create_answered_pair();
+    let backups = [(); 3].map(|()| bob.write_backup());
+    (1..4).for_each(|index| advance_ratchets(&alice, &bob, 2 * index));
+    let cell = alice.send_message(&bob, "report", 10);
+    let texts = backups.map(|backup| {
+        let restored = restore_from_backup(&backup, 7);
+        restored.receive_cell(&alice, &cell, None);
+        restored.list_texts().concat()
+    });
+    assert_eq!(texts, ["", "report", "report"]);
+}
+
+#[test]
+fn backup_reads_the_session_of_a_later_request() {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    advance_ratchets(&alice, &bob, 1);
+    let bob = restore_from_backup(&backup, 7);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 3), None);
+    let request = bob.submit_cell(4, DELIVERED).expect("the cell causes no request");
+    assert!(matches!(decode(&request.1), Ok(Frame::SessionRequest(_))));
+    alice.receive_cell(&bob, &request, None);
+    let bob = restore_after_minutes(&backup, 9, 1);
+    bob.receive_cell(&alice, &alice.submit_cell(5, DELIVERED).unwrap(), None);
+    assert_eq!(bob.list_texts(), ["report"]);
+}
+
+#[test]
+fn copy_of_a_device_loses_access_after_the_next_exchange_although_it_plants_a_key() {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    advance_ratchets(&alice, &bob, 1);
+    let copy = Party::open(bob.disk.copy_contents(), 7);
+    let planted_backup = copy.write_backup();
+    let [early_cell, late_cell] = [3, 4].map(|round| copy.send_message(&alice, "forged", round));
+    alice.receive_cell(&bob, &early_cell, None);
+    let cell = alice.send_message(&bob, "before", 5);
+    assert!(can_decrypt(&copy, &alice, &cell) && copy.is_wrapped_for(&planted_backup, &alice, &cell));
+    [&bob, &copy].iter().for_each(|party| party.receive_cell(&alice, &cell, None));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "reply", 6), None);
+    alice.receive_cell(&bob, &late_cell, None);
+    let cell = alice.send_message(&bob, "after", 7);
+    assert!(!can_decrypt(&copy, &alice, &cell) && !copy.is_wrapped_for(&planted_backup, &alice, &cell));
+    assert!(bob.is_wrapped_for(&backup, &alice, &cell));
+}
+
+#[test]
+fn copy_of_a_restored_device_loses_access_after_the_next_exchange() {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    let bob = restore_from_backup(&backup, 7);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "restored", 1), None);
+    let copy = Party::open(bob.disk.copy_contents(), 9);
+    advance_ratchets(&alice, &bob, 2);
+    let cell = alice.send_message(&bob, "report", 4);
+    let texts = [copy, restore_after_minutes(&backup, 11, 1)].map(|party| {
+        party.receive_cell(&alice, &cell, None);
+        party.list_texts().concat()
+    });
+    assert_eq!(texts, ["", "report"]);
+}
+
+#[test]
+fn message_that_only_the_static_prekey_decrypts_plants_no_key() {
+    let (alice, bob) = create_answered_pair();
+    let copy = Party::open(bob.disk.copy_contents(), 7);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "genuine", 1), None);
+    let planted_backup = copy.write_backup();
+    alice.receive_cell(&bob, &copy.send_message(&alice, "forged", 2), None);
+    assert_eq!(alice.list_texts(), ["answer", "genuine", "forged"]);
+    assert!(!bob.is_wrapped_for(&planted_backup, &alice, &alice.send_message(&bob, "report", 3)));
+}
+
+#[test]
+fn key_of_small_order_neither_fails_a_message_nor_gets_its_content_key() {
+    let lengths = [false, true].map(|has_key| {
+        let (alice, bob) = create_answered_pair();
+        let key =
+            BackupKey { id: 0, public_key: decode(&[0; 38]).unwrap(), created_unix_millis: 0, is_confirmed: true };
+        bob.client.store.update_backup_keys(|keys| has_key.then(|| keys.add_key(key))).unwrap();
+        advance_ratchets(&alice, &bob, 1);
+        let cell = alice.send_message(&bob, "report", 3);
+        bob.receive_cell(&alice, &cell, None);
+        assert_eq!(bob.list_texts(), ["greeting", "report"]);
+        get_message(&cell).ciphertext.len()
+    });
+    assert_eq!(lengths[0], lengths[1]);
+}
+
+#[test]
+fn failed_backups_displace_no_newest_confirmed_key_and_a_withdrawal_restores_the_other() {
+    let bob = Party::create(1);
+    let list_announced_ids = || bob.client.store.get_backup_keys().list_announced_keys().map(|key| Some(key?.id));
+    let [first_id, second_id] = [(); 2].map(|()| find_backup_key_id(&bob.write_backup()).unwrap());
+    let start_backup = || find_backup_key_id(&create_backup(&bob.client, None).unwrap()).unwrap();
+    run_call(bob.client.withdraw_backup(start_backup().unwrap()));
+    run_call(bob.client.withdraw_backup(second_id.unwrap()));
+    assert_eq!(list_announced_ids(), [second_id, first_id]);
+    let [_, displaced_id, last_id] = [(); 3].map(|()| start_backup());
+    assert_eq!(list_announced_ids(), [last_id, second_id]);
+    assert!(!bob.client.store.update_backup_keys(|keys| keys.confirm_key(displaced_id.unwrap())).unwrap());
+}
+
+#[test]
+fn only_the_passphrase_creates_a_key() {
+    let bob = Party::create(1);
+    let (client, [passphrase, other]) = (&bob.client, ["words", "other"].map(|text| Passphrase::new(text).ok()));
+    change_passphrase(&client.environment, &client.identity, passphrase.as_ref()).unwrap();
+    assert_eq!(find_backup_key_id(&create_backup(client, None).unwrap()).unwrap(), None);
+    assert!(matches!(create_backup(client, other), Err(ClientError::Keystore(KeystoreError::WrongPassphrase))));
+    assert_eq!(bob.list_key_ids(), []);
+    let id = find_backup_key_id(&create_backup(client, passphrase).unwrap()).unwrap();
+    assert_eq!(bob.list_key_ids(), [id]);
+}
+
+#[test]
+fn key_survives_a_full_disk_a_power_loss_and_damage_to_either_page() {
+    let bob = Party::create(1);
+    bob.disk.set_capacity(Some(0));
+    let id = find_backup_key_id(&bob.write_backup()).unwrap();
+    for (offsets, expected_ids) in [(&[30][..], &[id][..]), (&[5000], &[id]), (&[30, 5000], &[])] {
+        let disk = bob.disk.copy_contents();
+        disk.lose_unsynced_writes();
+        offsets
+            .iter()
+            .for_each(|&offset| disk.open_file(BACKUP_KEY_FILE).unwrap().write_at(offset, b"damage").unwrap());
+        assert_eq!(Party::open(disk, 7).list_key_ids(), expected_ids);
+    }
+    bob.disk.set_open_error(BACKUP_KEY_FILE, std::io::ErrorKind::ReadOnlyFilesystem);
+    assert_eq!(find_backup_key_id(&create_backup(&bob.client, None).unwrap()).unwrap(), None);
+}
+
+#[test]
+fn restored_client_announces_only_its_backup_and_exports_no_secret() {
+    let bob = Party::create(1);
+    let [_, backup] = [(); 2].map(|()| bob.write_backup());
+    let restored = restore_from_backup(&backup, 7);
+    assert_eq!(restored.list_key_ids(), [find_backup_key_id(&backup).unwrap()]);
+    let secret = encode(&restored.update(|records| records.load_backup_secret()).unwrap());
+    assert!(!bob.update(|records| records.has_backup_secret()));
+    for party in [&bob, &restored] {
+        assert!(
+            encode(&party.update(|records| records.export_records())).windows(32).all(|bytes| !secret.ends_with(bytes))
+        );
+    }
+}
+
+#[test]
+fn withdrawal_is_repeated_after_a_failure_and_a_rollback() {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    advance_ratchets(&alice, &bob, 1);
+    bob.forget_backups();
+    let count_pending_withdrawals = || run_call(bob.client.get_status()).backups.pending_withdrawal_count;
+    assert!(bob.submit_cell(3, CellOutcome::Failed).is_some() && count_pending_withdrawals() == 1);
+    assert!(bob.submit_cell(4, DELIVERED).is_some() && count_pending_withdrawals() == 0);
+    assert!(bob.is_wrapped_for(&backup, &alice, &alice.send_message(&bob, "before", 4)));
+    let [_, cell] = [1, 0].map(|first_lost_row| {
+        assert!(bob.submit_cell(5, DELIVERED).is_none());
+        bob.update(|records| records.resend_lost_messages(&bob.client.rounds.files, first_lost_row));
+        (first_lost_row == 0).then(|| bob.submit_cell(6, DELIVERED).unwrap())
+    });
+    alice.receive_cell(&bob, &cell.unwrap(), None);
+    assert!(!bob.is_wrapped_for(&backup, &alice, &alice.send_message(&bob, "after", 7)));
+}
+
+#[test]
+fn blocked_contact_gets_the_withdrawal_after_its_unblocking() {
+    let (alice, bob) = create_answered_pair();
+    bob.update(|records| records.set_blocked(&alice.contact, true));
+    bob.forget_backups();
+    assert!(bob.submit_cell(1, DELIVERED).is_none());
+    assert_eq!(run_call(bob.client.get_status()).backups.pending_withdrawal_count, 0);
+    bob.update(|records| records.set_blocked(&alice.contact, false));
+    assert!(bob.submit_cell(2, DELIVERED).is_some());
+}
+
+#[test]
+fn neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key() {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    bob.queue_message(&alice, "retried");
+    let late_cell = bob.submit_cell(1, CellOutcome::Failed).unwrap();
+    bob.forget_backups();
+    alice.receive_cell(&bob, &bob.submit_cell(2, DELIVERED).unwrap(), None);
+    alice.receive_cell(&bob, &late_cell, None);
+    assert!(!bob.is_wrapped_for(&backup, &alice, &alice.send_message(&bob, "report", 3)));
+}
+
+#[test]
+fn late_answer_to_a_request_revives_no_withdrawn_key() {
+    let (alice, bob) = create_answered_pair();
+    advance_ratchets(&alice, &bob, 1);
+    let (alice, backup) = (restore_from_backup(&alice.write_backup(), 7), bob.write_backup());
+    bob.receive_cell(&alice, &alice.submit_cell(3, DELIVERED).unwrap(), None);
+    let late_answer = bob.submit_cell(4, DELIVERED).unwrap();
+    bob.forget_backups();
+    advance_ratchets(&alice, &bob, 5);
+    alice.receive_cell(&bob, &late_answer, None);
+    assert!(!bob.is_wrapped_for(&backup, &alice, &alice.send_message(&bob, "report", 7)));
+}
+
+#[test]
+fn removal_of_each_rule_fails_its_test() {
+    let cases: [(Rule, fn()); _] = [
+        (Rule::AnnounceInMessage, two_newest_backups_read_mail_after_further_exchanges),
+        (Rule::AnnounceInRequest, backup_reads_the_session_of_a_later_request),
+        (Rule::RequestSessionDespiteSecret, backup_reads_the_session_of_a_later_request),
+        (Rule::BindListToKey, copy_of_a_device_loses_access_after_the_next_exchange_although_it_plants_a_key),
+        (Rule::AnnounceNewGeneration, copy_of_a_restored_device_loses_access_after_the_next_exchange),
+        (Rule::IgnoreListOfStaticPrekey, message_that_only_the_static_prekey_decrypts_plants_no_key),
+        (Rule::PreferHighestIndex, neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key),
+        (Rule::RetryWithCurrentLists, neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key),
+        (Rule::RestrictLateList, late_answer_to_a_request_revives_no_withdrawn_key),
+        (Rule::KeepConfirmedKey, failed_backups_displace_no_newest_confirmed_key_and_a_withdrawal_restores_the_other),
+        (Rule::SendWithdrawal, withdrawal_is_repeated_after_a_failure_and_a_rollback),
+        (Rule::RepeatWithdrawal, withdrawal_is_repeated_after_a_failure_and_a_rollback),
+        (Rule::EraseSecretAtDeletion, restores::deletion_erases_the_backup_secret_also_from_the_mirror),
+        (Rule::EraseSecretAtResend, restores::resend_of_a_deleted_message_erases_the_backup_secret),
+        (Rule::EraseSecretAfterTimeout, restores::backup_secret_is_erased_after_one_period_or_two_while_cells_wait),
+        (Rule::KeepUndecryptableCell, restores::superseded_backup_reports_a_message_that_the_current_one_recovers),
+        (Rule::DetectPlainCopy, restores::saved_cell_decrypts_after_a_message_of_a_plain_copy_and_a_deletion),
+        (Rule::AvoidSessionOfOriginal, restores::plain_copy_does_not_repeat_the_first_reply_of_its_original),
+    ];
+    for (rule, run_test) in cases {
+        REMOVED_RULE.set(Some(rule));
+        let result = std::panic::catch_unwind(run_test);
+        REMOVED_RULE.set(None);
+        assert!(result.is_err(), "the test passes without {rule:?}");
+    }
+}

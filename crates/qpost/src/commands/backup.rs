@@ -1,0 +1,139 @@
+//! The subcommands of `qpost client` that write or read a backup.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use qpost_client::{
+    BackupStatus, ContactCard, Identity, KeystoreError, Recovery, escape_line, find_backup_key_id, is_backup_encrypted,
+    restore_backup,
+};
+use qpost_runtime::Environment;
+
+use super::mail::format_time;
+use super::passphrase::{open_client, read_backup_passphrase, read_passphrase};
+use crate::output::{print_json, print_line, print_remark};
+
+const LATER_MAIL_DISCLOSURE: &str = "The file also decrypts the mail that you receive later, even after you delete it, \
+    until you make two more backups or run `qpost client forget-backups`.";
+
+/// Runs `qpost client backup`.
+pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
+    let (mut client, mut passphrase) = (open_client(directory), None);
+    let environment = qpost_daemon::open_environment(directory)?;
+    match Identity::unlock(&environment, || Ok(passphrase.insert(read_passphrase()?).clone())) {
+        Ok(identity) => client = client.with_identity(identity),
+        // A running client still writes a backup without a key.
+        Err(KeystoreError::PassphraseRequired) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let (is_encrypted, has_passphrase) = (Identity::is_encrypted(&environment)?, passphrase.is_some());
+    let bytes = client.create_backup_with_passphrase(passphrase)?;
+    let key_id = find_backup_key_id(&bytes)?;
+    if let Err(error) = create_durable_file(path, &bytes) {
+        // A key that remains is unconfirmed, and displaces no newest confirmed one.
+        let _ = key_id.map(|id| client.withdraw_backup(id));
+        return Err(error).with_context(|| format!("cannot write {}", path.display()));
+    }
+    let protection = match is_encrypted {
+        true => "Restoring it needs the current passphrase.",
+        false => "The client has no passphrase, so whoever has this file can read everything.",
+    };
+    let confirmation = key_id.map(|id| client.confirm_backup(id));
+    print_line(format!("Wrote {} bytes to {}. {protection}", bytes.len(), path.display()))?;
+    let cause = match confirmation {
+        Some(Ok(())) => return print_line(LATER_MAIL_DISCLOSURE),
+        Some(Err(error)) => error.to_string(),
+        None if is_encrypted && !has_passphrase => {
+            "a key for later mail needs the passphrase, from a terminal, QPOST_PASSPHRASE or QPOST_PASSPHRASE_FILE"
+                .into()
+        }
+        None => "the client's directory cannot be written".into(),
+    };
+    print_remark(format!("The file may decrypt a contact's new mail only until your next exchange: {cause}."));
+    Ok(())
+}
+
+/// Leaves no file if it fails.
+fn create_durable_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    // The file's sync does not cover its directory entry.
+    let sync_directory = |()| fs::File::open(path.with_file_name("."))?.sync_all();
+    let result = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(sync_directory);
+    result.or_else(|error| fs::remove_file(path).and(Err(error)))
+}
+
+fn read_backup(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Runs `qpost client restore`.
+pub fn restore_client(directory: &Path, path: &Path) -> Result<()> {
+    let bytes = read_backup(path)?;
+    for name in restore_backup(&Environment::from_directory(directory)?, &bytes, read_passphrase)? {
+        let name = escape_line(&name);
+        print_line(format!("The backup lacks the conversation with {name}, which an earlier release omitted."))?;
+    }
+    if find_backup_key_id(&bytes)?.is_some() {
+        print_line(LATER_MAIL_DISCLOSURE)?;
+    }
+    print_line(format!(
+        "Restored. Start the client with either --socks5 ADDRESS or --no-proxy: qpost client run --dir {}",
+        directory.display()
+    ))
+}
+
+/// Runs `qpost client recover`.
+pub fn recover_mail(directory: &Path, path: &Path, is_json: bool) -> Result<()> {
+    let bytes = read_backup(path)?;
+    let passphrase = is_backup_encrypted(&bytes)?.then(read_backup_passphrase).transpose()?;
+    let recovery = open_client(directory).recover_mail(bytes, passphrase)?;
+    let Recovery { recovered_cell_count, remaining_cell_count, message_count } = recovery;
+    match is_json {
+        true => print_json(&recovery),
+        false => print_line(format!(
+            "Decrypted {recovered_cell_count} cells, which added {message_count} messages to the inbox. \
+             This backup has no key for {remaining_cell_count} other cells."
+        )),
+    }
+}
+
+/// Runs `qpost client forget-backups`.
+pub fn forget_backups(directory: &Path) -> Result<()> {
+    open_client(directory).forget_backups()?;
+    print_line(
+        "The client now tells each accepted contact to stop encrypting for your backups. Keep it online until \
+         `qpost client status` lists no contact that is not told yet. A blocked contact is told once you unblock it, \
+         and one that stays offline for a whole retention period only by your next message or receipt. \
+         A backup that is newer than your last exchange with a contact still decrypts that contact's mail until the next one.",
+    )
+}
+
+/// Returns the line of `qpost client status`.
+pub fn describe_backups(status: &BackupStatus) -> String {
+    let dates = Vec::from_iter(status.keys.iter().map(|key| {
+        format_time(key.created_unix_millis) + if key.is_confirmed { "" } else { " (not confirmed as written)" }
+    }));
+    let mut text = match dates.is_empty() {
+        true => "none has a key for new mail".to_owned(),
+        false => format!("new mail can be read with the file of {}", dates.join(", and with that of ")),
+    };
+    if status.pending_withdrawal_count > 0 {
+        text += &format!("; {} contacts are not told yet to forget earlier ones", status.pending_withdrawal_count);
+    }
+    text
+}
+
+/// Returns the notice of the kept cells of `card`, if it has one.
+pub fn describe_undecryptable_mail(card: &ContactCard) -> Option<String> {
+    let mail = card.undecryptable_mail?;
+    Some(format!(
+        "{} cells from {} could not be decrypted, the latest at {}. Their sender usually resends them. \
+         `qpost client recover` tries a backup's keys, and `qpost contacts --dismiss` hides this notice.",
+        mail.cell_count,
+        escape_line(&card.name),
+        format_time(mail.last_unix_millis)
+    ))
+}
