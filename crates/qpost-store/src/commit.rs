@@ -57,10 +57,11 @@ impl EncryptedStore {
             return Err(result?.expect_err("a successful operation sets `prepared`"));
         };
         result.map(drop).or_else(|error| self.resolve_failed_commit(commit_id, error))?;
-        let erasure_result = rotated_keys.into_iter().try_for_each(|(slot, generation)| {
-            self.key_file.erase_older_keys(slot, generation, &mut rng).map(|()| _ = unerased_slots.remove(&slot))
-        });
-        erasure_result.map(|()| output).map_err(|error| StoreError::IncompleteErasure(error.into()).into())
+        self.key_file
+            .erase_older_keys(&rotated_keys, &mut rng)
+            .map_err(|error| StoreError::IncompleteErasure(error.into()))?;
+        unerased_slots.retain(|slot| !rotated_keys.contains_key(slot));
+        Ok(output)
     }
 
     /// Succeeds if the commit that failed with `error` is durable. `redb` writes the header before its last sync.
@@ -97,9 +98,7 @@ impl EncryptedStore {
         let result = self.reopen_for_writing().and_then(|()| {
             let mut generations = self.read_snapshot(|tables| tables.list_key_generations())?;
             generations.retain(|(slot, _)| unerased_slots.contains(slot));
-            generations
-                .into_iter()
-                .try_for_each(|(slot, generation)| self.key_file.erase_older_keys(slot, generation, &mut rng))
+            self.key_file.erase_older_keys(&generations.into_iter().collect(), &mut rng)
         });
         match result {
             Ok(()) => unerased_slots.clear(),

@@ -31,7 +31,7 @@ const RECORD_BYTES: usize = 1 + 8 + 32 + 8;
 /// What a key encrypts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum KeyKind {
-    /// Records that the user deletes. Each erasure is synced at once.
+    /// Records that the user deletes.
     Text,
     /// Records that are replaced often.
     Ratchet,
@@ -131,18 +131,21 @@ impl KeyFile {
         Ok(file.sync()?)
     }
 
-    /// Overwrites the key of `slot` if it is older than `generation`. Only a text key is synced at once.
-    pub(crate) fn erase_older_keys(&self, slot: Slot, generation: u64, rng: &mut Rng) -> Result<()> {
+    /// Durably overwrites the key of each slot of `generations` if it is older than that generation.
+    pub(crate) fn erase_older_keys(&self, generations: &BTreeMap<Slot, u64>, rng: &mut Rng) -> Result<()> {
+        if generations.is_empty() {
+            return Ok(());
+        }
         let file = self.file.lock();
-        let key = self.read_slot(&**file, slot)?;
-        for cache in self.caches.lock().iter().filter_map(Weak::upgrade) {
-            cache.lock().entry(slot).or_insert_with(|| key.clone());
-        }
-        self.write_slot(&**file, slot, &key.advance_to(generation), rng)?;
-        if slot.kind == KeyKind::Text {
-            file.sync()?;
-        }
-        Ok(())
+        let result = generations.iter().try_for_each(|(&slot, &generation)| {
+            let key = self.read_slot(&**file, slot)?;
+            for cache in self.caches.lock().iter().filter_map(Weak::upgrade) {
+                cache.lock().entry(slot).or_insert_with(|| key.clone());
+            }
+            self.write_slot(&**file, slot, &key.advance_to(generation), rng)
+        });
+        file.sync()?;
+        result
     }
 
     /// Rewrites those of `slots` that are under an earlier storage key. The first use of a damaged one reports it.

@@ -10,6 +10,8 @@ pub mod mirror;
 pub mod pages;
 mod reencryption;
 mod tables;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -1,11 +1,14 @@
 //! A second copy of the database and of the key file, from which a damaged page or key is repaired.
 //!
 //! Every page of a B-tree is needed to reach those below it, so one bad sector could otherwise hide all mail.
+//! A power loss can garble each disk page that has an unsynced write, including the committed data in it. Only one copy
+//! therefore has such writes at any time.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use qpost_keystore::KeyRing;
 use qpost_runtime::{Disk, Environment, File, has_file};
 use redb::{ReadableDatabase, ReadableTable};
@@ -16,6 +19,8 @@ use crate::{DATABASE_FILE, KEY_FILE, RECORDS};
 
 const DATABASE_MIRROR_FILE: &str = "messages.redb.mirror";
 const KEY_MIRROR_FILE: &str = "conversations.key.mirror";
+/// The deferred writes from which a write syncs both copies. It bounds their memory to about 4 MB.
+const MAX_DEFERRED_WRITES: usize = 1024;
 const COPY_BYTES: usize = 64 << 10;
 
 /// Makes every later opening of the store on `disk` maintain the mirrors.
@@ -52,8 +57,7 @@ pub fn attach_database_mirror(
     if !has_file(disk, DATABASE_MIRROR_FILE)? {
         return Ok(primary);
     }
-    let file =
-        MirroredFile { primary, mirror: disk.open_file(DATABASE_MIRROR_FILE)?, key, is_authentic: is_authentic_page };
+    let file = MirroredFile::new(primary, disk.open_file(DATABASE_MIRROR_FILE)?, key, FileKind::Database);
     let read_copies = |index| [&file.primary, &file.mirror].map(|copy| file.read_authentic_page(&**copy, index));
     // Nonces are random, so equal pages come from the same write.
     let has_equal_copies = |index| matches!(read_copies(index), [Ok(page), Ok(copy)] if page == copy);
@@ -87,12 +91,14 @@ pub fn attach_database_mirror(
 
 /// Returns the key file `primary` with its mirror. An outdated key of the mirror is overwritten when it is read.
 pub(crate) fn attach_key_mirror(disk: &dyn Disk, primary: Arc<dyn File>, key: KeyRing) -> io::Result<Arc<dyn File>> {
+    // After a failed sync of an earlier process, an erased key can still be on the disk, although no read returns it.
+    // This fails on a read-only disk, where reading must work.
+    let _ = primary.rewrite_content();
     if !has_file(disk, KEY_MIRROR_FILE)? {
         return Ok(primary);
     }
-    let is_authentic =
-        |key: &KeyRing, offset: u64, bytes: &[u8]| key.decrypt_bytes(&offset.to_le_bytes(), bytes).is_some();
-    let file = MirroredFile { primary, mirror: disk.open_file(KEY_MIRROR_FILE)?, key, is_authentic };
+    let file = MirroredFile::new(primary, disk.open_file(KEY_MIRROR_FILE)?, key, FileKind::Keys);
+    let _ = file.mirror.rewrite_content();
     let (primary_length, mirror_length) = (file.primary.get_length()?, file.mirror.get_length()?);
     // If this fails, reads use the mirror.
     let _ = copy_range(&*file.mirror, &*file.primary, primary_length..mirror_length);
@@ -108,11 +114,48 @@ struct MirroredFile {
     primary: Arc<dyn File>,
     mirror: Arc<dyn File>,
     key: KeyRing,
-    /// Authenticates the ciphertext at an offset.
-    is_authentic: fn(&KeyRing, u64, &[u8]) -> bool,
+    kind: FileKind,
+    /// A failed write or sync discards them, so the caller must repeat all writes since its last sync, as on any file.
+    deferred: Mutex<DeferredWrites>,
+}
+
+#[derive(PartialEq)]
+enum FileKind {
+    Database,
+    Keys,
+}
+
+/// The writes that wait for the next sync.
+#[derive(Default)]
+struct DeferredWrites {
+    /// The offset and the data of each write that only the primary has.
+    mirror_writes: Vec<(u64, Vec<u8>)>,
+    /// The database's header, which neither copy has.
+    header: Option<Vec<u8>>,
 }
 
 impl MirroredFile {
+    fn new(primary: Arc<dyn File>, mirror: Arc<dyn File>, key: KeyRing, kind: FileKind) -> Self {
+        Self { primary, mirror, key, kind, deferred: Mutex::default() }
+    }
+
+    fn is_authentic(&self, offset: u64, ciphertext: &[u8]) -> bool {
+        match self.kind {
+            FileKind::Database => is_authentic_page(&self.key, offset, ciphertext),
+            FileKind::Keys => self.key.decrypt_bytes(&offset.to_le_bytes(), ciphertext).is_some(),
+        }
+    }
+
+    /// The headers stay equal while the primary's pages can be garbled, so that the next opening repairs those from the mirror.
+    fn sync_copies(&self, DeferredWrites { mirror_writes, header }: DeferredWrites) -> io::Result<()> {
+        if !mirror_writes.is_empty() || header.is_none() {
+            self.primary.sync()?;
+        }
+        mirror_writes.iter().try_for_each(|(offset, data)| self.mirror.write_at(*offset, data))?;
+        let Some(header) = header else { return self.mirror.sync() };
+        [&self.mirror, &self.primary].iter().try_for_each(|copy| copy.write_at(0, &header).and_then(|()| copy.sync()))
+    }
+
     fn read_authentic_page(&self, copy: &dyn File, index: u64) -> io::Result<Vec<u8>> {
         let (offset, length) = locate_page(index);
         let mut page = vec![0; length];
@@ -165,15 +208,22 @@ fn copy_range(source: &dyn File, target: &dyn File, offsets: Range<u64>) -> io::
 
 impl File for MirroredFile {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        let mut copy = vec![0; output.len()];
+        let (deferred, mut copy) = (self.deferred.lock(), vec![0; output.len()]);
+        if let Some(header) = deferred.header.as_ref().filter(|header| offset == 0 && header.len() == output.len()) {
+            output.copy_from_slice(header);
+            return Ok(());
+        }
+        if deferred.mirror_writes.iter().any(|(write_offset, _)| *write_offset == offset) {
+            return self.primary.read_at(offset, output);
+        }
         let (result, is_copy_read) =
             (self.primary.read_at(offset, output), self.mirror.read_at(offset, &mut copy).is_ok());
         if result.is_ok() && is_copy_read && copy == output {
             return Ok(());
         }
-        let damaged_file = if result.is_ok() && (self.is_authentic)(&self.key, offset, output) {
+        let damaged_file = if result.is_ok() && self.is_authentic(offset, output) {
             &self.mirror
-        } else if is_copy_read && (self.is_authentic)(&self.key, offset, &copy) {
+        } else if is_copy_read && self.is_authentic(offset, &copy) {
             tracing::warn!("damaged data of the store was read from its mirror; check the disk, and make a backup");
             output.copy_from_slice(&copy);
             &self.primary
@@ -181,13 +231,23 @@ impl File for MirroredFile {
             return result;
         };
         // Reading must work on a disk that refuses the repair.
-        let _ = damaged_file.write_at(offset, output).and_then(|()| damaged_file.sync());
+        let _ =
+            self.primary.sync().and_then(|()| damaged_file.write_at(offset, output)).and_then(|()| damaged_file.sync());
         Ok(())
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.primary.write_at(offset, data)?;
-        self.mirror.write_at(offset, data)
+        let mut deferred = self.deferred.lock();
+        if offset == 0 && self.kind == FileKind::Database {
+            // A read-only file fails here.
+            return self.primary.write_at(0, &[]).map(|()| deferred.header = Some(data.to_vec()));
+        }
+        self.primary.write_at(offset, data).inspect_err(|_| *deferred = DeferredWrites::default())?;
+        deferred.mirror_writes.push((offset, data.to_vec()));
+        if deferred.mirror_writes.len() < MAX_DEFERRED_WRITES {
+            return Ok(());
+        }
+        self.sync_copies(std::mem::take(&mut deferred))
     }
 
     /// The truncated part of either copy counts as damaged, so no caller treats it as free space.
@@ -196,6 +256,10 @@ impl File for MirroredFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
+        // No deferred write may extend the mirror again.
+        if length < self.get_length()? {
+            self.sync()?;
+        }
         // In this order the mirror is never longer, which would indicate a truncated primary.
         self.mirror.set_length(length.min(self.mirror.get_length()?))?;
         self.primary.set_length(length)?;
@@ -203,8 +267,7 @@ impl File for MirroredFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.primary.sync()?;
-        self.mirror.sync()
+        self.sync_copies(std::mem::take(&mut self.deferred.lock()))
     }
 
     fn try_lock(&self) -> io::Result<()> {

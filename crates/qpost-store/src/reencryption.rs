@@ -23,16 +23,16 @@ const BATCH_PAGES: u64 = 128;
 /// The hash of the key under which all pages are encrypted.
 const PAGE_KEY_DIGEST: Table<Digest> = Table::new(95);
 
-/// Repairs the pages of `file` that an interrupted batch has torn, and removes the journal.
+/// Repairs the pages of `file` that an interrupted batch has torn, and removes the journal. It writes the intact ones
+/// again too, because after a failed sync they may be only in the page cache.
 pub fn replay_journal(disk: &dyn Disk, file: &dyn File, key: &KeyRing) -> io::Result<()> {
     let Some(record) = disk.read_file(JOURNAL_FILE)? else { return Ok(()) };
     for (offset, page) in decode_record::<Vec<(u64, Vec<u8>)>>(JOURNAL_VERSION, &record).unwrap_or_default() {
         let mut stored = vec![0; page.len()];
-        if file.read_at(offset, &mut stored).is_ok()
-            && !is_authentic_page(key, offset, &stored)
-            && is_authentic_page(key, offset, &page)
-        {
-            file.write_at(offset, &page)?;
+        let is_read = file.read_at(offset, &mut stored).is_ok();
+        let mut candidates = is_read.then_some(&stored).into_iter().chain([&page]);
+        if let Some(page) = candidates.find(|page| is_authentic_page(key, offset, page)) {
+            file.write_at(offset, page)?;
         }
     }
     file.sync()?;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 
 use super::pages::PagedBytes;
-use super::{Disk, File, FileIdentity, create_lock_error, validate_name};
+use super::{DISK_PAGE_BYTES, Disk, File, FileIdentity, create_lock_error, validate_name};
 
 /// The unit that a power loss keeps or loses as a whole.
 const SECTOR_BYTES: usize = 512;
@@ -139,6 +139,20 @@ impl MemoryDisk {
     pub fn lose_random_unsynced_writes(&self, rng: &mut impl rand::Rng) {
         let kept_quarters = rng.random_range(0..=4);
         self.lose_power(|| rng.random_ratio(kept_quarters, 4));
+    }
+
+    /// Like [`Self::lose_unsynced_writes`], but also destroys the old content of each disk page with an unsynced write.
+    pub fn garble_unsynced_pages(&self) {
+        for content in self.0.lock().files.values() {
+            let Content { durable, unsynced, .. } = &mut *content.lock();
+            for change in unsynced {
+                let Change::Write { offset, data } = change else { continue };
+                let end = (*offset + data.len()).next_multiple_of(DISK_PAGE_BYTES).min(durable.get_length());
+                let start = (*offset - *offset % DISK_PAGE_BYTES).min(end);
+                durable.write_at(start, &vec![0xa5; end - start]);
+            }
+        }
+        self.lose_unsynced_writes();
     }
 
     fn lose_power(&self, mut is_kept: impl FnMut() -> bool) {
