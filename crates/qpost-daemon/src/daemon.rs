@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::thread::JoinHandle;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use axum::Router;
@@ -125,7 +125,7 @@ pub async fn run_daemon(
     let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
     tracing::info!(address = %endpoint.address, "serving the local API");
     let router = create_router(client.clone(), endpoint.clone());
-    let (stop_sender, server_thread) = spawn_api_server(listener, router)?;
+    let (stop_sender, server_thread) = spawn_api_server(thread::Builder::new(), listener, router).await?;
 
     let hold_api_file = async {
         let publish =
@@ -171,25 +171,34 @@ async fn retry_while_disk_is_full<T, Attempt: Future<Output = Result<T>>>(
 
 /// Serves `router` until the returned sender is dropped. It has its own thread and runtime, because the work of a
 /// response depends on mail, and must not delay a request to the servers.
-fn spawn_api_server(listener: TcpListener, router: Router) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
-    let (stop_sender, stop_receiver) = oneshot::channel();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = {
-        let _guard = runtime.enter();
-        TcpListener::from_std(listener.into_std()?)?
+async fn spawn_api_server(
+    builder: thread::Builder,
+    listener: TcpListener,
+    router: Router,
+) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
+    let ((stop_sender, stop_receiver), (start_sender, start_receiver)) = (oneshot::channel(), oneshot::channel());
+    let listener = listener.into_std()?;
+    // The runtime exists only on its own thread, because dropping it in async code panics.
+    let create_runtime = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async { TcpListener::from_std(listener) }).map(|listener| (runtime, listener))
     };
-    let stop_signal = stop_receiver.shared();
-    let serve_requests = async move {
-        tokio::select! {
-            biased;
-            () = serve_connections(listener, router, stop_signal.clone()) => {}
-            () = stop_signal.then(|_| tokio::time::sleep(DRAIN_TIMEOUT)) => {}
-        }
-    };
-    let server_thread = std::thread::Builder::new().name("local-api".to_owned()).spawn(move || {
-        runtime.block_on(serve_requests);
+    let server_thread = builder.name("local-api".to_owned()).spawn(move || {
+        let (runtime, listener) = match create_runtime() {
+            Ok(output) => output,
+            Err(error) => return drop(start_sender.send(Err(error))),
+        };
+        let (_, stop_signal) = (start_sender.send(Ok(())), stop_receiver.shared());
+        runtime.block_on(async {
+            tokio::select! {
+                biased;
+                () = serve_connections(listener, router, stop_signal.clone()) => {}
+                () = stop_signal.then(|_| tokio::time::sleep(DRAIN_TIMEOUT)) => {}
+            }
+        });
         runtime.shutdown_timeout(DRAIN_TIMEOUT);
     })?;
+    start_receiver.await.map_err(io::Error::other)??;
     Ok((stop_sender, server_thread))
 }
 
@@ -233,4 +242,17 @@ fn publish_endpoint(directory: &Path, endpoint: &ApiEndpoint) -> io::Result<File
         .and_then(|file| std::fs::rename(&temporary_path, &path).map(|()| file))
         // Overwriting the file of the previous run needs no free space.
         .or_else(|_| write_and_lock(&path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn failed_creation_of_the_api_thread_is_an_error() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        // No address space holds this stack.
+        let builder = thread::Builder::new().stack_size(usize::MAX / 2);
+        assert!(spawn_api_server(builder, listener, Router::new()).await.is_err());
+    }
 }
