@@ -6,6 +6,8 @@
 //! After a passphrase change, whoever has older files knows the keys of earlier sessions. Their responses therefore also
 //! depend on an X25519 private key that only the page has.
 
+use aes_gcm::aead::Aead;
+use aes_gcm::{Aes256Gcm, KeyInit};
 use hkdf::HkdfExtract;
 use qpost_client::{Client, StoredSession};
 use qpost_protocol::Digest;
@@ -17,8 +19,6 @@ use sha2::Sha256;
 use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
 
 const SESSION_LIFETIME_MILLIS: u64 = 7 * 24 * 3_600_000;
-/// The number of zeros that precede the token in a response's plaintext.
-const PROOF_BYTES: usize = 32;
 
 type Nonce = [u8; 16];
 
@@ -58,6 +58,13 @@ pub struct ResumeResponse {
     public_key: Option<ExchangeKey>,
 }
 
+/// The salt of `extractor` has a new nonce of the daemon, so the key encrypts one token, and the cipher's nonce is constant.
+fn derive_cipher(extractor: HkdfExtract<Sha256>, port: u16) -> Option<Aes256Gcm> {
+    let mut key = zeroize::Zeroizing::new([0; 32]);
+    extractor.finalize().1.expand(port.to_string().as_bytes(), &mut *key).ok()?;
+    Some(Aes256Gcm::new((&*key).into()))
+}
+
 /// Derives each session's key from its identifier and the newest storage key. It stores the key for after a change of that.
 pub struct PageSessions {
     client: Client,
@@ -91,7 +98,7 @@ impl PageSessions {
         }
         let (key, id_digest) = (self.derive_key(request.id), request.id.compute_digest());
         let stored = self.client.find_page_session(id_digest).await;
-        let (nonce, mut ciphertext, mut public_key) = (self.generate_nonce(), vec![0; PROOF_BYTES + token.len()], None);
+        let (nonce, mut public_key) = (self.generate_nonce(), None);
         let mut extractor = HkdfExtract::<Sha256>::new(Some(&[request.nonce, nonce].concat()));
         match stored {
             Ok(Some(stored)) if stored.key.expose_bytes() != key.expose_bytes() => {
@@ -104,8 +111,8 @@ impl PageSessions {
             }
             _ => extractor.input_ikm(key.expose_bytes()),
         }
-        extractor.finalize().1.expand(port.to_string().as_bytes(), &mut ciphertext).ok()?;
-        ciphertext[PROOF_BYTES..].iter_mut().zip(token.bytes()).for_each(|(pad, byte)| *pad ^= byte);
+        let cipher = derive_cipher(extractor, port)?;
+        let ciphertext = cipher.encrypt(&Default::default(), token.as_bytes()).ok()?;
         Some(ResumeResponse { nonce, ciphertext, public_key })
     }
 
@@ -146,9 +153,10 @@ mod tests {
     async fn can_decrypt_token(sessions: &PageSessions, session: &PageSession) -> bool {
         let request = ResumeRequest { id: session.id, nonce: [1; 16] };
         let response = sessions.encrypt_token(&request, 80, "token").await.unwrap();
-        let (salt, mut pad) = ([request.nonce, response.nonce].concat(), vec![0; response.ciphertext.len()]);
-        hkdf::Hkdf::<Sha256>::new(Some(&salt), &session.key).expand(b"80", &mut pad).unwrap();
-        Vec::from_iter(pad.iter().zip(response.ciphertext).map(|(pad, byte)| pad ^ byte)).ends_with(b"token")
+        let mut extractor = HkdfExtract::new(Some(&[request.nonce, response.nonce].concat()));
+        extractor.input_ikm(&session.key);
+        let plaintext = derive_cipher(extractor, 80).unwrap().decrypt(&Default::default(), &response.ciphertext[..]);
+        plaintext.is_ok_and(|plaintext| plaintext == b"token")
     }
 
     #[tokio::test]

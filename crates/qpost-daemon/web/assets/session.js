@@ -4,7 +4,8 @@
 const TOKEN_KEY = "token";
 /** The session gives the token of a restarted daemon. Its key is never sent. */
 const SESSION_KEY = "session";
-const PROOF_BYTES = 32;
+/** Each key encrypts one token. */
+const CIPHER = { name: "AES-GCM", length: 256, iv: new Uint8Array(12) };
 /** The bytes that precede an X25519 private key in PKCS #8. */
 const PKCS8_PREFIX = [0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x6e, 0x04, 0x22, 0x04, 0x20];
 /** The daemon's HTTP library refuses a URL of 64 KiB without a JSON body. Only a search text can approach that. */
@@ -103,13 +104,12 @@ export async function resumeSession() {
   const response = await fetchJson("POST", "resume", { id, nonce });
   const sharedSecret = response.public_key ? await deriveSharedSecret(privateKey, response.public_key) : [];
   const keyMaterial = new Uint8Array([...key, ...sharedSecret]);
-  const secret = await crypto.subtle.importKey("raw", keyMaterial, "HKDF", false, ["deriveBits"]);
+  const secret = await crypto.subtle.importKey("raw", keyMaterial, "HKDF", false, ["deriveKey"]);
   const [salt, info] = [new Uint8Array([...nonce, ...response.nonce]), new TextEncoder().encode(location.port || "80")];
   const algorithm = { name: "HKDF", hash: "SHA-256", salt, info };
-  const pad = new Uint8Array(await crypto.subtle.deriveBits(algorithm, secret, 8 * response.ciphertext.length));
-  const plaintext = pad.map((byte, index) => byte ^ (response.ciphertext[index] ?? 0));
-  if (plaintext.length <= PROOF_BYTES || plaintext.subarray(0, PROOF_BYTES).some((byte) => byte !== 0)) {
+  const cipherKey = await crypto.subtle.deriveKey(algorithm, secret, CIPHER, false, ["decrypt"]);
+  const token = await crypto.subtle.decrypt(CIPHER, cipherKey, new Uint8Array(response.ciphertext)).catch(() => {
     throw new ProofError("the program on the client's port does not know the session's key");
-  }
-  sessionStorage.setItem(TOKEN_KEY, new TextDecoder().decode(plaintext.subarray(PROOF_BYTES)));
+  });
+  sessionStorage.setItem(TOKEN_KEY, new TextDecoder().decode(token));
 }
