@@ -33,7 +33,7 @@ cell still had one scan per level, and the last cells waited for the end of a cy
 
 | attempt | rounds |
 |---|---|
-| One residue for all mailboxes | 166, in the Python model |
+| One residue for all mailboxes | 134, and 166 in the Python model |
 | **A phase for each mailbox, in strides up to 128** | 79 |
 | 64 dense passes, as before | 73, with a long fetch from every such mailbox in every round |
 
@@ -43,8 +43,32 @@ on paper: one editor would make every server read 41,000 more single rows per ro
 ## Expiry under 20% lost fetches
 
 In the Python model, 6 of 5,000 cells expired per burst, and 56 in the large network. A lost fetch was a missed scan, and the last levels
-scan a row only once. A fetch now repeats the last two levels of a missed pass, in place of two middle levels, which costs no bytes. In each
-network, 1 cell then expired in 6 bursts.
+scan a row only once. A fetch now repeats the last two levels of a missed pass, in place of two middle levels, which costs no bytes.
+
+| attempt | expired cells per burst of 5,000 | bursts | median rounds for a burst of 100 | of 400 |
+|---|---|---|---|---|
+| No repetition | 27 | 6 | | |
+| The last level | 0.7 | 6 | | |
+| **The last two, in place of strides 83 and 199** | 0.08 | 48 | 150 | 2,887 |
+| The same for 31 passes instead of 7 | 0.04 | 48 | 150 | 2,916 |
+| The last two, in place of 17 and 37 | 0.08 | 48 | 291 | 2,065 |
+| The last three, in place of 7, 17 and 37 | 0.02 | 48 | 458 | 1,566 |
+
+These runs add `--senders 100 --loss-percent 20`. No attempt reached 0, and the last four differ by at most 3 cells in all. A probable cause
+is that two cells of one column share their only scan in the last level. The recipient is told the sender of such a cell, who resends it.
+
+## The matching
+
+| median rounds | oldest readable cell first | matching |
+|---|---|---|
+| A burst of 100 | 59 | 33 |
+| A burst of 400 | 295 | 116 |
+| 400 cells after 3 days | 526 | 88 |
+
+## Blocked senders
+
+A blocked sender's positions stay in the backlog, so unblocking needs no search. The status first named only senders of 20 cells. On real
+processes, 60 flooders with 10 cells each then caused an overflow without being named, so 8 cells now suffice if 20 senders have as many.
 
 ## What got worse
 

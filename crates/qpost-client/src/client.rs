@@ -13,6 +13,7 @@ use qpost_rounds::{Directory, Rounds};
 use qpost_runtime::{Environment, has_file};
 use qpost_store::StoreError;
 
+use crate::contacts::{BlockedMailboxes, name_senders};
 use crate::creation::{NEW_CLIENT_FILE, RESTORE_MARKER_FILE};
 use crate::error::{ClientError, Result};
 use crate::session::{CellRequests, Worker, run_session};
@@ -179,9 +180,13 @@ impl Client {
     }
 
     fn load_status(&self) -> Result<ClientStatus> {
-        let (backlog, forecast) =
+        let (mut backlog, forecast) =
             self.store.read(|records| Ok((records.load_backlog_for_status()?, records.get(FORECAST, SINGLE_KEY)?)))?;
         let directory = self.open_directory()?;
+        backlog.set_blocked_senders(
+            self.store.read(|records| BlockedMailboxes::default().load_mailboxes(records, &directory))?,
+        );
+        let name_mailboxes = |counts: Vec<_>| self.store.read(|records| name_senders(records, &directory, &counts));
         let cells_per_round = self.identity.iter_admissions().count() as u64;
         let (counters, queue) =
             self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory)?)))?;
@@ -207,6 +212,8 @@ impl Client {
             pending_poll_count: backlog.count_waiting_cells(u64::MAX),
             forecast,
             expired_cell_count: backlog.count_expired_cells()[0],
+            expired_senders: name_mailboxes(backlog.list_expired_senders())?,
+            flooders: name_mailboxes(backlog.list_flooders())?,
             undecryptable_cell_count: counters.undecryptable_count,
             backups: self.load_backup_status(&directory)?,
             mailbox: backlog.get_health(),

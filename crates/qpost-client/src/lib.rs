@@ -41,6 +41,6 @@ pub use qpost_store::StoreError;
 pub use qpost_store::mirror::{enable_mirrors, remove_empty_mirrors};
 pub use report::{
     ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
-    MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult,
+    MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult, SenderCells,
 };
 pub use store::StoredSession;

@@ -7,6 +7,8 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::NetworkStatus;
 use serde::{Deserialize, Serialize};
 
+use crate::escape_line;
+
 /// The rounds from a submission to the mailbox reply that confirms its delivery.
 const DELIVERY_ROUNDS: u64 = 2;
 
@@ -190,6 +192,29 @@ pub struct DataUsage {
     pub total_bytes: u64,
 }
 
+/// Some cells of one sender.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SenderCells {
+    /// The sender's identifier.
+    pub id: ClientId,
+    /// Its name.
+    pub name: String,
+    /// The number of the cells.
+    pub cell_count: u64,
+}
+
+/// Returns the escaped names of the first of `senders`, and the number of the others.
+fn describe_senders(senders: &[SenderCells]) -> String {
+    const MAX_NAME_COUNT: usize = 10;
+    let describe_sender = |sender: &SenderCells| match sender.cell_count {
+        0 => format!("\"{}\" (possibly)", escape_line(&sender.name)),
+        count => format!("\"{}\" ({count})", escape_line(&sender.name)),
+    };
+    let others =
+        (senders.len() > MAX_NAME_COUNT).then(|| "and others, which `qpost client status --json` lists".to_owned());
+    Vec::from_iter(senders.iter().take(MAX_NAME_COUNT).map(describe_sender).chain(others)).join(", ")
+}
+
 /// The state of a client.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClientStatus {
@@ -221,12 +246,17 @@ pub struct ClientStatus {
     pub is_revoked: bool,
     /// The data that the client has used.
     pub data_usage: DataUsage,
-    /// The cells that are in the mailbox, within retention and not fetched yet.
+    /// The cells that are in the mailbox, within retention and not fetched yet. No count or list of cells has blocked senders.
     pub pending_poll_count: u64,
     /// `None` until the client has taken part in a round.
     pub forecast: Option<ReadingForecast>,
     /// The cells that left retention before they were fetched. Their senders resend them, unless they were restored.
     pub expired_cell_count: u64,
+    /// Their senders, as far as they are known, latest first. A count of 0 means that the sender's cells may have expired.
+    pub expired_senders: Vec<SenderCells>,
+    /// The senders of at least 20 cells that wait or were fetched within 64 rounds, largest first. If 20 senders have 8
+    /// such cells, 8 suffice.
+    pub flooders: Vec<SenderCells>,
     /// The authentic cells whose key this client lacked, after a restore at either end. The same applies to them.
     pub undecryptable_cell_count: u64,
     /// The backups that can read this client's mail.
@@ -250,6 +280,16 @@ impl ClientStatus {
         Some(Duration::from_millis(self.round_millis?.saturating_mul(round_count)))
     }
 
+    /// Returns a warning that names the senders which flood this client, if there are any.
+    pub fn describe_flooders(&self) -> Option<String> {
+        (!self.flooders.is_empty()).then(|| {
+            format!(
+                "many cells arrive from {}; other senders' are fetched first, and `qpost contacts NAME --block` stops fetching a sender's",
+                describe_senders(&self.flooders)
+            )
+        })
+    }
+
     /// Returns a warning if a cell has expired or was undecryptable.
     pub fn describe_missed_cells(&self) -> Option<String> {
         let Self { expired_cell_count, undecryptable_cell_count, .. } = self;
@@ -257,10 +297,14 @@ impl ClientStatus {
             0 => String::new(),
             count => format!(" to {}", expired_cell_count + count),
         };
-        (*expired_cell_count > 0 || !upper_bound.is_empty() || *undecryptable_cell_count > 0).then(|| {
+        let senders = match &self.expired_senders[..] {
+            [] => String::new(),
+            senders => format!("; the expired ones are from {}", describe_senders(senders)),
+        };
+        (*expired_cell_count > 0 || !senders.is_empty() || !upper_bound.is_empty() || *undecryptable_cell_count > 0).then(|| {
             format!(
                 "{expired_cell_count}{upper_bound} cells expired unread, and {undecryptable_cell_count} were undecryptable; \
-                 their senders resend them, unless they have restored a backup"
+                 their senders resend them, unless they have restored a backup{senders}"
             )
         })
     }

@@ -23,6 +23,7 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("contact.js", JAVASCRIPT),
     include_asset!("dom.js", JAVASCRIPT),
     include_asset!("drafts.js", JAVASCRIPT),
+    include_asset!("floods.js", JAVASCRIPT),
     include_asset!("list.js", JAVASCRIPT),
     include_asset!("main.js", JAVASCRIPT),
     include_asset!("message.js", JAVASCRIPT),

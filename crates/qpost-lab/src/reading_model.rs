@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use qpost_admin::plan::{Usage, compute_plan};
 use qpost_client::lab::{MassReturn, Model, ModelNetwork};
+use qpost_protocol::ClientId;
 use qpost_protocol::parameters::Parameters;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,7 +18,9 @@ use serde::Serialize;
 const MAX_ROUND_CELLS: usize = 500;
 /// The cells per mailbox and round of a larger burst. A mailbox still decodes after three lost replies.
 const BURST_ROUND_CELLS: usize = 125;
-/// The default number of trials is this divided by the cells, within [`DEFAULT_TRIAL_LIMITS`].
+/// The rounds of a flood before the burst or the absence.
+const EARLIER_FLOOD_ROUNDS: u64 = 64;
+/// The default number of trials is this divided by the cells and 16 more for each flooder, within [`DEFAULT_TRIAL_LIMITS`].
 const DEFAULT_TRIAL_CELLS: usize = 40_000;
 const DEFAULT_TRIAL_LIMITS: [usize; 2] = [3, 401];
 
@@ -42,6 +45,15 @@ pub struct ReadingOptions {
     /// The mailboxes of the measured client
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub mailboxes: u8,
+    /// The contacts that send its cells [default: a random stranger for each cell]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub senders: Option<u16>,
+    /// The further clients that send it an undecryptable cell in every round, from 64 rounds earlier on
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=500))]
+    pub flooders: u16,
+    /// Whether it has blocked them
+    #[arg(long)]
+    pub block_flooders: bool,
     /// The percentage of its fetches that get no reply
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(..=90))]
     pub loss_percent: u8,
@@ -69,36 +81,53 @@ pub struct ReadingReport {
     pub max_rounds: u64,
     /// The rounds within which 95% of all cells are read, unless more than 5% expire.
     pub p95_cell_rounds: Option<u64>,
+    /// The mean number of polls per trial that were not dummies.
+    pub mean_poll_count: f64,
     /// The cells that expired unread, in all trials together.
     pub expired_cell_count: usize,
 }
 
 impl fmt::Display for ReadingReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { trial_count, median_rounds, mean_rounds, max_rounds, p95_cell_rounds, expired_cell_count } = self;
+        let Self {
+            trial_count,
+            median_rounds,
+            mean_rounds,
+            max_rounds,
+            p95_cell_rounds,
+            mean_poll_count,
+            expired_cell_count,
+        } = self;
         writeln!(
             formatter,
             "rounds until the last cell: median {median_rounds}, mean {mean_rounds:.1}, max {max_rounds}"
         )?;
         p95_cell_rounds.iter().try_for_each(|rounds| writeln!(formatter, "rounds until 95% of the cells: {rounds}"))?;
+        writeln!(formatter, "polls per trial: {mean_poll_count:.1}")?;
         writeln!(formatter, "expired cells in {trial_count} trials: {expired_cell_count}")
     }
 }
 
-/// Returns the rounds until no cell waits, and those after which each cell was read.
-fn run_trial(options: &ReadingOptions, mut model: Model) -> (u64, Vec<u64>) {
+/// Returns the rounds until no cell waits, those after which each cell was read, and the number of polls.
+fn run_trial(options: &ReadingOptions, mut model: Model) -> (u64, Vec<u64>, u64) {
     let (cell_count, mailbox_count) = (options.cells as usize, usize::from(options.mailboxes));
     let start_round = model.inputs.round + options.away_rounds;
+    model.poll_count = 0;
     if options.away_rounds > 0 {
         model.publish_rounds(options.away_rounds, cell_count, 0);
     } else {
-        let is_single_round = cell_count <= (MAX_ROUND_CELLS * mailbox_count).min(options.clients);
+        let sender_count = options.senders.map_or(options.clients - usize::from(options.flooders), usize::from);
+        let is_single_round = cell_count <= (MAX_ROUND_CELLS * mailbox_count).min(sender_count);
         let round_cells = if is_single_round { cell_count } else { BURST_ROUND_CELLS * mailbox_count };
-        let round_count = cell_count.div_ceil(round_cells.min(options.clients));
+        let round_count = cell_count.div_ceil(round_cells.min(sender_count));
         (0..round_count).for_each(|index| _ = model.run_round((cell_count + index) / round_count));
     }
     model.finish_reading();
-    (model.inputs.round - start_round, model.read_rounds.iter().map(|round| round - start_round).collect())
+    (
+        model.inputs.round - start_round,
+        model.read_rounds.iter().map(|round| round - start_round).collect(),
+        model.poll_count,
+    )
 }
 
 /// Runs the trials of `options` in parallel.
@@ -115,12 +144,19 @@ pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
         away_rounds == 0 || u64::from(cells) <= away_rounds * clients as u64,
         "--cells is {cells}, but {clients} clients send fewer in {away_rounds} --away-rounds"
     );
+    let (flooder_count, sender_count) = (usize::from(options.flooders), options.senders.map_or(0, usize::from));
+    ensure!(
+        flooder_count + sender_count.max(1) <= clients,
+        "--flooders is {flooder_count} and the senders are at least {}, but --clients is only {clients}",
+        sender_count.max(1)
+    );
     let parameters = Parameters::derive_defaults(servers, clients, round_duration, 0);
     let network = ModelNetwork::new(&parameters, servers, cost.rows_per_round, cost.retained_rounds);
 
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let [min_trials, max_trials] = DEFAULT_TRIAL_LIMITS;
-    let default_trials = (DEFAULT_TRIAL_CELLS / cells as usize).clamp(min_trials, max_trials) | 1;
+    let default_trials =
+        (DEFAULT_TRIAL_CELLS / (cells as usize + 16 * flooder_count)).clamp(min_trials, max_trials) | 1;
     let trial_count = options.trials.map_or(default_trials, usize::from);
     let mut draw_trial = || (network.retention_rounds + rng.random_range(1000..5000), rng.random());
     let trials = Vec::<(u64, u64)>::from_iter((0..trial_count).map(|_| draw_trial()));
@@ -129,12 +165,22 @@ pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
         .then(|| Arc::new(MassReturn::new(network, returning_clients - 1, absence.clone())));
     let results = trials.into_par_iter().map(|(first_round, seed)| {
         let first_round = if mass_return.is_some() { absence.start } else { first_round };
-        let mut model = Model::join_network(network, mailboxes.into(), first_round - 1, seed);
+        let flood_rounds = if flooder_count > 0 { EARLIER_FLOOD_ROUNDS } else { 0 };
+        let mut model = Model::join_network(network, mailboxes.into(), first_round - flood_rounds - 1, seed);
         model.skip_stored_rows();
+        let ids = rand::seq::index::sample(&mut ChaCha8Rng::seed_from_u64(seed), clients, flooder_count + sender_count);
+        model.flooders = ids.into_iter().map(|id| ClientId(id as u32)).collect();
+        let contacts = model.flooders.split_off(flooder_count);
+        model.set_contacts(contacts);
+        if options.block_flooders {
+            model.block_flooders();
+        }
+        (0..flood_rounds).for_each(|_| _ = model.run_round(0));
         (model.mass_return, model.loss_probability) = (mass_return.clone(), f64::from(options.loss_percent) / 100.0);
         run_trial(options, model)
     });
-    let (mut trial_rounds, cell_rounds): (Vec<_>, Vec<_>) = results.unzip();
+    let (mut trial_rounds, cell_rounds, poll_counts): (Vec<_>, Vec<_>, Vec<_>) =
+        results.collect::<Vec<_>>().into_iter().collect();
     let (mut cell_rounds, cell_count) = (cell_rounds.concat(), trial_count * cells as usize);
     trial_rounds.sort_unstable();
     cell_rounds.sort_unstable();
@@ -144,6 +190,7 @@ pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
         mean_rounds: trial_rounds.iter().sum::<u64>() as f64 / trial_count as f64,
         max_rounds: trial_rounds[trial_count - 1],
         p95_cell_rounds: cell_rounds.get((19 * cell_count).div_ceil(20) - 1).copied(),
+        mean_poll_count: poll_counts.iter().sum::<u64>() as f64 / trial_count as f64,
         expired_cell_count: cell_count - cell_rounds.len(),
     })
 }

@@ -221,6 +221,20 @@ impl Directory {
         Ok(self.list_contacts(|entry| entry.id == id, |_| true)?.pop())
     }
 
+    /// Returns the client that has `mailbox`, as its first or as a further one, if both admissions are authentic.
+    pub fn find_mailbox_owner(&self, mailbox: ClientId) -> Result<Option<Contact>> {
+        let find_admission = |id| {
+            let admission =
+                self.index.entries.iter().find(|entry| entry.id == id).map(|entry| self.read_admission(entry));
+            let is_valid =
+                |admission: &ClientAdmission| admission.get_id() == id && admission.is_authentic(self.network);
+            admission.transpose().map(|admission| admission.filter(is_valid))
+        };
+        let Some(admission) = find_admission(mailbox)? else { return Ok(None) };
+        let Some(owner_id) = find_claimed_owner(&admission) else { return Ok(Some(admission.into())) };
+        Ok(find_admission(owner_id)?.filter(|owner| is_mailbox_of(&admission, owner)).map(Contact::from))
+    }
+
     /// Returns the match with the highest identifier, so that a name can pass to a replacement device.
     /// The organizer signs identifiers, but not the order of the file.
     pub fn find_by_name(&self, name: &str) -> Result<Option<Contact>> {

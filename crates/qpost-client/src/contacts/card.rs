@@ -39,7 +39,7 @@ pub struct ContactCard {
     pub replacement_id: Option<ClientId>,
     /// Whether the contact gets receipts: the user has written to it or approved its key, and has not blocked it.
     pub is_accepted: bool,
-    /// Whether the user has blocked the contact. Its messages are kept but not listed, and nothing is sent to it.
+    /// Whether the user has blocked the contact. Its stored messages are not listed, and nothing is fetched from it or sent to it.
     pub is_blocked: bool,
     /// Whether the contact has sent anything to this client, and thus confirms messages.
     pub has_answered: bool,

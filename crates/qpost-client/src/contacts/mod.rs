@@ -3,6 +3,7 @@
 mod card;
 mod local_id;
 mod search;
+mod senders;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_rounds::Directory;
 pub use search::SearchQuery;
+pub(crate) use senders::{BlockedMailboxes, name_senders};
 
 use crate::Client;
 use crate::error::{ClientError, Result};

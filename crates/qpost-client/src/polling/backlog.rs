@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::cells::{CellKey, UnreadCells};
 use super::gap::{EntryOpener, Evidence, Gap, PolledPage};
 use super::restarts::ForgottenRows;
+use super::senders::SenderRecords;
 use super::snapshot::{MailboxReading, Snapshot};
 use crate::MailboxHealth;
 
@@ -44,6 +45,7 @@ pub struct Backlog {
     /// The fewest and the most expired cells that have been removed from `cells` and `gaps`.
     pub(super) removed_expired_counts: [u64; 2],
     pub(super) forgotten_rows: ForgottenRows,
+    pub(super) senders: SenderRecords,
     /// The line count at each of the latest verified row counts. Each of those is the end of a commit.
     #[serde(skip)]
     pub(super) versions: BTreeMap<u64, u64>,
@@ -81,7 +83,8 @@ impl Backlog {
     }
 
     pub fn get_health(&self) -> MailboxHealth {
-        let is_overflowed = self.gaps.iter().any(|gap| gap.count_unknown_cells(self.extent.first_row) > 0);
+        let is_overflowed =
+            self.gaps.iter().any(|gap| gap.count_unknown_cells(self.extent.first_row, &self.cells.blocked_senders) > 0);
         let mut results = self.snapshots.values().map(|snapshot| snapshot.health);
         is_overflowed
             .then_some(MailboxHealth::Overflow)
@@ -94,16 +97,21 @@ impl Backlog {
         let first_row = self.extent.first_row;
         let gaps =
             self.gaps.iter().filter(|gap| gap.find_lowest_row(first_row, |_| true).is_some_and(|row| row < end_row));
-        self.cells.iter(first_row..end_row).count() as u64
-            + gaps.map(|gap| gap.count_unknown_cells(first_row)).sum::<u64>()
+        self.cells.iter_unblocked(first_row..end_row).count() as u64
+            + gaps.map(|gap| gap.count_unknown_cells(first_row, &self.cells.blocked_senders)).sum::<u64>()
     }
 
     /// Returns the fewest and the most cells that have left retention unread. They differ if a gap has expired rows.
     pub fn count_expired_cells(&self) -> [u64; 2] {
         let first_row = self.extent.first_row;
-        let cells = self.cells.iter(0..first_row).filter(|(cell, _)| self.forgotten_rows.is_unread(cell));
-        let known_counts = add_counts(self.removed_expired_counts, [cells.count() as u64; 2]);
-        self.gaps.iter().map(|gap| gap.count_expired_cells(first_row)).fold(known_counts, add_counts)
+        let cells = self.cells.iter_unblocked(0..first_row).filter(|(cell, _)| self.forgotten_rows.is_unread(cell));
+        let blocked_count = self.senders.count_expired_cells(&self.cells.blocked_senders);
+        let removed_counts = self.removed_expired_counts.map(|count| count.saturating_sub(blocked_count));
+        let known_counts = add_counts(removed_counts, [cells.count() as u64; 2]);
+        self.gaps
+            .iter()
+            .map(|gap| gap.count_expired_cells(first_row, &self.cells.blocked_senders))
+            .fold(known_counts, add_counts)
     }
 
     /// Returns the oldest row within retention.
@@ -169,8 +177,8 @@ impl Backlog {
     /// Estimates the round in which the oldest waiting cell expires, as if rows had been added at a constant rate.
     pub fn estimate_expiry_round(&self, round: Round) -> Option<Round> {
         let Extent { first_row, row_count, retention_rounds } = self.extent;
-        let gaps = self.gaps.iter().filter(|gap| gap.count_unknown_cells(first_row) > 0);
-        let cell_row = self.cells.iter(first_row..u64::MAX).next().map(|(cell, _)| cell.position.row);
+        let gaps = self.gaps.iter().filter(|gap| gap.count_unknown_cells(first_row, &self.cells.blocked_senders) > 0);
+        let cell_row = self.cells.iter_unblocked(first_row..u64::MAX).next().map(|(cell, _)| cell.position.row);
         let row = gaps.filter_map(|gap| gap.find_lowest_row(first_row, |_| true)).chain(cell_row).min()?;
         let scaled_age = row_count.saturating_sub(row).saturating_mul(retention_rounds.min(round));
         let age = scaled_age.checked_div(row_count.saturating_sub(first_row))?;
@@ -252,9 +260,11 @@ impl Backlog {
 
     fn remove_finished_gaps(&mut self) {
         let first_row = self.extent.first_row;
-        let counts =
-            self.gaps.extract_if(.., |gap| gap.is_finished(first_row)).map(|gap| gap.count_expired_cells(first_row));
-        self.removed_expired_counts = counts.fold(self.removed_expired_counts, add_counts);
+        for gap in self.gaps.extract_if(.., |gap| gap.is_finished(first_row)) {
+            let counts = gap.count_expired_cells(first_row, &self.cells.blocked_senders);
+            self.removed_expired_counts = add_counts(self.removed_expired_counts, counts);
+            gap.iter_expired_senders(first_row).for_each(|sender| self.senders.record_expiry(sender, first_row, 0));
+        }
     }
 
     pub(super) fn add_cells(&mut self, cells: impl IntoIterator<Item = CellKey>) {
@@ -300,8 +310,10 @@ impl Backlog {
 
     /// Removes the known cells of `rows`, and counts them as expired.
     fn expire_cells(&mut self, rows: Range<u64>) {
-        let count = self.cells.extract_rows(rows).iter().filter(|cell| self.forgotten_rows.is_unread(cell)).count();
-        self.removed_expired_counts = add_counts(self.removed_expired_counts, [count as u64; 2]);
+        for cell in self.cells.extract_rows(rows).iter().filter(|cell| self.forgotten_rows.is_unread(cell)) {
+            self.removed_expired_counts = add_counts(self.removed_expired_counts, [1; 2]);
+            cell.sender.into_iter().for_each(|sender| self.senders.record_expiry(sender, cell.position.row, 1));
+        }
     }
 
     /// Stops reading `rows`, which no server holds.

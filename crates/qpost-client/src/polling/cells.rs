@@ -10,7 +10,7 @@ use qpost_field::Fp;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::position::Position;
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::{ClientId, ClientSet, Round};
 use qpost_rounds::schedule::ScanForecast;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,9 @@ pub struct UnreadCells {
     /// The round and the sender of each recently finished cell, oldest first.
     #[serde(skip)]
     finished_cells: VecDeque<(Round, Option<ClientId>)>,
+    /// The mailboxes whose cells get no poll.
+    #[serde(skip)]
+    pub blocked_senders: ClientSet,
 }
 
 fn get_keys(rows: Range<u64>) -> Range<CellKey> {
@@ -98,6 +101,15 @@ impl UnreadCells {
         self.cells.range(get_keys(rows))
     }
 
+    pub fn is_blocked(&self, sender: Option<ClientId>) -> bool {
+        sender.is_some_and(|sender| self.blocked_senders.contains(sender))
+    }
+
+    /// Like [`Self::iter`], without the cells of blocked senders.
+    pub fn iter_unblocked(&self, rows: Range<u64>) -> impl Iterator<Item = (&CellKey, &PendingCell)> {
+        self.iter(rows).filter(|(key, _)| !self.is_blocked(key.sender))
+    }
+
     /// Removes and returns the cells in `rows`.
     pub fn extract_rows(&mut self, rows: Range<u64>) -> Vec<CellKey> {
         self.cells.extract_if(get_keys(rows), |_, _| true).map(|(key, _)| key).collect()
@@ -121,11 +133,12 @@ impl UnreadCells {
         }
     }
 
-    /// Returns each sender's cells that are unread, or were finished shortly before `round`.
-    fn count_recent_cells(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
+    /// Returns each unblocked sender's cells that are unread, or were finished shortly before `round`.
+    pub fn count_recent_cells(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
         let finished = self.finished_cells.iter().filter(|(other, _)| other.abs_diff(round) < RECENT_ROUNDS);
         let mut counts = BTreeMap::new();
-        for sender in self.cells.keys().map(|key| key.sender).chain(finished.map(|&(_, sender)| sender)) {
+        let senders = self.cells.keys().map(|key| key.sender).chain(finished.map(|&(_, sender)| sender));
+        for sender in senders.filter(|&sender| !self.is_blocked(sender)) {
             *counts.entry(sender).or_default() += 1;
         }
         counts
@@ -138,11 +151,11 @@ impl UnreadCells {
         counts.into_iter().map(|(sender, count)| (sender, count.max(min_count).ilog2() + 1)).collect()
     }
 
-    /// Removes the cells of the sender that has the most. Returns that sender, and the lowest of their rows.
+    /// Removes the cells of the sender that has the most, blocked ones first. Returns that sender, and the lowest of their rows.
     pub fn remove_largest_sender(&mut self) -> Option<(ClientId, u64)> {
         let mut counts = BTreeMap::<_, usize>::new();
         self.cells.keys().filter_map(|key| key.sender).for_each(|sender| *counts.entry(sender).or_default() += 1);
-        let (sender, _) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+        let (sender, _) = counts.into_iter().max_by_key(|&(sender, count)| (self.is_blocked(Some(sender)), count))?;
         let cells = self.cells.extract_if(.., |key, _| key.sender == Some(sender));
         Some((sender, cells.map(|(key, _)| key.position.row).min()?))
     }
@@ -163,7 +176,7 @@ impl UnreadCells {
         let mut unanswered_counts = BTreeMap::<_, usize>::new();
         unanswered.iter().for_each(|key| *unanswered_counts.entry(key).or_default() += 1);
         let mut cells_by_poll: [Vec<ChosenCell>; FETCH_CELLS] = Default::default();
-        for (key, cell) in self.cells.iter().filter(|(key, _)| columns.contains(&key.position.column)) {
+        for (key, cell) in self.iter_unblocked(0..u64::MAX).filter(|(key, _)| columns.contains(&key.position.column)) {
             cells_by_poll[key.position.column - columns.start].push(ChosenCell {
                 unanswered_count: unanswered_counts.get(key).copied().unwrap_or(0),
                 class: classes[&key.sender] + cell.failure_count / FAILURES_PER_CLASS,

@@ -88,7 +88,7 @@ impl Backlog {
                 _ if is_likely => [1, 4],
                 _ => [2, 9],
             };
-            let senders = gap.get_open_senders();
+            let senders = gap.get_open_senders().difference(&self.cells.blocked_senders);
             choice.offer_table_pages(
                 gap,
                 &Vec::from_iter(senders.intersection(&self.contacts).iter()),

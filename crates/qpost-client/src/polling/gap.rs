@@ -298,8 +298,9 @@ impl Gap {
         self.difference.as_ref().is_some_and(|difference| difference.is_decoded)
     }
 
-    /// Estimates the unknown cells from `first_row` on. It is 0 if the search only makes sure that there are none.
-    pub fn count_unknown_cells(&self, first_row: u64) -> u64 {
+    /// Estimates the unknown cells from `first_row` on, without those of `blocked` senders. It is 0 if the search only makes
+    /// sure that there are none.
+    pub fn count_unknown_cells(&self, first_row: u64, blocked: &ClientSet) -> u64 {
         let max_count = if self.is_decoded() || self.rows.end <= first_row {
             0
         } else if self.has_residuals {
@@ -307,22 +308,26 @@ impl Gap {
         } else {
             1
         };
-        let count = self.open_senders.len().min(max_count) as u64 + self.index_search.count_unknown_cells(first_row);
+        let count = self.open_senders.difference(blocked).len().min(max_count) as u64
+            + self.index_search.count_unknown_cells(first_row);
         if self.evidence == Evidence::None { 0 } else { count }
     }
 
-    /// Returns the fewest and the most of the unknown cells that lie before `first_row`.
-    pub fn count_expired_cells(&self, first_row: u64) -> [u64; 2] {
+    /// Returns the fewest and the most of the unknown cells that lie before `first_row`, without those of `blocked` senders.
+    pub fn count_expired_cells(&self, first_row: u64, blocked: &ClientSet) -> [u64; 2] {
         if self.evidence == Evidence::None || first_row <= self.rows.start {
             return [0; 2];
         }
         let is_expired = self.rows.end <= first_row;
         let line_count = if is_expired { self.lines.end } else { self.get_retained_lines().start.min(self.lines.end) }
             - self.lines.start;
-        let open_count = if is_expired { 0 } else { self.open_senders.len() };
-        let sender_count = if self.is_decoded() { 0 } else { self.residual_senders.len() };
+        let open_count = if is_expired { 0 } else { self.open_senders.difference(blocked).len() };
+        let sender_count = if self.is_decoded() { 0 } else { self.residual_senders.difference(blocked).len() };
+        let has_blocked_sender = !self.residual_senders.intersection(blocked).is_empty();
         let min_count = match &self.difference {
-            Some(difference) if open_count == 0 && !difference.has_legacy_cells => MAX_DECODED_CELLS + 1,
+            Some(difference) if open_count == 0 && !has_blocked_sender && !difference.has_legacy_cells => {
+                MAX_DECODED_CELLS + 1
+            }
             _ if self.has_residuals => sender_count.saturating_sub(open_count),
             _ => 0,
         };
@@ -331,6 +336,13 @@ impl Gap {
         let [legacy_min, legacy_max] = self.index_search.count_expired_cells(first_row);
         let min_count = max_count.min(min_count as u64) + legacy_min;
         [if self.evidence == Evidence::Exact { min_count } else { 0 }, max_count + legacy_max]
+    }
+
+    /// Iterates over the senders that are known to have a cell which has not been found, and may lie before `first_row`.
+    pub fn iter_expired_senders(&self, first_row: u64) -> impl Iterator<Item = ClientId> {
+        let has_named_senders = self.has_residuals && self.evidence == Evidence::Exact;
+        let is_expired = has_named_senders && self.count_expired_cells(first_row, &ClientSet::default())[1] > 0;
+        is_expired.then(|| self.residual_senders.iter()).into_iter().flatten()
     }
 
     /// Returns the senders whose pages are not confirmed.

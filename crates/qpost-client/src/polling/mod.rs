@@ -13,6 +13,7 @@ mod matching;
 pub mod model;
 mod page_readings;
 mod restarts;
+mod senders;
 mod snapshot;
 #[cfg(test)]
 pub mod tests;

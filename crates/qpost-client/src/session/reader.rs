@@ -21,7 +21,7 @@ use qpost_rounds::{Fetch, FetchPlan, PublicFiles, View, count_ledger_admissions,
 
 use super::entry_keys::EntryKeys;
 use super::senders::{SenderWatermarks, list_other_mailboxes};
-use crate::contacts::list_id_holders;
+use crate::contacts::{BlockedMailboxes, list_id_holders};
 use crate::creation::derive_message_secret;
 use crate::error::Result;
 use crate::polling::{Backlog, CellKey, Extent, MailboxReading, Poll, PolledPage, REPLY_ROUNDS, get_page_rows};
@@ -57,6 +57,7 @@ pub struct Reader {
     /// The forecast of the latest fetch, until it is stored.
     forecast: Option<ReadingForecast>,
     entry_keys: EntryKeys,
+    blocked_mailboxes: BlockedMailboxes,
 }
 
 impl Reader {
@@ -74,6 +75,7 @@ impl Reader {
             unanswered: BTreeMap::new(),
             forecast: None,
             entry_keys,
+            blocked_mailboxes: BlockedMailboxes::default(),
         })
     }
 
@@ -130,7 +132,11 @@ impl Reader {
         self.migrate_rows(records, view)?;
         self.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
         self.remove_refused_mailboxes()?;
+        if !self.backlog.is_empty() || !self.rescan_backlog.is_empty() {
+            self.update_blocked_senders(records);
+        }
         self.expire_cells(view, round, &plan);
+        self.backlog.record_floods(round);
         if self.backlog.has_gaps() {
             let directory = self.files.open_directory()?;
             for id in records.list_known_contacts()? {
@@ -150,6 +156,15 @@ impl Reader {
         }
         self.unanswered.insert(id, polls.clone());
         Ok(polls)
+    }
+
+    /// Gives both backlogs the blocked mailboxes. A damaged directory must stop no poll, so they keep the old ones then.
+    fn update_blocked_senders(&mut self, records: &Transaction) {
+        let directory = self.files.open_directory().map_err(Into::into);
+        match directory.and_then(|directory| self.blocked_mailboxes.load_mailboxes(records, &directory)) {
+            Ok(mailboxes) => self.update_backlogs(|backlog| backlog.set_blocked_senders(mailboxes.clone())),
+            Err(error) => tracing::debug!(%error, "cannot determine the blocked mailboxes"),
+        }
     }
 
     /// Stops waiting for the mailboxes that the complete directory lacks. Nobody can address them.

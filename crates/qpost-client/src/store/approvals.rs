@@ -5,7 +5,7 @@ use qpost_protocol::contact::Contact;
 
 use super::task_index::PeerState;
 use super::timeline::MessageReference;
-use super::{INBOX, PEER_STATES, PEERS, RATCHETS, Readable, Records, TIMELINE, Table, Transaction};
+use super::{ALL_KEYS, INBOX, PEER_STATES, PEERS, RATCHETS, Readable, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
 use crate::contacts::IdHolder;
 use crate::error::{ClientError, Result};
@@ -47,6 +47,12 @@ impl<Raw: Readable> Records<Raw> {
     pub fn list_known_contacts(&self) -> Result<Vec<ClientId>> {
         let ids = self.tables.list_keys(PEERS)?.into_iter().map(|key| ClientId(key.0 as u32));
         Ok(ids.chain(self.list_v1_contacts()?).collect())
+    }
+
+    pub fn list_blocked_ids(&self) -> Result<Vec<ClientId>> {
+        let states =
+            self.tables.list_keys(PEER_STATES)?.into_iter().zip(self.list_values(PEER_STATES, ALL_KEYS, usize::MAX)?);
+        Ok(states.filter(|(_, state)| state.is_blocked).map(|(key, _)| ClientId(key.0 as u32)).collect())
     }
 
     pub fn get_peer_flags(&self, id: ClientId) -> Result<PeerFlags> {

@@ -57,14 +57,18 @@ import { sendRequest } from "./session.js";
  * @property {boolean} is_revoked
  * @property {{last_day_bytes: number, total_bytes: number}} data_usage
  * @property {number} pending_poll_count
- * @property {{retention_seconds: number, expiry_unix_millis: number | null, old_cell_count: number} | null} forecast
+ * @property {{retention_seconds: number, expiry_unix_millis: number | null, old_cell_count: number, possibly_expired_cell_count: number} | null} forecast
  * @property {number} expired_cell_count
+ * @property {SenderCells[]} expired_senders
+ * @property {SenderCells[]} flooders
  * @property {number} undecryptable_cell_count
  * @property {BackupStatus} backups
  * @property {number} directory_length
  * @property {string} mailbox
  * @property {{next_send_unix_millis: number | null, problem: string | null} | null} network
  */
+
+/** @typedef {{id: number, name: string, cell_count: number}} SenderCells */
 
 /** @type {() => Promise<Status>} */
 export const getStatus = () => sendRequest("GET", "status");

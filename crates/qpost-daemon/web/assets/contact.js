@@ -12,7 +12,8 @@ import { getElement, setText, showDialog } from "./dom.js";
  */
 export function findNotice(contact) {
   if (contact.is_blocked) {
-    const text = "This contact's messages are hidden, and nothing is sent to it. It is not told.";
+    const text =
+      "This contact's messages are hidden, new ones are not fetched, and nothing is sent to it. It is not told.";
     return { title: "Blocked", text, action: "Unblock" };
   }
   if (contact.replacement_id !== null) {

@@ -13,6 +13,7 @@ import {
 import { compareFingerprints } from "./contact.js";
 import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText, showDialog } from "./dom.js";
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
+import { listenToFlooders, renderFlooders } from "./floods.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
 import * as session from "./session.js";
 import { renderFailure, renderStatus } from "./status.js";
@@ -95,6 +96,8 @@ function showSignedOut(reason, isStopped = false) {
   document.title = "qpost";
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   for (const id of ["entries", "messages"]) getElement(id).replaceChildren();
+  renderFlooders([]);
+  setText("status-problem", "");
   app.hidden = true;
   getElement("signed-out").hidden = false;
   setText("signed-out-reason", reason);
@@ -110,6 +113,7 @@ async function refreshPage() {
   setText("own-contact", status.name);
   renderStatus(status);
   renderBackups(status.backups);
+  renderFlooders(status.flooders);
   renderEstimate();
   await saveDrafts();
 
@@ -328,6 +332,9 @@ listenToButton("back", closeThread);
 listenToButton("show-fingerprints", (contact) => compareFingerprints(ownId, contact));
 listenToButton("ask-delete", deleteThread);
 listenToButton("ask-block", blockContact);
+listenToFlooders(async (id) => {
+  if (await showDialog("blocking")) await queueAction(() => api.setBlocked(id, true));
+});
 listenToButton("accept-contact", (contact) => api.approveKey(contact, false));
 listenToButton("load-earlier", () => thread?.addEarlierPage());
 listenToButton("load-later", () => thread?.addLaterPage());

@@ -6,6 +6,8 @@ import { formatCount, formatDuration, getElement, getTypedElement, setText } fro
 const FETCH_CELLS = 6;
 /** The rounds from a submission to the confirmation of its delivery. */
 const DELIVERY_ROUNDS = 2;
+/** The most senders of expired mail that the status names. */
+const MAX_SENDER_NAMES = 5;
 
 /** @type {Record<string, string>} */
 const MAILBOX_PROBLEMS = {
@@ -30,8 +32,7 @@ export function renderStatus(status) {
   const seconds = status.forecast?.retention_seconds;
   setText("retention", seconds ? `Unread mail is kept for about ${formatDuration(1000 * seconds)}` : "");
   setText("data-usage", `${(status.data_usage.last_day_bytes / 1e6).toFixed(1)} MB used in the last 24 hours`);
-  const mailProblem =
-    MAILBOX_PROBLEMS[mailbox] ?? describeMissedCells(status.expired_cell_count + status.undecryptable_cell_count);
+  const mailProblem = `${MAILBOX_PROBLEMS[mailbox] ?? ""} ${describeMissedCells(status)}`.trim();
   const problem = network?.problem ? `Problem: ${network.problem}.` : mailProblem;
   const revocation = "It can no longer send or receive. Ask the organizer for a new invitation.";
   setText("status-problem", status.is_revoked ? revocation : problem);
@@ -85,10 +86,17 @@ export function renderFailure(problem) {
   setText("countdown", "");
 }
 
-/** @param {number} count The cells that expired or were undecryptable. */
-function describeMissedCells(count) {
-  if (count === 0) return "";
-  return `${formatCount(count, "part")} of mail expired or could not be read. Senders usually resend; ask them if you miss something.`;
+/** @param {import("./api.js").Status} status */
+function describeMissedCells({ expired_senders: senders, forecast, ...status }) {
+  const count = status.expired_cell_count + status.undecryptable_cell_count;
+  if (count === 0 && senders.length === 0 && !forecast?.possibly_expired_cell_count) return "";
+  const summary =
+    count > 0 ? `${formatCount(count, "part")} of mail expired or could not be read.` : "Mail may have expired.";
+  // The isolates keep a right-to-left name from reordering its neighbors.
+  const names = senders.slice(0, MAX_SENDER_NAMES).map(({ name }) => `\u2068${name}\u2069`);
+  if (senders.length > names.length) names.push("others");
+  const origin = names.length > 0 ? ` It includes mail from ${new Intl.ListFormat("en").format(names)}.` : "";
+  return `${summary}${origin} Senders usually resend; ask them if you miss something.`;
 }
 
 /** @param {number | null} unixMillis The time of the next submission. */

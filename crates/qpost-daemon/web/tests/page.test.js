@@ -202,4 +202,26 @@ test("a backlog shows its progress", async () => {
   await editor.unrouteAll({ behavior: "wait" });
 });
 
+test("the status names the senders of a flood and of expired mail, and blocks a flooder", async () => {
+  const flooder = { id: 1, name: "<b>Flooder</b>", cell_count: 70 };
+  let flooders = [flooder];
+  await editor.route("**/v1/status", async (route) => {
+    const status = await (await route.fetch()).json();
+    const expiry = { expired_cell_count: 2, expired_senders: [{ id: 2, name: "Ana", cell_count: 2 }] };
+    await route.fulfill({ json: { ...status, ...expiry, flooders } });
+  });
+  await editor.route("**/v1/contacts/1/block", async (route) => {
+    if (route.request().postDataJSON().is_blocked) flooders = [];
+    await route.fulfill({ json: {} });
+  });
+  await editor.getByText(/2 parts of mail expired.* from .Ana/).waitFor();
+  const button = editor.getByRole("button", { name: `Block ${flooder.name}` });
+  await button.waitFor();
+  await checkView(editor, "flood");
+  await button.click();
+  await editor.getByRole("dialog").getByRole("button", { name: "Block" }).click();
+  await editor.getByText("Possible flood").waitFor({ state: "hidden" });
+  await editor.unrouteAll({ behavior: "wait" });
+});
+
 test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);

@@ -19,6 +19,7 @@ mod discarded_joins;
 mod disk;
 mod endorsement;
 mod expiry;
+mod floods;
 mod long_scans;
 mod lost_keys;
 mod mailbox_resets;

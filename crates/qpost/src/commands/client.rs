@@ -231,6 +231,9 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
     }
     add_field("inbox", &format!("{} messages, {} cells still to fetch", status.inbox_count, status.pending_poll_count));
     describe_reading(status).iter().for_each(|(label, value)| add_field(label, value));
+    if let Some(warning) = status.describe_flooders() {
+        add_field("flood", &warning);
+    }
     if let Some(warning) = status.describe_missed_cells() {
         add_field("missed", &warning);
     }

@@ -33,7 +33,7 @@ pub struct ContactsArgs {
     /// Hide the contact's messages, and send it nothing; it is not told
     #[arg(long, group = "action", requires = "name")]
     block: bool,
-    /// Undo --block, and show the messages that have arrived since
+    /// Undo --block, and fetch the messages that have arrived since
     #[arg(long, group = "action", requires = "name")]
     unblock: bool,
     /// Show the contact's messages that wait for an earlier one, which has not arrived

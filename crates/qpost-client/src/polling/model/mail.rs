@@ -63,7 +63,8 @@ impl Deliveries {
         let code = network.scheme.code;
         let cell = &vec![content; code.get_group_codewords() * code.get_stripe_lanes()];
         let Range { start, end } = PageGeometry::new(page.shape, code).get_lines(page.block);
-        let [first_round, end_round] = [start, end].map(|line| line + network.legacy_round_count);
+        let [first_round, end_round] =
+            [start, end].map(|line| line.clamp(lines.start, lines.end) + network.legacy_round_count);
         backlog.record_page(&PolledPage { page, column, code, lines, cell }, &|[sender, mailbox], _, _| {
             let cells = self.submissions.range((sender, first_round)..(sender, end_round));
             let cells = cells.filter(|(_, cell)| cell.0 == mailbox && content == Fp::ONE);

@@ -16,6 +16,7 @@ use qpost_protocol::table::MAX_SENDER_SUBMISSIONS;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
 use qpost_runtime::Rng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use self::mail::Deliveries;
@@ -35,12 +36,18 @@ pub struct Model {
     pub loss_probability: f64,
     /// The probability that it alters every cell and page of a reply.
     pub alteration_probability: f64,
+    /// The mailboxes that send junk in every round.
+    pub flooders: Vec<ClientId>,
+    /// The senders of all mail, which are then contacts. Without any, each cell has a random sender.
+    contacts: Vec<ClientId>,
     pub(crate) backlog: Backlog,
     pub(crate) deliveries: Deliveries,
     /// The cells that decrypt, and have not been read.
     pub unread: BTreeSet<Position>,
     /// The round in which each cell was read, in ascending order.
     pub read_rounds: Vec<Round>,
+    /// The answered polls that were not dummies.
+    pub poll_count: u64,
     /// The round from which the mailboxes hold cells.
     reset_round: Round,
     mailboxes: Vec<Schedule>,
@@ -61,10 +68,13 @@ impl Model {
             mass_return: None,
             loss_probability: 0.0,
             alteration_probability: 0.0,
+            flooders: Vec::new(),
+            contacts: Vec::new(),
             backlog: Backlog::default(),
             deliveries: Deliveries::default(),
             unread: BTreeSet::new(),
             read_rounds: Vec::new(),
+            poll_count: 0,
             reset_round: 0,
             mailboxes: vec![Schedule::default(); mailbox_count],
             mail_rng: Rng::seed_from_u64(!seed),
@@ -93,18 +103,44 @@ impl Model {
         let rows = self.row_count..self.row_count + round_count * self.network.rows_per_round;
         for (index, position) in self.draw_cells(mail_count + junk_count, rows.clone()).into_iter().enumerate() {
             let (round, sender_count) = (position.row / self.network.rows_per_round, self.network.sender_count);
-            let first_sender = self.mail_rng.random_range(0..sender_count);
+            let contact = self.contacts.choose(&mut self.mail_rng).map(|contact| contact.0);
+            let first_sender = contact.unwrap_or_else(|| self.mail_rng.random_range(0..sender_count));
             // If all senders have a cell in the round, the commit also has submissions of earlier rounds, without entries.
             let create_id = |offset: u32| SubmissionId {
                 round: round - u64::from(offset / sender_count),
                 client: ClientId((first_sender + offset) % sender_count),
             };
-            let id = (0..).map(create_id).find(|id| !self.deliveries.submissions.contains_key(&(id.client, id.round)));
+            let id = (0..).map(create_id).find(|id| {
+                !self.flooders.contains(&id.client) && !self.deliveries.submissions.contains_key(&(id.client, id.round))
+            });
             self.deliver_cell(id.filter(|_| round >= self.network.legacy_round_count), position, index < mail_count);
+        }
+        for round in self.inputs.round..self.inputs.round + round_count * u64::from(!self.flooders.is_empty()) {
+            self.deliver_flood(round);
         }
         self.row_count = rows.end;
         self.inputs.round += round_count;
         rows
+    }
+
+    /// Delivers one junk cell of each flooder in the commit of `round`, unless its position has mail.
+    fn deliver_flood(&mut self, round: Round) {
+        let rows = self.network.get_rows(round).end..self.network.get_rows(round + 1).end;
+        for (position, client) in self.draw_cells(self.flooders.len(), rows).into_iter().zip(self.flooders.clone()) {
+            if !self.unread.contains(&position) {
+                self.deliver_cell(Some(SubmissionId { round, client }), position, false);
+            }
+        }
+    }
+
+    /// Lets `contacts` send all later mail. A cell goes to the next mailbox if its sender already has one in that round.
+    pub fn set_contacts(&mut self, contacts: Vec<ClientId>) {
+        (self.backlog.contacts, self.contacts) = (contacts.iter().copied().collect(), contacts);
+    }
+
+    /// Blocks all [`Self::flooders`].
+    pub fn block_flooders(&mut self) {
+        self.backlog.set_blocked_senders(self.flooders.iter().copied().collect());
     }
 
     /// Delivers the submission `id`, or a legacy cell, to a random mailbox. Unless it `is_mail`, it does not decrypt.
@@ -202,6 +238,7 @@ impl Model {
         let content = if is_altered { Fp::random_nonzero(&mut self.mail_rng) } else { Fp::ONE };
         let (scheme, window, columns) = (&self.network.scheme, &header.window, header.get_columns());
         assert!(poll.to_target().find_entry(scheme, window, round).is_some());
+        self.poll_count += 1;
         let column = poll.get_column();
         assert!(columns.contains(&column));
         match poll {
@@ -239,10 +276,10 @@ impl Model {
         }
     }
 
-    /// Runs rounds until no cell waits.
+    /// Runs rounds until no cell waits, apart from those of flooders.
     pub fn finish_reading(&mut self) {
         while self.unread.last().is_some_and(|position| position.row >= self.get_first_row())
-            || self.backlog.count_waiting_cells(u64::MAX) > 0
+            || (self.flooders.is_empty() && self.backlog.count_waiting_cells(u64::MAX) > 0)
         {
             self.run_round(0);
         }

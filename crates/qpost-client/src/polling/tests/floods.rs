@@ -21,7 +21,7 @@ fn return_after_flood(round_count: u64, flooders: &[u32], cell_count: u64, seed:
     (0..cell_count)
         .for_each(|index| model.deliver_cells(first_round + index * round_count / cell_count, &[SENDER], true));
     model.publish_rounds(round_count, 0, 0);
-    model.backlog.contacts = ClientSet::from_iter([ClientId(SENDER)]);
+    model.set_contacts(vec![ClientId(SENDER)]);
     model
 }
 
@@ -95,5 +95,51 @@ fn print_rounds_after_an_absence_of_three_days() {
         };
         let round_counts = Vec::from_iter((0..9).map(measure_run));
         println!("{flooder_count} flooders, {cell_count} cells: {round_counts:?}");
+    }
+}
+
+#[test]
+fn blocked_flooders_get_no_poll_and_their_cells_count_only_after_an_unblock() {
+    let (flooders, mut model) = (list_flooders(60), return_after_flood(100, &list_flooders(60), 2, 6));
+    model.flooders = flooders.iter().copied().map(ClientId).collect();
+    model.block_flooders();
+    assert!(model.read_mail(&[]) <= 7);
+    model.run_rounds(30);
+    let poll_count = model.poll_count;
+    model.run_rounds(20);
+    model.backlog.record_floods(model.inputs.round);
+    assert!(model.poll_count == poll_count && poll_count <= 8, "poll_count is {poll_count}");
+    assert_eq!((model.backlog.count_waiting_cells(u64::MAX), model.backlog.get_health()), (0, MailboxHealth::Ok));
+    assert_eq!(model.backlog.list_flooders(), []);
+
+    model.backlog.set_blocked_senders(ClientSet::default());
+    model.backlog.record_floods(model.inputs.round);
+    assert_eq!(model.backlog.get_health(), MailboxHealth::Overflow);
+    let named = ClientSet::from_iter(model.backlog.list_flooders().into_iter().map(|(sender, _)| sender));
+    assert!(named.iter().map(|sender| sender.0).eq(flooders));
+}
+
+#[test]
+fn senders_of_ten_cells_are_flooders_only_if_they_are_many() {
+    for (sender_count, expected_count) in [(19, 0), (20, 20)] {
+        let mut model = return_after_flood(10, &list_flooders(sender_count), 2, 8);
+        model.run_round(0);
+        model.backlog.record_floods(model.inputs.round);
+        assert_eq!(model.backlog.list_flooders().len(), expected_count);
+    }
+}
+
+#[test]
+fn expired_cells_name_their_unblocked_senders_also_after_an_overflow() {
+    for (round_count, expected_count) in [(100, 2), (200, 0)] {
+        let mut model = return_after_flood(round_count, &list_flooders(3), 2, 7);
+        model.backlog.set_blocked_senders(list_flooders(3).into_iter().map(ClientId).collect());
+        model.publish_rounds(RETENTION_ROUNDS + 1, 0, 0);
+        model.run_rounds(200);
+        assert_eq!(model.backlog.list_expired_senders(), [(ClientId(SENDER), expected_count)]);
+        let [min_count, max_count] = model.backlog.count_expired_cells();
+        assert!((1..=2).contains(&min_count) && max_count >= 2, "the counts are {min_count} and {max_count}");
+        model.backlog.set_blocked_senders(ClientSet::default());
+        assert_eq!(model.backlog.list_expired_senders().len(), 4);
     }
 }

@@ -88,7 +88,11 @@ fn read_inbox(client: &LocalClient, senders: &SearchQuery, next_index: &mut u64)
 /// Prints the messages that have been read, in reading order.
 pub fn run_inbox(args: InboxArgs) -> Result<()> {
     let client = open_client(&args.directory);
-    if let Some(warning) = client.get_status()?.describe_missed_cells() {
+    let status = client.get_status()?;
+    if let Some(warning) = status.describe_flooders() {
+        print_remark(format!("Possible flood: {warning}."));
+    }
+    if let Some(warning) = status.describe_missed_cells() {
         print_remark(format!("Mail may be missing: {warning}."));
     }
     let notices = client.list_notices()?;
