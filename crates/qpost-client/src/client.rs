@@ -1,5 +1,6 @@
 //! The handle through which a program uses a client.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -161,11 +162,23 @@ impl Client {
         peer: ClientId,
         function: impl FnOnce(&mut Transaction) -> Result<T>,
     ) -> Result<T> {
-        let result = self.store.update(function);
+        self.update_with_withdrawals(|records, peers| {
+            peers.insert(peer);
+            function(records)
+        })
+    }
+
+    /// Like [`Self::update_with_withdrawal`], for the peers that `function` adds to its set.
+    pub(crate) fn update_with_withdrawals<T>(
+        &self,
+        function: impl FnOnce(&mut Transaction, &mut BTreeSet<ClientId>) -> Result<T>,
+    ) -> Result<T> {
+        let mut peers = BTreeSet::new();
+        let result = self.store.update(|records| function(records, &mut peers));
         if let Ok(_) | Err(ClientError::Store(StoreError::UnknownOutcome(_) | StoreError::IncompleteErasure(_))) =
             result
         {
-            self.cell_requests.withdraw_cells(peer);
+            peers.into_iter().for_each(|peer| self.cell_requests.withdraw_cells(peer));
         }
         result
     }

@@ -72,7 +72,7 @@ pub enum ClientError {
     #[error("the message has no recipient")]
     NoRecipient,
     /// The servers already have the message.
-    #[error("message {id} is already {state}, so it cannot be cancelled; send a correction instead")]
+    #[error("the message is already {state}, so it cannot be cancelled; send a correction instead")]
     NotCancellable {
         /// The outbox identifier.
         id: u64,

@@ -5,6 +5,7 @@
 mod backup;
 mod client;
 mod contacts;
+mod copies;
 mod creation;
 mod error;
 mod escape;
@@ -24,10 +25,11 @@ pub use backup::{
 };
 pub use client::{Client, add_bootstrap_server};
 pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust};
+pub use copies::{CopyCancellation, MessageCopy};
 pub use creation::{init_client, init_protected_client};
 pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
-pub use mail::{Draft, check_text_length};
+pub use mail::{Draft, ExpectedDraft, check_text_length};
 pub use qpost_keystore::{
     IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,
     change_passphrase, read_protected_identity,

@@ -20,6 +20,20 @@ pub struct Draft {
     pub also_to: Vec<ClientId>,
 }
 
+/// The parts of a draft as the caller last saw them. `None` accepts any value.
+#[derive(Default)]
+pub struct ExpectedDraft {
+    /// The text.
+    pub text: Option<String>,
+    /// The further recipients.
+    pub also_to: Option<Vec<ClientId>>,
+}
+
+/// Returns whether replacing `stored` by `new` would undo a change that its writer, who saw `expected`, does not know.
+fn is_lost_update<T: PartialEq>(stored: &T, expected: &Option<T>, new: &T) -> bool {
+    expected.as_ref().is_some_and(|expected| stored != expected && stored != new)
+}
+
 /// Refuses a text of `byte_count` bytes if it is empty or exceeds the limit of one message.
 pub fn check_text_length(byte_count: usize) -> Result<()> {
     match byte_count {
@@ -134,11 +148,6 @@ impl Client {
         self.list_outbox_range(id, id).await?.pop().ok_or(ClientError::UnknownMessage(id))
     }
 
-    /// Returns the identifiers of the remaining copies of message `id` for other recipients.
-    pub async fn list_copy_ids(&self, id: u64) -> Result<Vec<u64>> {
-        self.run_blocking(move |client| client.store.read(|records| records.list_copy_ids(id))).await
-    }
-
     async fn list_outbox_range(&self, first_id: u64, last_id: u64) -> Result<Vec<OutboxMessage>> {
         let list_outbox = move |client: &Client| {
             client.store.read(|records| records.list_outbox(&client.open_directory()?, first_id..=last_id))
@@ -146,7 +155,7 @@ impl Client {
         self.run_blocking(list_outbox).await
     }
 
-    /// Returns the conversations that have a message or a draft, the latest first.
+    /// Returns the conversations that have a message or a draft. The one whose message arrived or was queued last is first.
     pub async fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
         self.run_blocking(|client| client.store.read(|records| records.list_conversations())).await
     }
@@ -186,11 +195,14 @@ impl Client {
     }
 
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
+    /// It also cancels their unsaved copies for other recipients.
     /// Those that are saved still arrive: until its receipt, each is kept in a form that only `peer` can decrypt.
     pub async fn delete_conversation(&self, peer: ClientId, end_position: u64) -> Result<u64> {
         let delete_messages = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;
-            client.update_with_withdrawal(peer, |records| {
+            client.update_with_withdrawals(|records, peers| {
+                peers.insert(peer);
+                records.cancel_unsaved_copies(peer, end_position, peers)?;
                 let message_count = records.delete_conversation(peer, end_position)?;
                 records.remove_unused_draft_recipients(peer).map(|()| message_count)
             })
@@ -214,21 +226,24 @@ impl Client {
 
     /// Calls [`Client::replace_draft`] unconditionally, without further recipients.
     pub async fn store_draft(&self, peer: ClientId, text: String) -> Result<()> {
-        self.replace_draft(peer, Draft { text, also_to: Vec::new() }, None).await
+        self.replace_draft(peer, Draft { text, also_to: Vec::new() }, ExpectedDraft::default()).await
     }
 
-    /// Durably replaces the draft for `peer`. An empty text removes it, as does queueing the draft's text. With an
-    /// `expected_text`, the stored text must be that or the new one.
-    pub async fn replace_draft(&self, peer: ClientId, draft: Draft, expected_text: Option<String>) -> Result<()> {
+    /// Durably replaces the draft for `peer`. An empty text removes it, as does queueing the draft's text. Each part
+    /// of the stored draft must be as `expected`, or as in `draft`.
+    pub async fn replace_draft(&self, peer: ClientId, draft: Draft, expected: ExpectedDraft) -> Result<()> {
         let replace_draft = move |client: &Client| {
             let contacts = Contacts::open(client)?;
             let contact = contacts.get_contact(peer)?;
             let others = draft.also_to.iter().map(|&id| contacts.get_contact(id)).collect::<Result<Vec<_>>>()?;
             client.store.update(|records| {
-                if let Some(expected_text) = &expected_text
-                    && ![expected_text, &draft.text].contains(&&records.get_draft(peer)?)
-                {
-                    return Err(ClientError::DraftChanged);
+                if expected.text.is_some() || expected.also_to.is_some() {
+                    let stored = records.load_draft(peer)?;
+                    if is_lost_update(&stored.text, &expected.text, &draft.text)
+                        || is_lost_update(&stored.also_to, &expected.also_to, &draft.also_to)
+                    {
+                        return Err(ClientError::DraftChanged);
+                    }
                 }
                 records.replace_draft(&contact, draft, &others)
             })

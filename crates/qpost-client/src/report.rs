@@ -138,6 +138,9 @@ pub struct ConversationMessage {
     /// The direction, and the fields that depend on it.
     #[serde(flatten)]
     pub direction: Direction,
+    /// The copies of a sent text for its other recipients.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copies: Vec<crate::MessageCopy>,
 }
 
 /// The direction of a [`ConversationMessage`].

@@ -7,14 +7,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use qpost_client::{
-    Cancellation, Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
-    PassphraseSource, SearchResult, check_text_length, read_protected_identity,
+    Cancellation, Client, ClientStatus, ContactCard, CopyCancellation, Identity, InboxMessage, KeyApproval,
+    MessageCopy, OutboxMessage, Passphrase, PassphraseSource, SearchResult, check_text_length, read_protected_identity,
 };
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
 use crate::api::{ErrorResponse, ReloadRequest, SendRequest};
-use crate::command::{Command, SendResponse, execute_command};
+use crate::command::{Command, OutboxResponse, SendResponse, execute_command};
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
 use crate::guard::PageLink;
@@ -88,6 +88,17 @@ impl LocalClient {
     pub fn cancel_messages(&self, id: u64, includes_successors: bool) -> Result<Cancellation> {
         let route = format!("outbox/{id}/cancel?with_successors={includes_successors}");
         self.call(&route, Some(&[]), Command::CancelMessages { id, includes_successors })
+    }
+
+    /// See [`Client::cancel_copies`].
+    pub fn cancel_copies(&self, id: u64, includes_successors: bool) -> Result<Vec<CopyCancellation>> {
+        let route = format!("outbox/{id}/cancel-copies?with_successors={includes_successors}");
+        self.call(&route, Some(&[]), Command::CancelCopies { id, includes_successors })
+    }
+
+    /// See [`Client::list_copies`].
+    pub fn list_copies(&self, id: u64) -> Result<Vec<MessageCopy>> {
+        Ok(self.call::<OutboxResponse>(&format!("outbox/{id}"), None, Command::GetOutboxMessage(id))?.copies)
     }
 
     /// See [`Client::reveal_messages`].

@@ -71,6 +71,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/outbox", get(list_outbox).post(queue_message))
         .route("/v1/outbox/{id}", get(get_outbox_message))
         .route("/v1/outbox/{id}/cancel", post(cancel_message))
+        .route("/v1/outbox/{id}/cancel-copies", post(cancel_copies))
         .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
         .merge(conversations::create_router())
         .merge(backups::create_router())
@@ -149,4 +150,12 @@ async fn cancel_message(
     Query(query): Query<CancelQuery>,
 ) -> Result<Output> {
     execute_command(&client, Command::CancelMessages { id, includes_successors: query.with_successors }).await
+}
+
+async fn cancel_copies(
+    State(client): State<Client>,
+    Path(id): Path<u64>,
+    Query(query): Query<CancelQuery>,
+) -> Result<Output> {
+    execute_command(&client, Command::CancelCopies { id, includes_successors: query.with_successors }).await
 }

@@ -2,7 +2,9 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use qpost_client::{Client, ContactCard, ConversationSummary, Draft, KeyApproval, OutboxMessage, Passphrase};
+use qpost_client::{
+    Client, ContactCard, ConversationSummary, Draft, ExpectedDraft, KeyApproval, MessageCopy, OutboxMessage, Passphrase,
+};
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,8 @@ pub enum Command {
     QueueMessagesById { ids: Vec<ClientId>, text: String },
     QueueDraft { peer: ClientId, draft: Draft },
     CancelMessages { id: u64, includes_successors: bool },
+    CancelCopies { id: u64, includes_successors: bool },
+    ListUnsentMessages(ClientId),
     RevealMessages(ClientId),
     SearchMessages { query: String, limit: usize },
     ListConversations,
@@ -33,7 +37,7 @@ pub enum Command {
     MarkRead { peer: ClientId, end_position: u64 },
     DeleteConversation { peer: ClientId, end_position: u64 },
     LoadDraft(ClientId),
-    ReplaceDraft { peer: ClientId, draft: Draft, expected_text: Option<String> },
+    ReplaceDraft { peer: ClientId, draft: Draft, expected: ExpectedDraft },
     SearchContacts { query: String, limit: usize },
     ListContacts(Vec<ClientId>),
     ResolveContact(String),
@@ -66,11 +70,12 @@ impl SendResponse {
     }
 }
 
-#[derive(Serialize)]
-struct OutboxResponse {
+#[derive(Serialize, Deserialize)]
+pub struct OutboxResponse {
     #[serde(flatten)]
     message: OutboxMessage,
     copy_ids: Vec<u64>,
+    pub copies: Vec<MessageCopy>,
 }
 
 #[derive(Serialize)]
@@ -99,10 +104,10 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::ReloadIdentity { key } => client.reload_identity(key).await.map(encode_json)?,
         Command::ListInbox { start_index } => encode_json(client.list_inbox(start_index).await?),
         Command::ListOutbox => encode_json(client.list_outbox().await?),
-        Command::GetOutboxMessage(id) => encode_json(OutboxResponse {
-            message: client.get_outbox_message(id).await?,
-            copy_ids: client.list_copy_ids(id).await?,
-        }),
+        Command::GetOutboxMessage(id) => {
+            let (message, copies) = (client.get_outbox_message(id).await?, client.list_copies(id).await?);
+            encode_json(OutboxResponse { message, copy_ids: copies.iter().map(|copy| copy.id).collect(), copies })
+        }
         Command::QueueMessages { names, text } => {
             encode_json(SendResponse::from_ids(client.queue_messages(names, &text).await?))
         }
@@ -115,6 +120,10 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::CancelMessages { id, includes_successors } => {
             encode_json(client.cancel_messages(id, includes_successors).await?)
         }
+        Command::CancelCopies { id, includes_successors } => {
+            encode_json(client.cancel_copies(id, includes_successors).await?)
+        }
+        Command::ListUnsentMessages(peer) => encode_json(client.list_unsent_messages(peer).await?),
         Command::RevealMessages(peer) => client.reveal_messages(peer).await.map(encode_json)?,
         Command::SearchMessages { query, limit } => encode_json(client.search_messages(&query, limit).await?),
         Command::ListConversations => encode_json(list_conversations(client).await?),
@@ -128,8 +137,8 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
             Ok(client.delete_conversation(peer, end_position).await.map(|_| Output::Empty)?)
         }
         Command::LoadDraft(peer) => encode_json(client.load_draft(peer).await?),
-        Command::ReplaceDraft { peer, draft, expected_text } => {
-            Ok(client.replace_draft(peer, draft, expected_text).await.map(|()| Output::Empty)?)
+        Command::ReplaceDraft { peer, draft, expected } => {
+            Ok(client.replace_draft(peer, draft, expected).await.map(|()| Output::Empty)?)
         }
         Command::SearchContacts { query, limit } => encode_json(client.search_contacts(&query, limit).await?),
         Command::ListContacts(ids) => encode_json(client.list_contacts(ids).await?),

@@ -3,7 +3,7 @@
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use qpost_client::{Client, Draft, KeyApproval};
+use qpost_client::{Client, Draft, ExpectedDraft, KeyApproval};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,7 @@ struct DraftRequest {
     #[serde(default)]
     also_to: Vec<ClientId>,
     expected_text: Option<String>,
+    expected_also_to: Option<Vec<ClientId>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +91,7 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/conversations", get(list_conversations))
         .route("/v1/conversations/{id}", delete(delete_conversation))
         .route("/v1/conversations/{id}/messages", get(list_messages).post(queue_message))
+        .route("/v1/conversations/{id}/unsent", get(list_unsent_messages))
         .route("/v1/conversations/{id}/read", post(mark_read))
         .route("/v1/conversations/{id}/reveal", post(reveal_messages))
         .route("/v1/conversations/{id}/draft", get(get_draft).put(store_draft))
@@ -123,9 +125,10 @@ async fn get_draft(State(client): State<Client>, Path(peer): Path<ClientId>) -> 
 async fn store_draft(
     State(client): State<Client>,
     Path(peer): Path<ClientId>,
-    Json(DraftRequest { text, also_to, expected_text }): Json<DraftRequest>,
+    Json(DraftRequest { text, also_to, expected_text, expected_also_to }): Json<DraftRequest>,
 ) -> Result<Output> {
-    execute_command(&client, Command::ReplaceDraft { peer, draft: Draft { text, also_to }, expected_text }).await
+    let expected = ExpectedDraft { text: expected_text, also_to: expected_also_to };
+    execute_command(&client, Command::ReplaceDraft { peer, draft: Draft { text, also_to }, expected }).await
 }
 
 async fn search_messages(State(client): State<Client>, Query(search): Query<SearchQuery>) -> Result<Output> {
@@ -148,6 +151,10 @@ async fn list_messages(
 ) -> Result<Output> {
     let (end_position, limit) = (page.end_position.unwrap_or(u64::MAX), page.limit.unwrap_or(DEFAULT_PAGE_LENGTH));
     execute_command(&client, Command::ListMessages { peer, end_position, limit }).await
+}
+
+async fn list_unsent_messages(State(client): State<Client>, Path(peer): Path<ClientId>) -> Result<Output> {
+    execute_command(&client, Command::ListUnsentMessages(peer)).await
 }
 
 async fn queue_message(

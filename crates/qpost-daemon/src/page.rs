@@ -19,6 +19,7 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("icon.svg", "image/svg+xml"),
     include_asset!("api.js", JAVASCRIPT),
     include_asset!("backups.js", JAVASCRIPT),
+    include_asset!("cancellation.js", JAVASCRIPT),
     include_asset!("composer.js", JAVASCRIPT),
     include_asset!("contact.js", JAVASCRIPT),
     include_asset!("dom.js", JAVASCRIPT),

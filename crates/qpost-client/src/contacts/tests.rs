@@ -168,7 +168,7 @@ async fn block_of_an_earlier_key_does_not_pass_to_another_person_with_its_identi
 async fn further_recipient_of_a_draft_does_not_become_another_person() {
     let mut fixture = Fixture::new(&["kiona", "ana", "ben"]);
     let draft = crate::Draft { text: "text".to_owned(), also_to: vec![ClientId(2)] };
-    fixture.client.replace_draft(ClientId(1), draft.clone(), None).await.unwrap();
+    fixture.client.replace_draft(ClientId(1), draft.clone(), Default::default()).await.unwrap();
     reassign_id(&mut fixture, 2, "cy");
     let result = fixture.client.queue_draft(ClientId(1), &draft).await;
     assert!(

@@ -18,20 +18,13 @@ use crate::error::{ClientError, Result};
 /// By peer: the highest identifier of its messages at the latest deletion, or 0.
 pub(super) const HIGHEST_DELETED_IDS: Table<u64> = Table::new(81);
 
-fn get_outbox_id(entry: &TimelineEntry) -> Option<u64> {
-    match entry.reference {
-        MessageReference::Inbox(_) => None,
-        MessageReference::Outbox(id) => Some(id),
-    }
-}
-
 impl Transaction<'_> {
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
     pub fn delete_conversation(&mut self, peer: ClientId, end_position: u64) -> Result<u64> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
-        let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(get_outbox_id));
+        let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(TimelineEntry::get_outbox_id));
         let highest_id = self.update_peer(peer, |records, Peer { conversation, state, .. }| {
             conversation.outgoing.handle_deletion(|id| outbox_ids.contains(&id));
             // This client can decrypt what is sealed for itself, and an unblocking must not send a deleted text.
@@ -78,12 +71,22 @@ impl Transaction<'_> {
                 Err(CancelScope::WithSuccessors) => return Err(ClientError::HasSentSuccessors(id)),
                 Err(_) => return Err(ClientError::HasSavedSuccessor),
             };
-            let mut entries = records.list_last_entries(record.to_id, 0..u64::MAX, usize::MAX)?;
-            entries.retain(|entry| get_outbox_id(entry).is_some_and(|id| cancellation.outbox_ids.contains(&id)));
-            records.remove_entries(record.to_id, state, &entries).map(|()| cancellation)
+            records.remove_sent_messages(record.to_id, state, &cancellation.outbox_ids).map(|()| cancellation)
         })?;
         self.erase_sent_texts(record.to_id)?;
         cancellation.ok_or(ClientError::UnknownContact(record.to_id))
+    }
+
+    /// Applies [`Self::remove_entries`] to the messages to `peer` with `outbox_ids`.
+    pub(super) fn remove_sent_messages(
+        &mut self,
+        peer: ClientId,
+        state: &mut PeerState,
+        outbox_ids: &[u64],
+    ) -> Result<()> {
+        let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?;
+        entries.retain(|entry| entry.get_outbox_id().is_some_and(|id| outbox_ids.contains(&id)));
+        self.remove_entries(peer, state, &entries)
     }
 
     /// Removes the messages of `entries`. The caller then erases the key of their texts.

@@ -4,6 +4,7 @@ mod approvals;
 mod backup_keys;
 mod backup_ratchets;
 mod chunks;
+mod copies;
 mod deletion;
 mod drafts;
 mod events;

@@ -30,6 +30,15 @@ pub struct TimelineEntry {
     pub(super) reference: MessageReference,
 }
 
+impl TimelineEntry {
+    pub(super) fn get_outbox_id(&self) -> Option<u64> {
+        match self.reference {
+            MessageReference::Inbox(_) => None,
+            MessageReference::Outbox(id) => Some(id),
+        }
+    }
+}
+
 /// The stored part of a [`ConversationSummary`]. It outlives a deletion, so that no position is used twice.
 #[derive(Serialize, Deserialize)]
 pub struct StoredSummary {
@@ -43,12 +52,13 @@ pub struct StoredSummary {
 }
 
 impl<Raw: Readable> Records<Raw> {
-    /// Returns the conversations that have a message or a draft, the latest first.
+    /// Returns the conversations that have a message or a draft, by the local time of the latest message, descending.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
         let mut summaries = Vec::new();
         for stored in self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)? {
             let StoredSummary { peer_id, name, end_position, unread_count, first_unread_position, .. } = stored;
             let latest = self.list_last_entries(peer_id, 0..u64::MAX, 1)?.pop();
+            let local_unix_millis = latest.map_or(stored.changed_unix_millis, |entry| entry.unix_millis);
             let latest = latest.map(|entry| self.load_text_and_time(entry)).transpose()?.flatten();
             let draft = self.get_draft(peer_id)?;
             let has_draft = !draft.is_empty();
@@ -56,7 +66,7 @@ impl<Raw: Readable> Records<Raw> {
                 continue;
             }
             let (text, last_unix_millis) = latest.unwrap_or((String::new(), stored.changed_unix_millis));
-            summaries.push(ConversationSummary {
+            let summary = ConversationSummary {
                 peer_id,
                 name,
                 message_count: end_position.saturating_sub(self.get_peer_state(peer_id)?.deleted_count),
@@ -66,10 +76,11 @@ impl<Raw: Readable> Records<Raw> {
                 last_unix_millis,
                 has_draft,
                 preview: if has_draft { draft } else { text }.chars().take(PREVIEW_CHARACTERS).collect(),
-            });
+            };
+            summaries.push((local_unix_millis, summary));
         }
-        summaries.sort_by_key(|summary| Reverse(summary.last_unix_millis));
-        Ok(summaries)
+        summaries.sort_by_key(|(local_unix_millis, summary)| Reverse((*local_unix_millis, summary.last_unix_millis)));
+        Ok(summaries.into_iter().map(|(_, summary)| summary).collect())
     }
 
     /// Returns the last `limit` messages with `peer` before `end_position`, the oldest first.
@@ -83,6 +94,23 @@ impl<Raw: Readable> Records<Raw> {
         let (entries, mut cache) =
             (self.list_last_entries(peer, 0..end_position, limit)?, ProgressCache::new(directory));
         entries.into_iter().rev().filter_map(|entry| self.load_message(&mut cache, entry).transpose()).collect()
+    }
+
+    /// Returns the messages to `peer` that are unsent, or have an unsent copy, the oldest first.
+    pub fn list_unsent_messages(&self, directory: &Directory, peer: ClientId) -> Result<Vec<ConversationMessage>> {
+        let (mut messages, mut cache) = (Vec::new(), ProgressCache::new(directory));
+        for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?.into_iter().rev() {
+            let Some(id) = entry.get_outbox_id() else { continue };
+            if self
+                .list_copy_records(id)?
+                .iter()
+                .chain([&self.get_outbox_record(id)?])
+                .any(|copy| copy.state.is_unsent())
+            {
+                messages.extend(self.load_message(&mut cache, entry)?);
+            }
+        }
+        Ok(messages)
     }
 
     /// Returns the latest `limit` messages that match `query`, except those with blocked contacts.
@@ -101,14 +129,14 @@ impl<Raw: Readable> Records<Raw> {
         }
         entries.sort_by_key(|(_, entry)| Reverse(entry.unix_millis));
         let mut cache = ProgressCache::new(directory);
-        let results = entries.into_iter().filter_map(|(summary, entry)| {
-            let message = self.load_message(&mut cache, entry);
-            let message = message.map(|message| message.filter(|message| query.matches_text(&message.text)));
-            let create_result =
-                |message| SearchResult { peer_id: summary.peer_id, name: summary.name.clone(), message };
-            Some(message.transpose()?.map(create_result))
-        });
-        results.take(limit).collect()
+        let mut load_result = |summary: &StoredSummary, entry| {
+            if !self.load_text_and_time(entry)?.is_some_and(|(text, _)| query.matches_text(&text)) {
+                return Ok(None);
+            }
+            let (peer_id, name) = (summary.peer_id, summary.name.clone());
+            Ok(self.load_message(&mut cache, entry)?.map(|message| SearchResult { peer_id, name, message }))
+        };
+        entries.into_iter().filter_map(|(summary, entry)| load_result(summary, entry).transpose()).take(limit).collect()
     }
 
     pub fn get_recipient_id(&self, outbox_id: u64) -> Result<ClientId> {
@@ -154,7 +182,8 @@ impl<Raw: Readable> Records<Raw> {
                 self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.zip(Some(direction))
             }
         };
-        Ok(content.map(|(text, direction)| ConversationMessage { position, unix_millis, text, direction }))
+        let copies = entry.get_outbox_id().map(|id| self.load_copies(cache, id)).transpose()?.unwrap_or_default();
+        Ok(content.map(|(text, direction)| ConversationMessage { position, unix_millis, text, direction, copies }))
     }
 }
 

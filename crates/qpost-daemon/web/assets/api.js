@@ -31,8 +31,10 @@ import { sendRequest } from "./session.js";
  *
  * @typedef {"queued" | "resending" | "saved" | "delivered" | "read" | "expired"} MessageState
  * @typedef {{direction: "incoming", missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
- * @typedef {{part_count: number, saved_part_count: number, is_held: boolean, is_receipt_overdue: boolean}} Delivery
- * @typedef {{direction: "outgoing", id: number, state: MessageState} & Delivery} Outgoing
+ * @typedef {{is_held: boolean, is_receipt_overdue: boolean, resend_count: number, cancel_scope: string}} Delivery
+ * @typedef {{id: number, to: string, state: MessageState} & Delivery} Copy
+ * @typedef {{part_count: number, saved_part_count: number, copies?: Copy[]} & Delivery} Progress
+ * @typedef {{direction: "outgoing", id: number, state: MessageState} & Progress} Outgoing
  * @typedef {{position: number, unix_millis: number, text: string} & (Incoming | Outgoing)} Message
  * @typedef {{peer_id: number, name: string} & Message} SearchResult
  *
@@ -88,12 +90,22 @@ export const searchMessages = (query, limit) =>
 export const queueMessage = (id, draft) =>
   sendRequest("POST", `conversations/${id}/messages`, { ...draft, is_draft: true });
 
-/** @type {(messageId: number) => Promise<{id: number, to: string, copy_ids: number[], cancel_scope: string}>} */
+/** @type {(id: number) => Promise<(Message & Outgoing)[]>} */
+export const listUnsentMessages = (id) => sendRequest("GET", `conversations/${id}/unsent`);
+
+/** @param {number} id */
+export const listHeldMessages = async (id) => (await listUnsentMessages(id)).filter((message) => message.is_held);
+
+/** @type {(messageId: number) => Promise<Copy & {copies: Copy[]}>} */
 export const getOutboxMessage = (messageId) => sendRequest("GET", `outbox/${messageId}`);
 
 /** @type {(messageId: number, withSuccessors: boolean) => Promise<{may_arrive: boolean}>} */
 export const cancelMessage = (messageId, withSuccessors) =>
   sendRequest("POST", `outbox/${messageId}/cancel?with_successors=${withSuccessors}`);
+
+/** @type {(messageId: number, withSuccessors: boolean) => Promise<{to: string, may_arrive: boolean, error?: string}[]>} */
+export const cancelCopies = (messageId, withSuccessors) =>
+  sendRequest("POST", `outbox/${messageId}/cancel-copies?with_successors=${withSuccessors}`);
 
 /** @type {(id: number) => Promise<void>} */
 export const revealMessages = (id) => sendRequest("POST", `conversations/${id}/reveal`);
@@ -101,9 +113,9 @@ export const revealMessages = (id) => sendRequest("POST", `conversations/${id}/r
 /** @type {(id: number) => Promise<Draft>} */
 export const getDraft = (id) => sendRequest("GET", `conversations/${id}/draft`);
 
-/** @type {(id: number, draft: Draft, expectedText: string) => Promise<void>} */
-export const storeDraft = (id, draft, expectedText) =>
-  sendRequest("PUT", `conversations/${id}/draft`, { ...draft, expected_text: expectedText });
+/** @type {(id: number, draft: Draft, expected: Draft) => Promise<void>} */
+export const storeDraft = (id, draft, { text, also_to }) =>
+  sendRequest("PUT", `conversations/${id}/draft`, { ...draft, expected_text: text, expected_also_to: also_to });
 
 /** @type {(id: number, endPosition: number) => Promise<void>} */
 export const markRead = (id, endPosition) =>

@@ -1,15 +1,7 @@
 // The message editor.
 
-import { queueMessage } from "./api.js";
 import { formatCount, getTypedElement, setText } from "./dom.js";
-import {
-  changeDraft,
-  consumeDraft,
-  describeDraftProblem,
-  getCurrentDraft,
-  listenToDrafts,
-  loadDraft,
-} from "./drafts.js";
+import { changeDraft, describeDraftProblem, getCurrentDraft, listenToDrafts, loadDraft, queueDraft } from "./drafts.js";
 import { areNamesLoaded, listenToRecipients, loadNames, renderFurtherRecipients } from "./recipients.js";
 import { ApiError } from "./session.js";
 import { describeSendDuration } from "./status.js";
@@ -101,15 +93,12 @@ export function renderEstimate() {
 async function sendDraft() {
   const id = recipientId;
   if (id === undefined || sendButton.disabled) return false;
-  const draft = getCurrentDraft(id);
   setText("send-error", "");
   isSending = true;
   editor.focus();
   updateEditor();
   try {
-    // The daemon queues only the draft that it has stored, and removes it in the same transaction.
-    await consumeDraft(id, (saveDraft) => saveDraft().then(() => queueMessage(id, draft)));
-    return true;
+    return await queueDraft(id);
   } catch (error) {
     const connectionFailure = "The client did not answer. Check the conversation before you send this again.";
     setText("send-error", error instanceof ApiError ? `Not sent: ${error.message}.` : connectionFailure);

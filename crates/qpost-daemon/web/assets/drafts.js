@@ -1,6 +1,6 @@
 // Drafts, which the daemon keeps in its encrypted store. They never reach the browser's storage.
 
-import { getDraft, storeDraft } from "./api.js";
+import { getDraft, queueMessage, storeDraft } from "./api.js";
 import { ApiError } from "./session.js";
 
 /** @typedef {import("./api.js").Draft} Draft */
@@ -8,13 +8,16 @@ import { ApiError } from "./session.js";
  * @typedef {object} DraftState
  * @property {Draft} current What this tab shows. It is the object `stored` unless it has unsaved changes.
  * @property {Draft} stored What the daemon had when this tab last heard from it.
- * @property {string[]} unansweredTexts The texts of later saves that got no response, and may be stored.
+ * @property {Draft[]} unanswered The later saves that got no response, and may be stored.
  * @property {string} conflict What another tab did to the draft while this one changed it, or "".
+ * @property {number} conflictCount
  * @property {Error | undefined} error Why the latest save failed.
  */
 
 const SAVE_DELAY_MILLIS = 300;
 const CONFLICT_STATUS = 409;
+const MAX_SAVE_ATTEMPTS = 3;
+const PARAGRAPH_SEPARATOR = "\n\n";
 /** @type {Draft} */
 const EMPTY_DRAFT = { text: "", also_to: [] };
 
@@ -35,8 +38,9 @@ function getState(id) {
   const state = statesById.get(id) ?? {
     current: EMPTY_DRAFT,
     stored: EMPTY_DRAFT,
-    unansweredTexts: [],
+    unanswered: [],
     conflict: "",
+    conflictCount: 0,
     error: undefined,
   };
   statesById.set(id, state);
@@ -85,6 +89,8 @@ export function changeDraft(id, change) {
   const state = getState(id);
   state.current = { ...state.current, ...change };
   if (!state.current.text) state.conflict = "";
+  // Another tab could send to a removed recipient during the delay.
+  if (change.also_to) saveDrafts();
   if (isSaveScheduled) return;
   isSaveScheduled = true;
   setTimeout(() => {
@@ -94,35 +100,80 @@ export function changeDraft(id, change) {
 }
 
 /**
- * Keeps both the unsaved text of `state` and the text that another tab has stored.
+ * The daemon stores no recipients without a text.
+ * @param {Draft} draft
+ */
+const normalizeDraft = (draft) => (draft.text ? draft : EMPTY_DRAFT);
+
+/** @type {(left: Draft, right: Draft) => boolean} */
+const areDraftsEqual = (left, right) =>
+  left.text === right.text && (!left.text || left.also_to.join() === right.also_to.join());
+
+/**
+ * Applies the changes of two tabs to the text `base`. A paragraph that both have changed is kept in both versions.
+ * @type {(base: string, own: string, other: string) => string}
+ */
+function mergeTexts(...texts) {
+  const [base = [], own = [], other = []] = texts.map((text) => text.split(PARAGRAPH_SEPARATOR));
+  const versions = Array.from({ length: Math.max(own.length, other.length) }, (_, index) => {
+    const changed = [...new Set([other[index], own[index]])].filter((paragraph) => paragraph !== base[index]);
+    return changed.length > 0 ? changed : [base[index]];
+  });
+  return versions
+    .flat()
+    .filter((paragraph) => paragraph !== undefined)
+    .join(PARAGRAPH_SEPARATOR);
+}
+
+/**
+ * Merges the draft of `state` with the one that another tab has stored. A recipient that either has removed stays removed.
  * @param {DraftState} state
  * @param {Draft} stored
  */
 function mergeDraft(state, stored) {
+  const [base, own, unanswered] = [state.stored, state.current, state.unanswered];
   state.stored = stored;
-  if (state.unansweredTexts.includes(stored.text)) return;
+  if (unanswered.some((draft) => areDraftsEqual(draft, stored))) return;
+  const baseIds = [base, ...unanswered].flatMap((draft) => draft.also_to);
+  const isKept = (/** @type {number} */ id) =>
+    !baseIds.includes(id) || (own.also_to.includes(id) && stored.also_to.includes(id));
+  const ids = [...new Set([...stored.also_to, ...own.also_to])].filter(isKept);
+  let text = own.text === base.text ? stored.text : own.text || stored.text;
+  if (own.text && stored.text) text = mergeTexts(base.text, own.text, stored.text);
+  state.current = { text, also_to: ids };
+  state.conflictCount++;
+  const versions = [own.text, stored.text].includes(text) ? "" : " The editor has both versions.";
   state.conflict = stored.text
-    ? "Another tab has changed this draft too. The editor has both versions."
-    : "Another tab has sent or deleted this draft. Check the conversation before you send it.";
-  const text = [stored.text, state.current.text].filter(Boolean).join("\n\n");
-  state.current = { ...state.current, text };
+    ? `Another tab has changed this draft too.${versions} Check its text and recipients before you send it.`
+    : "Another tab has sent or deleted this draft. Check the conversation before you send it again.";
+}
+
+/**
+ * Merges the stored draft if its change by another tab has caused `error`. Otherwise throws `error`.
+ * @param {number} id
+ * @param {unknown} error
+ */
+async function resolveConflict(id, error) {
+  if (!(error instanceof ApiError && error.status === CONFLICT_STATUS)) throw error;
+  const [state, stored] = [getState(id), await getDraft(id)];
+  if (areDraftsEqual(stored, state.stored)) throw error;
+  mergeDraft(state, stored);
+  onReplacement();
 }
 
 /** @param {number} id */
 async function saveDraft(id) {
   const state = getState(id);
-  const draft = state.current;
-  if (!isUnsaved(state)) return;
-  try {
-    await storeDraft(id, draft, state.stored.text);
-    [state.stored, state.unansweredTexts, state.error] = [draft, [], undefined];
-  } catch (error) {
-    if (!(error instanceof ApiError)) state.unansweredTexts = [...new Set([...state.unansweredTexts, draft.text])];
-    if (!(error instanceof ApiError && error.status === CONFLICT_STATUS)) throw error;
-    const stored = await getDraft(id);
-    if (stored.text === state.stored.text) throw error;
-    mergeDraft(state, stored);
-    onReplacement();
+  for (let attempt = 0; attempt < MAX_SAVE_ATTEMPTS && isUnsaved(state); attempt++) {
+    const draft = state.current;
+    try {
+      await storeDraft(id, draft, normalizeDraft(state.stored));
+      [state.stored, state.unanswered, state.error] = [draft, [], undefined];
+      return;
+    } catch (error) {
+      if (!(error instanceof ApiError)) state.unanswered = [...new Set([...state.unanswered, draft])];
+      await resolveConflict(id, error);
+    }
   }
 }
 
@@ -137,18 +188,40 @@ export function saveDrafts() {
   });
 }
 
+/** @param {number} id */
+function forgetDraft(id) {
+  statesById.delete(id);
+  onReplacement();
+}
+
 /**
  * Runs `request`, in which the daemon removes the draft for contact `id`, and then forgets that draft.
- * @template T
  * @param {number} id
- * @param {(saveDraft: () => Promise<void>) => Promise<T>} request
+ * @param {() => Promise<unknown>} request
  */
-export function consumeDraft(id, request) {
+export const consumeDraft = (id, request) => queueOperation(() => request().then(() => forgetDraft(id)));
+
+/**
+ * Queues the draft for contact `id` as this tab shows it now. Returns false if another tab has changed or sent it instead.
+ * @param {number} id
+ */
+export function queueDraft(id) {
+  const state = getState(id);
+  const { current: draft, conflictCount } = state;
   return queueOperation(async () => {
-    const result = await request(() => saveDraft(id));
-    statesById.delete(id);
-    onReplacement();
-    return result;
+    await saveDraft(id);
+    if (state.conflictCount > conflictCount) return false;
+    // A load that was in progress at the click may have replaced the draft that the user saw.
+    [state.current, state.stored] = [draft, draft];
+    try {
+      // The daemon queues only the draft that it has stored, and removes it in the same transaction.
+      await queueMessage(id, draft);
+    } catch (error) {
+      await resolveConflict(id, error);
+      return false;
+    }
+    forgetDraft(id);
+    return true;
   });
 }
 

@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { listenToBackups, renderBackups } from "./backups.js";
+import { cancelMessage, renderDeletedCopies, unblockContact } from "./cancellation.js";
 import {
   canLeaveConversation,
   listenToComposer,
@@ -151,7 +152,8 @@ async function refreshPage() {
  */
 async function refreshThread(openThread) {
   const { id } = openThread.contact;
-  [openThread.contact] = await Promise.all([api.getContact(id), openThread.loadMessages(), refreshDraft(id)]);
+  openThread.contact = await api.getContact(id);
+  await Promise.all([openThread.loadMessages(), refreshDraft(id)]);
   const conversation = findConversation(id);
   openThread.conversation = conversation;
   openThread.renderView();
@@ -242,13 +244,14 @@ async function closeThread({ id }) {
 /** @param {api.Contact} contact */
 async function deleteThread(contact) {
   await waitForSends();
-  if (thread?.contact.id !== contact.id || document.querySelector("dialog[open]")) return;
   // Mail that arrives while the dialog is open has a later position, and is kept.
   const {
     end_position: endPosition = 0,
     message_count: count = 0,
     unread_count: unreadCount = 0,
   } = findConversation(contact.id) ?? {};
+  await renderDeletedCopies(contact.id, endPosition);
+  if (thread?.contact.id !== contact.id || document.querySelector("dialog[open]")) return;
   setText("deletion-name", contact.name);
   setText("deletion-count", formatCount(count, "message") + (unreadCount > 0 ? ` (${unreadCount} unread)` : ""));
   if (!(await showDialog("deletion"))) return;
@@ -259,30 +262,6 @@ async function deleteThread(contact) {
 /** @param {api.Contact} contact */
 async function blockContact({ id }) {
   if (await showDialog("blocking")) await api.setBlocked(id, true);
-}
-
-/**
- * Returns why `copy` may reach its recipient despite the cancellation, or "".
- * @param {{id: number, to: string, cancel_scope: string}} copy
- */
-async function cancelCopy({ id, to, cancel_scope }) {
-  try {
-    const { may_arrive: mayArrive } = await api.cancelMessage(id, cancel_scope === "with_successors");
-    return mayArrive ? `Cancelled, but an attempt to send it to ${to} had already begun. It may still arrive.` : "";
-  } catch (error) {
-    if (!(error instanceof session.ApiError)) throw error;
-    return `Not cancelled for ${to}: ${error.message}.`;
-  }
-}
-
-/** @param {number} messageId The message to cancel, with its copies for other recipients. */
-async function cancelMessage(messageId) {
-  const ids = new Set([messageId, ...(await api.getOutboxMessage(messageId)).copy_ids]);
-  const copies = await Promise.all([...ids].map(api.getOutboxMessage));
-  setText("cancellation-names", copies.map((copy) => copy.to).join(", "));
-  getElement("cancellation-successors").hidden = copies.every((copy) => copy.cancel_scope !== "with_successors");
-  if (!(await showDialog("cancellation"))) return;
-  setText("action-error", (await Promise.all(copies.map(cancelCopy))).filter(Boolean).join(" "));
 }
 
 /** @param {(contact: api.Contact) => unknown} action An action on the open conversation. */
@@ -340,7 +319,7 @@ listenToButton("load-earlier", () => thread?.addEarlierPage());
 listenToButton("load-later", () => thread?.addLaterPage());
 listenToButton("mark-read", ({ id }) => api.markRead(id, findConversation(id)?.end_position ?? 0));
 listenToButton("notice-action", (contact) => {
-  if (contact.is_blocked) return api.setBlocked(contact.id, false);
+  if (contact.is_blocked) return unblockContact(contact);
   const id = contact.replacement_id;
   return id === null ? compareFingerprints(ownId, contact) : selectThread(id);
 });

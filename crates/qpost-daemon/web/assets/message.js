@@ -2,34 +2,79 @@
 
 import { createElement, createTime, formatCount } from "./dom.js";
 
-/** @type {Record<import("./api.js").MessageState | "held" | "unconfirmed", [label: string, explanation: string]>} */
+/** @typedef {import("./api.js").Copy} Copy */
+
+/** The recipients in one state that a message names. */
+const MAX_LISTED_NAMES = 12;
+
+/**
+ * A text to several people has the first of these states that one of its copies has.
+ * @type {Record<import("./api.js").MessageState | "held" | "unconfirmed", [label: string, explanation: string]>}
+ */
 const STATES = {
   queued: ["Queued", "Only on this device. Stay online until it is delivered."],
   resending: ["Resending", "It must be sent again. Stay online until it is delivered."],
   held: ["Held, not sent", "The recipient is revoked or blocked."],
   saved: ["Saved", "Some servers have it. Stay online until it is delivered."],
-  delivered: ["Delivered", "It is in the recipient's mailbox."],
-  unconfirmed: ["Delivered, never confirmed", "It may have expired unread. It is resent until it is confirmed."],
-  read: ["On their device", "The recipient's device has fetched it. You are not told whether anybody has opened it."],
   expired: ["Expired, never confirmed", "It is not sent again. Send it anew if it still matters."],
+  unconfirmed: ["Delivered, never confirmed", "It may have expired unread. It is resent until it is confirmed."],
+  delivered: ["Delivered", "It is in the recipient's mailbox."],
+  read: ["On their device", "The recipient's device has fetched it. You are not told whether anybody has opened it."],
 };
 
-/** @param {import("./api.js").Outgoing} message */
-function createProgress({ id, state, is_held, is_receipt_overdue, part_count, saved_part_count }) {
-  const shownState = (is_held && "held") || (is_receipt_overdue && state === "delivered" && "unconfirmed") || state;
-  const [label, title] = STATES[shownState];
-  const nodes = [createElement("span", { class: "state", "data-state": shownState, title }, label)];
-  if (state !== "queued" && state !== "resending") return nodes;
-  const progress = part_count > 1 && !is_held ? ` · ${saved_part_count} of ${part_count} parts saved` : "";
+/** @param {Copy} copy */
+export const isUnsent = ({ state }) => state === "queued" || state === "resending";
+
+/** @param {Copy} copy */
+const getShownState = ({ state, is_held, is_receipt_overdue }) =>
+  (is_held && "held") || (is_receipt_overdue && state === "delivered" && "unconfirmed") || state;
+
+/**
+ * Returns the distinct names of the recipients of `copies`, or the first `limit` and the number of the others.
+ * @param {Copy[]} copies
+ */
+export function createNameList(copies, limit = copies.length) {
+  const names = [...new Set(copies.map((copy) => copy.to))];
+  const nodes = names.slice(0, limit).flatMap((name) => [", ", createElement("bdi", {}, name)]);
+  const otherNames = names.slice(limit);
+  if (otherNames.length > 0)
+    nodes.push(createElement("span", { title: otherNames.join("\n") }, ` and ${otherNames.length} more`));
+  return nodes.slice(1);
+}
+
+/** @param {Copy[]} copies */
+function groupByState(copies) {
+  return Object.entries(STATES)
+    .map(([state, [label, title]]) => ({
+      state,
+      label,
+      title,
+      copies: copies.filter((copy) => getShownState(copy) === state),
+    }))
+    .filter((group) => group.copies.length > 0);
+}
+
+/**
+ * @param {import("./api.js").Outgoing} message
+ * @param {Copy[]} copies All copies of its text, including itself.
+ */
+function createProgress({ id, is_held, part_count, saved_part_count }, copies) {
+  const nodes = groupByState(copies)
+    .slice(0, 1)
+    .map(({ state, label, title }) => createElement("span", { class: "state", "data-state": state, title }, label));
+  if (!copies.some(isUnsent)) return nodes;
+  const hasProgress = part_count > 1 && !is_held && copies.length === 1;
+  const progress = hasProgress ? ` · ${saved_part_count} of ${part_count} parts saved` : "";
   const attributes = { id: `cancel-${id}`, type: "button", class: "link", value: String(id) };
   return [...nodes, `${progress} · `, createElement("button", attributes, "Cancel sending")];
 }
 
 /**
  * @param {import("./api.js").Message} message
+ * @param {string} peerName
  * @param {string} [marker] The text of a line above the message.
  */
-export function createMessage(message, marker) {
+export function createMessage(message, peerName, marker) {
   const isSent = message.direction === "outgoing";
   const item = createElement("li", {
     id: `message-${message.position}`,
@@ -37,8 +82,9 @@ export function createMessage(message, marker) {
   });
   if (marker) item.append(createElement("p", { class: "marker" }, marker));
   const details = createElement("p", { class: "details" });
+  const copies = isSent ? [{ ...message, to: peerName }, ...(message.copies ?? [])] : [];
   if (isSent) {
-    details.append(createTime(message.unix_millis, "full"), " · ", ...createProgress(message));
+    details.append(createTime(message.unix_millis, "full"), " · ", ...createProgress(message, copies));
   } else {
     if (message.missing_count > 0) {
       item.append(
@@ -53,5 +99,9 @@ export function createMessage(message, marker) {
     createElement("p", { class: "text", dir: "auto" }, message.text),
     details,
   );
+  for (const group of copies.length > 1 ? groupByState(copies) : []) {
+    const names = createNameList(group.copies, MAX_LISTED_NAMES);
+    item.append(createElement("p", { class: "details copies" }, `${group.label}: `, ...names));
+  }
   return item;
 }

@@ -1,6 +1,6 @@
 // The open conversation: the messages that are loaded, and those that the user has seen.
 
-import { listMessages } from "./api.js";
+import { listHeldMessages, listMessages } from "./api.js";
 import { renderUndecryptableMail } from "./backups.js";
 import { setRecipientAllowed } from "./composer.js";
 import { describeTrust, findNotice } from "./contact.js";
@@ -86,7 +86,11 @@ export class Thread {
   /** Loads the messages that are shown, for their states, and the later ones up to the end position. */
   async loadMessages() {
     const { id, is_blocked: isBlocked } = this.contact;
-    const messages = isBlocked ? [] : await listMessages(id, this.#endPosition, this.#limit + 1);
+    if (isBlocked) {
+      [this.#messages, this.#hasEarlierMessages] = [await listHeldMessages(id), false];
+      return;
+    }
+    const messages = await listMessages(id, this.#endPosition, this.#limit + 1);
     this.#hasEarlierMessages = messages.length > this.#limit;
     if (this.#hasEarlierMessages) messages.shift();
     const omittedCount = (messages[0]?.position ?? 0) - (this.#messages[0]?.position ?? Number.POSITIVE_INFINITY);
@@ -123,7 +127,7 @@ export class Thread {
     getElement("load-later").hidden = this.#endPosition === Number.MAX_SAFE_INTEGER || this.contact.is_blocked;
     updateChildren(
       list,
-      this.#messages.map((message) => createMessage(message, message === target ? marker : "")),
+      this.#messages.map((message) => createMessage(message, this.contact.name, message === target ? marker : "")),
     );
 
     const first = firstId ? document.getElementById(firstId) : null;
@@ -157,7 +161,7 @@ export class Thread {
   /** Returns the position before which the user has seen every incoming message. */
   findFirstUnseenPosition() {
     let unseenPosition = this.conversation?.first_unread_position ?? 0;
-    if (!this.#isLoadedFrom(unseenPosition)) return unseenPosition;
+    if (this.contact.is_blocked || !this.#isLoadedFrom(unseenPosition)) return unseenPosition;
     for (const { position, direction } of this.#messages) {
       if (position < unseenPosition) continue;
       if (direction === "incoming" && !this.#seenPositions.has(position)) break;

@@ -211,6 +211,68 @@ test("a cancellation stops the copies for all recipients", async () => {
   await retryUntilSuccess(async () => assert.deepEqual(await listRecipients("long report"), []));
 });
 
+test("a recipient that one tab removes does not return when another tab types", async () => {
+  const first = await openConversation("Ana");
+  await writeDraft(first, "Without one");
+  for (const name of ["Ben", "Cem"]) await addRecipient(first, name);
+  const second = await openConversation("Ana");
+  await getButton(second, /Also to Cem/).waitFor();
+  const delayedSave = await delayNextSave(first, "Without one person");
+  await Promise.all([waitForDraftRequest(second, "PUT"), getButton(second, /Also to Ben/).click()]);
+  await delayedSave.continue();
+  await waitForRefresh(first);
+  assert.equal(await getEditor(first).inputValue(), "Without one person");
+  await sendDraft(first, "Without one person");
+  assert.deepEqual(await listRecipients("Without one person"), ["Ana", "Cem"]);
+});
+
+test("a removal of a recipient survives a text that another tab has stored first", async () => {
+  const first = await openConversation("Ana");
+  await writeDraft(first, "Removed late");
+  await addRecipient(first, "Ben");
+  const second = await openConversation("Ana");
+  await getButton(second, /Also to Ben/).waitFor();
+  const delayedSave = await delayNextSave(second, "Removed late");
+  await getButton(second, /Also to Ben/).click();
+  await writeDraft(first, "Removed later");
+  await delayedSave.continue();
+  await getButton(first, /Also to Ben/).waitFor({ state: "detached" });
+  assert.equal(await getEditor(first).inputValue(), "Removed later");
+  await sendDraft(first, "Removed later");
+  assert.deepEqual(await listRecipients("Removed later"), ["Ana"]);
+});
+
+test("a draft that two tabs send is queued once, and neither says that it was not sent", async () => {
+  const first = await openConversation("Ana");
+  await writeDraft(first, "From both tabs");
+  const second = await openConversation("Ana");
+  /** @type {Promise<import("playwright-core").Route>} */
+  const delayedSend = new Promise((resolve) => second.route(/messages$/, resolve));
+  await getButton(second, "Send").click();
+  const route = await delayedSend;
+  await sendDraft(first, "From both tabs");
+  await route.continue();
+  await waitForRefresh(second);
+  assert.match(await second.locator("#composer").innerText(), /^Another tab has sent or deleted this draft/);
+  assert.deepEqual([await getEditor(second).inputValue(), await listRecipients("From both tabs")], ["", ["Ana"]]);
+});
+
+test("repeated conflicts keep one version of a draft for each tab", async () => {
+  const [first, second] = [await openConversation("Ana"), await openConversation("Ana")];
+  const firstSave = await delayNextSave(first, "First");
+  await writeDraft(second, "Second");
+  const secondSave = await delayNextSave(second, "Second again");
+  for (const [page, save] of /** @type {const} */ ([
+    [first, firstSave],
+    [second, secondSave],
+  ])) {
+    await save.continue();
+    await waitForRefresh(page);
+  }
+  assert.equal(await getEditor(second).inputValue(), "Second again\n\nFirst");
+  await sendDraft(second, "Second again");
+});
+
 test("an oversized draft does not block another conversation", async () => {
   const page = await openConversation("Cem");
   await writeDraft(page, "word ".repeat(120_000));

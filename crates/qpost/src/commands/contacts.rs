@@ -6,12 +6,13 @@ use anyhow::Result;
 use clap::{ArgGroup, Args};
 use qpost_client::{ClientError, ContactCard, KeyApproval, Trust, escape_line};
 
+use super::blocking::set_blocked;
 use super::passphrase::open_client;
 use crate::output::{print_json, print_line};
 
 /// The arguments of `qpost contacts`.
 #[derive(Args)]
-#[command(group = ArgGroup::new("action"))]
+#[command(group = ArgGroup::new("action"), group = ArgGroup::new("blocking").args(["block", "unblock"]))]
 pub struct ContactsArgs {
     /// The client's directory
     #[arg(long = "dir", value_name = "DIRECTORY")]
@@ -33,9 +34,12 @@ pub struct ContactsArgs {
     /// Hide the contact's messages, and send it nothing; it is not told
     #[arg(long, group = "action", requires = "name")]
     block: bool,
-    /// Undo --block, and fetch the messages that have arrived since
+    /// Undo --block, fetch the messages that have arrived since, and send those that it holds; a terminal asks first
     #[arg(long, group = "action", requires = "name")]
     unblock: bool,
+    /// With --block or --unblock, cancel the unsent messages that the block holds
+    #[arg(long, requires = "blocking")]
+    cancel_held: bool,
     /// Show the contact's messages that wait for an earlier one, which has not arrived
     #[arg(long, group = "action", requires = "name")]
     reveal: bool,
@@ -56,7 +60,7 @@ pub fn run_contacts(args: ContactsArgs) -> Result<()> {
     } else if args.notices {
         client.list_notices()?
     } else if args.block || args.unblock {
-        vec![client.set_blocked(client.resolve_contact(&name)?.id, args.block)?]
+        vec![set_blocked(&client, client.resolve_contact(&name)?, args.block, args.cancel_held)?]
     } else if args.reveal || args.dismiss {
         let card = client.resolve_contact(&name)?;
         // A revoked device of this name never resends what its messages wait for.

@@ -1,6 +1,7 @@
 //! The command line. Each module parses the arguments of one command and prints its result.
 
 mod backup;
+mod blocking;
 mod client;
 mod contacts;
 mod localnet;

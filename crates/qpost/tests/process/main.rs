@@ -2,6 +2,7 @@
 
 mod accounts;
 mod command_line;
+mod copies;
 mod demo;
 mod device_faults;
 mod guides;

@@ -65,20 +65,21 @@ fn draft_keeps_its_recipients_and_is_neither_overwritten_nor_sent_twice() {
     [&bob, &carol].into_iter().for_each(|peer| alice.accept_contact(peer));
     let (client, peer) = (&alice.client, bob.contact.id);
     let create_draft = |text: &str| crate::Draft { text: text.to_owned(), also_to: vec![carol.contact.id] };
+    let expect_no_text = || crate::ExpectedDraft { text: Some(String::new()), also_to: None };
     let is_conflict = |result| matches!(result, Err(ClientError::DraftChanged));
     run_call(async {
         for _ in 0..2 {
-            client.replace_draft(peer, create_draft("first"), Some(String::new())).await?;
+            client.replace_draft(peer, create_draft("first"), expect_no_text()).await?;
         }
-        assert!(is_conflict(client.replace_draft(peer, create_draft("second"), Some(String::new())).await));
+        assert!(is_conflict(client.replace_draft(peer, create_draft("second"), expect_no_text()).await));
         assert!(is_conflict(client.queue_draft(peer, &create_draft("second")).await.map(drop)));
         assert!(client.load_draft(peer).await? == create_draft("first"));
         assert_eq!(client.queue_draft(peer, &create_draft("first")).await?, [0, 1]);
         assert!(is_conflict(client.queue_draft(peer, &create_draft("first")).await.map(drop)));
         assert!(client.load_draft(peer).await? == crate::Draft::default());
-        assert_eq!(client.list_copy_ids(0).await?, [1]);
+        assert_eq!(Vec::from_iter(client.list_copies(0).await?.iter().map(|copy| copy.id)), [1]);
         client.cancel_message(1).await?;
-        assert!(client.list_copy_ids(0).await?.is_empty());
+        assert!(client.list_copies(0).await?.is_empty());
         Ok(())
     });
 }

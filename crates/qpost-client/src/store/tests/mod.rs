@@ -4,6 +4,7 @@ mod acceptance;
 mod backlog;
 mod backup_keys;
 mod commands;
+mod copies;
 mod deleted_messages;
 mod disk_faults;
 mod files;

@@ -115,6 +115,18 @@ fn conversation_shows_the_time_of_writing_unless_that_is_after_the_arrival() {
 }
 
 #[test]
+fn conversation_with_the_latest_arrival_is_first_whenever_that_was_written() {
+    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+    alice.update(|records| {
+        records.unix_millis = 5000;
+        records.queue_message(carol.contact.clone(), "text".to_owned(), &CompressedContent::from_text("text"))
+    });
+    alice.receive_cell(&bob, &bob.send_message(&alice, "written at time 0", 1), None);
+    let conversations = run_call(alice.client.list_conversations());
+    assert_eq!(Vec::from_iter(conversations.iter().map(|summary| summary.peer_id)), [bob.contact.id, carol.contact.id]);
+}
+
+#[test]
 fn draft_survives_a_backup_and_ends_when_it_is_sent_or_deleted() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.update(|records| records.store_draft(&bob.contact, "draft".to_owned()));

@@ -224,8 +224,13 @@ mod tests {
         for is_key_changed in [false, true] {
             let direction =
                 Direction::Incoming { index: 0, missing_count: 0, is_sender_revoked: false, sent_unix_millis: 0 };
-            let message =
-                qpost_client::ConversationMessage { position: 0, unix_millis: 0, text: "text".to_owned(), direction };
+            let message = qpost_client::ConversationMessage {
+                position: 0,
+                unix_millis: 0,
+                text: "text".to_owned(),
+                direction,
+                copies: Vec::new(),
+            };
             let (result, mut output) =
                 (SearchResult { peer_id: ClientId(1), name: "ben".to_owned(), message }, Vec::new());
             write_search_result(&mut output, result, is_key_changed).unwrap();

@@ -3,14 +3,14 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanDuration;
 use qpost_client::{Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord};
 
 use super::escape_line;
 use crate::commands::passphrase::open_client;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_remark};
 
 /// The arguments of `qpost outbox`.
 #[derive(Args)]
@@ -34,6 +34,9 @@ pub struct CancelArgs {
     /// Also cancel the later messages to the same recipient that have begun to leave, and would wait for this one
     #[arg(long)]
     with_successors: bool,
+    /// Cancel the text for all of its recipients, and not only for that of this message
+    #[arg(long)]
+    all_copies: bool,
 }
 
 /// Prints each sent message and its state.
@@ -56,14 +59,43 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
 }
 
 /// Erases a message that is not saved yet.
-pub fn run_cancel(CancelArgs { directory, id, with_successors }: CancelArgs) -> Result<()> {
-    let Cancellation { outbox_ids, may_arrive } = open_client(&directory).cancel_messages(id, with_successors)?;
+pub fn run_cancel(CancelArgs { directory, id, with_successors, all_copies }: CancelArgs) -> Result<()> {
+    let client = open_client(&directory);
+    if all_copies {
+        let mut failures = Vec::new();
+        for copy in client.cancel_copies(id, with_successors)? {
+            print_cancellation(&copy.outbox_ids, copy.may_arrive)?;
+            failures.extend(copy.error.map(|error| format!("{:?} ({error})", copy.to)));
+        }
+        ensure!(failures.is_empty(), "not cancelled for {}", failures.join(", "));
+        return Ok(());
+    }
+    let copies = client.list_copies(id)?;
+    let Cancellation { outbox_ids, may_arrive } = client.cancel_messages(id, with_successors)?;
+    print_cancellation(&outbox_ids, may_arrive)?;
+    for copy in &copies {
+        print_remark(format!(
+            "Its copy for {} is not cancelled: message {} is {}.",
+            escape_line(&copy.to),
+            copy.id,
+            copy.state
+        ));
+    }
+    if let Some(copy) = copies.iter().find(|copy| copy.state.is_unsent()) {
+        print_remark(format!("`qpost cancel --all-copies {}` cancels the unsent copies.", copy.id));
+    }
+    Ok(())
+}
+
+fn print_cancellation(outbox_ids: &[u64], may_arrive: bool) -> Result<()> {
     let outcome = match may_arrive {
         true => "An attempt to send it had already begun, so it may still arrive.",
         false => "It will not arrive.",
     };
-    let lines = Vec::from_iter(outbox_ids.iter().map(|id| format!("Cancelled message {id}. {outcome}")));
-    print_line(lines.join("\n")).with_context(|| format!("message {id} is cancelled, but the result cannot be printed"))
+    outbox_ids.iter().try_for_each(|id| {
+        print_line(format!("Cancelled message {id}. {outcome}"))
+            .with_context(|| format!("message {id} is cancelled, but the result cannot be printed"))
+    })
 }
 
 /// Returns what the user should know about `message` beside its state.

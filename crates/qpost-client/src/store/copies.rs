@@ -1,0 +1,113 @@
+//! The copies of a text that is queued for several recipients.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use qpost_messaging::messages::CompressedContent;
+use qpost_protocol::ClientId;
+use qpost_protocol::contact::Contact;
+use qpost_rounds::Directory;
+
+use super::outbox::ProgressCache;
+use super::resends::REQUEUED_MESSAGES;
+use super::{OUTBOX, Readable, Records, Table, Transaction};
+use crate::error::Result;
+use crate::{CopyCancellation, Delivery, ErrorKind, MessageCopy, OutboxRecord};
+
+/// By outbox identifier: the identifiers of all copies of its text, if there are several.
+const COPY_RANGES: Table<RangeInclusive<u64>> = Table::new(26);
+
+impl<Raw: Readable> Records<Raw> {
+    /// Returns the other messages of the outbox that were queued together with message `id`.
+    pub(super) fn list_copy_records(&self, id: u64) -> Result<Vec<OutboxRecord>> {
+        let Some(ids) = self.get(COPY_RANGES, (id, 0, 0))? else { return Ok(Vec::new()) };
+        let copies = self.list_values(OUTBOX, (*ids.start(), 0, 0)..=(*ids.end(), 0, 0), usize::MAX)?;
+        Ok(copies.into_iter().filter(|copy| copy.id != id).collect())
+    }
+
+    pub fn list_copies(&self, directory: &Directory, id: u64) -> Result<Vec<MessageCopy>> {
+        self.load_copies(&mut ProgressCache::new(directory), id)
+    }
+
+    pub(super) fn load_copies(&self, cache: &mut ProgressCache, id: u64) -> Result<Vec<MessageCopy>> {
+        let load_copy = |record| {
+            let Delivery { is_held, is_receipt_overdue, resend_count, cancel_scope, .. } =
+                self.compute_delivery(cache, &record)?;
+            let OutboxRecord { id, to, to_id, state, .. } = record;
+            Ok(MessageCopy { id, to, to_id, state, is_held, is_receipt_overdue, resend_count, cancel_scope })
+        };
+        self.list_copy_records(id)?.into_iter().map(load_copy).collect()
+    }
+}
+
+impl Transaction<'_> {
+    /// Queues `text`, which compresses to `content`, for each of `recipients`, and returns the consecutive outbox identifiers.
+    pub fn queue_copies(
+        &mut self,
+        recipients: Vec<Contact>,
+        text: &str,
+        content: &CompressedContent,
+    ) -> Result<Vec<u64>> {
+        let mut ids = Vec::new();
+        for recipient in recipients {
+            let peer = recipient.id;
+            ids.push(self.queue_message(recipient, text.to_owned(), content)?);
+            self.remove_unused_draft_recipients(peer)?;
+        }
+        if let [first_id, .., last_id] = ids[..] {
+            ids.iter().try_for_each(|&id| self.insert(COPY_RANGES, (id, 0, 0), &(first_id..=last_id)))?;
+        }
+        Ok(ids)
+    }
+
+    /// Cancels message `id` and its copies where that is possible, and adds their recipients to `peers`.
+    pub fn cancel_copies(
+        &mut self,
+        id: u64,
+        includes_successors: bool,
+        peers: &mut BTreeSet<ClientId>,
+    ) -> Result<Vec<CopyCancellation>> {
+        let copies = [vec![self.get_outbox_record(id)?], self.list_copy_records(id)?].concat();
+        let cancel_copy = |OutboxRecord { id, to, to_id, .. }| match self.cancel_messages(id, includes_successors) {
+            Ok(crate::Cancellation { outbox_ids, may_arrive }) => {
+                peers.insert(to_id);
+                Ok(CopyCancellation { to, outbox_ids, may_arrive, error: None })
+            }
+            Err(error) if error.get_kind() == ErrorKind::Conflict => {
+                Ok(CopyCancellation { to, outbox_ids: Vec::new(), may_arrive: true, error: Some(error.to_string()) })
+            }
+            Err(error) => Err(error),
+        };
+        copies.into_iter().map(cancel_copy).collect()
+    }
+
+    /// Cancels the copies for others of the messages to `peer` before `end_position`, and adds their recipients to `peers`.
+    /// As in a deletion, a copy stays if it was ever saved, or if a later message that stays has left.
+    pub fn cancel_unsaved_copies(
+        &mut self,
+        peer: ClientId,
+        end_position: u64,
+        peers: &mut BTreeSet<ClientId>,
+    ) -> Result<()> {
+        let mut ids_by_peer = BTreeMap::<_, Vec<_>>::new();
+        for id in
+            self.list_last_entries(peer, 0..end_position, usize::MAX)?.iter().filter_map(|entry| entry.get_outbox_id())
+        {
+            for copy in self.list_copy_records(id)?.into_iter().filter(|copy| copy.state.is_unsent()) {
+                if self.get(REQUEUED_MESSAGES, (copy.id, 0, 0))?.unwrap_or_default().resend_count == 0 {
+                    ids_by_peer.entry(copy.to_id).or_default().push(copy.id);
+                }
+            }
+        }
+        for (recipient, latest_ids) in ids_by_peer {
+            self.update_peer(recipient, |records, peer| {
+                let cancel_message = |&id: &u64| peer.conversation.outgoing.handle_cancellation(id, false).is_ok();
+                let cancelled_ids = Vec::from_iter(latest_ids.into_iter().filter(cancel_message));
+                records.remove_sent_messages(recipient, &mut peer.state, &cancelled_ids)
+            })?;
+            self.erase_sent_texts(recipient)?;
+            peers.insert(recipient);
+        }
+        Ok(())
+    }
+}
