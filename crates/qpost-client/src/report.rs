@@ -121,6 +121,9 @@ pub struct SearchResult {
     pub peer_id: ClientId,
     /// The peer's name.
     pub name: String,
+    /// The indices of the code points of the text that match the query, or its first word.
+    #[serde(default)]
+    pub match_range: Option<std::ops::Range<usize>>,
     /// The message.
     #[serde(flatten)]
     pub message: ConversationMessage,

@@ -1,6 +1,7 @@
 //! Contacts: the directory, combined with the keys that this client has used or approved.
 
 mod card;
+mod folding;
 mod local_id;
 mod search;
 mod senders;

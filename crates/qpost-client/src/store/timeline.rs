@@ -134,7 +134,12 @@ impl<Raw: Readable> Records<Raw> {
                 return Ok(None);
             }
             let (peer_id, name) = (summary.peer_id, summary.name.clone());
-            Ok(self.load_message(&mut cache, entry)?.map(|message| SearchResult { peer_id, name, message }))
+            Ok(self.load_message(&mut cache, entry)?.map(|message| SearchResult {
+                peer_id,
+                name,
+                match_range: query.find_match(&message.text),
+                message,
+            }))
         };
         entries.into_iter().filter_map(|(summary, entry)| load_result(summary, entry).transpose()).take(limit).collect()
     }

@@ -36,7 +36,9 @@ import { sendRequest } from "./session.js";
  * @typedef {{part_count: number, saved_part_count: number, copies?: Copy[]} & Delivery} Progress
  * @typedef {{direction: "outgoing", id: number, state: MessageState} & Progress} Outgoing
  * @typedef {{position: number, unix_millis: number, text: string} & (Incoming | Outgoing)} Message
- * @typedef {{peer_id: number, name: string} & Message} SearchResult
+ * @typedef {{start: number, end: number}} Range
+ * @typedef {{position: number, match_range: Range | null}} Match
+ * @typedef {{peer_id: number, name: string} & Match & Message} SearchResult
  *
  * @typedef {object} BackupStatus
  * @property {{id: number, created_unix_millis: number, is_confirmed: boolean}[]} keys

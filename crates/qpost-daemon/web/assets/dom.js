@@ -152,3 +152,18 @@ export function createTime(unixMillis, style) {
 
 /** @param {number} unixMillis */
 export const formatFullTime = (unixMillis) => FULL_FORMAT.format(unixMillis);
+
+/**
+ * Returns the nodes of the code points of `text` from `start` to `end`, with those of `range` marked.
+ * @param {string} text
+ * @param {import("./api.js").Range} range
+ */
+export function markRange(text, range, start = 0, end = text.length) {
+  const characters = [...text];
+  const sliceText = (/** @type {number[]} */ ...bounds) => characters.slice(...bounds).join("");
+  return [
+    sliceText(start, range.start),
+    createElement("mark", {}, sliceText(range.start, range.end)),
+    sliceText(range.end, end),
+  ];
+}

@@ -10,6 +10,7 @@ import {
   formatCount,
   getElement,
   getTypedElement,
+  markRange,
   setText,
   updateChildren,
 } from "./dom.js";
@@ -20,7 +21,7 @@ const SEARCH_LIMIT = 30;
 /** The conversations that are listed although they have nothing unread. */
 const LIST_LIMIT = 200;
 const EXCERPT_LENGTH = 100;
-/** The characters of an excerpt before the first word of the query. */
+/** The characters of an excerpt before the match. */
 const EXCERPT_OFFSET = 12;
 
 const search = getTypedElement("search", HTMLInputElement);
@@ -40,11 +41,7 @@ export async function renderList(conversations, unreadableSenders, openId) {
   const conversationsById = new Map(conversations.map((conversation) => [conversation.contact.id, conversation]));
   const entries = contacts.map((contact) => createEntry(contact, conversationsById.get(contact.id), openId));
   const heading = results.length > 0 ? [createElement("li", { id: "results-heading" }, "Messages")] : [];
-  updateChildren(getElement("entries"), [
-    ...entries,
-    ...heading,
-    ...results.map((result) => createResult(result, query)),
-  ]);
+  updateChildren(getElement("entries"), [...entries, ...heading, ...results.map(createResult)]);
   const hint = query
     ? describeSearch(contacts.length, results.length)
     : describeList(contacts.length, conversations.length);
@@ -83,13 +80,11 @@ function describeSearch(contactCount, messageCount) {
   return `${formatCount(contactCount, "contact")} and ${formatCount(messageCount, "message")} found`;
 }
 
-/**
- * @param {import("./api.js").SearchResult} result
- * @param {string} query
- */
-function createResult(result, query) {
+/** @param {import("./api.js").SearchResult} result */
+function createResult(result) {
   const { peer_id: id, position, text } = result;
-  const start = Math.max(text.toLowerCase().indexOf(query.toLowerCase().split(" ")[0] ?? "") - EXCERPT_OFFSET, 0);
+  const range = result.match_range ?? { start: 0, end: 0 };
+  const start = Math.max(range.start - EXCERPT_OFFSET, 0);
   const isSent = result.direction === "outgoing";
   const button = createElement(
     "button",
@@ -98,13 +93,14 @@ function createResult(result, query) {
       type: "button",
       class: "entry result",
       value: String(id),
-      "data-position": String(position),
+      "data-match": JSON.stringify({ position, match_range: result.match_range }),
     },
     createElement("span", { class: "name" }, isSent ? "To " : "From ", createElement("bdi", {}, result.name)),
     createElement(
       "span",
       { class: "preview", dir: "auto" },
-      (start > 0 ? "…" : "") + text.slice(start, start + EXCERPT_LENGTH),
+      start > 0 ? "…" : "",
+      ...markRange(text, range, start, start + EXCERPT_LENGTH),
     ),
     createTime(isSent ? result.unix_millis : result.sent_unix_millis, "short"),
   );
@@ -146,7 +142,7 @@ function createEntry(contact, conversation, openId) {
 
 /**
  * @param {() => void} onSearch
- * @param {(id: number, position?: number) => void} onSelect
+ * @param {(id: number, match?: import("./api.js").Match) => void} onSelect
  */
 export function listenToList(onSearch, onSelect) {
   const entries = getElement("entries");
@@ -156,7 +152,7 @@ export function listenToList(onSearch, onSelect) {
     const button = findButton(target);
     if (!button) return;
     search.value = "";
-    onSelect(Number(button.value), button.dataset.position ? Number(button.dataset.position) : undefined);
+    onSelect(Number(button.value), button.dataset.match ? JSON.parse(button.dataset.match) : undefined);
   });
 }
 

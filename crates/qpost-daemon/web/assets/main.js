@@ -205,10 +205,10 @@ function showThread(nextThread) {
 
 /**
  * @param {number} id
- * @param {number} [matchPosition]
+ * @param {api.Match} [match]
  */
-async function openThread(id, matchPosition) {
-  const nextThread = new Thread(await api.getContact(id), findConversation(id), matchPosition);
+async function openThread(id, match) {
+  const nextThread = new Thread(await api.getContact(id), findConversation(id), match);
   await nextThread.loadMessages();
   await refreshDraft(id);
   showThread(nextThread);
@@ -224,13 +224,13 @@ async function openThread(id, matchPosition) {
 /**
  * Opens a conversation. Until the client has answered, the previous one accepts no input.
  * @param {number} id
- * @param {number} [matchPosition]
+ * @param {api.Match} [match]
  */
-async function selectThread(id, matchPosition) {
+async function selectThread(id, match) {
   pendingSelectionCount++;
   getElement("thread").inert = true;
   const canLeave = canLeaveConversation();
-  await queueAction(async () => (await canLeave) && openThread(id, matchPosition));
+  await queueAction(async () => (await canLeave) && openThread(id, match));
   getElement("thread").inert = --pendingSelectionCount > 0;
 }
 

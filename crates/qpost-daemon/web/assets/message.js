@@ -1,6 +1,6 @@
 // One message of a conversation.
 
-import { createElement, createTime, formatCount } from "./dom.js";
+import { createElement, createTime, formatCount, markRange } from "./dom.js";
 
 /** @typedef {import("./api.js").Copy} Copy */
 
@@ -73,8 +73,9 @@ function createProgress({ id, is_held, part_count, saved_part_count }, copies) {
  * @param {import("./api.js").Message} message
  * @param {string} peerName
  * @param {string} [marker] The text of a line above the message.
+ * @param {import("./api.js").Range | null} [matchRange]
  */
-export function createMessage(message, peerName, marker) {
+export function createMessage(message, peerName, marker, matchRange) {
   const isSent = message.direction === "outgoing";
   const item = createElement("li", {
     id: `message-${message.position}`,
@@ -96,7 +97,11 @@ export function createMessage(message, peerName, marker) {
   }
   item.append(
     createElement("span", { class: "visually-hidden" }, isSent ? "Sent:" : "Received:"),
-    createElement("p", { class: "text", dir: "auto" }, message.text),
+    createElement(
+      "p",
+      { class: "text", dir: "auto" },
+      ...(matchRange ? markRange(message.text, matchRange) : [message.text]),
+    ),
     details,
   );
   for (const group of copies.length > 1 ? groupByState(copies) : []) {

@@ -34,7 +34,7 @@ export class Thread {
   #endPosition = Number.MAX_SAFE_INTEGER;
   /**
    * Where the conversation opens: at a search result, or at the first incoming message from `position` on.
-   * @type {{position: number, isMatch: boolean} | undefined}
+   * @type {{position: number, isMatch: boolean, range: import("./api.js").Range | null} | undefined}
    */
   #target;
   /**
@@ -51,14 +51,14 @@ export class Thread {
   /**
    * @param {import("./api.js").Contact} contact
    * @param {import("./api.js").Conversation | undefined} conversation
-   * @param {number} [matchPosition] The position of a search result.
+   * @param {import("./api.js").Match} [match] A search result.
    */
-  constructor(contact, conversation, matchPosition) {
+  constructor(contact, conversation, match) {
     this.contact = contact;
     this.conversation = conversation;
-    const position = matchPosition ?? (conversation?.unread_count ? conversation.first_unread_position : undefined);
+    const position = match?.position ?? (conversation?.unread_count ? conversation.first_unread_position : undefined);
     if (position === undefined) return;
-    this.#target = { position, isMatch: matchPosition !== undefined };
+    this.#target = { position, isMatch: match !== undefined, range: match?.match_range ?? null };
     this.#setEndPosition(Math.max(position - CONTEXT_LENGTH, 0) + PAGE_LENGTH);
   }
 
@@ -127,7 +127,11 @@ export class Thread {
     getElement("load-later").hidden = this.#endPosition === Number.MAX_SAFE_INTEGER || this.contact.is_blocked;
     updateChildren(
       list,
-      this.#messages.map((message) => createMessage(message, this.contact.name, message === target ? marker : "")),
+      this.#messages.map((message) =>
+        message === target
+          ? createMessage(message, this.contact.name, marker, this.#target?.range)
+          : createMessage(message, this.contact.name),
+      ),
     );
 
     const first = firstId ? document.getElementById(firstId) : null;
@@ -137,6 +141,10 @@ export class Thread {
       history.scrollTop = this.#scrollTop;
     } else if (!lastId) {
       scrollToMessage(target && getElement(`message-${target.position}`));
+      const mark = list.querySelector("mark");
+      if (mark && mark.getBoundingClientRect().bottom > history.getBoundingClientRect().bottom) {
+        mark.scrollIntoView({ block: "center" });
+      }
     } else if (wasAtEnd) {
       scrollToMessage(document.getElementById(lastId)?.nextElementSibling);
     }

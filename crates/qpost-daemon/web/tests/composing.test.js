@@ -322,6 +322,22 @@ test("a conversation keeps its position through a reconnection", async () => {
   assert.equal(await page.locator("#history").evaluate((history) => history.scrollTop), 500);
 });
 
+test("a search shows and marks a match that differs by an accent, also far into a message", async () => {
+  await network.runQpost("send --dir kiona Cem", `${"😀 İ line\n".repeat(100)}We met in Sa\u0303o Tomé today.`);
+  const page = await openConversation("Ben");
+  await page.getByRole("searchbox").fill("sao tome");
+  assert.match(await page.locator(".result .preview").innerText(), /^….*We met in Sa\u0303o Tomé today/s);
+  await checkView(page, "search-excerpt");
+  await page.locator(".result").click();
+  await page.locator("#thread:not([inert]) mark").waitFor();
+  const [mark, history] = await Promise.all(
+    ["#messages mark", "#history"].map((selector) => page.locator(selector).boundingBox()),
+  );
+  assert.ok(mark && history && mark.y >= history.y && mark.y + mark.height <= history.y + history.height);
+  assert.equal(await page.locator("#messages mark").textContent(), "Sa\u0303o Tomé");
+  await checkView(page, "search-match");
+});
+
 test("a deletion includes the text whose sending a suspended client has delayed", async () => {
   const page = await openConversation("Dee");
   await writeDraft(page, "Regretted");

@@ -232,7 +232,7 @@ mod tests {
                 copies: Vec::new(),
             };
             let (result, mut output) =
-                (SearchResult { peer_id: ClientId(1), name: "ben".to_owned(), message }, Vec::new());
+                (SearchResult { peer_id: ClientId(1), name: "ben".to_owned(), match_range: None, message }, Vec::new());
             write_search_result(&mut output, result, is_key_changed).unwrap();
             assert_eq!(String::from_utf8(output).unwrap().starts_with("From ben (KEY CHANGED"), is_key_changed);
         }
