@@ -14,7 +14,7 @@ use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
 use crate::api::{ErrorResponse, ReloadRequest, SendRequest};
-use crate::command::{Command, OutboxResponse, SendResponse, execute_command};
+use crate::command::{CancelResponse, Command, OutboxResponse, SendResponse, execute_command};
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
 use crate::guard::PageLink;
@@ -87,7 +87,9 @@ impl LocalClient {
     /// See [`Client::cancel_messages`].
     pub fn cancel_messages(&self, id: u64, includes_successors: bool) -> Result<Cancellation> {
         let route = format!("outbox/{id}/cancel?with_successors={includes_successors}");
-        self.call(&route, Some(&[]), Command::CancelMessages { id, includes_successors })
+        let CancelResponse { may_arrive, successor_ids } =
+            self.call(&route, Some(&[]), Command::CancelMessages { id, includes_successors })?;
+        Ok(Cancellation { outbox_ids: [vec![id], successor_ids].concat(), may_arrive })
     }
 
     /// See [`Client::cancel_copies`].

@@ -71,6 +71,14 @@ impl SendResponse {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct CancelResponse {
+    pub may_arrive: bool,
+    /// The later messages that are cancelled too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub successor_ids: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct OutboxResponse {
     #[serde(flatten)]
     message: OutboxMessage,
@@ -118,7 +126,11 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
             encode_json(SendResponse::from_ids(client.queue_draft(peer, &draft).await?))
         }
         Command::CancelMessages { id, includes_successors } => {
-            encode_json(client.cancel_messages(id, includes_successors).await?)
+            let mut cancellation = client.cancel_messages(id, includes_successors).await?;
+            encode_json(CancelResponse {
+                may_arrive: cancellation.may_arrive,
+                successor_ids: cancellation.outbox_ids.split_off(1),
+            })
         }
         Command::CancelCopies { id, includes_successors } => {
             encode_json(client.cancel_copies(id, includes_successors).await?)

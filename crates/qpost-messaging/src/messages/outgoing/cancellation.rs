@@ -21,7 +21,7 @@ pub enum CancelScope {
 }
 
 /// The result of a cancellation.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Cancellation {
     /// The cancelled messages, oldest first.
     pub outbox_ids: Vec<u64>,
