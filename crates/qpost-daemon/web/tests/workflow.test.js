@@ -44,7 +44,7 @@ test("a conversation opens at its first unread message, and only messages on the
   await waitForTitle(/^\(70\) qpost$/);
   await clickButton(/Ana 70 unread/);
   await waitForTitle(/^\(6\d\) qpost$/);
-  assert.ok(((await page.getByText("New messages").boundingBox())?.y ?? 0) > 0);
+  assert.ok(((await page.getByText("New messages", { exact: true }).boundingBox())?.y ?? 0) > 0);
   await checkView(page, "unread");
   await clickButton("Show later messages");
   await page.locator(".text", { hasText: "Note 69" }).scrollIntoViewIfNeeded();
