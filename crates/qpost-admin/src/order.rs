@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
 use crate::monitor::{Answer, MonitorCredential, STOP_DETECTION_ROUNDS, query_admissions, run_health_query};
+use crate::restart::{RestartFile, submit_restart};
 
 /// The time that one server has to get the order decided.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,18 +39,28 @@ pub struct OrderFile {
     pub confirmers: Confirmers,
 }
 
+impl OrderFile {
+    /// Returns the restart that the file holds, if it is one.
+    pub fn get_restart(&self) -> Option<&RestartFile> {
+        let Confirmers::Founders(restart) = &self.confirmers else { return None };
+        Some(restart)
+    }
+}
+
 /// The servers whose confirmations show that an order is in effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Confirmers {
     /// The membership at the time of submission, which this credential finds.
     Membership(Box<MonitorCredential>),
-    /// The survivors of a restart, for which no certified membership exists yet.
+    /// A fixed list of servers.
     Survivors {
-        /// The survivors.
+        /// The servers.
         endpoints: Vec<Endpoint>,
         /// The number of them that may send a false confirmation.
         threshold: usize,
     },
+    /// The founders of this restart. The file then has no other order.
+    Founders(Box<RestartFile>),
 }
 
 /// Returns the servers to ask, responsive ones first, and the number that may send a false confirmation.
@@ -65,6 +76,9 @@ async fn find_confirmers(environment: &Environment, file: &OrderFile) -> Result<
             query
         }
         Confirmers::Survivors { endpoints, threshold } => return Ok((endpoints, threshold)),
+        Confirmers::Founders(restart) => {
+            return Ok((restart.endpoints.into_values().collect(), restart.permit.value.threshold));
+        }
     };
     let epoch = query.epoch;
     let mut servers: Vec<_> = epoch.holders.into_iter().zip(query.answers).collect();
@@ -97,6 +111,9 @@ pub async fn submit_order(environment: &Environment, file: &OrderFile) -> Result
     if !file.orders.iter().all(|order| order.is_authentic(file.network)) {
         return Err(AdminError::InvalidInput("the order does not have the organizer's signature".into()));
     }
+    if let Confirmers::Founders(restart) = &file.confirmers {
+        submit_restart(environment, file.network, restart).await?;
+    }
     let (servers, threshold) = find_confirmers(environment, file).await?;
     let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
     let (credentials, mut failures) = (Credentials { network: file.network, secret }, Vec::new());
@@ -104,16 +121,7 @@ pub async fn submit_order(environment: &Environment, file: &OrderFile) -> Result
         failures.extend(submit_batch(environment, &credentials, (&servers, threshold), orders).await);
     }
     let Some(failure) = failures.first() else { return Ok(()) };
-    let unix_millis = environment.clock.get_unix_millis();
-    let is_expired = |order: &Order| {
-        order
-            .get_restart()
-            .is_some_and(|restart| order.is_expired_restart(restart.parameters.value.get_round_at(unix_millis)))
-    };
     Err(AdminError::Unavailable(match file.orders.len() {
-        1 if is_expired(&file.orders[0].value) => {
-            format!("{failure}; its survey is over a week old: repeat the restart")
-        }
         1 => failure.clone(),
         count => format!("{failure}; {} of the {count} revocations are in effect", count - failures.len()),
     }))
@@ -176,21 +184,15 @@ async fn submit_to_server(
     endpoint: &Endpoint,
     orders: &[Signed<Order>],
 ) -> Result<Vec<Result<(), Refusal>>, String> {
-    let mut restart = orders.first().and_then(|order| Some((order, order.value.get_restart()?)));
-    let hello = restart
-        .map_or_else(|| Hello::Orders(orders.to_vec()), |(_, restart)| Hello::Restart(restart.parameters.clone()));
+    let hello = Hello::Orders(orders.to_vec());
     let connection = connect(environment, credentials, endpoint, &encode(&hello), &Traffic::default()).await;
-    let (mut sender, mut receiver) = connection.map_err(|error| error.to_string())?.split();
+    let (_sender, mut receiver) = connection.map_err(|error| error.to_string())?.split();
     let mut results = Vec::new();
     while results.len() < orders.len() {
         let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map_err(|error| error.to_string())?;
         results.push(match decode(&frame).map_err(|error| error.to_string())? {
             Response::OrderApplied => Ok(()),
             Response::Refused(refusal) => Err(refusal),
-            Response::OrderRequested if let Some((order, _)) = restart.take() => {
-                sender.send_frame(&encode(order)).await.map_err(|error| error.to_string())?;
-                continue;
-            }
             _ => return Err("the server sent a response that does not answer an order".into()),
         });
     }

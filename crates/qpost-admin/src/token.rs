@@ -83,7 +83,7 @@ impl Token for OrderFile {
     fn encode_current(&self) -> Vec<u8> {
         let registration = match &self.confirmers {
             Confirmers::Membership(credential) => credential.registration.as_ref(),
-            Confirmers::Survivors { .. } => None,
+            Confirmers::Survivors { .. } | Confirmers::Founders(_) => None,
         };
         encode_record(Self::VERSION, &(self, registration))
     }

@@ -24,6 +24,10 @@ pub struct Status {
     /// reported since this start, and the server has reached their height. It is false again while
     /// more than a third of the validators are known to be two or more blocks ahead.
     pub is_caught_up: bool,
+    /// Whether the server has precommitted a block at the next height.
+    pub has_precommitted: bool,
+    /// Whether a missing or damaged log may have held votes for that height.
+    pub is_log_lost: bool,
 }
 
 #[derive(Default)]

@@ -20,19 +20,16 @@ fn mail_and_a_revocation_survive_the_merge_of_two_restarted_halves() {
 }
 
 #[test]
-#[should_panic(expected = "violates NoSplit")]
 fn halves_merge_although_an_old_directory_and_a_slow_clock_sign_the_second_order() {
     assert_invariants("old_directory");
 }
 
 #[test]
-#[should_panic(expected = "violates NoSplit")]
 fn revoked_majority_stops_although_it_has_forgotten_the_restarted_servers() {
     assert_invariants("forgotten_servers");
 }
 
 #[test]
-#[should_panic(expected = "violates NoStrandedClient")]
 fn client_of_a_lost_restart_follows_the_next_one() {
     assert_invariants("lost_restart");
 }
@@ -43,7 +40,6 @@ fn online_revocation_that_only_revoked_servers_hold_takes_effect() {
 }
 
 #[test]
-#[should_panic(expected = "violates OneRestartSuffices")]
 fn rounds_continue_after_a_majority_that_has_run_longer_joins_a_restart() {
     assert_invariants("late_merge");
 }

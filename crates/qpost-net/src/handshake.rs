@@ -46,7 +46,7 @@ pub struct Credentials {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Hello {
     Inbound(Bytes),
-    Peer { dial_id: u64 },
+    Peer { dial_id: u64, scope: u64 },
 }
 
 /// Supplies `ring`'s primitives, and randomness from an [`Entropy`].

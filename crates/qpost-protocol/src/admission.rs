@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::chain::{Checkpoint, SignerSet};
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
-use crate::restart::{Restart, RestartExtension};
 use crate::revocation::{RevocationPermit, Target};
 use crate::{ClientId, Round, ServerId};
 
@@ -197,16 +196,16 @@ pub enum Order {
     /// Replaces the parameters. Only `min_threshold`, `threshold_serial`, `epoch_rounds`,
     /// `retention_rounds` and `storage_budget_bytes` may differ, `client_capacity` may rise, and `serial` must increase.
     SetParameters(Signed<Parameters>),
-    /// Restarts a network that has lost too many servers or shares. Only 0.1.0 and 0.2.0 sign it.
-    Restart(Restart),
+    /// Reserves the index of the restarts of 0.1.0 and 0.2.0.
+    V2Restart(RetiredOrder),
     /// Removes a server permanently, or prevents it from joining.
     RevokeServerGrant(Target<ServerId>),
     /// Does the same for a client. With a permit, the permit's key signs the order instead of the organizer.
     RevokeClientGrant(Target<ClientId>, Option<Signed<RevocationPermit>>),
     /// Ends the permit of an online key.
     RevokeOnlineKey(VerifyingKey),
-    /// Restarts a network, and records what that discards. It also activates a ledger that has lost its quorum.
-    ExtendedRestart(Restart, Box<RestartExtension>),
+    /// Reserves the index of the restarts of 0.3.0.
+    V3Restart(RetiredOrder),
     /// Ends the permit of every online key that is not registered with this Unix time in milliseconds or a later one.
     RevokeOnlineKeysBefore(u64),
     /// States the Unix time in milliseconds at which the organizer issued an online key.
@@ -222,6 +221,10 @@ pub enum Order {
     /// States that the grants with this invitation key are slots. An unused one then admits a server without its assignment.
     RegisterOperatorKey(VerifyingKey),
 }
+
+/// The content of an [`Order`] that no longer decodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RetiredOrder {}
 
 impl Signable for Order {
     const DOMAIN: &'static str = "order";

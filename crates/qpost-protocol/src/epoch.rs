@@ -10,6 +10,7 @@ use crate::admission::Endpoint;
 use crate::code::Code;
 use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
+use crate::lineage::Ancestry;
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
 use crate::{ClientId, ClientSet, Digest, Round, ServerId};
 
@@ -32,7 +33,7 @@ pub struct KeyHolder {
 pub struct ThresholdBound {
     /// The lowest acceptable threshold.
     pub threshold: usize,
-    /// Only parameters with a greater `threshold_serial` lift `threshold`.
+    /// Only parameters with a greater `threshold_serial`, or a restart with a greater serial, lift `threshold`.
     pub serial: u32,
 }
 
@@ -63,6 +64,8 @@ pub struct Epoch {
     pub holders: Vec<KeyHolder>,
     /// The joint coin that orders the key holders into committees.
     pub committee_coin: Digest,
+    /// The lineage that has started the epoch.
+    pub ancestry: Ancestry,
     /// Whether a release up to 0.3.0 started the epoch. It then has that release's encoding and hash, and its pending
     /// submissions have that release's format. Servers accept no new request for it.
     #[serde(skip)]

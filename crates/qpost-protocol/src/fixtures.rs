@@ -45,6 +45,7 @@ impl Fixture {
             code_lanes: Code::from_membership(holder_count, threshold).get_lanes(),
             holders: (0..holder_count as u16).map(create_holder).collect(),
             committee_coin: [1; 32],
+            ancestry: Default::default(),
             is_v3: false,
         };
         Self { epoch, keys: (0..holder_count).map(|_| LinkKey(Secret::generate(&mut rng))).collect(), rng }

@@ -1,27 +1,35 @@
 //! The organizer's restart of a network that cannot continue by itself, and the survey that precedes it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tinyvec::ArrayVec;
 
 use crate::admission::{Endpoint, Order, ServerAdmission};
-use crate::chain::{RootExpiry, SignerSet};
-use crate::keys::{Signable, Signed, VerifyingKey};
+use crate::chain::EpochProof;
+use crate::codec::hash_value;
+use crate::keys::{Signable, Signature, Signed, VerifyingKey};
+use crate::lineage::{Lineage, RestartPermit, Start, StartCertificate};
 use crate::parameters::Parameters;
+use crate::row_writers::RowWriters;
 use crate::{Digest, Round, ServerId, ServerSet};
 
 /// The most ranges of missing rows in a [`ServerReport`].
 pub const MAX_REPORTED_RANGES: usize = 1024;
 /// The most endpoints in [`LedgerSummary::former_members`].
 pub const MAX_FORMER_MEMBERS: usize = 1024;
-/// The most ranges in [`RestartExtension::voided_rows`].
+/// The most ranges in [`RestartOrder::voided_rows`].
 pub const MAX_VOIDED_RANGES: usize = 3;
-/// The most records in a [`RestartLog`].
-pub const MAX_RESTART_RECORDS: usize = 16;
-/// A restart without a vote continues at the next multiple of this height. Its state thus supersedes
-/// every block that the earlier membership may have decided, and no height gets two sets of votes.
-pub const RESTART_HEIGHT_STRIDE: u64 = 1 << 32;
+/// The time in which a [`StateProof`] or a [`RestartOrder`] must be transferred.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(900);
+/// The rounds for which a founder's ledger stops after [`RestartRequest::Pause`] and [`RestartRequest::Sign`].
+const PAUSE_ROUNDS: u32 = 3;
+const MIN_PAUSE_DURATION: Duration = Duration::from_secs(60);
+
+/// Returns the time for which a founder's ledger stops.
+pub fn get_pause_duration(parameters: &Parameters) -> Duration {
+    parameters.get_round_duration().saturating_mul(PAUSE_ROUNDS).max(MIN_PAUSE_DURATION)
+}
 
 /// The organizer's permission to ask servers for their [`ServerReport`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,8 +43,10 @@ impl Signable for SurveyPermit {
 }
 
 /// Identifies one state of the ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StateId {
+    /// The lineage.
+    pub lineage: Lineage,
     /// The height of the last block.
     pub height: u64,
     /// The hash of the state.
@@ -48,7 +58,7 @@ pub struct StateId {
 pub struct LedgerSummary {
     /// The state.
     pub id: StateId,
-    /// The number of the ledger's actions and restarts so far.
+    /// The stage, which each commit raises.
     pub stage: u64,
     /// The round of the last block.
     pub round: Round,
@@ -72,6 +82,12 @@ pub struct LedgerSummary {
     pub sealed_degree: Option<usize>,
     /// The highest degree of the latest commit's shares of mailboxes and bodies.
     pub mailbox_degree: Option<usize>,
+    /// The digest of the latest commit.
+    pub commit_digest: Option<Digest>,
+    /// The writers of the rows.
+    pub row_writers: RowWriters,
+    /// The servers of the current signer set.
+    pub signer_ids: ServerSet,
 }
 
 /// What one server holds of the data that its [`LedgerSummary`] names.
@@ -85,7 +101,7 @@ pub struct Holdings {
     pub missing_rows: Vec<Range<u64>>,
     /// The same for each single code of [`LedgerSummary::reencoding_lanes`].
     pub missing_rows_by_code: Vec<Vec<Range<u64>>>,
-    /// Its key for the signer set of a restart at this stage.
+    /// Its key as a founder, which it erases once its network has recovered.
     pub chain_key: Option<VerifyingKey>,
 }
 
@@ -96,160 +112,138 @@ pub struct ServerReport {
     pub ledger: LedgerSummary,
     /// Its data.
     pub holdings: Holdings,
-    /// Its admission, if it is no member and may join again.
-    pub returning_admission: Option<ServerAdmission>,
+    /// Its admission, unless its ledger refuses that.
+    pub admission: Option<ServerAdmission>,
+    /// The permit of its fence.
+    pub fence: Option<Signed<RestartPermit>>,
+    /// The highest round in which it has served clients while its ledger was stalled.
+    pub served_round: Round,
 }
 
-/// Reduces the membership to the surviving servers, and discards what they cannot reconstruct.
+/// Starts a lineage whose members are the *founders*, and discards what they cannot reconstruct. Its [`RestartPermit`]
+/// authenticates it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Restart {
-    /// The new parameters, with the restrictions of [`crate::admission::Order::SetParameters`].
+pub struct RestartOrder {
+    /// The new parameters, with the restrictions of [`Order::SetParameters`]. `min_threshold` becomes the threshold.
     pub parameters: Signed<Parameters>,
-    /// The stage at which the survey found the ledger. The order is void at any other.
+    /// The state that the survey has selected. The base is that one, or a later one of its lineage.
+    pub surveyed_state: StateId,
+    /// The stage of `surveyed_state`.
     pub stage: u64,
-    /// `None` if the survivors can decide a block, which then records the order. Otherwise the state
-    /// to which each survivor applies the order without a vote.
-    pub base: Option<StateId>,
-    /// The members that stay. The others may join again.
-    pub survivors: ServerSet,
-    /// The root of the chain's next generation. With a [`RestartExtension::root_expiry`], the signature is a copy of that
-    /// one's, since a signature of the set alone would never expire.
-    pub signers: Box<Signed<SignerSet>>,
-    /// The survivors whose keys `signers` lists.
-    pub signer_ids: ServerSet,
+    /// The first members. The others may join again.
+    pub founders: ServerSet,
+    /// The [`Holdings::chain_key`] of each founder.
+    pub founder_keys: Vec<VerifyingKey>,
+    /// The admissions of the founders that are no members of `surveyed_state`.
+    pub returning_servers: Vec<ServerAdmission>,
     /// Whether the round whose rows are not stored yet is voided, so that its senders resend.
     pub is_sealed_round_voided: bool,
     /// Whether all mailboxes are reset to zero.
     pub are_mailboxes_reset: bool,
+    /// Whether the organizer has proof of blocks that the base lacks, and that may have published its pending submissions.
+    pub has_abandoned_commits: bool,
     /// The dropbox rows before this one leave retention.
     pub first_row: u64,
+    /// The later rows that too few founders hold, in ascending order. They become zeros.
+    pub voided_rows: Vec<Range<u64>>,
+    /// The revocations that the organizer knows. The base may lack them.
+    pub revocations: Vec<Signed<Order>>,
+    /// Lets those join again whom an abandoned block has admitted, although their invitations have expired since.
+    pub invitation_extension: Option<InvitationExtension>,
 }
 
-/// The part of a restart order that 0.2.0 lacks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RestartExtension {
-    /// The organizer's revocations that the surveyed state lacks. A block that no survivor has may have recorded them.
-    pub revocations: Vec<Signed<Order>>,
-    /// The former members among the survivors, which become members again.
-    pub returning_servers: Vec<ServerAdmission>,
-    /// The rows from [`Restart::first_row`] on that too few survivors hold, in ascending order. They become zeros.
-    pub voided_rows: Vec<Range<u64>>,
-    /// Lets those join again whom a discarded block has admitted, although their invitations have expired since.
-    pub invitation_extension: Option<InvitationExtension>,
-    /// The signature of [`Restart::signers`], and the last round in which the order may be applied.
-    pub root_expiry: Option<Signed<RootExpiry>>,
+impl RestartOrder {
+    /// Returns the hash that its permit contains.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("restart order", self)
+    }
 }
 
 /// A range of expiries, as Unix times in milliseconds, and the numbers of assigned server and client identifiers. Each
 /// invitation with such an identifier and expiry stays valid until the end of the range.
 pub type InvitationExtension = (Range<u64>, u32, u32);
 
-/// What a restart did to the dropbox. A restart that voided several ranges has one record for each.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RestartRecord {
-    /// The generation of the chain that the restart began, or 0 for rows that an order of 0.2.0 voided.
-    pub generation: u64,
-    /// The restart discarded the rows before this one. It is 0 only if the restart is known to have discarded none.
-    pub first_kept_row: u64,
-    /// The start of the rows that became zeros.
-    pub first_voided_row: u64,
-    /// The end of those rows. Both bounds are `row_count` if the restart voided none.
-    pub end_voided_row: u64,
-    /// The row count of the surveyed state. Later rows of earlier generations are lost, and their numbers are used again.
-    pub row_count: u64,
+/// A server's snapshot, and the chain that proves it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StateProof {
+    /// The pages of the chain, from its root on.
+    pub pages: Vec<EpochProof>,
+    /// The snapshot.
+    pub snapshot: Vec<u8>,
 }
 
-impl RestartRecord {
-    /// Returns the rows that became zeros.
-    pub fn get_voided_rows(&self) -> Range<u64> {
-        self.first_voided_row..self.end_voided_row
-    }
+/// A request of the holder of an order's activation key to a founder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestartRequest {
+    /// The answer is [`RestartResponse::Status`].
+    GetStatus,
+    /// Stops the ledger, if the founder still has this key. The answer is [`RestartResponse::Paused`].
+    Pause(VerifyingKey),
+    /// The answer is [`RestartResponse::State`].
+    GetState,
+    /// Passes the order, and the base unless the founder's own state is the base.
+    Prepare(Box<RestartOrder>, Option<StateProof>),
+    /// Needs a running pause and a prepared base. The answer is [`RestartResponse::Signature`].
+    Sign(Start),
+    /// Raises the founder's fence.
+    Activate(Box<StartCertificate>),
 }
 
-/// The latest records, oldest first.
-pub type RestartLog = ArrayVec<[RestartRecord; MAX_RESTART_RECORDS]>;
-
-impl Order {
-    /// Returns the restart that the order holds, if it is one.
-    pub fn get_restart(&self) -> Option<&Restart> {
-        match self {
-            Self::Restart(restart) | Self::ExtendedRestart(restart, _) => Some(restart),
-            _ => None,
-        }
-    }
-
-    /// Returns whether the order is a restart that may not be applied in `round`, because verifiers could refuse its root.
-    pub fn is_expired_restart(&self, round: Round) -> bool {
-        let Self::ExtendedRestart(_, extension) = self else { return false };
-        extension.root_expiry.as_ref().is_some_and(|expiry| expiry.value.round < round)
-    }
+/// A state, and the servers that decide its next block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateOutline {
+    /// The state.
+    pub id: StateId,
+    /// Its members.
+    pub members: ServerSet,
+    /// The number of them that may be Byzantine.
+    pub threshold: usize,
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::chain::{ChainElement, ChainError, ChainPosition, ChainVerifier, EpochCertificate, EpochStatement};
-    use crate::keys::{Secret, SigningKey};
+/// What a founder states once its ledger has stopped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PauseReport {
+    /// Its state.
+    pub state: StateOutline,
+    /// Whether it has precommitted a block that follows `state`.
+    pub has_precommitted: bool,
+    /// Whether it may have forgotten such votes, or later blocks.
+    pub is_log_lost: bool,
+    /// The lineage of the latest start that it has signed, or 0.
+    pub signed_lineage: Lineage,
+}
 
-    /// Follows a root with the height and the round of `expiry`, and its certificate for `height` and `round`.
-    fn follow_root(
-        verifier: &ChainVerifier,
-        position: ChainPosition,
-        (height, round): (u64, Round),
-        expiry: (u64, Round),
-    ) -> Result<ChainVerifier, ChainError> {
-        let [organizer, server] = [1, 2].map(|byte| SigningKey::from_seed(&Secret::from_bytes([byte; 32])));
-        let network = organizer.get_verifying_key();
-        let signers = SignerSet { position, threshold: 0, keys: vec![server.get_verifying_key()] };
-        let statement =
-            EpochStatement { height, round, epoch_digest: [0; 32], state_digest: [0; 32], successor_digest: None };
-        let signatures = vec![Some(server.sign_bytes(&signers.compute_message(network, &statement)))];
-        let expiry = RootExpiry { signers_digest: signers.compute_digest(), height: expiry.0, round: expiry.1 };
-        let root = ChainElement::ExpiringRoot(signers, organizer.sign_value(network, expiry));
-        verifier.follow_elements(network, &[root], Some(&EpochCertificate { statement, signatures }))
-    }
+/// A founder's answer, unless it is a [`RestartRefusal`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestartResponse {
+    /// The lineage of its ledger, and its fence.
+    Status(Lineage, Option<Box<StartCertificate>>),
+    /// Its ledger has stopped.
+    Paused(PauseReport),
+    /// Its state.
+    State(StateProof),
+    /// Its signature of the start.
+    Signature(Signature),
+    /// Answers the other requests.
+    Accepted,
+}
 
-    fn create_verifier(height: u64, round: Round) -> ChainVerifier {
-        follow_root(&ChainVerifier::default(), ChainPosition::default(), (height, round), (0, 0)).unwrap()
-    }
-
-    #[test]
-    fn verifier_refuses_a_restart_order_that_the_network_has_outlived() {
-        let (verifier, position) = (create_verifier(1_000_000, 500_000), ChainPosition::from_restart_stage(10));
-        // The holders of the order's keys choose the round of their statement.
-        for round in [500_001, 5] {
-            let follow_restart = |expiry| follow_root(&verifier, position, (1 << 32, round), expiry);
-            assert!(follow_restart((999_999, 499_999)).is_err(), "the verifier follows an unused restart order");
-            for expiry in [(0, 500_000), (1_000_000, 0)] {
-                assert_eq!(follow_restart(expiry).unwrap().get_next_position().generation, 11);
-            }
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "follows an unused restart order")]
-    fn verifier_that_was_offline_refuses_an_unused_restart_order() {
-        let (verifier, position) = (create_verifier(20, 10), ChainPosition::from_restart_stage(10));
-        let result = follow_root(&verifier, position, (1 << 32, 500_001), (10_100, 10_090));
-        assert!(result.is_err(), "the verifier follows an unused restart order");
-    }
-
-    /// The root of an order of 0.2.0 has no expiry.
-    #[test]
-    #[should_panic(expected = "follows an unused restart order")]
-    fn verifier_refuses_a_released_restart_order_that_the_network_has_outlived() {
-        let [organizer, server] = [1, 2].map(|byte| SigningKey::from_seed(&Secret::from_bytes([byte; 32])));
-        let network = organizer.get_verifying_key();
-        let follow_root = |verifier: ChainVerifier, position, height, round| {
-            let signers = SignerSet { position, threshold: 0, keys: vec![server.get_verifying_key()] };
-            let statement =
-                EpochStatement { height, round, epoch_digest: [0; 32], state_digest: [0; 32], successor_digest: None };
-            let signatures = vec![Some(server.sign_bytes(&signers.compute_message(network, &statement)))];
-            let root = ChainElement::Root(organizer.sign_value(network, signers));
-            verifier.follow_elements(network, &[root], Some(&EpochCertificate { statement, signatures }))
-        };
-        let verifier = follow_root(ChainVerifier::default(), ChainPosition::default(), 1_000_000, 500_000).unwrap();
-        let result = follow_root(verifier, ChainPosition::from_restart_stage(10), 1 << 32, 500_001);
-        assert!(result.is_err(), "the verifier follows an unused restart order");
-    }
+/// The reason that a founder does not serve a [`RestartRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RestartRefusal {
+    /// The founder has erased the key that the order names.
+    #[error("the server does not accept the order, because its network has moved on since the survey")]
+    Stale,
+    /// The permit has expired.
+    #[error("the order's survey is over a week old")]
+    Expired,
+    /// The order or the base lacks its proof, or the ledger's rules refuse the order for that base.
+    #[error("the server does not accept the order for the selected ledger state")]
+    InvalidBase,
+    /// The founder has a later state, or has signed a later start.
+    #[error("the server has a later ledger state, or has signed a later restart")]
+    Superseded,
+    /// The pause has ended, the base is not prepared, or the disk has failed.
+    #[error("the server is unavailable")]
+    Unavailable,
 }

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::{Grant, Order};
 use crate::keys::{NetworkId, Signable, Signed, VerifyingKey};
-use crate::restart::Restart;
 use crate::wire::DIRECTORY_PAGE_ENTRIES;
 use crate::{ClientId, ClientSet, ServerId};
 
@@ -104,9 +103,7 @@ impl Signed<Order> {
             Order::RevokeClientGrant(_, Some(permit)) => {
                 permit.is_signed_by(network, &network) && self.is_signed_by(network, &permit.value.key)
             }
-            Order::SetParameters(parameters)
-            | Order::Restart(Restart { parameters, .. })
-            | Order::ExtendedRestart(Restart { parameters, .. }, _) => {
+            Order::SetParameters(parameters) => {
                 parameters.is_signed_by(network, &network) && self.is_signed_by(network, &network)
             }
             _ => self.is_signed_by(network, &network),

@@ -10,7 +10,7 @@ use crate::chain::{ChainPosition, EpochProof};
 use crate::codec::hash_value;
 use crate::delegation::ServerCredential;
 use crate::keys::Signed;
-use crate::parameters::Parameters;
+use crate::lineage::{Lineage, RestartPermit, StartCertificate};
 use crate::poll::FetchUpload;
 use crate::query::Query;
 use crate::reply::{MailboxReply, PollReply};
@@ -24,8 +24,8 @@ pub const MAX_REQUEST_BYTES: usize = 256 << 10;
 pub const MAX_RESPONSE_BYTES: usize = 1 << 20;
 /// The size limit of a response to a joining server.
 pub const MAX_SNAPSHOT_BYTES: usize = 128 << 20;
-/// The size limit of a restart order. It is the content of the largest token that a command reads.
-pub const MAX_RESTART_ORDER_BYTES: usize = 48 << 20;
+/// The size limit of a request or a response of a restart: the largest token that a command reads, and a snapshot.
+pub const MAX_RESTART_FRAME_BYTES: usize = (48 << 20) + MAX_SNAPSHOT_BYTES;
 /// The admissions in one page of the directory.
 pub const DIRECTORY_PAGE_ENTRIES: usize = 1024;
 
@@ -42,16 +42,15 @@ pub enum Hello {
     /// The bearer of orders, with any static key. The server proposes all of them, and answers each in turn, with
     /// [`Response::OrderApplied`] once it is in effect.
     Orders(Vec<Signed<Order>>),
-    /// A member that tells an absent server its own address. No frame follows.
-    Introduction(Box<ServerAdmission>),
+    /// A member that tells an absent server its own address, and the highest lineage that it knows. No frame follows.
+    Introduction(Box<ServerAdmission>, Lineage),
     /// The bearer of the organizer's permit, with any static key. The server sends [`Response::Report`], and then
     /// proves it by answering [`Request::GetEpoch`] for ascending positions, and one [`Request::GetSnapshot`].
     Survey(Signed<SurveyPermit>),
     /// Another server or the organizer's monitor. The server sends the answer that the query names.
     Query(Query),
-    /// The bearer of the restart order with these parameters, with any static key. The order can exceed a hello, so it
-    /// follows in a frame if the server sends [`Response::OrderRequested`]. The answer is that of [`Self::Orders`].
-    Restart(Signed<Parameters>),
+    /// The holder of the permit's activation key. It sends one [`RestartRequest`](crate::restart::RestartRequest).
+    Restart(Box<Signed<RestartPermit>>),
     /// A server, even a revoked one, that [offers](crate::statement) its permanent statements.
     Statements(Box<ServerCredential>),
 }
@@ -128,13 +127,20 @@ pub enum Request {
     },
     /// Confirms a page that another server has sent. The answer is [`Response::DirectoryDigest`].
     GetDirectoryDigest {
-        /// The generation of the chain. A server in another one refuses, because a restart can discard admissions.
+        /// The lineage. A server in another one refuses, because a restart can discard admissions.
         generation: u64,
         /// The index of the first admission, in ledger order.
         start_index: u32,
         /// The number of admissions, at most [`DIRECTORY_PAGE_ENTRIES`].
         length: u32,
     },
+    /// For servers only, including refused ones. The answer is [`Response::Fence`].
+    GetFence {
+        /// The lineage of the initiator's fence.
+        known_lineage: Lineage,
+    },
+    /// Passes a higher fence to the server. The answer is [`Response::Fence`].
+    RaiseFence(Box<StartCertificate>),
 }
 
 /// A server's response.
@@ -195,8 +201,15 @@ pub enum Response {
         /// The server's public state.
         status: PublicStatus,
     },
-    /// Answers [`Hello::Restart`] if its parameters are newer than the ledger's.
-    OrderRequested,
+    /// Answers [`Request::GetFence`] and [`Request::RaiseFence`].
+    Fence {
+        /// The lineage of the server's ledger.
+        ledger_lineage: Lineage,
+        /// The lineage of the server's fence, or 0.
+        fence_lineage: Lineage,
+        /// That fence, if it exceeds the initiator's.
+        certificate: Option<Box<StartCertificate>>,
+    },
     /// The result of [`compute_directory_digest`] for the requested admissions.
     DirectoryDigest(Digest),
 }

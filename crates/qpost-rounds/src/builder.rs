@@ -250,7 +250,7 @@ impl Builder {
         let (fetch, format) = (self.fetches.get(&id)?.0.clone(), reply.format);
         let sums = fetch.secrets.open_mailbox(&fetch.view.epoch, &fetch.view.keys[&id.client], reply);
         if sums.is_some() {
-            self.state.apply_restarts(&format).then_some(())?;
+            self.state.follow_lineage(&fetch.view.epoch).then_some(())?;
             self.committed_revoked_count = format.revoked_count;
             let is_current = format.commit_round.saturating_add(1) >= id.round;
             self.revocation_check_millis = is_current.then_some(fetch.built_unix_millis);

@@ -11,6 +11,7 @@ mod content;
 pub mod directory;
 mod error;
 mod events;
+mod fence;
 mod gateway;
 mod health;
 #[cfg(feature = "lab")]
@@ -63,7 +64,6 @@ pub use reserve::{SpaceReserve, enable_reserve};
 pub use restarted_directory::{DirectoryProgress, count_ledger_admissions};
 pub use session::RoundTasks;
 pub use status::{NetworkStatus, ProblemSource, RunningGuard, StatusReporter};
-pub use sync::read_released_generation;
 pub use usage::UsageMeter;
 pub use view::{EpochError, View, verify_proof};
 

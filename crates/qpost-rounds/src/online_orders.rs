@@ -11,7 +11,6 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::keys::Signed;
-use qpost_protocol::restart::RESTART_HEIGHT_STRIDE;
 use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Hello, MAX_RESPONSE_BYTES, Refusal, Response};
 use rand::seq::IndexedRandom;
 use tokio::sync::watch;
@@ -126,17 +125,17 @@ async fn repeat_orders(session: &Session, view: &View) -> bool {
     true
 }
 
-/// Repeats the orders once per session and restart without a vote. No other restart discards a block.
+/// Repeats the orders once per session and restart.
 pub async fn run_order_repetition(session: &Session, mut views: watch::Receiver<Option<Arc<View>>>) -> Infallible {
-    let count_restarts = |view: &View| view.statement.height / RESTART_HEIGHT_STRIDE;
-    let mut restart_count = 0;
+    let get_lineage = |view: &View| view.epoch.ancestry.lineage;
+    let mut lineage = 0;
     loop {
-        let is_due = |view: &Option<Arc<View>>| view.as_ref().is_some_and(|view| count_restarts(view) > restart_count);
+        let is_due = |view: &Option<Arc<View>>| view.as_ref().is_some_and(|view| get_lineage(view) > lineage);
         let Ok(Some(view)) = views.wait_for(is_due).await.map(|view| view.clone()) else {
             return std::future::pending().await;
         };
         if repeat_orders(session, &view).await {
-            restart_count = count_restarts(&view);
+            lineage = get_lineage(&view);
         } else {
             tokio::time::sleep(RETRY_ROUNDS * view.get_parameters().get_round_duration()).await;
         }

@@ -170,7 +170,7 @@ async fn limit_idle_time<T>(
     tokio::time::timeout(timeout, future).await
 }
 
-async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -> Result<Exchange, Failure> {
+pub async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -> Result<Exchange, Failure> {
     let exchange = async {
         let (mut sender, mut receiver) = session.connect(&endpoint).await?.split();
         let sent_unix_millis = session.get_local_time();

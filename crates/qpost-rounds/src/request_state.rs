@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Outcome};
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::lineage::Ancestry;
 use qpost_protocol::reply::MailboxFormat;
+use qpost_protocol::row_writers::RowWriters;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +23,8 @@ pub struct RequestState {
     pub clock_offset_millis: i64,
     /// The state of each mailbox.
     pub mailboxes: BTreeMap<ClientId, MailboxState>,
-    /// The generation of the latest restart that the schedules reflect.
-    #[serde(deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
-    pub generation: u64,
+    /// The writers of the rows that the schedules reflect.
+    pub row_writers: RowWriters,
 }
 
 impl RequestState {
@@ -30,14 +32,15 @@ impl RequestState {
         decode(&encode(self)).expect("an encoded state decodes")
     }
 
-    /// Applies the new restarts of a verified `format`. Returns false if it precedes a known restart.
-    pub fn apply_restarts(&mut self, format: &MailboxFormat) -> bool {
-        for restart in format.restarts.iter().filter(|restart| restart.generation > self.generation) {
-            self.mailboxes.values_mut().for_each(|mailbox| mailbox.schedule.truncate_rows(restart.row_count));
+    /// Forgets the rows that the lineage of `epoch` has replaced. Returns false if the schedules reflect a higher lineage.
+    pub fn follow_lineage(&mut self, epoch: &Epoch) -> bool {
+        let Ancestry { lineage, row_writers, .. } = &epoch.ancestry;
+        if *lineage > self.row_writers.get_lineage() {
+            let row_count = self.row_writers.find_changes(row_writers).first_replaced_row;
+            self.mailboxes.values_mut().for_each(|mailbox| mailbox.schedule.truncate_rows(row_count));
+            self.row_writers = row_writers.clone();
         }
-        let generation = format.restarts.iter().map(|restart| restart.generation).max().unwrap_or(0);
-        self.generation = self.generation.max(generation);
-        generation == self.generation
+        *lineage == self.row_writers.get_lineage()
     }
 
     /// Returns the state of `mailbox`, which it creates if necessary.

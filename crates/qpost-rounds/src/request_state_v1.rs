@@ -15,7 +15,7 @@ pub struct V1RequestState {
     clock_offset_millis: i64,
     mailboxes: BTreeMap<ClientId, V1MailboxState>,
     #[serde(deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
-    generation: u64,
+    _generation: u64,
 }
 
 #[derive(Deserialize)]
@@ -37,8 +37,8 @@ struct V1Schedule {
 
 impl From<V1RequestState> for RequestState {
     /// Those releases left unread cells in rows of any age, so all retained rows count as unscanned.
-    fn from(V1RequestState { clock_offset_millis, mailboxes, generation }: V1RequestState) -> Self {
-        let mut state = Self { clock_offset_millis, generation, ..Self::default() };
+    fn from(V1RequestState { clock_offset_millis, mailboxes, .. }: V1RequestState) -> Self {
+        let mut state = Self { clock_offset_millis, ..Self::default() };
         for (id, V1MailboxState { is_admitted, prepared_rounds, schedule, unresolved_rounds }) in mailboxes {
             let mailbox = state.get_mailbox(id);
             (mailbox.is_admitted, mailbox.prepared_rounds) = (is_admitted, prepared_rounds);
@@ -68,7 +68,7 @@ mod tests {
         let schedule = (1_000_000_u64, 5_000_000_u64, 20_000_u64, vec![(4_999_000_u64, [11_u64, 12], 8_u64)], 0_u8);
         let stored = (-5_i64, BTreeMap::from([(mailbox, (true, prepared_rounds, schedule, vec![20_000_u64]))]), 2_u64);
         let mut state = RequestState::from(decode::<V1RequestState>(&encode(&stored)).unwrap());
-        assert_eq!((state.clock_offset_millis, state.generation), (-5, 2));
+        assert_eq!(state.clock_offset_millis, -5);
         let state = state.get_mailbox(mailbox);
         assert!(state.is_admitted && state.unresolved_rounds.contains(&20_000) && !state.reserve_round(20_000));
 

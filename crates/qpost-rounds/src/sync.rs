@@ -22,6 +22,7 @@ use crate::acknowledgements::{find_clock_error, find_majority_offset, get_clock_
 use crate::connection::Backoff;
 use crate::directory::Directory;
 use crate::error::{Result, RoundsError};
+use crate::fence::{offer_fence, store_fence};
 use crate::online_orders::{are_orders_missing, download_missing_orders};
 use crate::public_files::{BOOTSTRAP_FILE, EPOCH_FILE, PublicFiles, read_record_file, write_record_file};
 use crate::query::{MAX_CANDIDATES, ServerQuery};
@@ -55,28 +56,14 @@ struct EpochRecord {
     /// It is ahead of `epoch` during a download of several pages.
     verifier: ChainVerifier,
     epoch: Option<(Epoch, EpochStatement)>,
-    /// The generation of `verifier` when a release up to 0.2.0 last wrote the file, or 0 if none did. `None` in their files.
+    /// Only 0.3.0 has set it.
     #[serde(deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
-    released_generation: Option<u64>,
-}
-
-/// Returns the generation of the latest restart that the client has followed before its upgrade, or 0 if none is known.
-pub fn read_released_generation(files: &PublicFiles) -> Result<u64> {
-    let record: Option<EpochRecord> = read_replaceable_record(&files.environment, EPOCH_FILE)?;
-    Ok(record.map_or(0, |record| record.get_released_generation()))
-}
-
-impl EpochRecord {
-    fn get_released_generation(&self) -> u64 {
-        self.released_generation.unwrap_or(self.verifier.get_next_position().generation)
-    }
+    unused_generation: Option<u64>,
 }
 
 struct Synchronizer<'a> {
     session: &'a Session,
     verifier: ChainVerifier,
-    /// That of the [`EpochRecord`].
-    released_generation: u64,
     views: watch::Sender<Option<Arc<View>>>,
     /// The admissions and the revocations in the directory after its latest refresh.
     directory_counts: (usize, usize),
@@ -125,17 +112,15 @@ async fn follow_statuses(
 ) -> Result<()> {
     let read_epoch = |files: &PublicFiles| -> Result<_> {
         let (environment, identity) = (&files.environment, &files.identity);
-        let record = read_record_file(environment, EPOCH_FILE)?;
-        let released_generation = record.as_ref().map_or(0, EpochRecord::get_released_generation);
+        let record: Option<EpochRecord> = read_record_file(environment, EPOCH_FILE)?;
         let (verifier, epoch) = record
             .map_or_else(|| (ChainVerifier::new(identity.checkpoint), None), |record| (record.verifier, record.epoch));
-        Ok((verifier, released_generation, epoch.map(|(epoch, statement)| View::new(identity, epoch, statement, None))))
+        Ok((verifier, epoch.map(|(epoch, statement)| View::new(identity, epoch, statement, None))))
     };
-    let (verifier, released_generation, view) = session.files.run_blocking(read_epoch).await?;
+    let (verifier, view) = session.files.run_blocking(read_epoch).await?;
     let mut synchronizer = Synchronizer {
         session,
         verifier,
-        released_generation,
         views,
         directory_counts: (0, 0),
         void_order_count: 0,
@@ -200,7 +185,8 @@ impl Synchronizer<'_> {
         })
     }
 
-    fn publish_view(&self, view: View) {
+    fn publish_view(&self, mut view: View) {
+        view.is_fenced = view.epoch.ancestry.lineage < self.verifier.get_lineage();
         let (number, threshold) = (view.epoch.number, view.epoch.threshold);
         tracing::info!(number, threshold, server_count = view.epoch.holders.len(), "using epoch");
         self.session
@@ -233,7 +219,13 @@ impl Synchronizer<'_> {
                 let offset = exchange.estimate_offset(self.session.get_clock_offset());
                 let (Response::Epoch { proof, status }, Some(offset)) = (exchange.response, offset) else { continue };
                 let number = proof.epoch.as_ref().map(|epoch| epoch.number);
+                if status.epoch < next_position.generation {
+                    offer_fence(self.session, &exchange.endpoint, status.epoch).await?;
+                }
+                let elements = Vec::from_iter(proof.elements.first().filter(|element| element.is_root()).cloned());
                 if let Err(error) = self.accept_proof(proof).await? {
+                    // A start certificate fences the current epoch even if the new one is unacceptable.
+                    _ = self.accept_proof(Box::new(EpochProof { elements, ..EpochProof::default() })).await?;
                     rejection = Some(format!("a server sent an unacceptable epoch: {error}"));
                 } else if number >= Some(min_number) {
                     self.correct_clock(offset).await;
@@ -272,6 +264,10 @@ impl Synchronizer<'_> {
             }
             let refusal = query.refusals.last().copied();
             let cause = refusal.map(crate::advice::describe_refusal).or(rejection);
+            let is_fenced =
+                refusal.is_none() && self.get_view().is_some_and(|view| view.is_fenced && !view.epoch.is_v3);
+            let cause = cause
+                .or(is_fenced.then(|| "the network was restarted, and no server of the restart answers".to_owned()));
             let mut cause = cause.unwrap_or_else(|| query.describe_failure());
             if query.refusals.is_empty() && self.is_view_expired() {
                 cause += "; if all known servers have left, add a current one with `qpost client add-server`";
@@ -291,7 +287,6 @@ impl Synchronizer<'_> {
     /// Stores what is new in `proof`, and publishes its epoch. The inner error is the server's fault.
     async fn accept_proof(&mut self, proof: Box<EpochProof>) -> Result<Result<(), String>> {
         let (current, known_verifier) = (self.get_view(), self.verifier.clone());
-        let released_generation = Some(self.released_generation);
         let store_proof = move |files: &PublicFiles| -> Result<_> {
             let (environment, identity) = (&files.environment, &files.identity);
             let bound_epoch: Option<Epoch> = read_replaceable_record(environment, THRESHOLD_FILE)?;
@@ -300,8 +295,16 @@ impl Synchronizer<'_> {
                 Ok(verifier) => verifier,
                 Err(error) => return Ok(Err(error.to_string())),
             };
+            let is_lineage_new =
+                verifier.get_lineage() > known_verifier.get_head().map_or(0, |head| head.position.generation);
+            if is_lineage_new {
+                store_fence(files, &proof, verifier.get_lineage())?;
+            }
+            let fenced_epoch =
+                current.as_ref().filter(|_| is_lineage_new).map(|view| (view.epoch.clone(), view.statement));
             let view = (proof.epoch.zip(verifier.get_statement().copied()))
                 .filter(|(_, statement)| current.as_ref().is_none_or(|view| view.statement != *statement))
+                .or(fenced_epoch)
                 .map(|(epoch, statement)| View::new(identity, epoch, statement, current.as_deref()));
             let epoch = view.as_ref().or(current.as_deref()).map(|view| (view.epoch.clone(), view.statement));
             if let Some((epoch, _)) = &epoch
@@ -311,7 +314,7 @@ impl Synchronizer<'_> {
             {
                 write_record_file(environment, THRESHOLD_FILE, &Epoch { holders: Vec::new(), ..epoch.clone() })?;
             }
-            let record = EpochRecord { verifier, epoch, released_generation };
+            let record = EpochRecord { verifier, epoch, unused_generation: None };
             if view.is_some() || record.verifier != known_verifier {
                 write_record_file(environment, EPOCH_FILE, &record)?;
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qpost_keystore::Identity;
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::chain::{ChainError, ChainVerifier, EpochProof, EpochStatement};
+use qpost_protocol::chain::{ChainElement, ChainError, ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Committees, Epoch, KeyHolder, ThresholdBound};
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::parameters::{Parameters, get_product_quorum};
@@ -34,6 +34,8 @@ pub struct View {
     pub keys: BTreeMap<ClientId, Vec<LinkKey>>,
     /// The entry committees.
     pub committees: Committees,
+    /// Whether the client has verified the start of a higher lineage.
+    pub(crate) is_fenced: bool,
 }
 
 impl View {
@@ -51,7 +53,7 @@ impl View {
         let mailboxes = identity.iter_admissions().map(|admission| admission.get_id());
         let keys = mailboxes
             .map(|mailbox| (mailbox, epoch.holders.iter().map(|holder| derive_key(mailbox, holder)).collect()));
-        Self { keys: keys.collect(), committees: epoch.assign_committees(), epoch, statement }
+        Self { keys: keys.collect(), committees: epoch.assign_committees(), epoch, statement, is_fenced: false }
     }
 
     /// Returns the epoch's parameters.
@@ -59,10 +61,10 @@ impl View {
         &self.epoch.parameters.value
     }
 
-    /// Returns whether it is unsafe to submit in `round`: the epoch's key holders may have been replaced, or it has the
-    /// formats of an earlier release.
+    /// Returns whether it is unsafe to submit in `round`: the epoch's key holders may have been replaced, a restart
+    /// has superseded it, or it has the formats of an earlier release.
     pub fn is_expired(&self, round: Round) -> bool {
-        self.epoch.is_v3 || self.statement.is_expired(self.get_parameters(), round)
+        self.epoch.is_v3 || self.is_fenced || self.statement.is_expired(self.get_parameters(), round)
     }
 
     /// Returns the endpoint of `server`, if it is a key holder.
@@ -80,12 +82,19 @@ pub fn verify_proof(
 ) -> Result<ChainVerifier, EpochError> {
     // An invitation names no serial number, so no parameters lift its bound.
     let invitation_bound = ThresholdBound { threshold: identity.min_threshold, serial: u32::MAX };
+    let is_new = |element: &&ChainElement| element.get_signers().position.generation > verifier.get_lineage();
+    if current.is_some_and(|epoch| !epoch.is_v3)
+        && proof.elements.iter().filter(is_new).any(ChainElement::is_v2_restart)
+    {
+        return Err(EpochError::Outdated);
+    }
     let verifier =
         verifier.follow_proof(identity.network, proof, current.map_or(invitation_bound, ThresholdBound::from_epoch))?;
     let Some(epoch) = &proof.epoch else { return Ok(verifier) };
     let parameters = &epoch.parameters.value;
-    // Every restart has new parameters, and one of 0.2.0 can repeat epoch numbers.
-    if current.is_some_and(|old| (parameters.serial, epoch.number) < (old.parameters.value.serial, old.number)) {
+    // An epoch of 0.3.0 names no lineage, but every restart has new parameters.
+    let get_rank = |epoch: &Epoch| (epoch.ancestry.lineage, epoch.parameters.value.serial, epoch.number);
+    if current.is_some_and(|old| get_rank(epoch) < get_rank(old)) {
         return Err(EpochError::Outdated);
     }
     let has_valid_sizes = parameters.round_millis > 0

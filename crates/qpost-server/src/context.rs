@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use qpost_net::{Mesh, Traffic};
 use qpost_protocol::codec::encode;
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::schedule::Timeouts;
 use qpost_protocol::wire::Refusal;
@@ -16,6 +17,7 @@ use qpost_runtime::Environment;
 
 use crate::identity::Identity;
 use crate::ledger::{Action, Ledger, LedgerView, Transaction};
+use crate::lineage::Fence;
 use crate::transport::Topic;
 use crate::{Observer, Phase, ServerError, ServerEvent};
 
@@ -45,6 +47,9 @@ pub struct Context {
     pub mesh: Mesh,
     pub traffic: Traffic,
     pub ledger: Ledger,
+    /// The lineage of the ledger.
+    pub lineage: Lineage,
+    pub fence: Fence,
     pub progress: Mutex<Progress>,
     /// The latest submissions of which this server has verified two sharings.
     pub copied_submissions: tokio::sync::watch::Sender<Vec<qpost_protocol::SubmissionId>>,
@@ -56,6 +61,16 @@ impl Context {
     /// Returns the ledger's latest state.
     pub fn get_view(&self) -> Arc<LedgerView> {
         self.ledger.get_view()
+    }
+
+    /// Returns whether a restart has superseded the ledger. The server then keeps its data, but serves no client.
+    pub fn is_fenced(&self) -> bool {
+        self.fence.get_lineage() > self.lineage
+    }
+
+    /// Returns the lineage of the ledger or of the fence, whichever is higher.
+    pub fn get_highest_lineage(&self) -> Lineage {
+        self.lineage.max(self.fence.get_lineage())
     }
 
     /// Returns the current round by this server's clock.

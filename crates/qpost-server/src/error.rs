@@ -66,11 +66,9 @@ pub enum ServerError {
     /// An order has moved the start of round 0, from which the running tasks derive all times. The server restarts them.
     #[error("an order of the organizer has changed start_unix_millis")]
     StartTimeChanged,
-    /// Too few servers have applied a restart order, and the others have resumed without it. The server joins those.
-    #[error(
-        "the restart order that this server has applied has no quorum, and the other servers decide blocks without it"
-    )]
-    RestartFailed,
+    /// The server has stored the state of a higher lineage. It restarts its tasks with that state.
+    #[error("the server joins lineage {0} of the restarted network")]
+    LineageChanged(u64),
     /// The database of saved submissions failed.
     #[error("the submission database failed: {0}")]
     Database(#[from] redb::Error),

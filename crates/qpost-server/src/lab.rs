@@ -2,7 +2,9 @@
 
 use qpost_dropbox::Dropbox;
 use qpost_field::Fp;
+use qpost_protocol::chain::ChainElement;
 use qpost_protocol::code::Code;
+use qpost_protocol::restart::StateId;
 use qpost_protocol::{ClientSet, Digest, ServerSet, SubmissionSet};
 
 use crate::context::Context;
@@ -35,6 +37,8 @@ pub struct LedgerFacts {
     pub threshold: usize,
     /// The latest commit, which may precede the lineage.
     pub commit: Option<CommitFacts>,
+    /// Until the first handover after a restart, the base and the founders that have signed it.
+    pub start: Option<(StateId, ServerSet)>,
     /// The stored dropbox rows.
     pub rows: std::ops::Range<u64>,
     /// The code in which polls are answered.
@@ -63,8 +67,19 @@ impl LedgerProbe<'_> {
         let state = self.state;
         let targets = state.revocations.reversible.keys().filter(|target| state.revocations.is_suspended(target));
         let suspended_clients = ClientSet::from_iter(targets.map(|target| target.id));
+        let start = match &*state.chain.element {
+            ChainElement::Start(certificate) => {
+                let signatures = state.chain.signer_ids.iter().zip(&certificate.signatures);
+                Some((
+                    certificate.start.base,
+                    signatures.filter_map(|(id, signature)| signature.and(Some(id))).collect(),
+                ))
+            }
+            _ => None,
+        };
         LedgerFacts {
-            lineage: state.chain.get_position().generation,
+            start,
+            lineage: state.get_lineage(),
             height: state.height,
             digest: state.compute_digest(),
             members: state.get_member_set(),

@@ -14,6 +14,7 @@ mod inputs;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod ledger;
+mod lineage;
 mod membership;
 mod migration;
 mod monitoring;
@@ -30,8 +31,7 @@ pub use identity::{GENESIS_FILE, IDENTITY_FILE, install_genesis};
 pub use inbound::INBOUND_STEPS;
 pub use init::{change_address, init_server, init_slot_server, prefill_dropbox, read_admission};
 pub use membership::REACHABILITY_ACTION;
-pub use monitoring::{ContactSummary, fetch_proven_summary, probe_bootstrap};
+pub use monitoring::{ContactSummary, ProvenState, fetch_proven_state, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
-pub use qpost_consensus::MAX_HEIGHT_LEAD;
 pub use server::{ServerOptions, run_server};
 pub use storage::PROBE_BYTES;

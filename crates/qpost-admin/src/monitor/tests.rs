@@ -92,6 +92,7 @@ impl Cluster {
             code_lanes: 1,
             holders: self.servers.range(holders).map(create_holder).collect(),
             committee_coin: [0; 32],
+            ancestry: Default::default(),
             is_v3: false,
         }
     }

@@ -111,7 +111,7 @@ pub struct Registry {
     pub extended_expiry_unix_millis: u64,
     /// The survivors of the signed restarts, including those that were revoked since.
     pub survivor_endpoints: Vec<(ServerId, Endpoint)>,
-    /// The highest generation of the signed restarts, or 0.
+    /// The highest first lineage of the signed restarts, or 0.
     pub restart_generation: u64,
     /// The number of members in the latest imported file, or 0. Its epoch may still have key holders that have left.
     pub member_count: usize,

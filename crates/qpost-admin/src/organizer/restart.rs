@@ -5,29 +5,27 @@ use std::time::Duration;
 
 use qpost_protocol::ServerSet;
 use qpost_protocol::admission::{Endpoint, Order};
-use qpost_protocol::chain::{RootExpiry, SignerSet};
+use qpost_protocol::chain::STATEMENT_MARGIN_ROUNDS;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::keys::Signed;
+use qpost_protocol::keys::{IdentitySeed, Secret, Signed};
+use qpost_protocol::lineage::{LINEAGE_STRIDE, Lineage, RestartPermit, compute_keys_digest, draw_first_lineage};
 use qpost_protocol::parameters::{Parameters, derive_capacity_limit};
-use qpost_protocol::restart::{LedgerSummary, Restart, RestartExtension, SurveyPermit};
+use qpost_protocol::restart::{LedgerSummary, RestartOrder, StateOutline, SurveyPermit};
 
 use super::name::compute_name_key;
 use super::registry::iter_with_ids;
 use super::{Organizer, Revocation};
 use crate::error::AdminError;
 use crate::order::{Confirmers, OrderFile};
-use crate::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest};
+use crate::restart::{RestartFile, RestartOptions, RestartPlan, Survey, SurveyRequest};
 
 const PERMIT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The time after a restart's signature in which those who joined in a discarded block can join again.
 const REJOIN_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
-/// The time after its survey in which a restart order can be submitted, and in which a part of the network that has kept
-/// running still joins the restarted one.
+/// The time after its survey in which a restart order can be submitted.
 const RESTART_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
-/// A bound on the mean number of blocks per round that lost servers may have decided after the surveyed state.
-const MAX_BLOCKS_PER_ROUND: u64 = 4;
-/// The most revocations in a restart with a vote, whose order must fit a block of 1 MiB. Each has under 256 bytes.
-const MAX_VOTED_REVOCATIONS: usize = 2048;
+/// Leaves serials for later orders, whatever the clock shows.
+const MAX_CLOCK_SERIAL: u32 = u32::MAX - (1 << 20);
 
 impl Organizer {
     /// Signs the permit to survey the servers for one week.
@@ -40,7 +38,7 @@ impl Organizer {
         Ok(SurveyRequest { network, permit, bootstrap, revoked, threshold })
     }
 
-    /// A restart that has no certificate yet can be surveyed only if the request lists all of its survivors.
+    /// The founders of earlier restarts may be in no imported membership.
     fn list_survey_endpoints(&self, is_revoked: bool) -> Vec<Endpoint> {
         let (revoked, survivors) = (self.list_revoked_servers(), &self.registry.survivor_endpoints);
         let confirmed = iter_with_ids(&self.registry.servers)
@@ -75,23 +73,52 @@ impl Organizer {
         Ok(orders)
     }
 
-    /// Returns an error that names each operator with more than `threshold` of the `survivors`.
-    fn check_surviving_operators(&self, survivors: &ServerSet, threshold: usize) -> Result<(), AdminError> {
+    /// Returns the number of `survivors` of each operator that has more than `threshold`, by its name.
+    fn count_large_operators(&self, survivors: &ServerSet, threshold: usize) -> Vec<(&String, usize)> {
         let mut counts = BTreeMap::new();
         for server in survivors.iter().filter_map(|id| self.registry.servers.get(usize::from(id.0))) {
             counts.entry(compute_name_key(&server.name)).or_insert((&server.name, 0)).1 += 1;
         }
-        let large_operators = counts.into_values().filter(|&(name, count)| count > threshold && !name.is_empty());
-        let descriptions =
-            Vec::from_iter(large_operators.map(|(name, count)| format!("{name:?} runs {count} servers")));
-        if descriptions.is_empty() {
-            return Ok(());
+        counts.into_values().filter(|&(name, count)| count > threshold && !name.is_empty()).collect()
+    }
+
+    /// Returns the highest threshold that clients are known to have had in the lineages that a restart of `survey` ends.
+    pub fn find_previous_threshold(&self, survey: &Survey) -> usize {
+        let abandoned = survey.abandoned_lineages.iter().map(|abandoned| abandoned.threshold);
+        let imported = self.find_later_epoch(&survey.ledger).map(|epoch| epoch.threshold);
+        abandoned.chain(imported).fold(survey.ledger.threshold, usize::max)
+    }
+
+    /// Plans the restart. An error names every option that is missing.
+    fn plan_restart(&self, survey: &Survey, options: &RestartOptions) -> Result<RestartPlan, AdminError> {
+        let revoked = self.list_revoked_servers();
+        let (survivors, mut causes) = (survey.list_survivors(&revoked), Vec::new());
+        let min_threshold = options.min_threshold.or(Some(self.find_previous_threshold(survey)));
+        let result = survey.plan_restart(&revoked, &RestartOptions { min_threshold, ..*options });
+        let threshold = match &result {
+            Ok(plan) => plan.threshold,
+            Err(AdminError::InvalidInput(cause)) => {
+                causes.push(cause.clone());
+                *survey.find_threshold_range(survivors.len()).start()
+            }
+            Err(_) => return result,
+        };
+        let operators = self.count_large_operators(&survivors, threshold);
+        if let Some(max_count) =
+            operators.iter().map(|&(_, count)| count).max().filter(|_| !options.is_trusting_large_operators)
+        {
+            let descriptions =
+                Vec::from_iter(operators.iter().map(|(name, count)| format!("{name:?} runs {count} servers")));
+            causes.push(format!(
+                "with a privacy threshold below {max_count}, one operator alone could link senders to recipients ({}): have \
+                 each stop those beyond the threshold and repeat the survey, or pass --trust-large-operators",
+                descriptions.join(", ")
+            ));
         }
-        Err(AdminError::InvalidInput(format!(
-            "with privacy threshold {threshold}, one operator alone could link senders to recipients ({}): have each stop \
-             all but {threshold} and repeat the survey, or pass --trust-large-operators",
-            descriptions.join(", ")
-        )))
+        let mut plan =
+            if causes.is_empty() { result? } else { return Err(AdminError::InvalidInput(causes.join("; also, "))) };
+        plan.has_consensus_quorum &= self.find_later_epoch(&survey.ledger).is_none();
+        Ok(plan)
     }
 
     /// Returns the imported epoch if its certificate proves a later state than `ledger`, which a restart then rolls back.
@@ -105,18 +132,28 @@ impl Organizer {
     /// lost block may have applied that order, so the values on which stored mail and invited clients rely are kept.
     fn assign_restart_parameters(
         &mut self,
-        Survey { ledger, unix_millis, .. }: &Survey,
+        Survey { ledger, unix_millis, abandoned_lineages, served_rounds, .. }: &Survey,
         &RestartPlan { threshold, has_consensus_quorum, ref survivors, .. }: &RestartPlan,
-        may_lower_threshold: bool,
+        first_lineage: Lineage,
         extended_expiry_unix_millis: u64,
     ) -> Result<Parameters, AdminError> {
-        let mut parameters =
-            self.find_later_epoch(ledger).map_or(&ledger.parameters, |epoch| &epoch.parameters).value.clone();
+        let applied = abandoned_lineages.iter().map(|abandoned| &abandoned.parameters);
+        let applied =
+            applied.chain(self.find_later_epoch(ledger).map(|epoch| &epoch.parameters)).chain([&ledger.parameters]);
+        let applied = Vec::from_iter(applied.map(|parameters| parameters.value.clone()));
+        let latest = applied.iter().max_by_key(|parameters| parameters.serial).unwrap_or(&ledger.parameters.value);
+        let mut parameters = Parameters { client_capacity: ledger.parameters.value.client_capacity, ..latest.clone() };
+        // Clients use no round after the expiry of the latest certificate.
+        let max_round = ledger.round.saturating_add(parameters.epoch_rounds).saturating_add(STATEMENT_MARGIN_ROUNDS);
+        let served_round = served_rounds.get(threshold.max(ledger.threshold)).map_or(0, |&round| round.min(max_round));
         self.update_registry(|registry| {
             let signed = registry.get_parameters()?.clone();
+            registry.restart_generation = first_lineage;
             if !has_consensus_quorum {
                 registry.extended_expiry_unix_millis =
                     registry.extended_expiry_unix_millis.max(extended_expiry_unix_millis);
+            }
+            for signed in applied.iter().chain([&signed]).filter(|_| !has_consensus_quorum) {
                 parameters.retention_rounds = parameters.retention_rounds.max(signed.retention_rounds);
                 parameters.storage_budget_bytes = parameters.storage_budget_bytes.max(signed.storage_budget_bytes);
                 if signed.client_capacity <= derive_capacity_limit(survivors.len(), threshold) {
@@ -124,42 +161,20 @@ impl Organizer {
                 }
             }
             // Clients may have used the rounds of an earlier order that has moved the start.
-            parameters.start_unix_millis = [&signed, &ledger.parameters.value]
-                .into_iter()
+            parameters.start_unix_millis = applied
+                .iter()
+                .chain([&signed])
                 .fold(parameters.start_unix_millis, |start, other| start.min(other.start_unix_millis));
-            parameters.start_unix_millis = parameters.derive_start_time(ledger.round, *unix_millis);
+            parameters.start_unix_millis = parameters.derive_start_time(ledger.round.max(served_round), *unix_millis);
             let signed = Parameters { start_unix_millis: parameters.start_unix_millis, ..signed };
-            let serial = signed.serial.max(ledger.parameters.value.serial).saturating_add(1);
-            let threshold_serial = if may_lower_threshold { serial } else { parameters.threshold_serial };
-            parameters = Parameters { serial, min_threshold: threshold, threshold_serial, ..parameters };
-            registry.lowered_threshold = may_lower_threshold.then_some(threshold);
-            registry.parameters = Some(Parameters { serial, min_threshold: threshold, threshold_serial, ..signed });
+            // The serials of restarts are ordered like their lineages, whichever copy of the directory signs them.
+            let min_serial = u32::try_from(first_lineage / LINEAGE_STRIDE).unwrap_or(u32::MAX).min(MAX_CLOCK_SERIAL);
+            let serial = signed.serial.max(parameters.serial).saturating_add(1).max(min_serial);
+            // Only the permit lets the threshold fall, so neither an unused order nor a later one does.
+            parameters = Parameters { serial, min_threshold: threshold, threshold_serial: 0, ..parameters };
+            registry.parameters = Some(Parameters { serial, min_threshold: threshold, ..signed });
             Ok(parameters)
         })
-    }
-
-    /// Authorizes `signers` until [`RESTART_LIFETIME`] after `survey`. The offline machine's clock has no influence.
-    fn sign_root_expiry(&self, survey: &Survey, parameters: &Parameters, signers: &SignerSet) -> Signed<RootExpiry> {
-        let survey_round = parameters.get_round_at(survey.unix_millis).max(survey.ledger.round);
-        let lifetime_rounds = (RESTART_LIFETIME.as_millis() as u64).div_ceil(parameters.round_millis.max(1));
-        let unknown_block_count = (survey_round - survey.ledger.round).saturating_mul(MAX_BLOCKS_PER_ROUND);
-        let expiry = RootExpiry {
-            signers_digest: signers.compute_digest(),
-            round: survey_round.saturating_add(lifetime_rounds),
-            // A running network decides at least one block per round.
-            height: survey.ledger.id.height.saturating_add(unknown_block_count).saturating_add(lifetime_rounds),
-        };
-        self.signing_key.sign_value(self.get_network(), expiry)
-    }
-
-    /// Returns an upper bound on the generation of a restart that 0.1.0 or 0.2.0 has signed, and that the surveyed state
-    /// lacks. Returns 0 if that state has the latest parameters of those releases, since each restart raises their serial.
-    fn bound_released_generation(&self, Survey { ledger, unix_millis, .. }: &Survey) -> u64 {
-        if self.registry.released_serial <= ledger.parameters.value.serial {
-            return 0;
-        }
-        let round_count = ledger.parameters.value.get_round_at(*unix_millis).saturating_sub(ledger.round) + 1;
-        ledger.stage.saturating_add(round_count.saturating_mul(MAX_BLOCKS_PER_ROUND))
     }
 
     /// Signs the restart of the network among the servers that answered `survey`.
@@ -169,89 +184,91 @@ impl Organizer {
         options: &RestartOptions,
     ) -> Result<(OrderFile, RestartPlan), AdminError> {
         let network = self.get_network();
-        if survey.network != network || !survey.ledger.parameters.is_signed_by(network, &network) {
+        let mut parameters =
+            survey.abandoned_lineages.iter().map(|abandoned| &abandoned.parameters).chain([&survey.ledger.parameters]);
+        if survey.network != network
+            || !parameters.all(|parameters| parameters.is_signed_by(network, &network))
+            || !survey.fence.iter().all(|permit| permit.is_signed_by(network, &network))
+        {
             return Err(AdminError::InvalidInput("the survey belongs to another network".into()));
         }
-        if self.registry.membership.get_checkpoint().is_some_and(|head| head.position.generation > survey.ledger.stage)
-        {
-            return Err(AdminError::InvalidInput(
-                "the surveyed state precedes an earlier restart, so clients would refuse it: start a server that took part \
-                 in that restart, and repeat the survey".into(),
-            ));
-        }
         let online_orders = self.list_online_orders(survey)?;
-        let revoked = self.list_revoked_servers();
-        let later_threshold = self.find_later_epoch(&survey.ledger).map(|epoch| epoch.threshold);
-        let min_threshold = options.min_threshold.or(later_threshold);
-        let mut plan = survey.plan_restart(&revoked, &RestartOptions { min_threshold, ..*options })?;
-        // A vote would decide a height for the second time.
-        plan.has_consensus_quorum &= later_threshold.is_none();
-        if !options.is_trusting_large_operators {
-            self.check_surviving_operators(&plan.survivors, plan.threshold)?;
-        }
-        let (mut signers, signer_ids) = survey.build_signers(&plan)?;
-        // The servers of an earlier order may return, and they join only a higher generation at a greater height. Only an
-        // order that skips a generation takes its height from its serial.
-        let earlier_generation = self.registry.restart_generation.max(self.bound_released_generation(survey));
-        if !plan.has_consensus_quorum && earlier_generation > 0 {
-            signers.position.generation = signers.position.generation.max(earlier_generation).saturating_add(1);
-        }
-        let generation = signers.position.generation;
-        let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
+        let (ledger, plan) = (&survey.ledger, self.plan_restart(survey, options)?);
+        let is_founder = |id| plan.survivors.contains(id);
+        let returning_servers =
+            Vec::from_iter(survey.returning_servers.iter().filter(|server| is_founder(server.get_id())).cloned());
+        let returning = returning_servers.iter().map(|server| (server.get_id(), server.keys.value.endpoint.clone()));
+        let endpoints =
+            BTreeMap::from_iter(ledger.members.iter().filter(|&&(id, _)| is_founder(id)).cloned().chain(returning));
+        let founder_keys: Vec<_> = (plan
+            .survivors
+            .iter()
+            .map(|id| endpoints.get(&id).and(survey.holdings[&id].chain_key)))
+        .collect::<Option<_>>()
+        .ok_or_else(|| AdminError::InvalidInput("the survey lacks the key or the address of a server".into()))?;
+
+        let mut rng = self.environment.entropy.create_rng();
+        let surveyed_lineage = survey.fence.as_ref().map_or(0, |permit| permit.value.first_lineage);
+        let imported_lineage = self.registry.membership.get_verifier().get_lineage();
+        let known_lineage = self.registry.restart_generation.max(surveyed_lineage).max(imported_lineage);
+        // The offline machine's clock has no influence.
+        let first_lineage = draw_first_lineage(known_lineage, survey.unix_millis, &mut rng);
         let extended_expiry = self.compute_expiry(REJOIN_LIFETIME);
-        let parameters = self.assign_restart_parameters(survey, &plan, may_lower_threshold, extended_expiry)?;
-        let root_expiry = self.sign_root_expiry(survey, &parameters, &signers);
-        let restart = Restart {
+        let parameters = self.assign_restart_parameters(survey, &plan, first_lineage, extended_expiry)?;
+        let invitation_extension = (!plan.has_consensus_quorum).then(|| {
+            let [server_count, client_count] =
+                [&self.registry.servers, &self.registry.clients].map(|invitees| invitees.len() as u32);
+            (parameters.get_round_time(ledger.round, 0.0)..extended_expiry, server_count, client_count)
+        });
+        let order = RestartOrder {
             parameters: self.signing_key.sign_value(network, parameters),
-            stage: survey.ledger.stage,
-            base: (!plan.has_consensus_quorum).then_some(survey.ledger.id),
-            survivors: plan.survivors.clone(),
-            signers: Box::new(Signed { value: signers, signature: root_expiry.signature }),
-            signer_ids,
+            surveyed_state: ledger.id,
+            stage: ledger.stage,
+            founders: plan.survivors.clone(),
+            founder_keys,
+            returning_servers,
             is_sealed_round_voided: plan.is_sealed_round_voided,
             are_mailboxes_reset: plan.are_mailboxes_reset,
+            has_abandoned_commits: !survey.abandoned_lineages.is_empty() || self.find_later_epoch(ledger).is_some(),
             first_row: plan.discarded_rows.end,
-        };
-        let survivors = survey.ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id));
-        let returning = survey.returning_servers.iter().filter(|server| plan.survivors.contains(server.get_id()));
-        let sign_order = |order| self.signing_key.sign_value(network, order);
-        let mut unconfirmed = self.registry.list_unconfirmed_revocations();
-        let revocations = if plan.has_consensus_quorum {
-            // A quorum of the members has every decided block, but the stalled ledger may have refused a revocation.
-            unconfirmed
-                .sort_by_key(|order| !matches!(order, Order::RevokeServerGrant(_) | Order::RevokeOperatorKey(_)));
-            unconfirmed.into_iter().take(MAX_VOTED_REVOCATIONS).map(sign_order).collect()
-        } else {
-            let orders =
-                [self.list_discardable_orders(), unconfirmed, self.registry.list_revocations(Revocation::Confirmed)];
-            // The orders of an online key precede the revocation of that key.
-            online_orders.into_iter().chain(orders.into_iter().flatten().map(sign_order)).collect()
-        };
-        let extension = RestartExtension {
-            revocations,
-            returning_servers: returning.clone().cloned().collect(),
             voided_rows: plan.voided_rows.clone(),
-            root_expiry: Some(root_expiry),
-            invitation_extension: (!plan.has_consensus_quorum).then(|| {
-                let start_unix_millis = restart.parameters.value.get_round_time(survey.ledger.round, 0.0);
-                let [server_count, client_count] =
-                    [&self.registry.servers, &self.registry.clients].map(|invitees| invitees.len() as u32);
-                (start_unix_millis..extended_expiry, server_count, client_count)
-            }),
+            revocations: self.sign_all_revocations(online_orders),
+            invitation_extension,
         };
-        let returning = returning.map(|server| (server.get_id(), server.keys.value.endpoint.clone()));
-        let survivors = Vec::from_iter(survivors.cloned().chain(returning));
-        let endpoints = survivors.iter().map(|(_, endpoint)| endpoint.clone()).collect();
-        let known_endpoints = self.registry.survivor_endpoints.clone();
+        let activation_seed = IdentitySeed(Secret::generate(&mut rng));
+        let permit = RestartPermit {
+            first_lineage,
+            order_digest: order.compute_digest(),
+            keys_digest: compute_keys_digest(&order.founder_keys),
+            threshold: plan.threshold,
+            serial: order.parameters.value.serial,
+            activation_key: activation_seed.get_signing_key().get_verifying_key(),
+            transport_key: activation_seed.get_transport_secret().get_public_key(),
+            expiry_unix_millis: survey.unix_millis.saturating_add(RESTART_LIFETIME.as_millis() as u64),
+        };
         self.update_registry(|registry| {
-            registry.restart_generation = registry.restart_generation.max(generation);
+            let known_endpoints = registry.survivor_endpoints.clone();
             registry
                 .survivor_endpoints
-                .extend(survivors.into_iter().filter(|survivor| !known_endpoints.contains(survivor)));
+                .extend(endpoints.clone().into_iter().filter(|founder| !known_endpoints.contains(founder)));
             Ok(())
         })?;
-        let confirmers = Confirmers::Survivors { endpoints, threshold: plan.threshold };
-        let order = self.signing_key.sign_value(network, Order::ExtendedRestart(restart, Box::new(extension)));
-        Ok((OrderFile { network, orders: vec![order], confirmers }, plan))
+        let members = ledger.members.iter().map(|&(id, _)| id).collect();
+        let surveyed_state = StateOutline { id: ledger.id, members, threshold: ledger.threshold };
+        let permit = self.signing_key.sign_value(network, permit);
+        let file = RestartFile { permit, order, activation_seed, endpoints, surveyed_state };
+        Ok((OrderFile { network, orders: Vec::new(), confirmers: Confirmers::Founders(Box::new(file)) }, plan))
+    }
+
+    /// The orders of an online key precede the revocation of that key.
+    fn sign_all_revocations(&self, online_orders: Vec<Signed<Order>>) -> Vec<Signed<Order>> {
+        let registry = &self.registry;
+        let orders = [
+            self.list_discardable_orders(),
+            registry.list_unconfirmed_revocations(),
+            registry.list_revocations(Revocation::Confirmed),
+        ];
+        let orders = orders.into_iter().flatten().map(|order| self.signing_key.sign_value(self.get_network(), order));
+        online_orders.into_iter().chain(orders).collect()
     }
 }

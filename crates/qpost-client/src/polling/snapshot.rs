@@ -5,9 +5,8 @@ use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, add_cells, decode_cells, decode_senders};
-use qpost_protocol::position::Position;
 use qpost_protocol::table::TableExtent;
-use qpost_protocol::{ClientId, Round, legacy};
+use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::cells::CellKey;
@@ -76,16 +75,6 @@ impl Snapshot {
             difference.iter_mut().zip(self.sums.iter()).for_each(|(sum, &old_sum)| *sum -= old_sum);
         }
         difference
-    }
-
-    /// Returns whether `reading`, which continues the snapshot, proves that it lacks one of the snapshot's cells.
-    pub fn has_removed_cell(&self, reading: &MailboxReading) -> bool {
-        let (mut difference, has_legacy_rows) = (self.compute_difference(reading), reading.table.legacy_row_count > 0);
-        let first_exponent = if has_legacy_rows { legacy::POWER_SUMS.len() } else { 0 };
-        let Some(cells) = decode_cells(&difference, first_exponent, reading.round) else { return false };
-        add_cells(&mut difference, cells.iter().map(|cell| cell.negate_value()));
-        cells.iter().any(|cell| Position::from_element(cell.value, reading.rows.end).is_none())
-            || (has_legacy_rows && legacy::has_negative_cell(&difference[legacy::POWER_SUMS], reading.rows.end))
     }
 
     /// Returns the unresolved gaps from the end of the snapshot to that of `reading`. `difference` has all of its sums.

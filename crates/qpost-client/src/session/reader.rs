@@ -13,11 +13,11 @@ use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::legacy::{find_tagged_rows, read_entries};
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::reply::{PollReply, Polled};
-use qpost_protocol::restart::RestartRecord;
+use qpost_protocol::row_writers::{RowChanges, RowWriters};
 use qpost_protocol::table::EntryKey;
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
-use qpost_rounds::{Fetch, FetchPlan, PublicFiles, View, count_ledger_admissions, read_released_generation};
+use qpost_rounds::{Fetch, FetchPlan, PublicFiles, View, count_ledger_admissions};
 
 use super::entry_keys::EntryKeys;
 use super::senders::{SenderWatermarks, list_other_mailboxes};
@@ -27,7 +27,7 @@ use crate::error::Result;
 use crate::polling::{Backlog, CellKey, Extent, MailboxReading, Poll, PolledPage, REPLY_ROUNDS, get_page_rows};
 use crate::report::ReadingForecast;
 use crate::store::{
-    ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, RESCAN_BACKLOG, SINGLE_KEY, Store, Transaction,
+    ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, ROW_WRITERS, SINGLE_KEY, Store, Transaction,
 };
 
 /// The rounds after which a complete directory must name the sender of a deferred cell.
@@ -49,9 +49,8 @@ pub struct Reader {
     /// The latest status of this process on which the entry committee agreed.
     status: Option<PublicStatus>,
     backlog: Backlog,
-    /// The rows that `backlog` had passed at the first recorded restart. Nearly all of their cells have been read, so they
-    /// only replace dummy polls, and count for neither the watermark nor the status.
-    rescan_backlog: Backlog,
+    /// The writers of the rows of `backlog`.
+    row_writers: RowWriters,
     /// The polls of each recent fetch without a reply.
     unanswered: BTreeMap<SubmissionId, [Option<Poll>; FETCH_CELLS]>,
     /// The forecast of the latest fetch, until it is stored.
@@ -63,7 +62,7 @@ pub struct Reader {
 impl Reader {
     pub fn load(identity: Arc<Identity>, files: Arc<PublicFiles>, store: &Store) -> Result<Self> {
         let backlog = store.read(|records| records.get_single(BACKLOG))?;
-        let rescan_backlog = store.read(|records| records.get_single(RESCAN_BACKLOG))?;
+        let row_writers = store.read(|records| records.load_row_writers())?;
         let (secret, entry_keys) = (derive_message_secret(&identity), EntryKeys::default());
         Ok(Self {
             identity,
@@ -71,7 +70,7 @@ impl Reader {
             secret,
             status: None,
             backlog,
-            rescan_backlog,
+            row_writers,
             unanswered: BTreeMap::new(),
             forecast: None,
             entry_keys,
@@ -110,7 +109,7 @@ impl Reader {
     /// Converts the backlogs of an earlier release, unless that has been done.
     fn migrate_rows(&mut self, records: &mut Transaction, view: &View) -> Result<()> {
         if records.migrate_backlogs()? {
-            (self.backlog, self.rescan_backlog) = (records.get_single(BACKLOG)?, records.get_single(RESCAN_BACKLOG)?);
+            self.backlog = records.get_single(BACKLOG)?;
         }
         if let Some(backlog) =
             records.migrate_rows(self.secret.get_id(), view.get_parameters().founding_column_count)?
@@ -132,7 +131,7 @@ impl Reader {
         self.migrate_rows(records, view)?;
         self.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
         self.remove_refused_mailboxes()?;
-        if !self.backlog.is_empty() || !self.rescan_backlog.is_empty() {
+        if !self.backlog.is_empty() {
             self.update_blocked_senders(records);
         }
         self.expire_cells(view, round, &plan);
@@ -149,11 +148,7 @@ impl Reader {
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
         let others = self.unanswered.iter().filter(|(other, _)| other.client != mailbox);
         let unanswered = Vec::from_iter(others.flat_map(|(_, polls)| polls.iter().flatten()));
-        let mut polls = self.backlog.choose_polls(&plan.scans, &unanswered);
-        let rescan_polls = self.rescan_backlog.choose_polls(&plan.scans, &unanswered);
-        for (poll, rescan_poll) in polls.iter_mut().zip(rescan_polls) {
-            *poll = poll.take().or(rescan_poll);
-        }
+        let polls = self.backlog.choose_polls(&plan.scans, &unanswered);
         self.unanswered.insert(id, polls.clone());
         Ok(polls)
     }
@@ -162,7 +157,7 @@ impl Reader {
     fn update_blocked_senders(&mut self, records: &Transaction) {
         let directory = self.files.open_directory().map_err(Into::into);
         match directory.and_then(|directory| self.blocked_mailboxes.load_mailboxes(records, &directory)) {
-            Ok(mailboxes) => self.update_backlogs(|backlog| backlog.set_blocked_senders(mailboxes.clone())),
+            Ok(mailboxes) => self.backlog.set_blocked_senders(mailboxes),
             Err(error) => tracing::debug!(%error, "cannot determine the blocked mailboxes"),
         }
     }
@@ -189,7 +184,6 @@ impl Reader {
         let (parameters, retention_rounds) = (view.get_parameters(), self.get_retention_rounds(view));
         let extent = Extent { first_row: rows.start, row_count: rows.end, retention_rounds };
         self.backlog.record_extent(extent);
-        self.rescan_backlog.record_extent(extent);
         self.backlog.first_dense_row = first_dense_row;
         let [min_expired_count, max_expired_count] = self.backlog.count_expired_cells();
         self.forecast = Some(ReadingForecast {
@@ -221,53 +215,44 @@ impl Reader {
         self.read_messages(records, view, round)
     }
 
-    /// Applies the `reading` of the mailbox reply to `fetch`. It is `None` unless the reply is authentic, and
-    /// `restarts` is then empty. Returns whether a new restart has lost rows.
+    /// Returns whether the backlog is of a higher lineage than `view`.
+    pub fn is_view_superseded(&self, view: &View) -> bool {
+        view.epoch.ancestry.lineage < self.row_writers.get_lineage()
+    }
+
+    /// Applies the `reading` of the mailbox reply to `fetch`, which is `None` unless the reply is authentic. The first reading
+    /// of a lineage replaces the rows of the previous one, and returns the changes.
     pub fn open_mailbox(
         &mut self,
         records: &mut Transaction,
         Fetch { view, id, .. }: &Fetch,
         reading: Option<MailboxReading>,
-        restarts: &[RestartRecord],
-    ) -> Result<bool> {
+    ) -> Result<Option<RowChanges>> {
         // The migration is still due if the choice of this fetch's polls has failed.
         self.migrate_rows(records, view)?;
-        let (known_generation, superseded) = records.record_restarts(restarts)?;
-        let is_unrecorded_restart_superseded = reading.as_ref().map_or(Ok(false), |reading| {
-            self.is_unrecorded_restart_superseded(id.client, reading, restarts, known_generation)
-        })?;
-        let first_restart = restarts.iter().find(|restart| restart.generation > 0);
-        let has_released_rollback = reading.as_ref().zip(first_restart).is_some_and(|(reading, restart)| {
-            self.backlog.has_released_rollback(id.client, reading, restart, restart.generation > known_generation)
-        });
-        if is_unrecorded_restart_superseded || has_released_rollback {
-            self.backlog.forget_readings();
-        }
-        // All rows of a superseded restart are lost, whatever their numbers.
-        let mut has_lost_rows = superseded.is_some() || is_unrecorded_restart_superseded;
-        superseded.iter().for_each(|restart| self.backlog.undo_restart(restart));
-        for restart in restarts.iter().filter(|restart| restart.generation > known_generation) {
-            has_lost_rows |= self.backlog.apply_restart(restart);
+        let (writers, mut has_lost_rows) = (&view.epoch.ancestry.row_writers, false);
+        let changes =
+            (reading.is_some() && *writers != self.row_writers).then(|| self.row_writers.find_changes(writers));
+        if let Some(RowChanges { first_replaced_row, first_voided_row }) = changes {
+            has_lost_rows = first_replaced_row < self.backlog.get_newest_version() || first_voided_row < u64::MAX;
+            match first_replaced_row {
+                0 if writers.has_v3_first_writer() => self.backlog.forget_readings(),
+                row_count => self.backlog.truncate_rows(row_count),
+            }
+            self.row_writers = writers.clone();
+            records.insert(ROW_WRITERS, SINGLE_KEY, writers)?;
         }
         if let Some(reading) = &reading {
             self.backlog.search_reset_row(id.client, reading, view.get_parameters().founding_column_count);
             let retention_rounds = view.get_parameters().retention_rounds;
             records.record_row_count(id.round, self.backlog.get_first_row(), reading.rows.end, retention_rounds)?;
         }
-        let is_current = restarts.iter().any(|restart| restart.generation >= known_generation.max(1));
-        let is_rescan_started = is_current
-            && reading
-                .as_ref()
-                .is_some_and(|reading| self.rescan_backlog.start_rescan(&self.backlog, id.client, reading));
-        restarts.iter().for_each(|restart| self.rescan_backlog.remove_rows(restart.get_voided_rows()));
-        if is_rescan_started {
-            records.insert(RESCAN_BACKLOG, SINGLE_KEY, &self.rescan_backlog)?;
-        }
         let has_reading = reading.is_some();
         let is_changed = self.backlog.apply_reading(id.client, reading);
         // A reset, an overflow or a search can name voided rows at any later time.
-        restarts.iter().for_each(|restart| self.backlog.remove_rows(restart.get_voided_rows()));
-        if is_changed || has_lost_rows || has_released_rollback {
+        let first_row = self.backlog.get_first_row();
+        self.row_writers.list_voided_rows(first_row).into_iter().for_each(|rows| self.backlog.remove_rows(rows));
+        if is_changed || changes.is_some() {
             records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         }
         self.read_messages(records, view, id.round)?;
@@ -276,25 +261,7 @@ impl Reader {
             let watermark = self.backlog.extend_watermark(watermark, |_| true);
             records.expire_backup_ratchets(&self.backlog, watermark, has_lost_rows)?;
         }
-        Ok(has_lost_rows)
-    }
-
-    /// Returns whether `restarts` supersede a restart that this client has followed under 0.2.0, which stored no record of it.
-    fn is_unrecorded_restart_superseded(
-        &self,
-        mailbox: ClientId,
-        reading: &MailboxReading,
-        restarts: &[RestartRecord],
-        known_generation: u64,
-    ) -> Result<bool> {
-        // Without the current generation, the reading can be a stale one from before a reset.
-        if restarts.iter().all(|restart| restart.generation < known_generation.max(1)) {
-            return Ok(false);
-        }
-        let released_generation = if known_generation == 0 { read_released_generation(&self.files)? } else { 0 };
-        let is_omitted = restarts.iter().all(|restart| restart.generation != released_generation);
-        // A reset is evidence even if the epoch file is lost, or 0.2.0 has followed both restarts.
-        Ok((released_generation > 0 && is_omitted) || self.backlog.has_later_reset(mailbox, reading))
+        Ok(changes)
     }
 
     /// Applies a reply to the polls of `fetch`. `reply` is `None` if it has no cells.
@@ -308,24 +275,21 @@ impl Reader {
     ) -> Result<()> {
         let Fetch { view, id, secrets, .. } = fetch;
         self.unanswered.remove(id);
-        let reply = reply.filter(|_| polls.iter().any(Option::is_some));
+        let has_same_rows = view.epoch.ancestry.lineage == self.row_writers.get_lineage();
+        let reply = reply.filter(|_| has_same_rows && polls.iter().any(Option::is_some));
         let Some(results) = reply.and_then(|reply| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply))
         else {
             return Ok(());
         };
-        let (is_rescanning, mut pages) = (!self.rescan_backlog.is_empty(), Vec::new());
+        let mut pages = Vec::new();
         for (poll, result) in polls.iter().cloned().zip(results) {
             match (poll, result) {
-                (Some(Poll::Cell(key)), Some(Polled::Cell(body)))
-                    if self.backlog.is_pending(key) || self.rescan_backlog.is_pending(key) =>
-                {
+                (Some(Poll::Cell(key)), Some(Polled::Cell(body))) if self.backlog.is_pending(key) => {
                     let cell = DeferredCell { position: key.position, round: id.round, body: body.into() };
                     self.store_cell(records, key, cell, is_repeated)?;
                 }
                 _ if is_repeated => {}
-                (Some(Poll::Cell(key)), _) => {
-                    self.update_backlogs(|backlog| backlog.record_failure(key, None, id.round))
-                }
+                (Some(Poll::Cell(key)), _) => self.backlog.record_failure(key, None, id.round),
                 (Some(poll), Some(Polled::Page(cell))) => pages.push((poll, cell)),
                 _ => {}
             }
@@ -334,15 +298,7 @@ impl Reader {
             self.search_pages(fetch, pages)?;
         }
         records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
-        if is_rescanning {
-            records.insert(RESCAN_BACKLOG, SINGLE_KEY, &self.rescan_backlog)?;
-        }
         self.read_messages(records, view, id.round)
-    }
-
-    /// Applies the result of a poll to both backlogs, whichever has chosen it.
-    fn update_backlogs(&mut self, update_backlog: impl FnMut(&mut Backlog)) {
-        [&mut self.backlog, &mut self.rescan_backlog].into_iter().for_each(update_backlog);
     }
 
     /// Returns whether the directory may lack admissions that the ledger has.
@@ -368,21 +324,20 @@ impl Reader {
             find_tagged_rows(entries, &keys, oldest_round..=id.round + REPLY_ROUNDS)
         };
         let (window, code) = (secrets.get_context().header.window.pages, view.epoch.get_code());
-        for backlog in [&mut self.backlog, &mut self.rescan_backlog] {
-            for (poll, cell) in &pages {
-                match *poll {
-                    Poll::Page { column, page } => {
-                        backlog.record_page(
-                            &PolledPage { page, column, code, lines: window.get_lines(), cell },
-                            &open_entries,
-                        );
-                    }
-                    Poll::IndexPage { column, index } => {
-                        let rows = get_page_rows(window.get_legacy_rows(), code, index);
-                        backlog.record_index_page(column, rows.clone(), &read_entries(code, cell, rows), find_rows);
-                    }
-                    Poll::Cell(_) => {}
+        let backlog = &mut self.backlog;
+        for (poll, cell) in &pages {
+            match *poll {
+                Poll::Page { column, page } => {
+                    backlog.record_page(
+                        &PolledPage { page, column, code, lines: window.get_lines(), cell },
+                        &open_entries,
+                    );
                 }
+                Poll::IndexPage { column, index } => {
+                    let rows = get_page_rows(window.get_legacy_rows(), code, index);
+                    backlog.record_index_page(column, rows.clone(), &read_entries(code, cell, rows), find_rows);
+                }
+                Poll::Cell(_) => {}
             }
         }
         Ok(())
@@ -397,14 +352,12 @@ impl Reader {
     ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
         match self.receive_cell(records, arrival, &cell.body, key.sender)? {
-            CellVerdict::Accepted => self.update_backlogs(|backlog| backlog.remove_cell(key, cell.round)),
+            CellVerdict::Accepted => self.backlog.remove_cell(key, cell.round),
             CellVerdict::Invalid if is_repeated => {}
-            CellVerdict::Invalid => {
-                self.update_backlogs(|backlog| backlog.record_failure(key, Some(&cell.body), cell.round))
-            }
+            CellVerdict::Invalid => self.backlog.record_failure(key, Some(&cell.body), cell.round),
             CellVerdict::UnknownSender => {
                 records.insert(DEFERRED_CELLS, cell.get_key(), &cell)?;
-                self.update_backlogs(|backlog| backlog.remove_cell(key, cell.round));
+                self.backlog.remove_cell(key, cell.round);
             }
         }
         Ok(())

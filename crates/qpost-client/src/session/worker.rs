@@ -168,6 +168,7 @@ impl Worker {
             }
             Job::RecordConflict(id) => self.resolve_submission(records, id, CellOutcome::Failed)?,
             Job::RecordStatus(status) => self.reader.record_status(status),
+            Job::OpenMailbox { fetch, .. } if self.reader.is_view_superseded(&fetch.view) => {}
             Job::OpenMailbox { fetch, format, sums } => {
                 let first_row = if format.confirmation.is_admitted_after_reset() { 0 } else { format.first_row };
                 let reading = sums.map(|sums| MailboxReading {
@@ -177,15 +178,16 @@ impl Worker {
                     round: format.commit_round,
                 });
                 let is_authentic = reading.is_some();
-                let restarts = if is_authentic { &format.restarts[..] } else { &[] };
-                let has_lost_rows = self.reader.open_mailbox(records, &fetch, reading, restarts)?;
+                if let Some(changes) = self.reader.open_mailbox(records, &fetch, reading)? {
+                    // The ledger still confirms a cell whose row is voided.
+                    if changes.first_voided_row < u64::MAX || changes.first_replaced_row == 0 {
+                        self.fail_unresolved_submissions(records)?;
+                    }
+                    let first_lost_row = changes.first_replaced_row.min(changes.first_voided_row);
+                    self.handle_event(records, MessageEvent::Rollback { first_lost_row })?;
+                }
                 if is_authentic {
                     self.apply_confirmation(records, fetch.id, format)?;
-                }
-                if has_lost_rows {
-                    self.fail_unresolved_submissions(records)?;
-                    // A sender does not know the rows of its cells.
-                    self.handle_event(records, MessageEvent::Rollback { first_lost_row: 0 })?;
                 }
             }
             Job::OpenPolls { fetch, polls, reply, is_repeated } => {

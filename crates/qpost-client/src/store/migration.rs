@@ -7,8 +7,8 @@ use qpost_protocol::parameters::{COLUMN_COUNT, MAX_CLIENT_CAPACITY};
 use qpost_protocol::{ClientId, Round};
 
 use super::{
-    ALL_KEYS, BACKLOG, DEFERRED_CELLS, PEERS, PENDING_SUBMISSIONS, PendingSubmissions, RESCAN_BACKLOG, Readable,
-    Records, SINGLE_KEY, Table, Transaction, WAITING_CELLS,
+    ALL_KEYS, BACKLOG, DEFERRED_CELLS, PEERS, PENDING_SUBMISSIONS, PendingSubmissions, Readable, Records, SINGLE_KEY,
+    Table, Transaction, WAITING_CELLS,
 };
 use crate::error::Result;
 use crate::polling::{Backlog, V1Mailbox, V1Poller, V2Backlog, convert_position};
@@ -16,7 +16,6 @@ use crate::polling::{Backlog, V1Mailbox, V1Poller, V2Backlog, convert_position};
 const V1_PENDING_SUBMISSIONS: Table<(PendingSubmissions, V1Poller)> = Table::new(0);
 const V1_MAILBOX: Table<V1Mailbox> = Table::new(1);
 const V2_BACKLOG: Table<V2Backlog> = Table::new(12);
-const V2_RESCAN_BACKLOG: Table<V2Backlog> = Table::new(140);
 /// By the index of the mailbox: the field of a [`PendingSubmissions`] that its record of release 0.1.0 lacks.
 const CELL_IDS: Table<BTreeMap<Round, Fp>> = Table::new(90);
 
@@ -51,15 +50,9 @@ impl Transaction<'_> {
 
     /// Converts the backlogs of releases 0.2.0 and 0.3.0. Returns whether there were any.
     pub fn migrate_backlogs(&mut self) -> Result<bool> {
-        let mut is_converted = false;
-        for (old_table, table) in [(V2_BACKLOG, BACKLOG), (V2_RESCAN_BACKLOG, RESCAN_BACKLOG)] {
-            if let Some(backlog) = self.get(Table::<V2Backlog>::new(old_table.0), SINGLE_KEY)? {
-                self.insert(table, SINGLE_KEY, &backlog.into())?;
-                self.remove(old_table, SINGLE_KEY)?;
-                is_converted = true;
-            }
-        }
-        Ok(is_converted)
+        let Some(backlog) = self.get(V2_BACKLOG, SINGLE_KEY)? else { return Ok(false) };
+        self.insert(BACKLOG, SINGLE_KEY, &backlog.into())?;
+        self.remove(V2_BACKLOG, SINGLE_KEY).map(|_| true)
     }
 
     /// If the store still counts in rows of `column_count` columns, converts it and returns the new backlog.

@@ -17,6 +17,7 @@ mod receiving;
 mod resends;
 mod restores;
 mod row_ages;
+mod row_writers;
 mod sealed_messages;
 mod sending;
 mod submissions;
@@ -42,6 +43,7 @@ pub use qpost_store::{ALL_KEYS, Key, SINGLE_KEY, Table};
 use qpost_store::{Erasable, Readable};
 use ratchets::WaitingCell;
 pub use receiving::DeferredCell;
+pub use row_writers::ROW_WRITERS;
 pub use sending::Counters;
 pub use submissions::PendingSubmissions;
 use task_index::{Peer, PeerState};
@@ -74,8 +76,6 @@ pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
 /// By the index of the mailbox.
 pub const PENDING_SUBMISSIONS: Table<PendingSubmissions> = Table::new(11);
 pub const BACKLOG: Table<Backlog> = Table::new(160);
-/// The cells and gaps of [`Backlog::start_rescan`].
-pub const RESCAN_BACKLOG: Table<Backlog> = Table::new(161);
 // Table 14 is reserved: stores of earlier releases can have a record in it.
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.

@@ -5,7 +5,6 @@ use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::messages::{CompressedContent, Transition, TransitionKind};
 use qpost_messaging::{CellOutcome, SubmittedPayload};
 use qpost_protocol::contact::Contact;
-use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
@@ -19,10 +18,6 @@ use crate::{Event, MessageState, OutboxRecord};
 
 /// By outbox identifier, for each confirmed message that had several parts.
 pub(super) const PART_COUNTS: Table<usize> = Table::with_version(155, 1);
-/// The generation of the latest restart of the network that the outbox and the backlog reflect.
-const RESTART_GENERATION: Table<u64> = Table::new(73);
-/// The list of restarts that ended with that generation.
-const KNOWN_RESTARTS: Table<Vec<RestartRecord>> = Table::new(106);
 /// Exceeds the cells that a client sends in one round.
 const TURNS_PER_ROUND: u64 = 1 << 16;
 
@@ -166,22 +161,6 @@ impl Transaction<'_> {
         }
         self.record_withdrawal_outcome(payload.peer, submission, outcome)?;
         self.update_conversation(payload.peer, |conversation| conversation.handle_outcome(submission, outcome))
-    }
-
-    /// Records `restarts` if they have a new generation. Returns the previous generation, and the first of the known restarts
-    /// that they supersede.
-    pub fn record_restarts(&mut self, restarts: &[RestartRecord]) -> Result<(u64, Option<RestartRecord>)> {
-        let (known_generation, mut superseded) = (self.get_single(RESTART_GENERATION)?, None);
-        let generation = restarts.iter().map(|restart| restart.generation).fold(known_generation, u64::max);
-        if generation > known_generation {
-            let is_omitted = |known: &RestartRecord| {
-                known.generation > 0 && restarts.iter().all(|restart| restart.generation != known.generation)
-            };
-            superseded = self.get_single(KNOWN_RESTARTS)?.into_iter().rev().take_while(is_omitted).last();
-            self.insert(RESTART_GENERATION, SINGLE_KEY, &generation)?;
-            self.insert(KNOWN_RESTARTS, SINGLE_KEY, &restarts.to_vec())?;
-        }
-        Ok((known_generation, superseded))
     }
 
     pub(super) fn apply_transitions(&mut self, transitions: Vec<Transition>) -> Result<()> {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use qpost_net::Mesh;
 use qpost_protocol::ServerSet;
+use qpost_protocol::certificate::VoteKind;
 use qpost_runtime::{Environment, Rng};
 use tokio::time::Instant;
 
@@ -110,7 +111,7 @@ pub async fn run_engine(
         let connected = connections.borrow_and_update().clone();
         engine.update_connections(connected);
         let deadline = engine.run_iteration(&inbox).await?;
-        inbox.publish_status(Status { height: engine.get_height(), is_caught_up: engine.gate.is_caught_up() });
+        inbox.publish_status(engine.build_status());
         tokio::task::yield_now().await;
         if let Some(deadline) = deadline {
             tokio::select! {
@@ -127,6 +128,14 @@ impl<A: Application> Engine<A> {
     /// Returns the height of the last applied block.
     fn get_height(&self) -> u64 {
         self.instance.pool.validators.height - 1
+    }
+
+    fn build_status(&self) -> Status {
+        let (height, recovery) = (self.get_height(), &self.store.recovery);
+        let is_log_lost = (recovery.is_missing && self.lost_log.is_some()) || recovery.damaged_height > Some(height);
+        let has_precommitted =
+            self.get_own_votes().iter().any(|vote| vote.kind == VoteKind::Precommit && vote.value_id.is_some());
+        Status { height, is_caught_up: self.gate.is_caught_up(), has_precommitted, is_log_lost }
     }
 
     /// Returns the connected servers, except those that have voted at neither the previous height nor this one, and a

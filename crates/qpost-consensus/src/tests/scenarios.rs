@@ -17,7 +17,7 @@ fn count_votes(cluster: &Cluster, id: u16, height: u64) -> usize {
 fn single_validator_decides() {
     let mut cluster = Cluster::new(0, 1);
     cluster.decide_blocks(3);
-    assert_eq!(cluster.get_status(0), Status { height: 3, is_caught_up: true });
+    assert!(matches!(cluster.get_status(0), Status { height: 3, is_caught_up: true, .. }));
 }
 
 #[test]
@@ -92,7 +92,10 @@ fn server_without_a_quorum_of_reports_neither_votes_nor_answers() {
     cluster.simulation.restart_host(get_host(0));
     cluster.update_world(|world| world.target_height = 2);
     cluster.run_for(30_000);
-    assert_eq!((count_votes(&cluster, 0, 2), cluster.get_status(0)), (0, Status { height: 1, is_caught_up: false }));
+    assert!(matches!(
+        (count_votes(&cluster, 0, 2), cluster.get_status(0)),
+        (0, Status { height: 1, is_caught_up: false, .. })
+    ));
 }
 
 #[test]

@@ -99,7 +99,12 @@ pub(super) async fn repair_missing_rows(context: &Context) -> Result<Infallible,
 
 async fn zero_voided_rows(context: &Context, view: &RepairView) -> Result<(), DropboxError> {
     for code in view.codes.list_stored_codes() {
-        for rows in view.voided_rows.iter().cloned() {
+        for rows in view
+            .voided_rows
+            .iter()
+            .map(|rows| rows.start.max(view.rows.start)..rows.end)
+            .filter(|rows| !rows.is_empty())
+        {
             let store = context.dropbox.open_code(code);
             context.environment.run_blocking(move || store.zero_rows(rows)).await?;
         }

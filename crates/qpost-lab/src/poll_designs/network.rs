@@ -73,6 +73,7 @@ impl Network {
             first_round: 0,
             threshold,
             committee_coin: [0; 32],
+            ancestry: Default::default(),
             is_v3: false,
             input_lanes: get_input_lanes(count, threshold),
             code_lanes: Code::from_membership(count, threshold).get_lanes(),

@@ -32,11 +32,14 @@ pub(super) struct DiskRecord {
     pub revoked_servers: ServerSet,
     pub revoked_clients: ClientSet,
     commits: BTreeSet<Digest>,
+    /// The latest row count in each lineage.
+    row_counts: BTreeMap<LineageId, u64>,
 }
 
 #[derive(Default)]
 pub(super) struct ClientRecord {
     pub threshold: Option<usize>,
+    epoch: u64,
     pub problem: Option<String>,
     pub sent_count: usize,
     pub read_count: usize,
@@ -52,6 +55,10 @@ pub(super) struct LineageRecord {
     states: BTreeMap<u64, (Digest, usize)>,
     /// The commits that the disks of its first members had held by its start.
     known_commits: BTreeSet<Digest>,
+    /// The members of the latest reported state.
+    members: ServerSet,
+    /// A row count of the base's lineage that a signer had, and that exceeds the first one, after a start by over two thirds.
+    omitted_row_count: Option<u64>,
     /// For each row, the sum of each server's share. The code is linear, so these sums form a codeword too.
     row_sums: BTreeMap<(Code, u64), BTreeMap<usize, Fp>>,
 }
@@ -97,10 +104,15 @@ impl Checker {
 
     /// `read_row` returns the server's share of a row in `facts.code`.
     pub fn check_ledger(&mut self, server: usize, facts: LedgerFacts, read_row: impl Fn(u64) -> Option<Vec<Fp>>) {
+        let omitted_row_count = self.find_omitted_row_count(&facts);
         self.check_state(server, &facts);
+        let record = self.lineages.entry(facts.lineage).or_default();
+        (record.members, record.omitted_row_count) =
+            (facts.members.clone(), record.omitted_row_count.or(omitted_row_count));
         let old_threshold = self.disks[server].threshold.replace(facts.threshold);
         self.check_threshold(format_args!("server {server}"), old_threshold, facts.threshold);
         let disk = &mut self.disks[server];
+        disk.row_counts.insert(facts.lineage, facts.rows.end);
         disk.revoked_servers = disk.revoked_servers.union(&facts.revoked_servers);
         disk.revoked_clients = disk.revoked_clients.union(&facts.revoked_clients);
         if let Some(commit) = facts.commit.as_ref().filter(|commit| disk.commits.insert(commit.digest)) {
@@ -119,8 +131,31 @@ impl Checker {
         // A server may report a new lineage before it has dropped its rows, but not a commit of that lineage.
         if process.commit_time.is_some() && facts.members.contains(get_server_id(server)) {
             self.check_rows(server, &facts, read_row);
+            if let Some(row_count) = self.lineages[&facts.lineage].omitted_row_count {
+                let detail = format!("lineage {:?} has started below the {row_count} rows of a signer", facts.lineage);
+                self.report_violation(Invariant::LosslessRestart, detail);
+            }
         }
         self.processes[server].facts = Some(facts);
+    }
+
+    /// Returns the [`LineageRecord::omitted_row_count`], if `facts` are the first of their lineage.
+    fn find_omitted_row_count(&self, facts: &LedgerFacts) -> Option<u64> {
+        let (base, signers) = facts.start.as_ref().filter(|_| !self.lineages.contains_key(&facts.lineage))?;
+        let members = &self.lineages.get(&base.lineage)?.members;
+        let row_counts =
+            signers.iter().filter_map(|signer| self.disks[usize::from(signer.0)].row_counts.get(&base.lineage));
+        let has_quorum = 3 * signers.intersection(members).len() > 2 * members.len();
+        row_counts.max().copied().filter(|&row_count| has_quorum && row_count > facts.rows.end)
+    }
+
+    /// The epochs of a higher lineage have higher numbers.
+    pub fn check_client_epoch(&mut self, client: usize, epoch: u64) {
+        let old_epoch = std::mem::replace(&mut self.clients[client].epoch, epoch);
+        if self.lineages.keys().any(|&lineage| epoch < lineage && lineage <= old_epoch) {
+            let detail = format!("client {client} returns from epoch {old_epoch} to {epoch}");
+            self.report_violation(Invariant::NoClientReturns, detail);
+        }
     }
 
     fn check_state(&mut self, server: usize, &LedgerFacts { lineage, height, digest, ref members, .. }: &LedgerFacts) {

@@ -91,6 +91,9 @@ async fn sample_client_status(client: &Client, index: usize, checker: &SharedChe
         if let Some(threshold) = status.privacy_threshold {
             checker.check_client_threshold(index, threshold);
         }
+        if let Some(epoch) = status.epoch {
+            checker.check_client_epoch(index, epoch);
+        }
         if checker.clients[index].problem != status.problem {
             checker.write_trace(format_args!("client {index} has the problem {:?}", status.problem));
             checker.clients[index].problem = status.problem;

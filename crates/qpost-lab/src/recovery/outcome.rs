@@ -18,6 +18,10 @@ pub enum Invariant {
     NoSecondPublication,
     /// No server or client accepts a lower threshold without a submitted order that allows it.
     NoUnsignedThreshold,
+    /// No client returns to an epoch of a lower lineage.
+    NoClientReturns,
+    /// A running lineage that over two thirds of its base's members have signed lacks no row of that ledger which they had.
+    LosslessRestart,
     /// Messages are read once, and in send order.
     MailIsOrdered,
     /// After the healing, at most one lineage delivers mail.

@@ -33,6 +33,7 @@ proptest! {
 fn build_facts(height: u8) -> LedgerFacts {
     let delivered = [SubmissionId { round: height.into(), client: ClientId(0) }].into_iter().collect();
     LedgerFacts {
+        start: None,
         lineage: Default::default(),
         height: height.into(),
         digest: [height; 32],

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qpost_protocol::ServerId;
@@ -118,11 +119,11 @@ pub(super) async fn route_stream(
             let inbound_queue = inbound_queue.ok_or(PeerFault::TunneledInboundHello)?;
             drop(inbound_queue.send(InboundConnection { remote_key, hello, connection }).await);
         }
-        (Hello::Peer { dial_id }, Some((_, dials))) => {
+        (Hello::Peer { dial_id, scope }, Some((_, dials))) if scope == shared.scope.load(Ordering::SeqCst) => {
             let path = if inbound_queue.is_some() { Path::Direct } else { Path::Tunnel };
             drop(dials.try_send(Box::new(InboundDial { dial_id, connection, path })));
         }
-        (Hello::Peer { .. }, None) => {
+        (Hello::Peer { .. }, _) => {
             return Err(PeerFault::UnknownPeer.into());
         }
     }

@@ -14,7 +14,7 @@ mod tunnel;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -98,6 +98,7 @@ struct Shared {
     pacer: Arc<Pacer>,
     dial_permits: Semaphore,
     next_connection_id: AtomicU64,
+    scope: AtomicU64,
     limits: RwLock<Limits>,
     large_frames: Mutex<LargeFrames>,
     idle_timeout: Mutex<Duration>,
@@ -197,6 +198,7 @@ impl Mesh {
             pacer: Arc::default(),
             dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
             next_connection_id: AtomicU64::new(0),
+            scope: AtomicU64::new(0),
             limits: RwLock::default(),
             large_frames: Mutex::default(),
             idle_timeout: Mutex::new(DEFAULT_IDLE_TIMEOUT),
@@ -214,6 +216,12 @@ impl Mesh {
     /// Returns the bound address, with the assigned port if `listen_address` had port 0.
     pub fn get_local_address(&self) -> &str {
         &self.0.local_address
+    }
+
+    /// Removes all peers. Later ones connect only if they have the same `scope`, which is 0 by default.
+    pub fn set_scope(&self, scope: u64) {
+        self.set_peers(Vec::new());
+        self.0.shared.scope.store(scope, Ordering::SeqCst);
     }
 
     /// Replaces the peers. Unchanged peers keep their connections, and new ones are dialed at once. An entry for this

@@ -239,7 +239,8 @@ async fn dial_peer(
         }
     };
     has_sent_hello.store(true, Ordering::Relaxed);
-    let mut connection = limit_duration(initiator.send_hello(&Hello::Peer { dial_id })).await?;
+    let hello = Hello::Peer { dial_id, scope: shared.scope.load(Ordering::SeqCst) };
+    let mut connection = limit_duration(initiator.send_hello(&hello)).await?;
     let confirmation = limit_duration(connection.receiver.receive_frame(MAX_CONFIRMATION_BYTES)).await?;
     let abandoned_id = codec::decode(&confirmation).map_err(PeerFault::MalformedConfirmation)?;
     Ok((connection, abandoned_id))

@@ -13,6 +13,7 @@ pub use self::verifier::{ChainError, ChainVerifier};
 use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::keys::{NetworkId, Signable, Signature, Signed, VerifyingKey};
+use crate::lineage::{Lineage, StartCertificate};
 use crate::parameters::Parameters;
 use crate::{Digest, Round, ServerId};
 
@@ -22,18 +23,13 @@ pub const STATEMENT_MARGIN_ROUNDS: Round = 10;
 /// Identifies a signer set. A later set has a greater position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChainPosition {
-    /// 0 from the genesis on. A restart sets it to the ledger's next stage.
-    pub generation: u64,
-    /// The handovers since the start of the generation.
+    /// The lineage.
+    pub generation: Lineage,
+    /// The handovers since the start of the lineage.
     pub index: u64,
 }
 
 impl ChainPosition {
-    /// Returns the position of the signer set of a restart at `stage`.
-    pub fn from_restart_stage(stage: u64) -> Self {
-        Self { generation: stage.saturating_add(1), index: 0 }
-    }
-
     /// Returns the position after one handover.
     pub fn get_successor(self) -> Self {
         Self { index: self.index.saturating_add(1), ..self }
@@ -75,16 +71,25 @@ impl SignerSet {
 
     /// Verifies that a quorum of this set has signed `certificate`.
     pub fn verify_certificate(&self, network: NetworkId, certificate: &EpochCertificate) -> Result<(), ChainError> {
-        let (signature_count, required) = (certificate.signatures.iter().flatten().count(), self.get_quorum());
+        let message = self.compute_message(network, &certificate.statement);
+        self.verify_signatures(&message, &certificate.signatures, self.get_quorum())
+    }
+
+    pub(crate) fn verify_signatures(
+        &self,
+        message: &Digest,
+        signatures: &[Option<Signature>],
+        required: usize,
+    ) -> Result<(), ChainError> {
+        let signature_count = signatures.iter().flatten().count();
         if signature_count < required {
             return Err(ChainError::TooFewSignatures { signature_count, required });
         }
-        let message = self.compute_message(network, &certificate.statement);
         let is_valid = |(key, signature): (&VerifyingKey, &Option<Signature>)| {
-            signature.is_none_or(|signature| key.verify_bytes(&message, &signature))
+            signature.is_none_or(|signature| key.verify_bytes(message, &signature))
         };
-        let has_valid_signatures = certificate.signatures.len() == self.keys.len()
-            && self.keys.iter().zip(&certificate.signatures).all(is_valid);
+        let has_valid_signatures =
+            signatures.len() == self.keys.len() && self.keys.iter().zip(signatures).all(is_valid);
         has_valid_signatures.then_some(()).ok_or(ChainError::InvalidSignature)
     }
 }
@@ -120,7 +125,7 @@ pub struct EpochCertificate {
     pub signatures: Vec<Option<Signature>>,
 }
 
-/// The organizer's authorization of the signer set of a restart.
+/// The organizer's authorization of the signer set of a restart by 0.3.0.
 ///
 /// The holders of the set's keys can backdate its statements. So the expiry applies to the chain that the restart would
 /// replace: whoever has followed that beyond both `round` and `height` knows that the network has outlived the order.
@@ -145,8 +150,10 @@ pub enum ChainElement {
     Root(Signed<SignerSet>),
     /// A later set, and the previous set's certificate that names it.
     Handover(SignerSet, EpochCertificate),
-    /// The first set of a restart.
+    /// The first set of a restart that 0.3.0 has signed.
     ExpiringRoot(SignerSet, Signed<RootExpiry>),
+    /// The first set of a restart.
+    Start(Box<StartCertificate>),
 }
 
 impl ChainElement {
@@ -156,15 +163,22 @@ impl ChainElement {
             Self::Root(Signed { value: signers, .. }) | Self::Handover(signers, _) | Self::ExpiringRoot(signers, _) => {
                 signers
             }
+            Self::Start(certificate) => &certificate.signers,
         }
     }
 
-    /// Returns whether the element starts a generation.
+    /// Returns whether the element starts a lineage.
     pub fn is_root(&self) -> bool {
         self.get_statement().is_none()
     }
 
-    /// Fails if the element is a root that may not supersede a statement of `known_round` and `known_height`.
+    /// Returns whether the element is the root of a restart by 0.1.0 or 0.2.0. Nothing shows whether its order was used, so
+    /// a party that has seen the network after its upgrade follows no new one.
+    pub fn is_v2_restart(&self) -> bool {
+        matches!(self, Self::Root(root) if root.value.position.generation > 0)
+    }
+
+    /// Fails if the element is a root of 0.3.0 that may not supersede a statement of `known_round` and `known_height`.
     pub fn check_expiry(&self, known_round: Round, known_height: u64) -> Result<(), ChainError> {
         match self {
             Self::ExpiringRoot(_, expiry) if expiry.value.round < known_round && expiry.value.height < known_height => {
@@ -177,7 +191,7 @@ impl ChainElement {
     /// Returns the statement of a handover.
     pub fn get_statement(&self) -> Option<&EpochStatement> {
         match self {
-            Self::Root(_) | Self::ExpiringRoot(..) => None,
+            Self::Root(_) | Self::ExpiringRoot(..) | Self::Start(_) => None,
             Self::Handover(_, certificate) => Some(&certificate.statement),
         }
     }

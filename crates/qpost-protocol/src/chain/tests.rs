@@ -69,7 +69,8 @@ fn create_proof(sizes: &[usize]) -> EpochProof {
 
 /// Returns a proof of a small epoch that `servers` of the last set of `elements` have signed.
 fn forge_proof(elements: &[ChainElement], servers: Range<usize>) -> EpochProof {
-    let epoch = create_epoch(10);
+    let mut epoch = create_epoch(10);
+    epoch.ancestry.lineage = elements[0].get_signers().position.generation;
     let certificate = certify_statement(elements.last().unwrap().get_signers(), create_statement(99, &epoch), servers);
     EpochProof { elements: elements.to_vec(), certificate: Some(certificate), epoch: Some(epoch) }
 }
@@ -148,7 +149,7 @@ fn pages_are_accepted_only_in_order() {
 #[test]
 fn restart_takes_effect_only_once_its_set_has_signed() {
     let verifier = follow_proof(&ChainVerifier::default(), &create_proof(&[10, 20])).unwrap();
-    let root = [create_root(ChainPosition::from_restart_stage(7), 10)];
+    let root = [create_root(ChainPosition { generation: 8, index: 0 }, 10)];
     assert_eq!(verifier.follow_elements(get_network(), &root, None).unwrap(), verifier);
     let restarted = follow_proof(&verifier, &forge_proof(&root, 0..7)).unwrap();
     assert_eq!(restarted.get_next_position(), ChainPosition { generation: 8, index: 1 });

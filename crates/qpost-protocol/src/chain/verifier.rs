@@ -6,6 +6,7 @@ use super::{ChainElement, ChainPosition, Checkpoint, EpochCertificate, EpochProo
 use crate::Round;
 use crate::epoch::{Epoch, ThresholdBound};
 use crate::keys::{NetworkId, VerifyingKey};
+use crate::lineage::Lineage;
 use crate::parameters::get_threshold;
 
 /// The reason that a chain element, a certificate or an epoch is refused.
@@ -23,7 +24,7 @@ pub enum ChainError {
     #[error("a signature is not by the expected signer set or by the organizer")]
     InvalidSignature,
     /// The elements before a chain element or certificate are absent.
-    #[error("element {} of generation {} is missing", .0.index, .0.generation)]
+    #[error("element {} of lineage {} is missing", .0.index, .0.generation)]
     MissingElement(ChainPosition),
     /// The network has continued beyond the expiry of a restart order.
     #[error("the restart order expired in round {expiry_round}, but the network has continued to round {known_round}")]
@@ -74,6 +75,11 @@ impl ChainVerifier {
         self.head.as_ref().map_or(first_position, |(signers, _)| signers.position.get_successor())
     }
 
+    /// Returns the lineage below which the verifier accepts nothing.
+    pub fn get_lineage(&self) -> Lineage {
+        self.get_next_position().generation
+    }
+
     /// Returns the checkpoint of the latest element.
     pub fn get_head(&self) -> Option<Checkpoint> {
         self.head.as_ref().map(|&(_, checkpoint)| checkpoint)
@@ -115,6 +121,7 @@ impl ChainVerifier {
                     expiry.value.signers_digest == signers.compute_digest() && expiry.is_signed_by(network, &network);
                 is_signed.then_some(()).ok_or(ChainError::InvalidSignature)
             }
+            (ChainElement::Start(certificate), _) => certificate.verify_signatures(network),
             (ChainElement::Handover(..), None) if checkpoint.is_some() => Ok(()),
             (ChainElement::Handover(signers, certificate), Some((previous, _)))
                 if position == self.get_next_position() =>
@@ -130,20 +137,20 @@ impl ChainVerifier {
 
     /// Returns the verifier after `elements` and `certificate`. It skips those that are not newer than its own.
     ///
-    /// A root counts only once its set has signed something. Otherwise a restart order that the servers
-    /// never applied would detach the verifier from their chain.
+    /// A root without a start certificate counts only once its set has signed something, since its order may be unused.
     pub fn follow_elements(
         &self,
         network: NetworkId,
         elements: &[ChainElement],
         certificate: Option<&EpochCertificate>,
     ) -> Result<Self, ChainError> {
-        let mut next = self.clone();
+        let (mut next, mut is_started) = (self.clone(), false);
         for element in elements {
             if Some(element.get_signers().position) > next.get_head().map(|head| head.position) {
                 next.verify_element(network, element)?;
                 self.statement.map_or(Ok(()), |known| element.check_expiry(known.round, known.height))?;
                 next.adopt_element(element);
+                is_started = matches!(element, ChainElement::Start(_));
             }
         }
         let known_height = next.statement.map(|statement| statement.height);
@@ -152,7 +159,7 @@ impl ChainVerifier {
             signers.verify_certificate(network, certificate)?;
             next.statement = Some(certificate.statement);
         }
-        Ok(if next.statement.is_some() { next } else { self.clone() })
+        Ok(if is_started || next.statement.is_some() { next } else { self.clone() })
     }
 
     /// Returns the verifier after `proof`. If that has an epoch, it must be the latest certified one, and meet `bound`.
@@ -165,7 +172,8 @@ impl ChainVerifier {
         let next = self.follow_elements(network, &proof.elements, proof.certificate.as_ref())?;
         if let Some(epoch) = &proof.epoch {
             let statement = next.get_statement().ok_or(ChainError::MissingElement(next.get_next_position()))?;
-            if statement.epoch_digest != epoch.compute_digest() {
+            let has_lineage = epoch.is_v3 || epoch.ancestry.lineage == next.get_lineage();
+            if statement.epoch_digest != epoch.compute_digest() || !has_lineage {
                 return Err(ChainError::DigestMismatch);
             }
             bound.verify_epoch(network, epoch)?;
@@ -181,7 +189,14 @@ impl ThresholdBound {
             return Err(ChainError::UnsignedParameters);
         }
         let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);
-        let known_bound = if parameters.threshold_serial > self.serial { 0 } else { self.threshold };
+        let permit = epoch.ancestry.permit.as_ref().filter(|permit| {
+            permit.value.serial > self.serial
+                && permit.value.contains_lineage(epoch.ancestry.lineage)
+                && permit.is_signed_by(network, &network)
+        });
+        let bound =
+            permit.map_or(self, |permit| Self { threshold: permit.value.threshold, serial: permit.value.serial });
+        let known_bound = if parameters.threshold_serial > bound.serial { 0 } else { bound.threshold };
         let required = known_bound.max(parameters.min_threshold).max(get_threshold(epoch.holders.len()));
         if threshold < required { Err(ChainError::ThresholdTooLow { threshold, required }) } else { Ok(()) }
     }

@@ -48,6 +48,7 @@ impl V3Fields {
             code_lanes,
             holders,
             committee_coin,
+            ancestry: Default::default(),
             is_v3: true,
         }
     }

@@ -17,10 +17,10 @@ use crate::confirmation::Confirmation;
 use crate::epoch::Epoch;
 use crate::input::Packing;
 use crate::keys::LinkKey;
+use crate::lineage::Lineage;
 use crate::mailbox::SumSet;
 use crate::parameters::{get_dealer_quorum, get_degree};
 use crate::poll::{FetchContext, FetchSecrets, FetchUpload};
-use crate::restart::RestartLog;
 use crate::table::TableExtent;
 
 /// The elements of the MAC that follows a padded share.
@@ -49,8 +49,8 @@ pub struct MailboxFormat {
     pub table: TableExtent,
     /// The number of revoked clients at that commit, which an entry committee could conceal.
     pub revoked_count: u32,
-    /// What the organizer's restarts have discarded.
-    pub restarts: RestartLog,
+    /// The lineage of that commit.
+    pub lineage: Lineage,
 }
 
 impl MailboxFormat {
@@ -191,6 +191,7 @@ impl FetchSecrets {
     }
 
     fn open_entries(&self, epoch: &Epoch, keys: &[LinkKey], reply: &MailboxReply, seed: &[u8; 32]) -> Option<Vec<Fp>> {
+        (reply.format.lineage == epoch.ancestry.lineage).then_some(())?;
         let (format, servers) = (reply.format, decode_holders(epoch, &reply.holder_bits)?);
         let (packing, label) = (format.get_packing()?, format.encode_pad_label(&self.context));
         let (row_count, keys) = (packing.get_row_count(), find_keys(epoch, keys, &servers)?);

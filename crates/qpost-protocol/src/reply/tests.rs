@@ -21,7 +21,7 @@ fn create_mailbox_format() -> MailboxFormat {
         sum_set: SumSet::All,
         table: Default::default(),
         revoked_count: 0,
-        restarts: Default::default(),
+        lineage: 0,
     }
 }
 

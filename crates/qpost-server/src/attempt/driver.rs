@@ -57,17 +57,10 @@ pub trait AttemptPipeline {
 /// Runs the attempts of `pipeline` for as long as this server's disk works.
 pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: &P) -> Result<Infallible, ServerError> {
     let (context, mut earliest, mut begun_round) = (&driver.context, AttemptId::from_round(0, 0), None);
-    let (mut generation, mut standby) = (0, None);
+    let mut standby = None;
     loop {
-        let (first, current_generation) = {
-            let state = &context.wait_for_membership().await.state;
-            (pipeline.get_first_attempt(state), state.chain.get_position().generation)
-        };
-        // A restart can reuse the number of a discarded stage.
-        let is_same_generation = std::mem::replace(&mut generation, current_generation) == current_generation;
-        let is_same_stage =
-            first.stage == earliest.stage && (is_same_generation || earliest.round <= context.get_round() + 1);
-        earliest = if is_same_stage { earliest.max(first) } else { first };
+        let first = pipeline.get_first_attempt(&context.wait_for_membership().await.state);
+        earliest = if first.stage == earliest.stage { earliest.max(first) } else { first };
         let wait_for_start = async {
             driver.wait_for_pause_end().await;
             pipeline.wait_for_start(earliest).await
@@ -80,7 +73,6 @@ pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: 
         let id = tokio::select! {
             biased;
             () = pipeline.wait_for_stage_end(earliest.stage) => continue,
-            _ = context.ledger.wait_for_state(|state| state.chain.get_position().generation != generation) => continue,
             id = wait_for_due_attempt(driver, earliest, wait_for_start) => id,
             Some(id) = wait_for_retry => id,
         };

@@ -41,7 +41,8 @@ impl From<EntryShare> for ReceivedShare {
 pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> Result<&Arc<Epoch>, Refusal> {
     let overlapping = state.epochs.earlier.iter().filter(|open| round <= open.end_round + EPOCH_OVERLAP_ROUNDS);
     let mut epochs = overlapping.map(|open| &open.epoch).chain([&state.epoch]);
-    epochs.rfind(|epoch| epoch.number == number && !epoch.is_v3).ok_or(Refusal::WrongEpoch)
+    let is_current = |epoch: &Epoch| !epoch.is_v3 && epoch.ancestry.lineage == state.get_lineage();
+    epochs.rfind(|epoch| epoch.number == number && is_current(epoch)).ok_or(Refusal::WrongEpoch)
 }
 
 /// Returns the epoch and the committee of `header`, if this server is a member and accepts its round.

@@ -1,13 +1,13 @@
 //! This server's keys of signer sets: one file per position.
 
 use qpost_protocol::chain::ChainPosition;
-use qpost_protocol::codec::DecodeError;
 use qpost_protocol::keys::{Secret, Signature, SigningKey, VerifyingKey};
 use qpost_runtime::Environment;
 
 use crate::ServerError;
 use crate::ledger::LedgerState;
-use crate::storage::{get_position_name, read_record, write_record};
+use crate::lineage::{erase_founder_keys, find_founder_seed};
+use crate::storage::{get_position_name, read_replaceable_record, write_record};
 
 const KEY_VERSION: u8 = 2;
 const SIGNATURE_VERSION: u8 = 2;
@@ -19,20 +19,20 @@ pub fn read_chain_key(environment: &Environment, position: ChainPosition) -> Res
 }
 
 fn read_seed(environment: &Environment, name: &str) -> Result<Option<Secret>, ServerError> {
-    match read_record(&*environment.disk, name, KEY_VERSION) {
-        Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => Ok(None),
-        seed => seed,
-    }
+    read_replaceable_record(&*environment.disk, name, KEY_VERSION)
 }
 
-/// Stores the private half of `listed_key` for `position`, if it is the key of an earlier set. The ledger lists that key
-/// again for a server that was absent at a handover. Blocks.
+/// Stores the private half of `listed_key` for `position`, if it is a founder key or the key of an earlier set. The
+/// ledger lists the latter again for a server that was absent at a handover. Blocks.
 pub fn carry_over_chain_key(
     environment: &Environment,
     position: ChainPosition,
     listed_key: VerifyingKey,
 ) -> Result<(), ServerError> {
     let current_name = get_position_name(KEY_DIRECTORY, position);
+    if let Some(seed) = find_founder_seed(environment, listed_key)? {
+        return write_record(&*environment.disk, &current_name, KEY_VERSION, &seed);
+    }
     for name in environment.disk.list_files(KEY_DIRECTORY)? {
         // A signature or a temporary file has a longer name.
         if name < current_name
@@ -84,27 +84,23 @@ pub fn restore_handover_signature(
     environment: &Environment,
     position: ChainPosition,
 ) -> Result<Option<(u64, Signature)>, ServerError> {
-    let signature = match read_record(&*environment.disk, &get_signature_name(position), SIGNATURE_VERSION) {
-        Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => None,
-        signature => signature?,
-    };
+    let signature = read_replaceable_record(&*environment.disk, &get_signature_name(position), SIGNATURE_VERSION)?;
     if signature.is_some() {
         erase_chain_key(environment, position)?;
     }
     Ok(signature)
 }
 
-/// Overwrites and removes the keys of the sets before that of `state`, and of restarts that it has made void. Blocks.
+/// Overwrites and removes the keys of the sets before that of `state`, and of restarts that it has made void. Releases up
+/// to 0.3.0 stored the latter under higher generations. Blocks.
 pub fn erase_obsolete_keys(environment: &Environment, state: &LedgerState) -> Result<(), ServerError> {
-    let position = state.chain.get_position();
-    let next_generation = ChainPosition { generation: position.generation.saturating_add(1), index: 0 };
-    let [current_name, next_generation_name, restart_name] =
-        [position, next_generation, ChainPosition::from_restart_stage(state.get_first_restart_stage())]
-            .map(|position| get_position_name(KEY_DIRECTORY, position));
+    let next_generation = ChainPosition { generation: state.get_lineage().saturating_add(1), index: 0 };
+    let [current_name, end_name] =
+        [state.chain.get_position(), next_generation].map(|position| get_position_name(KEY_DIRECTORY, position));
     for name in environment.disk.list_files(KEY_DIRECTORY)? {
-        if name < current_name || (next_generation_name <= name && name < restart_name) {
+        if name < current_name || name >= end_name {
             environment.disk.erase_file(&name)?;
         }
     }
-    Ok(())
+    erase_founder_keys(environment, state)
 }

@@ -1,15 +1,14 @@
 //! Gives joining servers the ledger's state, and proposes them for the membership.
 
 use qpost_net::Connection;
-use qpost_protocol::chain::EpochProof;
 use qpost_protocol::delegation::ServerCredential;
-use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
+use qpost_protocol::wire::{Refusal, Request, Response};
 
 use super::Inbound;
 use super::client::build_epoch_response;
+use super::fence::{accept_fence, build_fence_response};
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
-use crate::epochs::read_proof;
 use crate::ledger::{SNAPSHOT_CHUNK_BYTES, Transaction};
 
 /// The limits per joining server and round.
@@ -23,8 +22,16 @@ async fn handle_request(
     ServerCredential { admission, delegation }: &ServerCredential,
     request: Request,
 ) -> Result<Response, Refusal> {
+    match request {
+        Request::GetFence { known_lineage } => return Ok(build_fence_response(&inbound.context, known_lineage)),
+        Request::RaiseFence(certificate) => {
+            inbound.presence.add_introduction(admission, certificate.start.lineage);
+            return accept_fence(&inbound.context, *certificate).await;
+        }
+        _ => {}
+    }
     let view = inbound.context.get_view();
-    if view.state.chain.certified.is_none() && !view.is_uncertified_restart() {
+    if view.state.chain.certified.is_none() && view.state.restarts.ancestry.permit.is_none() {
         return Err(Refusal::Unavailable);
     }
     // A server that has not caught up serves its state too: the initiator may be needed for the quorum
@@ -32,21 +39,8 @@ async fn handle_request(
     let is_moved = view.state.find_moved_admission(admission, delegation.as_ref()).is_some();
     let delegation = delegation.as_ref().filter(|_| !is_moved);
     let checked = view.state.check_server_admission(admission, delegation, inbound.context.get_round());
-    // Refused servers can be a quorum of the ledger that a restart has replaced, so they get the proof of that restart.
-    // The elements are public, unlike the epoch and the status.
-    if checked.is_err()
-        && view.state.chain.certified.is_some()
-        && let Request::GetEpoch { next_position } = request
-        && next_position.generation < view.state.chain.get_position().generation
-    {
-        let resource = Resource::ChainPage(admission.get_id());
-        if !quotas.use_resource(inbound.context.get_round(), resource, 1, MAX_CHAIN_PAGES) {
-            return Err(Refusal::OverQuota);
-        }
-        let proof = EpochProof { epoch: None, ..read_proof(&inbound.chain, view, next_position).await? };
-        return Ok(Response::Epoch { proof: Box::new(proof), status: PublicStatus::default() });
-    }
-    checked.map_err(|refusal| if inbound.context.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
+    let is_current = inbound.context.ledger.is_caught_up() && !inbound.context.is_fenced();
+    checked.map_err(|refusal| if is_current { refusal } else { Refusal::Unavailable })?;
     match request {
         // A member asks when it is cut off.
         Request::Join(_) if view.state.find_member(admission).is_some_and(|member| *member.admission == *admission) => {

@@ -14,6 +14,7 @@ use qpost_runtime::Clock;
 use tokio::sync::{mpsc, watch};
 
 use super::Inbound;
+use super::fence::{accept_fence, find_fenced_response};
 use super::open_connections::OpenConnections;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
@@ -134,6 +135,9 @@ async fn handle_request(
     responses: &mpsc::Sender<Response>,
     expected_share: &watch::Sender<Option<ExpectedShare>>,
 ) -> Option<Response> {
+    if let Some(response) = find_fenced_response(&inbound.context, &request) {
+        return Some(response);
+    }
     let (client, admitted) = (admission.get_id(), check_admission(inbound, admission));
     let result = match (request, admitted) {
         (Request::Submit { epoch, round, choice, share }, admitted) => {
@@ -148,6 +152,7 @@ async fn handle_request(
             };
             Ok(build_acknowledgement(inbound, header.id, result))
         }
+        (Request::RaiseFence(certificate), _) => accept_fence(&inbound.context, *certificate).await,
         (_, Err(refusal)) => Err(refusal),
         (Request::Relay { epoch, round, choice, upload }, _) => {
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
@@ -177,7 +182,7 @@ async fn handle_request(
             read_directory_page(inbound, quotas, Resource::Revocations(client), orders, start_index)
                 .map(Response::Revocations)
         }
-        (Request::GetSnapshot | Request::Join(_), _) => Err(Refusal::Malformed),
+        (Request::GetSnapshot | Request::Join(_) | Request::GetFence { .. }, _) => Err(Refusal::Malformed),
     };
     Some(result.unwrap_or_else(Response::Refused))
 }
@@ -245,9 +250,6 @@ pub async fn serve_client(
     let read_requests = async {
         loop {
             let request = receive_request(inbound, &mut receiver).await?;
-            if inbound.chain.chain_store.is_ledger_superseded() {
-                return Err(InboundError::LedgerSuperseded);
-            }
             #[cfg(feature = "lab")]
             inbound.context.observer.observe_request(admission.get_id(), &request);
             use_quota(

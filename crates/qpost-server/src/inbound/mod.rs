@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod client;
+mod fence;
 mod open_connections;
 mod organizer;
 mod query;
@@ -27,6 +28,7 @@ pub use self::standby::serve_connections_in_standby;
 use crate::context::Context;
 use crate::entry::Entry;
 use crate::epochs::Chain;
+use crate::lineage::Founder;
 use crate::membership::Presence;
 use crate::monitoring::Monitoring;
 use crate::pipelines::ResultStore;
@@ -46,6 +48,7 @@ pub type InboundQueue = Mutex<mpsc::Receiver<InboundConnection>>;
 pub struct Inbound {
     pub context: Arc<Context>,
     pub presence: Arc<Presence>,
+    pub founder: Arc<Founder>,
     pub chain: Arc<Chain>,
     pub entry: Arc<Entry>,
     pub polls: Arc<Polls>,
@@ -73,7 +76,7 @@ enum InboundError {
     #[error("the ledger still has the rules of an earlier release")]
     CheckpointDue,
     #[error("a restart has superseded this server's ledger")]
-    LedgerSuperseded,
+    Fenced,
 }
 
 /// The names under which fault injection sees the responses to inbound connections.
@@ -129,11 +132,7 @@ async fn serve_connection(
         Hello::Client(_) | Hello::JoiningClient(_) if inbound.context.get_view().is_checkpoint_due() => {
             Err(InboundError::CheckpointDue)
         }
-        Hello::Client(_) | Hello::JoiningClient(_) | Hello::Orders(_)
-            if inbound.chain.chain_store.is_ledger_superseded() =>
-        {
-            Err(InboundError::LedgerSuperseded)
-        }
+        Hello::Orders(_) if inbound.context.is_fenced() => Err(InboundError::Fenced),
         Hello::Client(id) => {
             let admission = inbound.context.get_view().state.directory.find_client(id).cloned();
             let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);
@@ -169,14 +168,16 @@ async fn serve_connection(
         Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
             organizer::serve_survey(inbound, quotas, &permit.value, connection).await
         }
-        Hello::Restart(parameters) if parameters.is_signed_by(network, &network) => {
-            organizer::serve_restart(inbound, quotas, &parameters.value, connection).await
+        Hello::Restart(permit)
+            if permit.value.transport_key == remote_key && permit.is_signed_by(network, &network) =>
+        {
+            organizer::serve_restart(inbound, &permit.value, connection).await
         }
         Hello::Orders(_) | Hello::Survey(_) | Hello::Restart(_) => Err(InboundError::Unauthorized),
         Hello::Query(query) => query::serve_query(inbound, quotas, remote_key, query, connection).await,
-        Hello::Introduction(member) => inbound
+        Hello::Introduction(member, lineage) => inbound
             .presence
-            .record_introduction(network, remote_key, &member)
+            .record_introduction(network, remote_key, &member, lineage)
             .then(|| inbound.statements.record_introducer(*member))
             .ok_or(InboundError::Unauthorized),
     }

@@ -5,39 +5,24 @@ use std::ops::Range;
 use futures::future::join_all;
 use qpost_net::Connection;
 use qpost_protocol::admission::Order;
-use qpost_protocol::chain::ChainPosition;
-use qpost_protocol::codec::decode;
+use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::keys::Signed;
-use qpost_protocol::parameters::Parameters;
-use qpost_protocol::restart::{Holdings, MAX_REPORTED_RANGES, ServerReport, SurveyPermit};
-use qpost_protocol::wire::{MAX_RESTART_ORDER_BYTES, Refusal, Request, Response};
+use qpost_protocol::lineage::RestartPermit;
+use qpost_protocol::restart::{Holdings, MAX_REPORTED_RANGES, ServerReport, SurveyPermit, TRANSFER_TIMEOUT};
+use qpost_protocol::wire::{MAX_RESTART_FRAME_BYTES, Refusal, Request, Response};
 use tokio::time::timeout;
 
 use super::Inbound;
 use super::client::build_epoch_response;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, SEND_TIMEOUT, receive_request, send_response};
-use crate::epochs::ensure_chain_key;
 use crate::ledger::{LedgerView, Transaction};
+use crate::lineage::{ensure_founder_key, read_served_round};
 
 /// The limit per permit and round.
 const MAX_SURVEYS: usize = 8;
-/// The limit per order and round.
-const MAX_RESTART_UPLOADS: usize = 8;
 
-/// Passes `order` to the ledger: as a transaction, or directly if it is a restart without a vote.
 async fn offer_order(inbound: &Inbound, view: &LedgerView, order: &Signed<Order>) -> Result<(), Refusal> {
-    if order.value.is_expired_restart(inbound.context.get_round()) {
-        return Err(Refusal::Rejected);
-    }
-    if let Some(base) = order.value.get_restart().and_then(|restart| restart.base) {
-        // A server that is behind first fetches the missing blocks from its peers.
-        if view.state.height >= base.height {
-            let snapshot = view.encode_restart_snapshot(order).ok_or(Refusal::Rejected)?;
-            inbound.context.ledger.consensus.offer_snapshot(snapshot.into());
-        }
-        return Ok(());
-    }
     inbound.context.ledger.wait_until_caught_up().await;
     let result = inbound.context.propose_transaction(&Transaction::ApplyOrder(Box::new(order.clone())));
     // Catching up may have applied the order.
@@ -72,32 +57,16 @@ pub async fn serve_orders(
     Ok(())
 }
 
-/// Receives and applies the restart order that has the authentic `parameters`.
+/// Answers one request of the holder of the activation key of the authentic `permit`.
 pub async fn serve_restart(
     inbound: &Inbound,
-    quotas: &Quotas,
-    parameters: &Parameters,
+    permit: &RestartPermit,
     connection: Connection,
 ) -> Result<(), InboundError> {
-    let (context, (mut sender, mut receiver)) = (&inbound.context, connection.split());
-    let (current, resource) =
-        (context.get_view().state.get_parameters().clone(), Resource::RestartOrder(parameters.serial));
-    let result = if *parameters == current {
-        Ok(Response::OrderApplied)
-    } else if parameters.serial <= current.serial {
-        Err(Refusal::Rejected)
-    } else if !quotas.use_resource(context.get_round(), resource, 1, MAX_RESTART_UPLOADS) {
-        Err(Refusal::OverQuota)
-    } else {
-        send_response(&*context.observer, &mut sender, &Response::OrderRequested).await?;
-        let order: Signed<Order> =
-            decode(&timeout(SEND_TIMEOUT, receiver.receive_frame(MAX_RESTART_ORDER_BYTES)).await??)?;
-        if !order.is_authentic(context.identity.network) {
-            return Err(InboundError::Unauthorized);
-        }
-        timeout(SEND_TIMEOUT, apply_order(inbound, order)).await.unwrap_or(Err(Refusal::Unavailable))
-    };
-    send_response(&*context.observer, &mut sender, &result.unwrap_or_else(Response::Refused)).await
+    let (mut sender, mut receiver) = connection.split();
+    let request = decode(&timeout(TRANSFER_TIMEOUT, receiver.receive_frame(MAX_RESTART_FRAME_BYTES)).await??)?;
+    let response = inbound.founder.handle_request(permit, request).await;
+    Ok(timeout(TRANSFER_TIMEOUT, sender.send_frame(&encode(&response))).await??)
 }
 
 /// Merges the oldest of `missing_rows`, until at most [`MAX_REPORTED_RANGES`] remain.
@@ -112,10 +81,11 @@ fn limit_ranges(mut missing_rows: Vec<Range<u64>>) -> Vec<Range<u64>> {
 async fn build_report(inbound: &Inbound) -> ServerReport {
     let state = &inbound.context.get_view().state;
     let find_missing_rows = |code| limit_ranges(inbound.dropbox.find_absent_rows(&[code], state.rows.clone()));
-    let (environment, position) = (inbound.context.environment.clone(), ChainPosition::from_restart_stage(state.stage));
-    let chain_key = inbound.context.environment.run_blocking(move || ensure_chain_key(&environment, position)).await;
+    let (environment, surveyed_state) = (inbound.context.environment.clone(), state.clone());
+    let read_files = move || (ensure_founder_key(&environment, &surveyed_state), read_served_round(&*environment.disk));
+    let (chain_key, served_round) = inbound.context.environment.run_blocking(read_files).await;
     let holdings = Holdings {
-        chain_key: chain_key.ok().map(|key| key.get_verifying_key()),
+        chain_key: chain_key.ok(),
         has_sealed_shares: inbound.results.load_shuffled_shares(state).await.is_some(),
         has_mailbox_shares: inbound.results.load_mailboxes(state).await.is_some(),
         missing_rows: limit_ranges(
@@ -123,9 +93,13 @@ async fn build_report(inbound: &Inbound) -> ServerReport {
         ),
         missing_rows_by_code: state.list_reencoding_codes().into_iter().map(find_missing_rows).collect(),
     };
-    let returning_admission =
-        Some(&inbound.context.identity.admission).filter(|own| state.is_return_allowed(own)).cloned();
-    ServerReport { ledger: state.build_summary(), holdings, returning_admission }
+    ServerReport {
+        ledger: state.build_summary(),
+        holdings,
+        admission: Some(&inbound.context.identity.admission).filter(|own| state.is_founder_allowed(own)).cloned(),
+        fence: inbound.context.fence.get_certificate().map(|certificate| certificate.permit.clone()),
+        served_round: served_round.unwrap_or(0),
+    }
 }
 
 /// Answers an authentic `permit`, whether or not the network has a quorum.

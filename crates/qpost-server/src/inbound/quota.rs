@@ -25,8 +25,6 @@ pub enum Resource {
     /// Counted per permit, which its expiry identifies.
     Survey(u64),
     SurveyPage(u64),
-    /// Counted per serial number of the parameters.
-    RestartOrder(u32),
     Probe(ServerId),
     StatementOffer(ServerId),
     /// Counted over all initiators, since they are anonymous.

@@ -31,7 +31,9 @@ impl Standby {
         InboundConnection { remote_key, hello, connection }: InboundConnection,
     ) -> Result<(), InboundError> {
         let client = match decode(&hello)? {
-            Hello::Introduction(member) if self.presence.record_introduction(self.network, remote_key, &member) => {
+            Hello::Introduction(member, lineage)
+                if self.presence.record_introduction(self.network, remote_key, &member, lineage) =>
+            {
                 return Ok(());
             }
             Hello::Client(client) => client,

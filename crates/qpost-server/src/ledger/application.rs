@@ -19,6 +19,7 @@ use super::proposals::{PooledTransaction, Proposals};
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
 use super::view::LedgerView;
+use crate::ServerError;
 
 /// A valid block and its effect.
 struct Evaluation {
@@ -42,7 +43,6 @@ pub struct LedgerApplication {
 
 impl LedgerApplication {
     pub fn new(clock: Clock, chain_store: Arc<ChainStore>, view: LedgerView) -> Self {
-        chain_store.record_state(&view.state);
         Self {
             clock,
             chain_store,
@@ -54,9 +54,10 @@ impl LedgerApplication {
     }
 
     /// Applies the stored snapshot and blocks.
-    pub async fn restore_state(&mut self, environment: &Environment) -> Result<Store, qpost_consensus::Error> {
+    pub async fn restore_state(&mut self, environment: &Environment) -> Result<Store, ServerError> {
         let store = qpost_consensus::restore_application(environment, self).await?;
         self.is_restoring = false;
+        self.chain_store.set_lineage(self.get_view().state.get_lineage())?;
         Ok(store)
     }
 
@@ -101,7 +102,6 @@ impl LedgerApplication {
 
     fn publish_view(&mut self, view: LedgerView) {
         self.last_evaluation = None;
-        self.chain_store.record_state(&view.state);
         self.proposals.lock().remove_obsolete(&view.state);
         self.view.send_replace(Arc::new(view));
     }

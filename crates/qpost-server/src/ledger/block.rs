@@ -66,7 +66,7 @@ pub enum Transaction {
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Action {
-    /// The number of earlier actions and restarts on the ledger.
+    /// The stage of the state that it follows.
     pub stage: u64,
     /// The servers that took part.
     pub participants: ServerSet,

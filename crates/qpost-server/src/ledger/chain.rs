@@ -7,7 +7,7 @@ use qpost_protocol::chain::{
     ChainElement, ChainKeyAnnouncement, ChainPosition, EpochCertificate, EpochStatement, SignerSet,
 };
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::keys::{Signed, VerifyingKey};
+use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::parameters::get_product_quorum;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -54,17 +54,17 @@ pub struct ChainState {
     pub pending: Option<Arc<IssuedStatement>>,
     /// The set that `pending` names, and its servers.
     pub(super) successor: Option<(SignerSet, ServerSet)>,
-    /// The latest certified statement of this generation.
+    /// The latest certified statement of this lineage.
     pub certified: Option<Arc<IssuedStatement>>,
     /// The certificate of `certified`, unless it is that of `element`.
     pub certificate: Option<Arc<EpochCertificate>>,
 }
 
 impl ChainState {
-    /// Starts a generation with the organizer's set `root`, whose keys belong to `signer_ids`.
-    pub fn from_root(root: &Signed<SignerSet>, signer_ids: ServerSet, round: Round) -> Self {
+    /// Starts a lineage with the set of `root`, whose keys belong to `signer_ids`.
+    pub fn from_root(root: ChainElement, signer_ids: ServerSet, round: Round) -> Self {
         Self {
-            element: Arc::new(ChainElement::Root(root.clone())),
+            element: Arc::new(root),
             signer_ids,
             element_round: round,
             refill_round: round,

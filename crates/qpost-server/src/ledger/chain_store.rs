@@ -1,16 +1,17 @@
-//! The stored elements of the chain's latest generation, from its root on.
+//! The stored elements of the chain of the ledger's lineage, from its root on.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use qpost_protocol::Digest;
 use qpost_protocol::chain::{
     ChainElement, ChainError, ChainPosition, ChainVerifier, Checkpoint, EpochCertificate, EpochProof, EpochStatement,
 };
 use qpost_protocol::codec::{DecodeError, encode, hash_value};
 use qpost_protocol::keys::NetworkId;
-use qpost_protocol::{Digest, Round};
-use qpost_runtime::Disk;
+use qpost_protocol::lineage::Lineage;
+use qpost_runtime::{Disk, MemoryDisk};
 
 use super::LedgerState;
 use crate::ServerError;
@@ -55,7 +56,7 @@ impl Index {
         checkpoint.copied().filter(|checkpoint| checkpoint.position == position)
     }
 
-    /// Returns whether `element` follows the last element, or is the root of a later generation.
+    /// Returns whether `element` follows the last element, or is the root of a higher lineage.
     fn is_next_element(&self, element: &ChainElement) -> bool {
         let (position, next_position) = (element.get_signers().position, self.get_next_position());
         position == next_position || (element.is_root() && position > next_position)
@@ -79,12 +80,10 @@ pub struct ChainStore {
     /// The checkpoint of this server's invitation.
     checkpoint: Option<Checkpoint>,
     index: Mutex<Index>,
-    /// The generation of `index`, whose lock is held during disk writes.
-    stored_generation: AtomicU64,
     /// Whether a snapshot or the ledger has named a chain element whose predecessors are not stored.
     is_download_needed: AtomicBool,
-    /// The generation, the round and the height of the ledger's state. The stored elements can be much older, or absent.
-    ledger_position: Mutex<(u64, Round, u64)>,
+    /// The lineage of the ledger, once that is loaded. The store then imports no other.
+    lineage: OnceLock<Lineage>,
 }
 
 impl ChainStore {
@@ -101,28 +100,27 @@ impl ChainStore {
                 Err(error) => return Err(error),
             }
         }
-        let (is_download_needed, ledger_position) = Default::default();
-        let (stored_generation, index) = (AtomicU64::new(index.get_next_position().generation), Mutex::new(index));
-        Ok(Self { disk, network, checkpoint, index, stored_generation, is_download_needed, ledger_position })
+        let (is_download_needed, lineage) = Default::default();
+        Ok(Self { disk, network, checkpoint, index: Mutex::new(index), is_download_needed, lineage })
     }
 
-    /// Makes the store refuse each new root that `state` has outlived, as that state's clients do.
-    pub fn record_state(&self, state: &LedgerState) {
-        *self.ledger_position.lock() = (state.chain.get_position().generation, state.round, state.height);
+    /// Returns an empty store, for the chain of any lineage.
+    pub fn create_in_memory(network: NetworkId) -> Self {
+        Self::open(Arc::new(MemoryDisk::new()), network, None).expect("an empty memory disk cannot fail")
     }
 
-    /// Fails if one of `elements` is an expired root that would replace the ledger's generation.
-    pub(super) fn check_expiries(&self, elements: &[ChainElement]) -> Result<(), ChainError> {
-        let (generation, round, height) = *self.ledger_position.lock();
-        let mut new_elements = elements.iter().filter(|element| element.get_signers().position.generation > generation);
-        new_elements.try_for_each(|element| element.check_expiry(round, height))
+    /// Restricts the store to `lineage`, and removes the elements of any other.
+    pub fn set_lineage(&self, lineage: Lineage) -> Result<(), ServerError> {
+        let mut index = self.index.lock();
+        match *self.lineage.get_or_init(|| lineage) == index.get_next_position().generation {
+            true => Ok(()),
+            false => self.remove_elements(&mut index),
+        }
     }
 
-    /// Returns whether the stored elements belong to a restart that the ledger's state lacks. That is permanent if the
-    /// restarted network refuses this server its snapshot.
-    pub fn is_ledger_superseded(&self) -> bool {
-        let generation = self.stored_generation.load(Ordering::Relaxed);
-        generation > self.ledger_position.lock().0
+    /// Returns the first stored element.
+    pub fn read_root(&self) -> Option<ChainElement> {
+        self.read_element(ChainPosition { index: 0, ..self.get_next_position() })
     }
 
     pub fn get_network(&self) -> NetworkId {
@@ -146,7 +144,6 @@ impl ChainStore {
 
     fn remove_elements(&self, index: &mut Index) -> Result<(), ServerError> {
         *index = Index::new(self.checkpoint);
-        self.stored_generation.store(0, Ordering::Relaxed);
         Ok(self.disk.list_files(ELEMENT_DIRECTORY)?.iter().rev().try_for_each(|name| self.disk.remove_file(name))?)
     }
 
@@ -156,7 +153,6 @@ impl ChainStore {
         }
         self.write_element(element)?;
         index.push_element(element);
-        self.stored_generation.store(element.get_signers().position.generation, Ordering::Relaxed);
         Ok(())
     }
 
@@ -211,8 +207,9 @@ impl ChainStore {
     /// Verifies a downloaded page, and stores its new elements. The inner error is the sender's fault.
     pub fn import_page(&self, proof: &EpochProof) -> Result<Result<(), ChainError>, ServerError> {
         let mut index = self.index.lock();
-        if let Err(error) = self.check_expiries(&proof.elements) {
-            return Ok(Err(error));
+        let mut lineages = proof.elements.iter().map(|element| element.get_signers().position.generation);
+        if self.lineage.get().is_some_and(|&own_lineage| lineages.any(|lineage| lineage != own_lineage)) {
+            return Ok(Err(ChainError::MissingElement(index.get_next_position())));
         }
         let verifier = match index.verifier.follow_elements(self.network, &proof.elements, proof.certificate.as_ref()) {
             Ok(verifier) => verifier,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use qpost_field::Fp;
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation};
-use qpost_protocol::restart::Restart;
+use qpost_protocol::lineage::Lineage;
+use qpost_protocol::restart::RestartOrder;
 use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -93,8 +94,10 @@ pub struct MailboxReset {
 }
 
 impl LedgerState {
-    /// Records `restart` before it is applied. Its discarded blocks may have admitted the identifiers below `client_count`.
-    pub(super) fn record_mailbox_reset(&mut self, restart: &Restart, client_count: u32) {
+    /// Records `restart` before it starts `lineage`.
+    pub(super) fn record_mailbox_reset(&mut self, restart: &RestartOrder, lineage: Lineage) {
+        // Abandoned blocks may have admitted the identifiers below this.
+        let client_count = restart.invitation_extension.as_ref().map_or(0, |&(.., client_count)| client_count);
         let mut reset = self.restarts.mailbox_reset;
         if reset.generation != self.chain.get_position().generation {
             reset.discarded_id_end = u32::MAX;
@@ -103,7 +106,7 @@ impl LedgerState {
             (reset.row, reset.first_new_id) = (self.rows.end, reset.discarded_id_end);
             reset.directory_length = self.directory.get_admissions().len();
         }
-        reset.generation = restart.signers.value.position.generation;
+        reset.generation = lineage;
         reset.discarded_id_end = reset.discarded_id_end.max(client_count);
         self.restarts.mailbox_reset = reset;
     }
@@ -133,7 +136,9 @@ pub struct Confirmations {
 
 impl Confirmations {
     pub fn from_state(state: &LedgerState) -> Self {
-        let (first_pending_round, mut rejected) = (state.get_overdue_end_round(), state.submissions.rejected.clone());
+        let rejected_end_round = state.restarts.rejected_end_round.min(state.get_committed_round() + 1);
+        let first_pending_round = state.get_overdue_end_round().max(rejected_end_round);
+        let mut rejected = state.submissions.rejected.clone();
         rejected.retain_rounds(|round| round >= first_pending_round);
         let committed_rounds = state.submissions.committed_rounds.clone();
         let cell_ids = state.submissions.cell_ids.clone();

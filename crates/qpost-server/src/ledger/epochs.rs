@@ -48,6 +48,7 @@ pub fn build_epoch<'a>(
         code_lanes,
         holders,
         committee_coin,
+        ancestry: Default::default(),
         is_v3: false,
     }
 }
@@ -61,7 +62,7 @@ pub struct Epochs {
     pub lost_key_holders: BTreeMap<u64, ServerSet>,
     /// Whether the open epochs and their outcomes exceeded their part of a snapshot at the latest commit.
     pub is_snapshot_full: bool,
-    /// Whether the current epoch precedes the latest restart or the checkpoint.
+    /// Whether the current epoch precedes the checkpoint.
     pub is_current_stale: bool,
 }
 
@@ -156,12 +157,25 @@ impl LedgerState {
         if !(self.is_renewal_possible(self.round) && is_due()) {
             return;
         }
-        let holders = self.select_key_holders().into_iter().filter_map(|id| self.members.get(&id));
-        // No epoch's number exceeds its first round, so this one exceeds those of the blocks that a restart has discarded.
+        self.start_epoch(self.epoch.number + 1, self.select_key_holders());
+    }
+
+    /// Starts the first epoch of a lineage.
+    pub(super) fn start_first_epoch(&mut self) {
+        let holders = match self.has_enough_key_holders() {
+            true => self.get_active_members(),
+            false => self.members.keys().copied().collect(),
+        };
+        self.start_epoch(self.get_lineage(), holders);
+    }
+
+    fn start_epoch(&mut self, number: u64, holders: Vec<ServerId>) {
+        // No epoch of 0.3.0 has a number above its first round, in any lineage.
         let min_number = if std::mem::take(&mut self.epochs.is_current_stale) { self.round } else { 0 };
-        let number = min_number.max(self.epoch.number + 1);
-        let sharing = (self.threshold, self.codes.polled_lanes);
+        let holders = holders.into_iter().filter_map(|id| self.members.get(&id));
+        let (number, sharing) = (number.max(min_number), (self.threshold, self.codes.polled_lanes));
         let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.commits.coin);
+        let epoch = Epoch { ancestry: self.restarts.ancestry.clone(), ..epoch };
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         let lost = self.get_lost_key_members();
         if !lost.is_empty() {

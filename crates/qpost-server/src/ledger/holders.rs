@@ -18,7 +18,7 @@ use super::state::LedgerState;
 pub struct RowReport {
     pub server: ServerId,
     pub round: Round,
-    /// The generation of the chain. A restart raises it, which voids all earlier reports.
+    /// The lineage. A restart thus voids all earlier reports.
     pub generation: u64,
     /// The lanes of the polled code, if the server holds all [settled rows](LedgerState::get_settled_rows) in it.
     pub complete_lanes: Option<usize>,

@@ -58,8 +58,8 @@ impl Member {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DepartedServer {
     pub verifying_key: VerifyingKey,
-    /// Where it listened, and the round in which it left. Forgotten after one retention period, unless a restart without
-    /// a vote has removed it.
+    /// Where it listened, and the round in which it left. Forgotten after one retention period, unless
+    /// [`Departures::retention_rounds`] says otherwise.
     pub last_contact: Option<(Endpoint, Round)>,
 }
 
@@ -71,7 +71,7 @@ pub struct Departures {
     /// The grants of the servers that have departed or were revoked.
     pub grants: Arc<BTreeMap<ServerId, Signed<Grant<ServerId>>>>,
     /// The retention round in which each server with a `last_contact` left, unless that was under 0.1.0 or 0.2.0.
-    /// It is `Round::MAX` if a restart without a vote has removed the server.
+    /// It is `Round::MAX` if a restart has removed the server together with a third of the members.
     pub retention_rounds: BTreeMap<ServerId, Round>,
     /// The departed servers of which only the key is kept.
     pub pruned_servers: ServerSet,

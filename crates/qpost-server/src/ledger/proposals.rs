@@ -21,7 +21,6 @@ enum TransactionKey {
     Revoke(Digest),
     SetParameters(u32),
     Accuse(ServerId),
-    Restart(u32),
     LeaveServer(ServerId),
     ReportRows(ServerId),
     JoinServer(ServerId),
@@ -52,9 +51,6 @@ impl TransactionKey {
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeOnlineKey(key) => Self::RevokeOnlineKey(*key),
                 Order::SetParameters(parameters) => Self::SetParameters(parameters.value.serial),
-                Order::Restart(restart) | Order::ExtendedRestart(restart, _) => {
-                    Self::Restart(restart.parameters.value.serial)
-                }
                 revocation => Self::Revoke(revocation.compute_digest()),
             },
         }

@@ -62,7 +62,7 @@ impl LedgerState {
             threshold: self.threshold,
             codes,
             v1_codes,
-            voided_rows: self.restarts.voided_rows.clone(),
+            voided_rows: self.list_voided_rows(),
         }
     }
 

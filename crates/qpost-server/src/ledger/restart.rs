@@ -4,14 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_dropbox::Encoding;
-use qpost_protocol::Round;
-use qpost_protocol::admission::{Order, ServerAdmission};
-use qpost_protocol::chain::{ChainElement, ChainPosition};
+use qpost_protocol::admission::{Endpoint, ServerAdmission};
+use qpost_protocol::chain::ChainElement;
+use qpost_protocol::lineage::{Ancestry, Lineage, StartCertificate};
+use qpost_protocol::parameters::{Parameters, get_threshold};
 use qpost_protocol::restart::{
-    InvitationExtension, LedgerSummary, MAX_FORMER_MEMBERS, MAX_RESTART_RECORDS, RESTART_HEIGHT_STRIDE, Restart,
-    RestartExtension, RestartLog, RestartRecord, StateId,
+    InvitationExtension, LedgerSummary, MAX_FORMER_MEMBERS, RestartOrder, StateId, StateOutline,
 };
 use qpost_protocol::wire::Refusal;
+use qpost_protocol::{Round, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::block::Transaction;
@@ -19,23 +20,17 @@ use super::chain::ChainState;
 use super::confirmations::MailboxReset;
 use super::members::Member;
 use super::state::LedgerState;
-use super::transactions::require_condition;
-
-/// Returns whether `restart` skips generations, to supersede an earlier order that its survey has not found.
-fn is_superseding_restart(restart: &Restart) -> bool {
-    let position = restart.signers.value.position;
-    restart.base.is_some() && position.index == 0 && position > ChainPosition::from_restart_stage(restart.stage)
-}
 
 /// What restarts have changed.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Restarts {
-    /// What the latest restarts have discarded, oldest first.
-    pub records: Vec<RestartRecord>,
-    /// What clients are told of the latest restart by 0.1.0 or 0.2.0. Servers remove no rows for it.
-    pub v2_record: Option<RestartRecord>,
-    /// The rows of the commits that restarts have voided. Servers store zeros in them.
-    pub voided_rows: Vec<Range<u64>>,
+    pub ancestry: Ancestry,
+    /// The founders of the latest restart.
+    pub founders: ServerSet,
+    /// The servers that restarts have left out, oldest first. They may continue a lower lineage even if they are revoked.
+    pub omitted_endpoints: Arc<Vec<Endpoint>>,
+    /// A restart has rejected the submissions before this round. It is `Round::MAX` until the lineage's first block.
+    pub rejected_end_round: Round,
     /// The mailboxes sum the positions in this row and later ones.
     pub mailbox_first_row: u64,
     pub mailbox_reset: MailboxReset,
@@ -44,8 +39,21 @@ pub struct Restarts {
 }
 
 impl LedgerState {
+    pub fn get_lineage(&self) -> Lineage {
+        self.chain.get_position().generation
+    }
+
+    /// Returns the voided ranges that have a stored row. Servers store zeros in them.
+    pub fn list_voided_rows(&self) -> Vec<Range<u64>> {
+        self.restarts.ancestry.row_writers.list_voided_rows(self.rows.start)
+    }
+
     pub fn compute_id(&self) -> StateId {
-        StateId { height: self.height, digest: self.compute_digest() }
+        StateId { lineage: self.get_lineage(), height: self.height, digest: self.compute_digest() }
+    }
+
+    pub fn build_outline(&self) -> StateOutline {
+        StateOutline { id: self.compute_id(), members: self.get_member_set(), threshold: self.threshold }
     }
 
     /// Returns the stored codes during a re-encoding, and none at other times.
@@ -81,75 +89,122 @@ impl LedgerState {
                 .as_ref()
                 .map(|committed| committed.mailbox_layout.degree)
                 .max(body_layout.map(|layout| layout.degree)),
+            commit_digest: self.committed.as_ref().map(|committed| committed.digest),
+            row_writers: self.restarts.ancestry.row_writers.clone(),
+            signer_ids: self.chain.signer_ids.clone(),
         }
     }
 
-    /// Returns the records that mailbox replies state.
-    pub fn build_restart_log(&self) -> RestartLog {
-        let records = &self.restarts.records;
-        // An order of 0.2.0 leaves no record.
-        let unrecorded = self
-            .restarts
-            .voided_rows
-            .iter()
-            .filter(|&rows| records.iter().all(|record| record.get_voided_rows() != *rows));
-        let unrecorded = unrecorded.map(|rows| RestartRecord {
-            first_voided_row: rows.start,
-            end_voided_row: rows.end,
-            row_count: rows.end,
-            ..RestartRecord::default()
-        });
-        let all_records = unrecorded.chain(self.restarts.v2_record).chain(records.iter().copied());
-        self.select_restart_records(all_records.collect()).into_iter().collect()
+    /// Returns whether the holder of the authentic admission `server` is revoked.
+    pub fn is_server_refused_as_revoked(&self, server: &ServerAdmission) -> bool {
+        self.check_server_admission(server, None, self.round) == Err(Refusal::Revoked)
     }
 
-    /// Returns the latest [`MAX_RESTART_RECORDS`] of `records`, with preference for those that void a retained row.
-    fn select_restart_records(&self, mut records: Vec<RestartRecord>) -> Vec<RestartRecord> {
-        while records.len() > MAX_RESTART_RECORDS {
-            let is_dispensable =
-                |record: &RestartRecord| record.end_voided_row <= record.first_voided_row.max(self.rows.start);
-            records.remove(records[..MAX_RESTART_RECORDS].iter().position(is_dispensable).unwrap_or(0));
+    /// Returns whether a restart may make the holder of the authentic admission `server` a member. An abandoned block may
+    /// have admitted it, so its grant may have expired.
+    pub fn is_founder_allowed(&self, server: &ServerAdmission) -> bool {
+        let transport_key = server.keys.value.endpoint.transport_key;
+        let mut others = self.members.iter().filter(|&(&id, _)| id != server.get_id());
+        !self.is_server_refused_as_revoked(server)
+            && !self.has_other_identity(server)
+            && others.all(|(_, member)| member.get_endpoint().transport_key != transport_key)
+    }
+
+    /// Returns this state with the returning founders of `order` as members, if it may be the base of that order. It may not
+    /// if it has recovered since the survey, or if no round could commit afterwards.
+    pub fn admit_founders(&self, order: &RestartOrder) -> Option<Self> {
+        let mut state = self.clone();
+        for server in order.returning_servers.iter().filter(|server| self.find_member(server).is_none()) {
+            state.is_founder_allowed(server).then_some(())?;
+            // The limits of a join do not apply, because the order sets the threshold for its founders.
+            state.departures.servers.remove(&server.get_id());
+            Arc::make_mut(&mut state.departures.grants).remove(&server.get_id());
+            state.members.insert(server.get_id(), Member::from_admission(server.clone()));
         }
-        records
+        let founders = state.get_member_set().intersection(&order.founders);
+        let parameters =
+            Parameters { threshold_serial: order.parameters.value.serial, ..order.parameters.value.clone() };
+        let is_allowed = self.get_lineage() == order.surveyed_state.lineage
+            && self.height >= order.surveyed_state.height
+            && state.is_restart_current(order, &founders)
+            && order.voided_rows.iter().map(|rows| rows.end).fold(order.first_row, u64::max) <= self.rows.end
+            && state.are_parameters_allowed(&parameters, founders.len());
+        is_allowed.then_some(state)
     }
 
-    /// Returns whether a restart may make the holder of the authentic admission `server` a member again.
-    pub fn is_return_allowed(&self, server: &ServerAdmission) -> bool {
-        !self.members.contains_key(&server.get_id()) && self.check_server_admission(server, None, self.round).is_ok()
+    /// Returns the first state of the lineage of the authentic `certificate`, if that names `order` and this state.
+    pub fn start_lineage(&self, order: &RestartOrder, certificate: &StartCertificate) -> Option<Self> {
+        let StartCertificate { permit, start, .. } = certificate;
+        let is_named = permit.value.order_digest == order.compute_digest() && start.base == self.compute_id();
+        let mut state = is_named.then(|| self.admit_founders(order))??;
+        (state.height, state.stage, state.stalls.outage_stage) = (start.lineage, start.lineage, None);
+        state.record_mailbox_reset(order, start.lineage);
+        state.discard_shares(order);
+        let ancestry = &mut state.restarts.ancestry;
+        (ancestry.lineage, ancestry.permit) = (start.lineage, Some(Box::new(permit.clone())));
+        ancestry.row_writers.start_lineage(start.lineage, state.rows.end);
+
+        state.remove_omitted_members(&order.founders);
+        state.apply_parameters(&order.parameters);
+        state.threshold = order.parameters.value.min_threshold.max(get_threshold(state.members.len()));
+        state.commits.threshold = state.threshold;
+        let root = ChainElement::Start(Box::new(certificate.clone()));
+        state.chain = ChainState::from_root(root, order.founders.clone(), state.round);
+        state.adapt_codes();
+
+        let unix_millis = state.get_parameters().get_round_time(state.round, 0.0);
+        state.restarts.invitation_extensions.retain(|(expiries, ..)| expiries.end >= unix_millis);
+        state.restarts.invitation_extensions.extend(order.invitation_extension.clone());
+        for revocation in &order.revocations {
+            if state.check_transaction(&Transaction::ApplyOrder(Box::new(revocation.clone())), state.round).is_ok() {
+                state.apply_order(revocation);
+            }
+        }
+        state.start_first_epoch();
+        if start.are_submissions_rejected {
+            state.void_sealed_round();
+            (state.epochs, state.restarts.rejected_end_round) = (Default::default(), Round::MAX);
+        }
+        Some(state)
     }
 
-    /// Refuses a restart of a network that has made progress since the survey, or after which no
-    /// round could commit with any code.
-    pub(super) fn is_restart_allowed(&self, restart: &Restart) -> bool {
-        let survivor_count = self.get_member_set().intersection(&restart.survivors).len();
-        self.is_restart_current(restart)
-            && (restart.signers.value.position == ChainPosition::from_restart_stage(restart.stage)
-                || is_superseding_restart(restart))
-            && restart.signers.value.keys.len() == restart.signer_ids.len()
-            && restart.first_row <= self.rows.end
-            && self.are_parameters_allowed(&restart.parameters.value, survivor_count)
-    }
-
-    /// Applies an allowed restart. The changed parameters start a new epoch.
-    pub(super) fn apply_restart(&mut self, restart: &Restart) {
-        self.remove_members(|id, _| !restart.survivors.contains(id));
+    fn remove_omitted_members(&mut self, founders: &ServerSet) {
+        let omitted = self.get_member_set().difference(founders);
+        let may_continue = 3 * omitted.len() >= self.members.len();
+        self.remove_members(|id, _| omitted.contains(id));
         self.members.values_mut().for_each(|member| member.missed_commit_count = 0);
-        self.apply_parameters(&restart.parameters);
-        self.commits.threshold = self.threshold;
-        if let Some(voided) = self.sealed.take_if(|_| restart.is_sealed_round_voided) {
-            self.submissions.rejected = self.submissions.rejected.union(&voided.accepted);
+        if may_continue {
+            self.departures.retention_rounds.extend(omitted.iter().map(|id| (id, Round::MAX)));
         }
-        if restart.is_sealed_round_voided && restart.are_mailboxes_reset {
+        let mut endpoints = self.restarts.omitted_endpoints.to_vec();
+        let departed = Vec::from_iter(self.iter_departed_endpoints().cloned());
+        endpoints.retain(|endpoint| !departed.contains(endpoint));
+        endpoints.extend(departed);
+        endpoints.drain(..endpoints.len().saturating_sub(MAX_FORMER_MEMBERS));
+        (self.restarts.founders, self.restarts.omitted_endpoints) = (founders.clone(), Arc::new(endpoints));
+    }
+
+    /// Gives up the rounds, mailboxes and rows that `order` names.
+    fn discard_shares(&mut self, order: &RestartOrder) {
+        if order.is_sealed_round_voided {
+            self.void_sealed_round();
+        }
+        if order.is_sealed_round_voided && order.are_mailboxes_reset {
             self.void_latest_commit();
         }
-        if restart.are_mailboxes_reset {
+        if order.are_mailboxes_reset {
             (self.committed, self.restarts.mailbox_first_row) = (None, self.rows.end);
         }
-        self.rows.start = self.rows.start.max(restart.first_row);
-        self.chain = ChainState::from_root(&restart.signers, restart.signer_ids.clone(), self.round);
-        self.adapt_codes();
-        self.stalls.outage_stage = None;
-        self.stage = (self.stage + 1).max(restart.signers.value.position.generation);
+        for rows in order.voided_rows.iter().cloned().chain(std::iter::once(self.rows.start..order.first_row)) {
+            self.restarts.ancestry.row_writers.void_rows(rows);
+        }
+        self.rows.start = self.rows.start.max(order.first_row);
+    }
+
+    fn void_sealed_round(&mut self) {
+        if let Some(voided) = self.sealed.take() {
+            self.submissions.rejected = self.submissions.rejected.union(&voided.accepted);
+        }
     }
 
     /// Gives up the latest commit, whose shares were lost before enough servers had its rows.
@@ -159,95 +214,6 @@ impl LedgerState {
         (self.submissions.delivered, self.submissions.rejected) =
             (self.submissions.delivered.difference(&voided), self.submissions.rejected.union(&voided));
         self.submissions.committed_rounds.remove_submissions(&voided);
-        self.restarts.voided_rows.retain(|rows| rows.end > self.rows.start);
-        self.restarts.voided_rows.push(self.rows.end - layout.get_row_count()..self.rows.end);
-    }
-
-    /// Returns whether `order` is an allowed restart whose base is `base`.
-    pub(super) fn is_restart_order_allowed(&self, order: &Order, base: Option<StateId>) -> bool {
-        let mut state = self.clone();
-        if let Order::ExtendedRestart(_, extension) = order {
-            if extension.voided_rows.iter().any(|rows| rows.end > self.rows.end)
-                || !extension.returning_servers.iter().all(|server| self.is_return_allowed(server))
-            {
-                return false;
-            }
-            state.readmit_servers(&extension.returning_servers);
-        }
-        order.get_restart().is_some_and(|restart| restart.base == base && state.is_restart_allowed(restart))
-    }
-
-    /// Adds members without the limits of a join, because the order sets the threshold for its survivors.
-    fn readmit_servers(&mut self, servers: &[ServerAdmission]) {
-        for server in servers {
-            self.departures.servers.remove(&server.get_id());
-            Arc::make_mut(&mut self.departures.grants).remove(&server.get_id());
-            self.members.insert(server.get_id(), Member::from_admission(server.clone()));
-        }
-    }
-
-    /// Applies an allowed restart order.
-    pub(super) fn apply_restart_order(&mut self, order: &Order) {
-        match order {
-            Order::ExtendedRestart(restart, extension) => self.apply_extended_restart(restart, extension),
-            Order::Restart(restart) => self.apply_extended_restart(restart, &RestartExtension::default()),
-            _ => {}
-        }
-    }
-
-    fn apply_extended_restart(&mut self, restart: &Restart, extension: &RestartExtension) {
-        let (has_discarded_rows, old_voided_rows) =
-            (restart.first_row > self.rows.start, self.restarts.voided_rows.clone());
-        self.readmit_servers(&extension.returning_servers);
-        self.restarts.voided_rows.extend_from_slice(&extension.voided_rows);
-        self.record_mailbox_reset(restart, extension.invitation_extension.as_ref().map_or(0, |extension| extension.2));
-        let omitted_members = self.get_member_set().difference(&restart.survivors);
-        self.apply_restart(restart);
-        if let Some(expiry) = &extension.root_expiry {
-            self.chain.element = Arc::new(ChainElement::ExpiringRoot(restart.signers.value.clone(), expiry.clone()));
-        }
-        // Without a vote, the omitted members can continue the replaced ledger at any time, so their addresses never expire.
-        if restart.base.is_some() {
-            self.departures.retention_rounds.extend(omitted_members.iter().map(|id| (id, Round::MAX)));
-        }
-        self.epochs.is_current_stale = true;
-        let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
-        self.restarts.invitation_extensions.retain(|(expiries, ..)| expiries.end >= unix_millis);
-        self.restarts.invitation_extensions.extend(extension.invitation_extension.clone());
-        for revocation in &extension.revocations {
-            if self.check_transaction(&Transaction::ApplyOrder(Box::new(revocation.clone())), self.round).is_ok() {
-                self.apply_order(revocation);
-            }
-        }
-        let mut voided_rows = self.restarts.voided_rows.clone();
-        voided_rows.retain(|rows| !old_voided_rows.contains(rows));
-        voided_rows.extend(voided_rows.is_empty().then_some(self.rows.end..self.rows.end));
-        let records = voided_rows.into_iter().map(|rows| RestartRecord {
-            generation: restart.signers.value.position.generation,
-            first_kept_row: if has_discarded_rows { self.rows.start } else { 0 },
-            first_voided_row: rows.start,
-            end_voided_row: rows.end,
-            row_count: self.rows.end,
-        });
-        self.restarts.records =
-            self.select_restart_records(self.restarts.records.iter().copied().chain(records).collect());
-    }
-
-    /// Returns the state after an authentic restart `order` whose base is this state.
-    pub fn force_restart_order(&self, order: &Order) -> Result<Self, Refusal> {
-        require_condition(self.is_restart_order_allowed(order, Some(self.compute_id())), Refusal::Rejected)?;
-        // Each order has a higher serial, so this height exceeds those of the superseded restart.
-        let superseding = order.get_restart().filter(|restart| is_superseding_restart(restart));
-        let min_height =
-            superseding.map_or(0, |restart| u64::from(restart.parameters.value.serial) * RESTART_HEIGHT_STRIDE);
-        let height = (self.height + 1).next_multiple_of(RESTART_HEIGHT_STRIDE).max(min_height);
-        let mut state = Self { height, ..self.clone() };
-        state.apply_restart_order(order);
-        Ok(state)
-    }
-
-    #[cfg(test)]
-    pub fn force_restart(&self, restart: &Restart) -> Result<Self, Refusal> {
-        self.force_restart_order(&Order::Restart(restart.clone()))
+        self.restarts.ancestry.row_writers.void_rows(self.rows.end - layout.get_row_count()..self.rows.end);
     }
 }

@@ -1,4 +1,4 @@
-//! Snapshots: a state that chain keys or the organizer have signed, and the decided blocks after it.
+//! Snapshots: a state that a signer set or the founders of a lineage have signed, and the decided blocks after it.
 //!
 //! Long-term keys never authenticate a state. They only decide blocks, as in any other catch-up.
 
@@ -9,6 +9,8 @@ use qpost_protocol::certificate::Certificate;
 use qpost_protocol::chain::{ChainElement, ChainError, EpochCertificate};
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::keys::NetworkId;
+use qpost_protocol::lineage::StartCertificate;
+use qpost_protocol::restart::RestartOrder;
 use serde::{Deserialize, Serialize};
 
 use super::ChainStore;
@@ -35,9 +37,9 @@ pub enum SnapshotError {
     Undecided { height: u64 },
     #[error("the snapshot's block {height} is invalid, or does not match its precommits")]
     InvalidBlock { height: u64 },
-    #[error("the snapshot has older parameters, an older signer set or an earlier stage than the known state")]
+    #[error("the snapshot has another lineage, older parameters or an older signer set than the known state")]
     Outdated,
-    #[error("the snapshot's restart order is not the organizer's, or is for another state")]
+    #[error("the snapshot's start certificate is invalid, or is for another order or state")]
     InvalidRestart,
     #[error("the snapshot ends before the checkpoint, which the known state has passed")]
     CheckpointMissing,
@@ -76,8 +78,10 @@ pub(super) enum BaseProof {
     None,
     /// The certificate of the state's pending statement: the second field, or else that of the element.
     Statement(Arc<ChainElement>, Option<Arc<EpochCertificate>>),
-    /// An encoded order that names the state's hash. The blocks follow the state after the order.
-    Restart(Bytes),
+    /// An encoded restart order of a release up to 0.3.0. It may be unused, so only a server's own disk can supply it.
+    V3Restart(Bytes),
+    /// The order and the certificate of the lineage that continues the state. The blocks follow its first state.
+    Start(Arc<(RestartOrder, StartCertificate)>),
 }
 
 /// The content of a snapshot. Decoding does not verify it.
@@ -103,17 +107,26 @@ impl History {
         (history.base.get_network() == network).then_some(history).ok_or(SnapshotError::Unproven)
     }
 
-    /// Returns the state that the first block follows. It verifies a restart order, but no statement.
+    /// Returns the state that the first block follows. It verifies a start certificate, but no statement.
     pub fn build_initial_state(&self) -> Result<ReplicatedState, SnapshotError> {
-        let BaseProof::Restart(order) = &self.proof else { return Ok(self.base.clone()) };
-        self.base.apply_restart(order).ok_or(SnapshotError::InvalidRestart)
+        let state = match (&self.proof, &self.base) {
+            (BaseProof::None | BaseProof::Statement(..), base) => Some(base.clone()),
+            (BaseProof::V3Restart(order), base) => base.apply_v3_restart(order),
+            (BaseProof::Start(start), ReplicatedState::Current(base)) => {
+                let (order, certificate) = &**start;
+                certificate.verify_signatures(base.network).or(Err(SnapshotError::InvalidRestart))?;
+                base.start_lineage(order, certificate).map(ReplicatedState::from)
+            }
+            (BaseProof::Start(_), ReplicatedState::V3(_)) => None,
+        };
+        state.ok_or(SnapshotError::InvalidRestart)
     }
 
-    /// Verifies that the chain in `chain_store` certifies the base state, unless a restart order names it.
+    /// Verifies that the chain in `chain_store` certifies the base state, unless a start certificate names it.
     pub fn verify_base(&self, chain_store: &ChainStore) -> Result<(), SnapshotError> {
         match &self.proof {
-            BaseProof::None => Err(SnapshotError::Unproven),
-            BaseProof::Restart(_) => Ok(()),
+            BaseProof::None | BaseProof::V3Restart(_) => Err(SnapshotError::Unproven),
+            BaseProof::Start(_) => Ok(()),
             BaseProof::Statement(element, certificate) => {
                 let statement = chain_store.verify_statement(element, certificate.as_deref())?;
                 self.base.is_state_of(&statement).then_some(()).ok_or(ChainError::DigestMismatch.into())

@@ -3,7 +3,7 @@
 //! A block starts a *probe*, and each member answers it with a [`RowReport`](super::RowReport).
 
 use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, Parameters, get_round_quorum};
-use qpost_protocol::restart::Restart;
+use qpost_protocol::restart::RestartOrder;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -53,19 +53,12 @@ impl LedgerState {
     }
 
     /// Returns whether the network has not recovered since the survey of `restart`. Commits during an outage replace the
-    /// surveyed shares, so after them it may discard none, and its survivors must hold the new ones.
-    pub(super) fn is_restart_current(&self, restart: &Restart) -> bool {
-        let survivors = self.get_member_set().intersection(&restart.survivors);
-        let threshold = self.get_next_threshold(&restart.parameters.value, survivors.len());
+    /// surveyed shares, so after them it may discard none, and its founders must hold the new ones.
+    pub(super) fn is_restart_current(&self, restart: &RestartOrder, founders: &ServerSet) -> bool {
         restart.stage == self.stage
             || ((self.get_first_restart_stage()..self.stage).contains(&restart.stage)
                 && !(restart.is_sealed_round_voided || restart.are_mailboxes_reset)
-                && self.count_spare_commit_holders(&survivors, threshold).is_some())
-    }
-
-    /// Returns whether the latest block is as recent in `round` as that of a ledger with a consensus quorum.
-    pub(super) fn has_recent_block(&self, round: Round) -> bool {
-        round.saturating_sub(self.round) <= PROBE_INTERVAL_ROUNDS
+                && self.count_spare_commit_holders(founders, restart.parameters.value.min_threshold).is_some())
     }
 
     /// Returns whether a block of `round` starts a probe. None is repeated while a statement awaits its certificate,

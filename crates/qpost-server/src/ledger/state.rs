@@ -8,6 +8,7 @@ use qpost_consensus::Validators;
 use qpost_dropbox::V1Code;
 use qpost_mpc::{BodyLayout, get_commit_quorum};
 use qpost_protocol::admission::{Genesis, Order, ServerAdmission};
+use qpost_protocol::chain::ChainElement;
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
@@ -42,7 +43,7 @@ pub struct LedgerState {
     pub height: u64,
     /// The round of the latest block.
     pub round: Round,
-    /// The number of actions and restarts so far.
+    /// The lineage, plus the number of its actions.
     pub stage: u64,
     pub parameters: Signed<Parameters>,
     /// The latest order for parameters.
@@ -104,7 +105,11 @@ impl LedgerState {
             parameters: genesis.parameters.clone(),
             parameter_order: None,
             threshold,
-            chain: ChainState::from_root(&genesis.signers, members.keys().copied().collect(), 0),
+            chain: ChainState::from_root(
+                ChainElement::Root(genesis.signers.clone()),
+                members.keys().copied().collect(),
+                0,
+            ),
             members,
             departures: Departures::default(),
             slots: Slots::default(),

@@ -9,7 +9,7 @@ use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::parameters::{
     MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_round_quorum, get_threshold,
 };
-use qpost_protocol::restart::{InvitationExtension, Restart};
+use qpost_protocol::restart::InvitationExtension;
 use qpost_protocol::wire::Refusal;
 
 use super::block::Transaction;
@@ -224,9 +224,7 @@ impl LedgerState {
         match order {
             Order::RevokeServer(id) => self.revocations.servers.contains(*id),
             Order::RevokeClient(id) => self.revocations.clients.contains(*id),
-            Order::SetParameters(parameters)
-            | Order::Restart(Restart { parameters, .. })
-            | Order::ExtendedRestart(Restart { parameters, .. }, _) => parameters.value == self.parameters.value,
+            Order::SetParameters(parameters) => parameters.value == self.parameters.value,
             Order::RevokeOnlineKeysBefore(unix_millis) => {
                 *unix_millis <= self.revocations.online_key_cutoff_unix_millis
             }
@@ -250,9 +248,7 @@ impl LedgerState {
             Order::RevokeServer(id) => return self.check_server_removal(*id),
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
             Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
-            Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
-            Order::ExtendedRestart(..) if order.is_expired_restart(round) => false,
-            Order::ExtendedRestart(..) => self.is_restart_order_allowed(order, None),
+            Order::V2Restart(retired) | Order::V3Restart(retired) => match *retired {},
             Order::RevokeOnlineKeysBefore(_)
             | Order::RegisterOnlineKey(..)
             | Order::RegisterOperatorKey(_)
@@ -382,7 +378,7 @@ impl LedgerState {
                 (self.threshold, self.parameters) =
                     (self.derive_order_threshold(&parameters.value), parameters.clone());
             }
-            Order::Restart(_) | Order::ExtendedRestart(..) => self.apply_restart_order(&order.value),
+            Order::V2Restart(retired) | Order::V3Restart(retired) => match *retired {},
             Order::RevokeOnlineKeysBefore(unix_millis) => self.revocations.online_key_cutoff_unix_millis = *unix_millis,
             Order::RegisterOnlineKey(key, time) => _ = self.revocations.online_key_times.insert(*key, *time),
             Order::RevokeOperatorKey(key) => self.revoke_operator(key),

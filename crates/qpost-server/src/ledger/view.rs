@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_protocol::admission::Order;
-use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
-use qpost_protocol::keys::{NetworkId, Signed};
+use qpost_protocol::keys::NetworkId;
+use qpost_protocol::lineage::StartCertificate;
+use qpost_protocol::restart::{RestartOrder, StateProof};
 
 use super::ChainStore;
 use super::checkpoint::ReplicatedState;
@@ -78,33 +78,27 @@ impl LedgerView {
         &self.committees[&epoch.number]
     }
 
-    /// Returns whether this view is a restart without a certificate, and `state` continues the chain that it has replaced,
-    /// or another restart of that chain, with blocks up to `unix_millis`.
-    pub fn is_restart_outlived_by(&self, state: &LedgerState, unix_millis: u64) -> bool {
-        let (base, generation) = (self.history.base.to_current(), state.chain.get_position().generation);
-        let round = state.get_parameters().get_round_at(unix_millis);
-        self.is_uncertified_restart()
-            && (base.chain.certified.is_none() || base.chain.get_position().generation <= generation)
-            && state.height > base.height
-            && state.has_current_certificate(round)
-            && state.has_recent_block(round)
-    }
-
-    /// Returns whether the snapshot of this view follows from a restart order, and not yet from a certificate.
-    pub fn is_uncertified_restart(&self) -> bool {
-        matches!(self.history.proof, BaseProof::Restart(_))
-    }
-
     pub fn encode_snapshot(&self) -> Vec<u8> {
         self.history.encode_snapshot()
     }
 
-    /// Returns the snapshot after `order`, if that is an allowed restart of this state. Before the checkpoint, an order
-    /// of this release names the imported state, and one of an earlier release the replicated state.
-    pub fn encode_restart_snapshot(&self, order: &Signed<Order>) -> Option<Vec<u8>> {
-        let (order, bases) = (encode(order), [ReplicatedState::Current(self.state.clone()), self.replicated.clone()]);
-        let base = bases.into_iter().find(|base| base.apply_restart(&order).is_some())?;
-        Some(History::from_base(base, BaseProof::Restart(order.into())).encode_snapshot())
+    /// Returns the first view of the lineage of `certificate`.
+    pub fn start_lineage(
+        base: ReplicatedState,
+        order: RestartOrder,
+        certificate: StartCertificate,
+    ) -> Result<Self, SnapshotError> {
+        let history = History::from_base(base, BaseProof::Start(Arc::new((order, certificate))));
+        Ok(Self::from_base(history.build_initial_state()?, history))
+    }
+
+    /// Verifies `proof` with the organizer's key alone.
+    pub fn verify_state_proof(network: NetworkId, proof: &StateProof) -> Result<Self, SnapshotError> {
+        let chain_store = ChainStore::create_in_memory(network);
+        for page in &proof.pages {
+            chain_store.import_page(page).or(Err(SnapshotError::Unproven))??;
+        }
+        Self::verify_snapshot(&proof.snapshot, &chain_store, None, ThresholdBound::default())
     }
 
     /// Returns the view after those of `blocks` that are above its height.
@@ -142,8 +136,7 @@ impl LedgerView {
             _ => {
                 history.verify_base(chain_store)?;
                 let view = Self::from_base(initial_state, history.clone());
-                chain_store.check_expiries(std::slice::from_ref(&view.state.chain.element))?;
-                if known_view.is_some_and(|known_view| known_view.supersedes(&view.state, &history)) {
+                if known_view.is_some_and(|known_view| !known_view.is_continued_by(&view.state)) {
                     return Err(SnapshotError::Outdated);
                 }
                 view
@@ -153,28 +146,14 @@ impl LedgerView {
         if view.is_checkpoint_due() && known_view.is_some_and(|known_view| !known_view.is_checkpoint_due()) {
             return Err(SnapshotError::CheckpointMissing);
         }
-        // The organizer's restart may have lowered the threshold before its later order to the other part of a split network.
-        // The restarted part keeps its lower threshold when it repeats that order, so no serial identifies this case.
-        let is_bound_void = known_view.is_some_and(|known_view| known_view.is_restarted_by(&view.state));
-        let bound = if is_bound_void { ThresholdBound::default() } else { bound };
         bound.verify_epoch(chain_store.get_network(), &view.state.epoch)?;
         Ok(view)
     }
 
-    /// Returns whether `state` belongs to a restart that this view lacks.
-    fn is_restarted_by(&self, state: &LedgerState) -> bool {
-        state.chain.get_position().generation > self.state.chain.get_position().generation
-    }
-
-    /// Returns whether installing `state`, which has a greater height, would undo a part of this view.
-    fn supersedes(&self, state: &LedgerState, history: &History) -> bool {
-        // Anyone who has seen an unused restart order can build its snapshot, which would undo later rounds.
-        let is_certified = !matches!(history.proof, BaseProof::Restart(_));
-        // A quorum of a restart's signers could certify any parameters, so refusing older ones would stop only honest ones.
-        let is_running_restart = is_certified && self.is_restarted_by(state);
-        let base = history.base.to_current();
-        (!is_certified && (base.stage < self.state.stage || base.height < self.state.height))
-            || state.chain.get_position() < self.state.chain.get_position()
-            || (!is_running_restart && state.get_parameters().serial < self.state.get_parameters().serial)
+    /// Returns whether `state`, which has a greater height, is of the same lineage and undoes no part of this view.
+    fn is_continued_by(&self, state: &LedgerState) -> bool {
+        state.get_lineage() == self.state.get_lineage()
+            && state.chain.get_position() >= self.state.chain.get_position()
+            && state.get_parameters().serial >= self.state.get_parameters().serial
     }
 }

@@ -25,8 +25,8 @@ async fn receive_introductions(membership: &Membership, port: u16) -> Infallible
         let started = Mesh::start(&context.environment, credentials, context.id, &address, handler, traffic).await;
         let Ok((_mesh, mut connections)) = started else { continue };
         while let Some(connection) = connections.recv().await {
-            if let Ok(Hello::Introduction(member)) = decode(&connection.hello) {
-                presence.record_introduction(context.identity.network, connection.remote_key, &member);
+            if let Ok(Hello::Introduction(member, lineage)) = decode(&connection.hello) {
+                presence.record_introduction(context.identity.network, connection.remote_key, &member, lineage);
             }
         }
     }

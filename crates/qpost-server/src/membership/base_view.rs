@@ -21,13 +21,13 @@ use crate::identity::{GENESIS_FILE, Identity, read_genesis};
 use crate::ledger::{ChainStore, LedgerView, SnapshotError};
 use crate::storage::quarantine_file;
 
-/// The snapshot on which a server that is not a founder builds its copy of the ledger.
-pub(super) const BASE_SNAPSHOT_FILE: &str = "base-snapshot.bin";
+/// The snapshot on which a server builds its copy of the ledger, unless it starts from the genesis.
+pub const BASE_SNAPSHOT_FILE: &str = "base-snapshot.bin";
 /// The delays between passes over the bootstrap servers, which double.
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
 
-/// Returns the stored state on which this server replays its blocks: the snapshot that it downloaded
-/// at its first start, or the genesis. Damaged files are moved away.
+/// Returns the stored state on which this server replays its blocks: the snapshot with which it entered
+/// its lineage, or the genesis. Damaged files are moved away.
 pub fn read_base_view(environment: &Environment, identity: &Identity) -> Result<Option<LedgerView>, ServerError> {
     let disk = &*environment.disk;
     if let Some(snapshot) = disk.read_file(BASE_SNAPSHOT_FILE)? {

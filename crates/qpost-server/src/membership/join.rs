@@ -13,6 +13,7 @@ use qpost_protocol::chain::{ChainError, ChainPosition, EpochProof};
 use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::Signed;
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::wire::{Hello, MAX_SNAPSHOT_BYTES, Refusal, Request, Response};
 use qpost_runtime::{Backoff, Environment};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ServerError;
 use crate::identity::Identity;
 use crate::ledger::{ChainStore, LedgerView, SNAPSHOT_CHUNK_BYTES, SnapshotError};
+use crate::lineage::Fence;
 
 /// The time in which a member must send a response, or one chunk of a snapshot.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -85,8 +87,12 @@ pub enum JoinError {
     SnapshotTooLarge,
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("a restart has superseded the member's ledger")]
+    Superseded,
+    #[error("the restarted network is stalled, so this server keeps the rows of its own ledger")]
+    LineageStalled,
     #[error("cannot store the chain of signer sets: {0}")]
-    Storage(Box<ServerError>),
+    Storage(#[from] Box<ServerError>),
 }
 
 /// A connection to a member.
@@ -117,6 +123,20 @@ impl BootstrapPeer {
             Response::Refused(refusal) => Err(refusal.into()),
             response => Ok(response),
         }
+    }
+
+    /// Raises the lower one of `fence` and the member's fence, and returns the lineage that the member claims for its ledger.
+    pub async fn exchange_fences(&mut self, fence: &Fence) -> Result<Lineage, JoinError> {
+        let response = self.send_request(&Request::GetFence { known_lineage: fence.get_lineage() }).await?;
+        let Response::Fence { ledger_lineage, fence_lineage, certificate } = response else {
+            return Err(JoinError::UnexpectedResponse { expected: "Fence" });
+        };
+        if let Some(certificate) = certificate {
+            fence.raise_fence(*certificate).await.map_err(Box::new)?;
+        } else if let Some(certificate) = fence.find_higher_certificate(fence_lineage) {
+            self.send_request(&Request::RaiseFence(certificate)).await?;
+        }
+        Ok(ledger_lineage)
     }
 
     /// Asks the member to propose this server for the membership, if it is not in it. Returns the reason if the
@@ -184,27 +204,17 @@ impl BootstrapPeer {
     ) -> Result<LedgerView, JoinError> {
         let _download = downloads.start_download().await;
         match self.fetch_elements(environment, chain_store).await {
-            // A restarted network without a certificate has no elements to send.
-            Err(JoinError::Refused(Refusal::Unavailable)) if known_view.is_some() => {}
+            // A lineage without a certified epoch has no elements to send.
+            Err(JoinError::Refused(Refusal::Unavailable)) => {}
             result => result?,
         }
         let next_position = chain_store.get_next_position();
         let snapshot = self.download_snapshot().await?;
-        let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound).and_then(|view| {
-            // If too few survivors remain for a certificate, the next restart needs the former members in their state.
-            // Those that are a consensus quorum by themselves must stay able to resume their own ledger.
-            let is_new_restart = view.is_uncertified_restart()
-                && known_view.is_some_and(|LedgerView { state: known, .. }| {
-                    let omitted_count = known.get_member_set().difference(&view.state.get_member_set()).len();
-                    known.height < view.state.height && 3 * omitted_count <= 2 * known.members.len()
-                });
-            match view.state.chain.certified {
-                None if !is_new_restart => Err(SnapshotError::Unproven),
-                _ if view.state.chain.get_position().get_successor() < next_position => Err(SnapshotError::Outdated),
-                _ => Ok(view),
-            }
-        });
-        Ok(view?)
+        let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound)?;
+        match view.state.chain.get_position().get_successor() < next_position {
+            true => Err(SnapshotError::Outdated.into()),
+            false => Ok(view),
+        }
     }
 }
 

@@ -3,8 +3,8 @@
 mod address;
 mod base_view;
 mod epoch_keys;
-mod failed_restart;
 mod join;
+mod later_lineage;
 mod leave;
 mod link_keys;
 mod presence;
@@ -22,10 +22,10 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::address::adopt_moved_address;
-pub use self::base_view::{check_first_start, download_base_view, read_base_view};
+pub use self::base_view::{BASE_SNAPSHOT_FILE, check_first_start, download_base_view, read_base_view};
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
-pub use self::failed_restart::replace_ledger;
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
+use self::later_lineage::{connect_to_current_peer, fetch_later_view};
 use self::leave::announce_departure;
 pub use self::leave::leave_network;
 pub use self::link_keys::run_link_key_derivation;
@@ -34,6 +34,7 @@ use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachabili
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, ChainStore, LedgerState, LedgerView, Transaction};
+use crate::lineage::install_lineage;
 use crate::transport::LimitHistory;
 pub use reachability::REACHABILITY_ACTION;
 
@@ -104,7 +105,10 @@ struct MembershipTask<'a> {
 
 impl MembershipTask<'_> {
     fn update_peers(&mut self, state: &LedgerState) {
-        if state.height >= self.peers_height {
+        if self.membership.context.is_fenced() {
+            self.membership.context.mesh.set_peers(Vec::new());
+            self.peers = list_peers(self.membership, state);
+        } else if state.height >= self.peers_height {
             self.membership.context.mesh.set_limits(self.limit_history.update_limits(state));
             let peers = list_peers(self.membership, state);
             if peers != self.peers && !self.is_withdrawn {
@@ -203,9 +207,11 @@ impl MembershipTask<'_> {
         view: &LedgerView,
         announcement: &Signed<KeyAnnouncement>,
     ) -> Result<LedgerView, String> {
-        let Membership { context, presence, chain_store, .. } = self.membership;
-        let mut known =
-            sample_endpoints(context, self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap));
+        let membership @ Membership { context, presence, chain_store, .. } = self.membership;
+        // The founders of a higher lineage have left this one.
+        let departed = view.state.iter_departed_endpoints().filter(|_| context.is_fenced());
+        let peers = self.peers.iter().map(|(_, endpoint)| endpoint);
+        let mut known = sample_endpoints(context, peers.chain(&self.bootstrap).chain(departed));
         let reachability = test_reachability(context, known.clone(), JOIN_ANSWER_COUNT).await;
         let is_reachable = reachability.is_reachable() == Some(true);
         let unreachable_reason = (reachability.is_reachable() == Some(false))
@@ -217,17 +223,19 @@ impl MembershipTask<'_> {
             }
             context.progress.lock().waiting_reason = Some(reason.clone());
         }
-        if is_reachable && std::mem::take(&mut self.is_withdrawn) {
+        if is_reachable && std::mem::take(&mut self.is_withdrawn) && !context.is_fenced() {
             context.mesh.set_peers(self.peers.clone());
         }
         let downloads = &Downloads::default();
         let contact = |endpoint| async move {
-            let mut bootstrap_peer =
-                BootstrapPeer::connect_to(&context.environment, &context.identity, &endpoint, &context.traffic).await?;
+            let (mut bootstrap_peer, lineage) = connect_to_current_peer(membership, &endpoint).await?;
             // Otherwise all known servers have left, and the next test asks the members of the bootstrap peer's state.
             if is_reachable && let Some(refusal) = bootstrap_peer.request_join(announcement.clone()).await? {
                 tracing::info!("cannot join yet: {refusal}");
                 context.progress.lock().waiting_reason = Some(format!("cannot join yet: {refusal}"));
+            }
+            if lineage > context.lineage {
+                return fetch_later_view(context, &mut bootstrap_peer, downloads).await;
             }
             bootstrap_peer
                 .fetch_view(
@@ -268,6 +276,7 @@ impl MembershipTask<'_> {
         };
         adopt_moved_address(self.membership, &result.as_ref().unwrap_or(view).state).await?;
         match result {
+            Ok(view) if view.state.get_lineage() > context.lineage => match install_lineage(context, view).await? {},
             Ok(view) => {
                 // The mesh serves only members, and a server may leave the membership before a slow download ends.
                 if view.state.height > context.get_view().state.height {
@@ -342,7 +351,8 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         if is_connected_to_network(membership, state) {
             last_connected_time = Instant::now();
         }
-        let is_cut_off = last_connected_time.elapsed() >= membership.context.timeouts.step;
+        let is_cut_off =
+            membership.context.is_fenced() || last_connected_time.elapsed() >= membership.context.timeouts.step;
         let admission = &membership.context.identity.admission;
         let member = state.find_member(admission).filter(|_| !is_cut_off);
         if member.is_none_or(|member| *member.admission != *admission) && Instant::now() >= task.next_join_time {

@@ -1,6 +1,6 @@
 //! Introductions: members dial absent servers, which may know no address that is still in use.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -9,20 +9,22 @@ use parking_lot::Mutex;
 use qpost_net::connect;
 use qpost_protocol::admission::{Endpoint, MAX_NAME_BYTES, ServerAdmission};
 use qpost_protocol::codec::{encode, hash_value};
-use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::{ExchangeKey, NetworkId};
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::schedule::INTRODUCTION_TIME;
 use qpost_protocol::wire::Hello;
 use qpost_protocol::{Round, ServerId};
+use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::failed_restart::{CERTIFICATE_TIMEOUT_ROUNDS, check_failed_restart};
-use super::join::{BootstrapPeer, JoinError};
-use super::{MAX_STALLED_ROUNDS, Membership};
+use super::Membership;
+use super::join::JoinError;
+use super::later_lineage::{connect_to_current_peer, fetch_later_view};
 use crate::ServerError;
 use crate::context::Context;
-use crate::ledger::LedgerState;
+use crate::ledger::{LedgerState, LedgerView};
+use crate::lineage::install_lineage;
 
 /// The introductions that are kept. A further one replaces the oldest.
 const MAX_INTRODUCTIONS: usize = 16;
@@ -34,8 +36,8 @@ pub struct Presence {
     is_leaving: AtomicBool,
     /// Oldest first, and at most one per server.
     introductions: Mutex<VecDeque<(ServerId, Endpoint)>>,
-    /// The senders of the introductions of the latest round.
-    recent_introducers: Mutex<BTreeMap<ServerId, Endpoint>>,
+    /// The senders of the latest introductions, and the lineages that they claim.
+    recent_introducers: Mutex<BTreeMap<ServerId, (Endpoint, Lineage)>>,
     introduction_added: Notify,
 }
 
@@ -50,21 +52,35 @@ impl Presence {
     }
 
     /// Keeps the address of `member`, and returns whether it is an admitted server that holds `remote_key`.
-    pub fn record_introduction(&self, network: NetworkId, remote_key: ExchangeKey, member: &ServerAdmission) -> bool {
+    pub fn record_introduction(
+        &self,
+        network: NetworkId,
+        remote_key: ExchangeKey,
+        member: &ServerAdmission,
+        lineage: Lineage,
+    ) -> bool {
         let endpoint = &member.keys.value.endpoint;
         let is_valid = endpoint.transport_key == remote_key
             && endpoint.address.len() <= MAX_NAME_BYTES
             && member.is_authentic(network);
-        self.recent_introducers.lock().extend(is_valid.then(|| (member.get_id(), endpoint.clone())));
+        if is_valid {
+            self.add_introduction(member, lineage);
+        }
+        is_valid
+    }
+
+    /// Keeps the address of the authenticated `member`, which claims to know `lineage`.
+    pub fn add_introduction(&self, member: &ServerAdmission, lineage: Lineage) {
+        let endpoint = &member.keys.value.endpoint;
+        self.recent_introducers.lock().insert(member.get_id(), (endpoint.clone(), lineage));
         let mut introductions = self.introductions.lock();
-        if is_valid && introductions.iter().all(|(id, _)| *id != member.get_id()) {
+        if introductions.iter().all(|(id, _)| *id != member.get_id()) {
             if introductions.len() == MAX_INTRODUCTIONS {
                 introductions.pop_front();
             }
             introductions.push_back((member.get_id(), endpoint.clone()));
             self.introduction_added.notify_one();
         }
-        is_valid
     }
 
     /// Removes the oldest introduction, so that a server that repeats its own cannot starve the others.
@@ -101,74 +117,52 @@ fn select_absent_endpoint<'a>(membership: &Membership, state: &'a LedgerState, r
     Some(absent[select_absent_index(member_index, connected.len(), absent.len(), round)?])
 }
 
+/// Selects a server that a restart has left out, and that is neither a member nor a departed one. One founder per round dials
+/// one. It may be revoked, and so must learn no address of a later member.
+fn select_omitted_endpoint<'a>(context: &Context, state: &'a LedgerState, round: Round) -> Option<&'a Endpoint> {
+    let founders = state.restarts.founders.intersection(&context.mesh.get_connected());
+    (founders.iter().nth(round.checked_rem(founders.len() as u64)? as usize)? == context.id).then_some(())?;
+    let known = state.members.values().map(|member| member.get_endpoint()).chain(state.iter_departed_endpoints());
+    let known_keys = BTreeSet::from_iter(known.map(|endpoint| endpoint.transport_key));
+    let omitted =
+        state.restarts.omitted_endpoints.iter().filter(|endpoint| !known_keys.contains(&endpoint.transport_key));
+    omitted.min_by_key(|endpoint| hash_value("omitted server", &(round, endpoint)))
+}
+
 /// Introduces this server to the one at `endpoint`, and returns whether that one completed the handshake.
 pub async fn send_introduction(context: &Context, endpoint: &Endpoint) -> bool {
-    let hello = encode(&Hello::Introduction(Box::new(context.identity.admission.clone())));
+    let hello =
+        encode(&Hello::Introduction(Box::new(context.identity.admission.clone()), context.get_highest_lineage()));
     let credentials = context.identity.get_credentials();
     let dial = connect(&context.environment, &credentials, endpoint, &hello, &context.traffic);
     timeout(INTRODUCTION_TIMEOUT, dial).await.is_ok_and(|result| result.is_ok())
 }
 
-/// Installs the state of the server at `endpoint` if that proves a later restart.
-async fn adopt_later_generation(membership: &Membership, endpoint: &Endpoint) -> Result<(), JoinError> {
-    let (Membership { context, chain_store, .. }, view) = (membership, membership.context.get_view());
-    let mut peer =
-        BootstrapPeer::connect_to(&context.environment, &context.identity, endpoint, &context.traffic).await?;
-    peer.fetch_elements(&context.environment, chain_store).await?;
-    if chain_store.get_next_position().generation > view.state.chain.get_position().generation {
-        let bound = ThresholdBound::from_epoch(&view.state.epoch);
-        let restarted =
-            peer.fetch_view(&context.environment, chain_store, Some(&view), bound, &Default::default()).await?;
-        context.ledger.consensus.offer_snapshot(restarted.encode_snapshot().into());
+/// Exchanges fences with the server at `endpoint`, and returns its state if that may replace this server's.
+async fn fetch_introduced_view(membership: &Membership, endpoint: &Endpoint) -> Result<LedgerView, JoinError> {
+    match connect_to_current_peer(membership, endpoint).await? {
+        (_, lineage) if lineage == membership.context.lineage => Err(JoinError::Superseded),
+        (mut peer, _) => fetch_later_view(&membership.context, &mut peer, &Default::default()).await,
     }
-    Ok(())
 }
 
-/// Only members send introductions. One from outside the membership can thus come from a part of the network that the
-/// organizer restarted while this part was cut off and kept running, or from one that has resumed without this part's restart.
+/// Follows one introduction with a higher lineage per interval, and returns one with a lower lineage.
 async fn follow_restarts(membership: &Membership) -> Result<Infallible, ServerError> {
-    let (context, mut uncertified_round_count) = (&membership.context, 0u32);
+    let context = &membership.context;
+    let mut rng = context.environment.entropy.create_rng();
     loop {
-        sleep(context.parameters.get_round_duration()).await;
-        let (view, introducers) =
-            (context.get_view(), std::mem::take(&mut *membership.presence.recent_introducers.lock()));
-        uncertified_round_count =
-            if view.state.chain.certified.is_none() { uncertified_round_count.saturating_add(1) } else { 0 };
-        let get_rank =
-            |&(id, _): &(&ServerId, &Endpoint)| hash_value("introducer", &(context.get_round(), context.id, id));
-        // Only commits remove the members that have left for a restarted network.
-        let stalled_round_count = context.get_round().abs_diff(view.state.get_committed_round());
-        let is_stalled = stalled_round_count > MAX_STALLED_ROUNDS;
-        let connected = context.mesh.get_connected();
-        // A replaced server has the identifier of a member, but another key.
-        let outsiders = introducers.iter().filter(|&(&id, endpoint)| {
-            let member_key = view.state.members.get(&id).map(|member| member.get_endpoint().transport_key);
-            member_key != Some(endpoint.transport_key) || (is_stalled && !connected.contains(id))
-        });
-        // A restarted network dials no revoked or replaced server, and after a restart by 0.2.0 only for a retention period.
-        let select_disconnected_member = || {
-            let members = view.state.members.iter().map(|(id, member)| (id, member.get_endpoint()));
-            let is_due = stalled_round_count > view.state.get_parameters().retention_rounds
-                && view.state.chain.certified.is_some();
-            members.filter(|&(&id, _)| is_due && id != context.id && !connected.contains(id)).min_by_key(get_rank)
-        };
-        let outsider = outsiders.min_by_key(get_rank);
-        if let Some((_, endpoint)) = outsider.or_else(select_disconnected_member)
-            && let Err(error) = adopt_later_generation(membership, endpoint).await
-        {
-            tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");
-        }
-        // The outsider may lack this network's restart, and belong to a part that nobody here dials any more.
-        if let Some((_, endpoint)) = outsider
-            && view.state.chain.get_position().generation > 0
-            && view.state.chain.certified.is_some()
-        {
+        sleep(context.timeouts.step).await;
+        let introducers = std::mem::take(&mut *membership.presence.recent_introducers.lock());
+        let lower =
+            introducers.values().filter(|(_, lineage)| *lineage < context.get_highest_lineage()).choose(&mut rng);
+        if let Some((endpoint, _)) = lower {
             send_introduction(context, endpoint).await;
         }
-        if uncertified_round_count > CERTIFICATE_TIMEOUT_ROUNDS
-            && let Some((_, endpoint)) = introducers.iter().min_by_key(get_rank)
-        {
-            check_failed_restart(membership, endpoint).await?;
+        let higher = introducers.values().filter(|(_, lineage)| *lineage > context.lineage).choose(&mut rng);
+        let Some((endpoint, _)) = higher else { continue };
+        match fetch_introduced_view(membership, endpoint).await {
+            Ok(view) => return install_lineage(context, view).await,
+            Err(error) => tracing::debug!(address = endpoint.address, %error, "cannot follow a higher lineage"),
         }
     }
 }
@@ -182,13 +176,15 @@ pub async fn run_introductions(membership: &Membership) -> Result<Infallible, Se
     }
 }
 
-/// Introduces this server to one absent server per round at most.
+/// Introduces this server to one absent and one omitted server per round at most.
 async fn send_introductions(membership: &Membership) -> Result<Infallible, ServerError> {
     let context = &membership.context;
     loop {
         let round = context.get_round() + 1;
         context.sleep_until_round_time(round, INTRODUCTION_TIME).await;
-        if let Some(endpoint) = select_absent_endpoint(membership, &context.get_view().state, round) {
+        let state = context.get_view().state.clone();
+        let absent = select_absent_endpoint(membership, &state, round);
+        for endpoint in [absent, select_omitted_endpoint(context, &state, round)].into_iter().flatten() {
             send_introduction(context, endpoint).await;
         }
     }

@@ -19,11 +19,11 @@ use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
 pub use self::status::{build_status, report_status, run_status_reports};
-pub use self::survey::fetch_proven_summary;
+pub use self::survey::{ProvenState, fetch_proven_state};
 use crate::attempt::AttemptHistory;
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
-use crate::ledger::{ChainStore, LedgerState};
+use crate::ledger::LedgerState;
 use crate::membership::EpochKeys;
 
 /// The newest rows, which every window includes.
@@ -33,7 +33,6 @@ const RECENT_ROWS: u64 = 4096;
 pub struct Monitoring {
     context: Arc<Context>,
     epoch_keys: Arc<EpochKeys>,
-    chain_store: Arc<ChainStore>,
     dropbox: Dropbox,
     pub contacts: Mutex<Contacts>,
     history: Mutex<CommitHistory>,
@@ -45,12 +44,11 @@ impl Monitoring {
     pub fn new(
         context: Arc<Context>,
         epoch_keys: Arc<EpochKeys>,
-        chain_store: Arc<ChainStore>,
         dropbox: Dropbox,
         attempts: Arc<AttemptHistory>,
     ) -> Self {
         let (contacts, history, start_round) = (Mutex::default(), Mutex::default(), context.get_round());
-        Self { context, epoch_keys, chain_store, dropbox, contacts, history, attempts, start_round }
+        Self { context, epoch_keys, dropbox, contacts, history, attempts, start_round }
     }
 
     /// Returns the rounds since the latest one whose polls this server answered in time, or else since the start.
@@ -86,7 +84,7 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
         reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true),
         idle_poll_round_count: monitoring.count_idle_poll_rounds(),
-        is_certified_epoch_refused: monitoring.chain_store.is_ledger_superseded()
+        is_certified_epoch_refused: monitoring.context.is_fenced()
             || Monitoring::is_certified_epoch_refused(state, monitoring.context.get_round()),
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),
         is_caught_up: monitoring.context.ledger.is_caught_up(),

@@ -66,9 +66,11 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     let lead_reason = state
         .find_epoch_lead(monitoring.context.get_round())
         .map(|round_count| format!("the ledger is {round_count} rounds ahead of this machine's clock"));
-    let is_superseded = monitoring.chain_store.is_ledger_superseded();
-    let restart_reason = is_superseded.then(|| {
-        "it lacks the state of the restarted network, which is refused to a revoked or replaced server".to_owned()
+    let is_fenced = monitoring.context.is_fenced();
+    let restart_reason = is_fenced.then(|| {
+        "the network was restarted, and has not admitted this server: it is stalled or unreachable, or this server is \
+         revoked or replaced"
+            .to_owned()
     });
     let checkpoint_reason = view
         .is_checkpoint_due()
@@ -83,7 +85,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         rounds_served,
         ledger_height: state.height,
         is_caught_up: monitoring.context.ledger.is_caught_up(),
-        is_member: !is_superseded && state.find_member(&monitoring.context.identity.admission).is_some(),
+        is_member: !is_fenced && state.find_member(&monitoring.context.identity.admission).is_some(),
         epoch: state.epoch.number,
         is_key_holder: monitoring.epoch_keys.find_epoch_key(&state.epoch).is_some(),
         member_count: state.members.len(),

@@ -4,33 +4,63 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_net::{Credentials, Traffic, connect};
-use qpost_protocol::admission::Endpoint;
+use qpost_protocol::admission::{Endpoint, ServerAdmission};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signed};
-use qpost_protocol::restart::{LedgerSummary, SurveyPermit};
-use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, MAX_SNAPSHOT_BYTES, Request, Response};
-use qpost_runtime::{Environment, MemoryDisk};
+use qpost_protocol::restart::{LedgerSummary, StateOutline, StateProof, SurveyPermit};
+use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, MAX_SNAPSHOT_BYTES, Refusal, Request, Response};
+use qpost_runtime::Environment;
 use tokio::time::timeout;
 
-use crate::ledger::{ChainStore, LedgerView};
+use crate::ledger::{ChainStore, LedgerState, LedgerView};
 
 /// The time in which the server must send a page of the chain, or its snapshot.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Returns the summary of the state that the server at `endpoint` proves with the chain of signer sets and decided blocks.
-pub async fn fetch_proven_summary(
+/// A state of the ledger that a server has proved.
+pub struct ProvenState(Arc<LedgerState>);
+
+impl ProvenState {
+    /// Verifies `proof` with the organizer's key alone.
+    pub fn verify_proof(network: NetworkId, proof: &StateProof) -> Option<Self> {
+        LedgerView::verify_state_proof(network, proof).ok().map(|view| Self(view.state))
+    }
+
+    /// Returns the identifier and the members.
+    pub fn build_outline(&self) -> StateOutline {
+        self.0.build_outline()
+    }
+
+    /// Returns what a restart is planned from.
+    pub fn build_summary(&self) -> LedgerSummary {
+        self.0.build_summary()
+    }
+
+    /// Returns whether the state has revoked the holder of the authentic admission `server`.
+    pub fn is_server_revoked(&self, server: &ServerAdmission) -> bool {
+        self.0.is_server_refused_as_revoked(server)
+    }
+
+    /// Returns whether a restart of the state may have the holder of the authentic admission `server` as a founder.
+    pub fn is_founder_allowed(&self, server: &ServerAdmission) -> bool {
+        self.0.is_founder_allowed(server)
+    }
+}
+
+/// Returns the state that the server at `endpoint` proves with the chain of signer sets and decided blocks.
+pub async fn fetch_proven_state(
     environment: &Environment,
     network: NetworkId,
     permit: &Signed<SurveyPermit>,
     endpoint: &Endpoint,
-) -> Option<LedgerSummary> {
+) -> Option<ProvenState> {
     let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
     let (credentials, hello) = (Credentials { network, secret }, encode(&Hello::Survey(permit.clone())));
     let connection = connect(environment, &credentials, endpoint, &hello, &Traffic::default()).await;
     let (mut sender, mut receiver) = connection.ok()?.split();
     let _report = timeout(RESPONSE_TIMEOUT, receiver.receive_frame(MAX_RESPONSE_BYTES)).await.ok()?.ok()?;
-    let chain_store = ChainStore::open(Arc::new(MemoryDisk::new()), network, None).ok()?;
+    let chain_store = ChainStore::create_in_memory(network);
     let mut has_all_elements = false;
     loop {
         let next_position = chain_store.get_next_position();
@@ -44,9 +74,10 @@ pub async fn fetch_proven_summary(
             Response::Snapshot(snapshot) => {
                 let view =
                     LedgerView::verify_snapshot(&snapshot, &chain_store, None, ThresholdBound::default()).ok()?;
-                // Anyone who has seen an unused restart order can build the uncertified state after it.
-                return view.state.chain.certified.is_some().then(|| view.state.build_summary());
+                return Some(ProvenState(view.state));
             }
+            // The snapshot of a lineage without a certified epoch has its start certificate.
+            Response::Refused(Refusal::Unavailable) if !has_all_elements => has_all_elements = true,
             _ => return None,
         }
     }

@@ -187,7 +187,8 @@ impl Process {
         self.instance.read().upgrade()
     }
 
-    /// Runs the tasks, and starts them again from the disk's content after each disk failure or correction of the clock.
+    /// Runs the tasks, and starts them again from the disk's content after each disk failure, correction of the clock
+    /// or change of the lineage.
     async fn supervise_tasks(&self, tasks: &mut Tasks) -> Result<Infallible, ServerError> {
         let mut backoff = RestartBackoff::new();
         loop {
@@ -202,7 +203,7 @@ impl Process {
             };
             if let ServerError::ClockSetBack(_)
             | ServerError::StartTimeChanged
-            | ServerError::RestartFailed
+            | ServerError::LineageChanged(_)
             | ServerError::AddressChanged(_) = error
             {
                 tracing::warn!(%error, "restarting the server's tasks");

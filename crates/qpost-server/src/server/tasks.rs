@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use qpost_dropbox::{Dropbox, NetworkLoad, RepairConfig, create_repair_channel, run_repair};
 use qpost_net::Pacing;
+use qpost_protocol::chain::ChainElement;
 use qpost_protocol::schedule::Timeouts;
 use qpost_runtime::Environment;
 use tokio::sync::{SetOnce, watch};
@@ -20,8 +21,11 @@ use crate::entry::{Entry, run_early_forwarding, run_receiver_tracking};
 use crate::epochs::{Chain, run_certification, run_signer};
 use crate::inbound::{Inbound, serve_connections};
 use crate::ledger::{ChainStore, Ledger, LedgerApplication};
+use crate::lineage::{
+    Fence, Founder, remove_replaced_rows, run_installation, run_pausable_engine, run_served_round_recorder,
+};
 use crate::membership::{
-    EpochKeys, Membership, download_base_view, read_base_view, replace_ledger, run_chain_downloads, run_introductions,
+    EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions,
     run_link_key_derivation, run_membership,
 };
 use crate::migration::complete_upgrade;
@@ -54,7 +58,6 @@ pub(super) async fn start_tasks(
     let (identity, bootstrap, mesh) = (process.identity.clone(), process.bootstrap.clone(), process.mesh.clone());
     let (id, traffic, inbound_queue) =
         (identity.admission.get_id(), process.traffic.clone(), process.inbound_queue.clone());
-    replace_ledger(&environment, &identity)?;
     let chain_store = Arc::new(ChainStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
     let base_view = match read_base_view(&environment, &identity)? {
         Some(view) => view,
@@ -66,7 +69,12 @@ pub(super) async fn start_tasks(
     };
     let mut application = LedgerApplication::new(environment.clock.clone(), chain_store.clone(), base_view);
     let consensus_store = application.restore_state(&environment).await?;
-    let parameters = application.watch_view().borrow().state.get_parameters().clone();
+    let state = application.watch_view().borrow().state.clone();
+    let (parameters, fence) = (state.get_parameters().clone(), Fence::open(&environment, identity.network)?);
+    if let Some(ChainElement::Start(certificate)) = chain_store.read_root() {
+        fence.raise_fence(*certificate).await?;
+    }
+    mesh.set_scope(state.get_lineage());
     let (consensus, consensus_inbox) = qpost_consensus::create_channel();
     let (repair_handle, repair_inbox) = create_repair_channel();
     let round_duration = parameters.get_round_duration();
@@ -84,6 +92,8 @@ pub(super) async fn start_tasks(
         mesh: mesh.clone(),
         traffic,
         ledger: Ledger::new(&application, consensus),
+        lineage: state.get_lineage(),
+        fence,
         progress: Default::default(),
         copied_submissions: Default::default(),
         highest_round: Default::default(),
@@ -93,6 +103,8 @@ pub(super) async fn start_tasks(
     let (epoch_keys, presence) = (Arc::new(EpochKeys::open(&environment, id)?), process.presence.clone());
     let dropbox = Dropbox::open(&environment, context.parameters.founding_column_count)?;
     let statements = Arc::new(Statements::open(context.clone())?);
+    remove_replaced_rows(&*environment.disk, &dropbox, &state.restarts.ancestry.row_writers)?;
+    let founder = Arc::new(Founder::new(context.clone(), chain_store.clone()));
     let results = Arc::new(ResultStore::new(&environment));
     let (evidence, history): (Arc<EvidenceStore>, Arc<AttemptHistory>) = Default::default();
     let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), history.clone());
@@ -109,13 +121,13 @@ pub(super) async fn start_tasks(
         driver: create_driver(Topic::Round),
     });
     let polls = Arc::new(Polls::new(context.clone(), epoch_keys.clone(), dropbox.clone(), create_driver(Topic::Poll)));
-    let monitoring =
-        Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), chain_store.clone(), dropbox.clone(), history));
+    let monitoring = Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), dropbox.clone(), history));
     let membership =
         Arc::new(Membership { context: context.clone(), epoch_keys, presence: presence.clone(), chain_store });
     let inbound = Arc::new(Inbound {
         context: context.clone(),
         presence,
+        founder: founder.clone(),
         chain: chain.clone(),
         entry: entry.clone(),
         polls: polls.clone(),
@@ -144,7 +156,6 @@ pub(super) async fn start_tasks(
         consensus_store,
         application,
     );
-    tasks.spawn(async move { Ok(engine.await?) });
 
     let (repair_view_sender, repair_view) = watch::channel(context.get_view().state.build_repair_view());
     let get_load = {
@@ -182,6 +193,9 @@ pub(super) async fn start_tasks(
             spawn_after_upgrade!(|context, $($handle),+| run_on_thread(&context.environment, async move { $task.await }))
         };
     }
+    spawn_task!(|context| run_pausable_engine(&context, &founder.pause, engine));
+    spawn_task!(|context| run_installation(&context));
+    spawn_task!(|context| run_served_round_recorder(&context));
     spawn_task!(|context, upgrade, repair_view_sender| async {
         complete_upgrade(&context, &results, dropbox).await?;
         repair_view_sender.send_replace(context.get_view().state.build_repair_view());
@@ -193,15 +207,15 @@ pub(super) async fn start_tasks(
     spawn_task!(|membership| run_link_key_derivation(&membership));
     spawn_task!(|membership| run_introductions(&membership));
     spawn_task!(|statements| run_statement_updates(&statements));
-    spawn_task!(|statements, chain| run_statement_offers(&statements, &chain.chain_store));
+    spawn_task!(|statements| run_statement_offers(&statements));
     spawn_task!(|chain| run_signer(&chain));
     spawn_task!(|chain| run_certification(&chain));
     spawn_task!(|membership| run_chain_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|entry| run_receiver_tracking(&entry));
     spawn_on_thread!(|entry| run_early_forwarding(&entry));
-    spawn_task!(|publisher, upgrade, monitoring| async {
-        run_settlement(&publisher, &upgrade, mailbox_sender, || report_status(&monitoring)).await
+    spawn_after_upgrade!(|publisher, monitoring| async {
+        run_settlement(&publisher, mailbox_sender, || report_status(&monitoring)).await
     });
     spawn_on_thread!(|preparations| run_attempts(&preparations.driver, &*preparations));
     spawn_on_thread!(|rounds| run_attempts(&rounds.driver, &*rounds));

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Statements;
 use crate::ServerError;
-use crate::ledger::{ChainStore, LedgerState};
+use crate::ledger::LedgerState;
 
 /// The rounds without a block after which this server's own proposals may never be decided.
 const MAX_STALLED_ROUNDS: Round = 3;
@@ -29,11 +29,11 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the introducers, and the disconnected servers of `state`. Statements have names and addresses, so only those
 /// servers get them that could download `state`. A superseded state lacks later admissions, so it excludes only the revoked.
-fn list_receivers(statements: &Statements, state: &LedgerState, is_superseded: bool) -> [Vec<Endpoint>; 2] {
+fn list_receivers(statements: &Statements, state: &LedgerState, is_fenced: bool) -> [Vec<Endpoint>; 2] {
     let (context, introducers) = (&statements.context, statements.introducers.lock());
     let introducers = introducers.values().filter(|server| {
         let result = state.check_server_admission(server, None, context.get_round());
-        result.is_ok() || (is_superseded && result != Err(Refusal::Revoked))
+        result.is_ok() || (is_fenced && result != Err(Refusal::Revoked))
     });
     let connected = context.mesh.get_connected();
     let members = state.members.iter().filter(|&(&id, _)| !connected.contains(id));
@@ -72,16 +72,12 @@ async fn send_offer(statements: &Statements, endpoint: &Endpoint, ids: &[Stateme
 }
 
 /// Sends offers in each round in which this server's ledger is stalled or superseded, as that of a revoked server is.
-pub async fn run_statement_offers(
-    statements: &Statements,
-    chain_store: &ChainStore,
-) -> Result<Infallible, ServerError> {
+pub async fn run_statement_offers(statements: &Statements) -> Result<Infallible, ServerError> {
     let (context, mut completion_rounds) = (&statements.context, BTreeMap::<ExchangeKey, Round>::new());
     loop {
         sleep(context.parameters.get_round_duration()).await;
-        let (state, round, is_superseded) =
-            (&context.get_view().state, context.get_round(), chain_store.is_ledger_superseded());
-        if !is_superseded && round.abs_diff(state.round) <= MAX_STALLED_ROUNDS {
+        let (state, round, is_fenced) = (&context.get_view().state, context.get_round(), context.is_fenced());
+        if !is_fenced && round.abs_diff(state.round) <= MAX_STALLED_ROUNDS {
             completion_rounds.clear();
             continue;
         }
@@ -95,7 +91,7 @@ pub async fn run_statement_offers(
         ids.truncate(MAX_OFFERED_IDS);
         completion_rounds.retain(|_, completion_round| round.abs_diff(*completion_round) < REPETITION_ROUNDS);
         let mut receivers = BTreeMap::new();
-        for mut group in list_receivers(statements, state, is_superseded) {
+        for mut group in list_receivers(statements, state, is_fenced) {
             group.retain(|endpoint| !completion_rounds.contains_key(&endpoint.transport_key));
             let sample = group.sample(&mut rng, RECEIVERS_PER_GROUP);
             receivers.extend(sample.map(|endpoint| (endpoint.transport_key, endpoint.clone())));

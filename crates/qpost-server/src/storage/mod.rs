@@ -6,7 +6,7 @@ mod tracking;
 use std::io;
 
 use qpost_protocol::chain::ChainPosition;
-use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_runtime::Disk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -30,6 +30,18 @@ pub fn write_record<T: Serialize>(disk: &dyn Disk, name: &str, version: u8, valu
 pub fn read_record<T: DeserializeOwned>(disk: &dyn Disk, name: &str, version: u8) -> Result<Option<T>, ServerError> {
     let record = disk.read_file(name)?.map(|bytes| decode_record(version, &bytes));
     record.transpose().map_err(|cause| ServerError::UnreadableFile { name: name.to_owned(), cause })
+}
+
+/// Like [`read_record`], but a damaged file counts as absent.
+pub fn read_replaceable_record<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    name: &str,
+    version: u8,
+) -> Result<Option<T>, ServerError> {
+    match read_record(disk, name, version) {
+        Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => Ok(None),
+        result => result,
+    }
 }
 
 /// Returns the name of the file in `directory` that belongs to a hash or a public key.

@@ -143,7 +143,6 @@ fn restart_resumes_rounds_after_all_clocks_were_a_year_ahead() {
 
 /// The clients follow the wrong clocks for 30 rounds after the latest block, and use no round twice.
 #[test]
-#[should_panic(expected = "the clients skip the rounds after the restart")]
 fn clients_send_at_once_after_a_restart_although_the_ledger_stalled_while_the_clocks_were_ahead() {
     let mut cluster = Cluster::start_network(10, 10, ParameterChanges::default());
     step_clocks(&mut cluster, 0..10, 2 * SHORT_STEP_MILLIS);

@@ -379,7 +379,7 @@ fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic(
         Hello::Client(ClientId(0)),
         Hello::JoiningClient(Box::new(cluster.network.genesis.value.clients[0].clone())),
         Hello::JoiningServer(Box::new((*admission).clone().into())),
-        Hello::Introduction(admission.clone()),
+        Hello::Introduction(admission.clone(), 0),
         Hello::Query(Query::DialBack(Box::new((*admission).clone().into()))),
         Hello::Query(Query::Probe(Box::new((*admission).into()))),
     ];

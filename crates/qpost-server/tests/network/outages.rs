@@ -5,7 +5,7 @@ use qpost_admin::{OrderFile, ParameterChanges};
 use qpost_runtime::Disk;
 
 use crate::cluster::{Cluster, ROUND};
-use crate::restart::sign_restart;
+use crate::restart::{sign_restart, submit_failing_restart};
 
 /// Returns a network in which 2 of 10 servers have the rows, and a repair needs 3.
 fn start_with_lost_rows(seed: u64) -> Cluster {
@@ -55,10 +55,7 @@ fn restart_is_refused_and_its_keys_are_erased_once_the_rows_have_returned() {
     }
     (1..10).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(6);
-    let count_restart_keys = |cluster: &Cluster| {
-        let first_generation = format!("chain-keys/{:020}", 0);
-        cluster.list_files(9, "chain-keys/").iter().filter(|name| !name.starts_with(&first_generation)).count()
-    };
+    let count_restart_keys = |cluster: &Cluster| cluster.list_files(9, "founder-keys/").len();
     let (order, plan) = sign_restart(&mut cluster, None).unwrap();
     cluster.run_rounds(3);
     assert_eq!((plan.discarded_rows.is_empty(), count_restart_keys(&cluster)), (false, 1));
@@ -78,9 +75,9 @@ fn sign_restart_that_voids_rows(cluster: &mut Cluster) -> OrderFile {
     cluster.network.organizer.restart_network(&survey, &options).unwrap().0
 }
 
-/// Servers 7 to 9 apply an order that also voids the row of an unread text. The other survivors miss it.
+/// Servers 7 to 9 install a lineage that voids the row of an unread text. The other founders get its certificate late.
 #[test]
-fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
+fn late_fence_deletes_no_row_and_the_next_restart_continues_the_resumed_network() {
     let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
     cluster.stop_client(1);
     cluster.send_text(0, 1);
@@ -89,18 +86,21 @@ fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
     cluster.crash_servers(0..4);
     cluster.run_rounds(2);
     let order = sign_restart_that_voids_rows(&mut cluster);
-    cluster.crash_servers(4..7);
-    cluster.submit_order(order).unwrap();
+    submit_failing_restart(&mut cluster, order, 4..7);
     cluster.run_rounds(2);
 
     cluster.crash_servers(7..10);
     (0..7).for_each(|server| cluster.restart_server(server));
     cluster.wait_until_serving(0, 6);
-    // Server 9 leaves the restart last, and so reports the others' votes in it.
-    (7..9).for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(2);
-    cluster.restart_server(9);
-    cluster.run_rounds(20);
+    (7..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(6);
+    let row_count = cluster.get_status(0).retained_row_count;
+    for status in (0..7).map(|server| cluster.get_status(server)) {
+        assert_eq!((status.is_member, status.retained_row_count, status.missing_row_count), (false, row_count, 0));
+    }
+    let (order, _) = sign_restart(&mut cluster, None).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(10);
     for status in (7..10).map(|server| cluster.get_status(server)) {
         let result = (status.member_count, status.threshold, status.missing_row_count);
         assert_eq!(result, (10, 2, 0), "server {} has not returned", status.id);
@@ -111,7 +111,7 @@ fn servers_of_a_restart_without_a_quorum_return_to_the_resumed_network() {
     cluster.assert_all_read(20);
 }
 
-/// An old copy of the directory signs the second order, so both have the same generation and height.
+/// An old copy of the directory signs the second order.
 #[test]
 fn servers_of_a_failed_restart_return_after_its_repetition_without_them() {
     let mut cluster = Cluster::start_network(5, 12, ParameterChanges::default());
@@ -120,8 +120,7 @@ fn servers_of_a_failed_restart_return_after_its_repetition_without_them() {
     let old_registry = cluster.network.organizer.get_registry().clone();
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.network.organizer.restore_registry(old_registry).unwrap();
-    cluster.crash_servers(4..10);
-    cluster.submit_order(order).unwrap();
+    submit_failing_restart(&mut cluster, order, 4..10);
     cluster.crash_servers(10..12);
     (4..10).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(2);
@@ -134,7 +133,7 @@ fn servers_of_a_failed_restart_return_after_its_repetition_without_them() {
 
 /// Servers 0 to 4 lack the latest commits. Three of them apply a restart, which the servers with those commits refuse.
 #[test]
-fn survey_leaves_out_the_servers_of_a_failed_restart() {
+fn survey_selects_the_lower_lineage_if_it_has_more_rows() {
     let mut cluster = Cluster::start_network(6, 17, ParameterChanges::default());
     cluster.stop_client(1);
     cluster.send_text(0, 1);
@@ -145,14 +144,12 @@ fn survey_leaves_out_the_servers_of_a_failed_restart() {
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(2);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    cluster.crash_servers(0..2);
-    cluster.submit_order(order).unwrap();
-    // The three would return to a ledger with a recent block.
+    submit_failing_restart(&mut cluster, order, 0..2);
     cluster.run_rounds(20);
     (5..11).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(4);
     let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
-    assert_eq!(plan.survivors.len(), 6);
+    assert_eq!((plan.survivors.len(), order.get_restart().unwrap().order.surveyed_state.lineage), (9, 0));
     cluster.submit_order(order).unwrap();
     cluster.start_client(1);
     cluster.assert_all_read(30);
@@ -164,9 +161,8 @@ fn two_restarted_halves_merge_into_the_one_that_was_signed_later() {
     assert_restarted_halves_merge(false);
 }
 
-/// The old copy has no record of the first order's generation.
+/// The old copy has no record of the first order's lineage.
 #[test]
-#[should_panic(expected = "the network stays split")]
 fn two_restarted_halves_merge_although_an_old_directory_signs_the_second_order() {
     assert_restarted_halves_merge(true);
 }
@@ -204,13 +200,13 @@ fn assert_restarted_halves_merge(is_directory_old: bool) {
 
 /// With t = 4, a block needs 11 of the 16 servers, and a round 13.
 #[test]
-fn servers_of_a_failed_restart_return_to_a_ledger_whose_rounds_need_them() {
+fn servers_of_a_failed_submission_stay_in_a_ledger_whose_rounds_need_them() {
     let mut cluster = Cluster::start_network(8, 16, ParameterChanges { min_threshold: Some(4), ..Default::default() });
     cluster.crash_servers(0..11);
     cluster.run_rounds(2);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.crash_servers(11..13);
-    cluster.submit_order(order).unwrap();
+    cluster.submit_order(order).unwrap_err();
     cluster.crash_servers(13..16);
     (0..11).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(6);
@@ -234,16 +230,18 @@ fn assert_mail_is_read_after_restarts_from_two_bases(is_second_restart_applied: 
     cluster.crash_servers(0..5);
     (5..10).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(2);
-    let (mut order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     match is_second_restart_applied {
-        // Only a repeated order skips a generation and heights.
-        true => order = sign_restart(&mut cluster, Some(1)).unwrap().0,
-        false => cluster.crash_servers(5..7),
+        true => cluster.submit_order(order).unwrap(),
+        false => submit_failing_restart(&mut cluster, order, 5..7),
     }
-    cluster.submit_order(order).unwrap();
     cluster.run_rounds(4);
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(20);
+    if !is_second_restart_applied {
+        let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+        cluster.submit_order(order).unwrap();
+    }
     cluster.send_text(0, 1);
     cluster.assert_all_read(20);
 }
@@ -256,4 +254,21 @@ fn servers_of_a_failed_restart_drop_the_rows_that_the_running_one_has_discarded(
 #[test]
 fn servers_of_a_superseded_restart_drop_all_of_its_rows() {
     assert_mail_is_read_after_restarts_from_two_bases(true);
+}
+
+#[test]
+fn repeated_submission_distributes_the_existing_certificate() {
+    let mut cluster = Cluster::start_network(10, 10, ParameterChanges::default());
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    submit_failing_restart(&mut cluster, order.clone(), 4..9);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..9], &hosts[9..]);
+    (4..9).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(1);
+    cluster.submit_order(order).unwrap();
+    let read_fence = |server: usize| cluster.simulation.get_disk(hosts[server]).read_file("fence.bin").unwrap();
+    assert_eq!(read_fence(4), read_fence(9));
+    cluster.wait_until_serving(4, 6);
 }

@@ -11,10 +11,12 @@ use qpost_admin::{
 use qpost_client::Protected;
 use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
 use qpost_protocol::admission::{Endpoint, Genesis, Order};
-use qpost_protocol::chain::RootExpiry;
+use qpost_protocol::chain::{ChainPosition, ChainVerifier, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, decode_record, encode, encode_record, hash_value};
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{ExchangeSecret, Secret, Signed, SigningKey};
-use qpost_protocol::{ClientId, ServerId};
+use qpost_protocol::parameters::Parameters;
+use qpost_protocol::{ClientId, ServerId, ServerSet};
 use qpost_runtime::{Disk, Environment};
 use qpost_server::{Observer, Phase, ServerStatus};
 
@@ -28,6 +30,19 @@ pub fn sign_restart(
     let run_survey = |environment| async move { survey_network(&environment, &request).await };
     let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap()?;
     cluster.network.organizer.restart_network(&survey, &RestartOptions { min_threshold, ..Default::default() })
+}
+
+/// Submits `order`, and crashes `servers` after they have signed it, and before they receive its certificate.
+pub fn submit_failing_restart(cluster: &mut Cluster, order: OrderFile, servers: std::ops::Range<usize>) {
+    let disks =
+        Vec::from_iter(cluster.servers[servers.clone()].iter().map(|server| cluster.simulation.get_disk(server.host)));
+    disks.iter().for_each(|disk| disk.start_outage("fence.bin", usize::MAX));
+    let submit = |environment| async move { qpost_admin::submit_order(&environment, &order).await };
+    let error =
+        cluster.simulation.run_task(cluster.organizer_host, Duration::from_secs(600), submit).unwrap().unwrap_err();
+    assert!(error.to_string().contains("submit the order again"), "{error}");
+    cluster.crash_servers(servers);
+    disks.iter().for_each(|disk| disk.start_outage("fence.bin", 0));
 }
 
 /// Returns a network with one delivered, one sealed and one later message for client 1, which is offline.
@@ -152,12 +167,12 @@ fn later_orders_do_not_inherit_the_threshold_of_an_unsubmitted_restart() {
     cluster.crash_servers(0..5);
     cluster.run_rounds(2);
     assert_eq!(sign_restart(&mut cluster, Some(1)).unwrap().1.threshold, 2);
-    let error = cluster.network.organizer.set_parameters(&ParameterChanges::default()).map(drop);
+    let later_order = cluster.network.organizer.set_parameters(&ParameterChanges::default()).unwrap();
     let (order, plan) = sign_restart(&mut cluster, None).unwrap();
     cluster.submit_order(order).unwrap();
     cluster.wait_until_serving(14, 5);
     assert_eq!((plan.threshold, cluster.get_status(14).threshold), (3, 3));
-    assert!(error.unwrap_err().to_string().contains("may not have been submitted"));
+    assert!(matches!(&later_order.orders[0].value, Order::SetParameters(new) if new.value.threshold_serial == 0));
 }
 
 /// Returns a network of 16 servers and 3 clients, in which servers 0 to 4 have been down for two epochs or more.
@@ -204,8 +219,9 @@ fn two_current_members_and_five_former_ones_restart_from_the_latest_state() {
     cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(2);
-    let error = sign_restart(&mut cluster, Some(1)).map(|(_, plan)| plan).unwrap_err().to_string();
-    assert!(error.contains("only 2 answered"), "{error}");
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
+    let surveyed_height = order.get_restart().unwrap().order.surveyed_state.height;
+    assert_eq!((surveyed_height, plan.survivors.len()), (cluster.get_status(5).ledger_height, 7));
 
     cluster.simulation.heal_partitions();
     cluster.run_rounds(10);
@@ -277,7 +293,7 @@ fn restart_order_that_exceeds_a_hello_is_applied() {
     cluster.crash_servers(0..4);
     cluster.run_rounds(2);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    assert!(encode(&order.orders).len() > MAX_HELLO_BYTES);
+    assert!(encode(&order.get_restart().unwrap().order).len() > MAX_HELLO_BYTES);
     cluster.submit_order(order).unwrap();
     cluster.wait_until_serving(9, 5);
 }
@@ -513,7 +529,7 @@ fn restart_without_a_quorum_never_shortens_the_retention() {
     for (signed_rounds, expected) in [(30, 100), (1000, 1000)] {
         cluster.network.organizer.set_parameters(&changes(signed_rounds)).unwrap();
         let (file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-        assert_eq!(file.orders[0].value.get_restart().unwrap().parameters.value.retention_rounds, expected);
+        assert_eq!(file.get_restart().unwrap().order.parameters.value.retention_rounds, expected);
     }
 }
 
@@ -662,32 +678,33 @@ fn read_genesis(cluster: &Cluster) -> Signed<Genesis> {
     decode_record(record[0], &record).unwrap()
 }
 
-/// Restarts the network with the order that 0.2.0 would sign.
-fn submit_v2_restart(cluster: &mut Cluster) {
-    let ((mut file, _), key) = (sign_restart(cluster, Some(1)).unwrap(), read_organizer_key(cluster));
-    let mut restart = file.orders[0].value.get_restart().unwrap().clone();
-    *restart.signers = key.sign_value(file.network, restart.signers.value);
-    if let Some(base) = restart.base.as_mut().filter(|base| base.height == 0) {
-        let state = qpost_legacy::LedgerState::from_signed_genesis(file.network.0, &encode(&read_genesis(cluster)));
-        base.digest = state.unwrap().compute_digest();
+/// Starts the stopped `servers` from a restart that 0.2.0 has applied to the genesis. The clients have not seen the upgrade.
+fn start_from_v2_restart(cluster: &mut Cluster, servers: std::ops::Range<usize>) {
+    reset_to_v2_genesis(cluster, servers.clone());
+    let (key, genesis) = (read_organizer_key(cluster), read_genesis(cluster));
+    let (network, ids) = (key.get_verifying_key(), ServerSet::from_iter(servers.clone().map(|id| ServerId(id as u16))));
+    let base =
+        std::sync::Arc::new(qpost_legacy::LedgerState::from_signed_genesis(network.0, &encode(&genesis)).unwrap());
+    let get_seed = |server: usize| Secret::from_bytes([server as u8; 32]);
+    let keys = servers.clone().map(|server| SigningKey::from_seed(&get_seed(server)).get_verifying_key()).collect();
+    let signers = SignerSet { position: ChainPosition { generation: 1, index: 0 }, threshold: 1, keys };
+    let parameters = Parameters { serial: 1, min_threshold: 1, threshold_serial: 1, ..genesis.value.parameters.value };
+    let (parameters, signers) = (key.sign_value(network, parameters), key.sign_value(network, signers));
+    let order = (3u8, parameters, 0u8, Some((0u8, base.compute_digest())), &ids, signers, &ids, [0u8; 3]);
+    let order = encode(&(&order, key.sign_bytes(&hash_value("order", &(network, &order)))));
+    let snapshot = encode_record(11, &(0u8, qpost_legacy::StoredState::from(base), 2u8, order, 0u8));
+    for server in servers {
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
+        disk.replace_file("base-snapshot.bin", &snapshot).unwrap();
+        disk.replace_file(&format!("chain-keys/{:020}-{:020}", 1, 0), &encode_record(2, &get_seed(server))).unwrap();
+        cluster.restart_server(server);
     }
-    file.orders = vec![key.sign_value(file.network, Order::Restart(restart))];
-    cluster.submit_order(file).unwrap();
-}
-
-#[test]
-fn sender_resends_the_mail_that_a_released_restart_order_discarded() {
-    let mut cluster = start_network_with_former_members(28);
-    cluster.stop_client(1);
-    cluster.send_text(0, 1);
-    cluster.run_rounds(4);
-    assert_eq!(cluster.clients[0].1.lock().delivered_count, 1);
-    cluster.crash_servers(5..16);
-    (0..5).for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(3);
-    submit_v2_restart(&mut cluster);
-    cluster.start_client(1);
-    cluster.assert_all_read(20);
+    for disk in cluster.clients.iter().map(|&(host, _)| cluster.simulation.get_disk(host)) {
+        let (verifier, epoch, _): (ChainVerifier, Option<(Epoch, EpochStatement)>, Option<u64>) =
+            decode_record(2, &disk.read_file("epoch.bin").unwrap().unwrap()).unwrap();
+        let epoch = epoch.map(|(epoch, statement)| (Epoch { is_v3: true, ..epoch }, statement));
+        disk.replace_file("epoch.bin", &encode_record(2, &(verifier, epoch))).unwrap();
+    }
 }
 
 #[test]
@@ -749,27 +766,12 @@ fn restart_keeps_the_capacity_within_the_limit_of_its_threshold() {
     for (threshold, expected) in [(3, 2), (2, 20_000)] {
         let options = RestartOptions { min_threshold: Some(threshold), ..Default::default() };
         let (file, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
-        assert_eq!(file.orders[0].value.get_restart().unwrap().parameters.value.client_capacity, expected);
+        assert_eq!(file.get_restart().unwrap().order.parameters.value.client_capacity, expected);
     }
     (survey.ledger.threshold, survey.ledger.parameters.value.client_capacity) = (2, 20_000);
     let options = RestartOptions { min_threshold: Some(3), ..Default::default() };
     let error = survey.plan_restart(&Default::default(), &options).unwrap_err().to_string();
     assert!(error.contains("pass --min-threshold with 2 to 2"), "{error}");
-}
-
-#[test]
-fn returning_servers_replace_the_rows_that_a_released_restart_order_discarded() {
-    let mut cluster = start_network_with_former_members(7);
-    (0..3).for_each(|client| cluster.stop_client(client));
-    cluster.crash_servers(5..16);
-    (0..5).for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(3);
-    submit_v2_restart(&mut cluster);
-    (0..3).for_each(|client| cluster.start_client(client));
-    cluster.run_rounds(8);
-    cluster.restart_server(5);
-    cluster.wait_until_serving(5, 20);
-    assert!(cluster.get_status(5).received_repair_bytes > 100_000, "{}", cluster.get_status(5).received_repair_bytes);
 }
 
 #[test]
@@ -858,9 +860,8 @@ fn submit_to_majority_after_restart(seed: u64, sign_order: fn(&mut Organizer) ->
     cluster
 }
 
-/// Restarts servers 0 to 4, which reach no other one, with an order that expires in 3 rounds. It may also supersede
-/// `block_count` blocks after the latest of the majority.
-fn restart_minority_with_expiry(seed: u64, block_count: u64) -> Cluster {
+/// Restarts servers 0 to 4, which reach no other server and no client.
+fn restart_isolated_minority(seed: u64) -> Cluster {
     let mut cluster = start_network_with_former_members(seed);
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     let clients = Vec::from_iter(cluster.clients.iter().map(|&(host, _)| host));
@@ -869,47 +870,21 @@ fn restart_minority_with_expiry(seed: u64, block_count: u64) -> Cluster {
         .partition_hosts(&[&hosts[..5], &[cluster.organizer_host]].concat(), &[&hosts[5..], &clients].concat());
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    let ((mut file, _), key) = (sign_restart(&mut cluster, Some(1)).unwrap(), read_organizer_key(&cluster));
-    let Order::ExtendedRestart(restart, mut extension) = file.orders.remove(0).value else {
-        panic!("expected a restart")
-    };
-    let round = restart.parameters.value.get_round_at(cluster.simulation.get_unix_millis());
-    let (expiry, height) = (extension.root_expiry.take().unwrap().value, cluster.get_status(15).ledger_height);
-    let week_rounds = 7 * 24 * 3600 / ROUND.as_secs();
-    assert!(expiry.round.abs_diff(round + week_rounds) <= 3 && expiry.height >= height + week_rounds, "{expiry:?}");
-    assert!(!restart.signers.is_signed_by(file.network, &file.network), "the order has a root that never expires");
-    let expiry = RootExpiry { round: round + 3, height: height + block_count, ..expiry };
-    extension.root_expiry = Some(key.sign_value(file.network, expiry));
-    file.orders.push(key.sign_value(file.network, Order::ExtendedRestart(restart, extension)));
+    let (file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.submit_order(file).unwrap();
     cluster
 }
 
-#[test]
-fn network_that_has_outlived_a_restart_order_follows_only_a_new_one() {
-    let mut cluster = restart_minority_with_expiry(32, 0);
-    cluster.run_rounds(15);
-    cluster.simulation.heal_partitions();
-    cluster.run_rounds(10);
-    assert!((5..16).all(|server| !has_joined_restart(&cluster, server)), "a server follows the expired order");
-    cluster.send_text(0, 1);
-    cluster.assert_all_read(10);
-
-    let (order, _) = sign_restart(&mut cluster, None).unwrap();
-    cluster.submit_order(order).unwrap();
-    cluster.wait_for_status(15, 40, |status| status.ledger_height >= 1 << 32 && status.member_count == 16);
-    cluster.send_text(0, 1);
-    cluster.assert_all_read(20);
+fn skip_eight_days(cluster: &mut Cluster) {
+    let hosts = cluster.servers.iter().map(|server| server.host).chain(cluster.clients.iter().map(|&(host, _)| host));
+    hosts.chain([cluster.organizer_host]).for_each(|host| cluster.simulation.step_clock(host, 8 * 24 * 3600 * 1000));
 }
 
 #[test]
-fn majority_that_returns_after_the_expiry_of_a_restart_order_joins_the_restarted_network() {
-    let mut cluster = restart_minority_with_expiry(33, 1000);
-    cluster.crash_servers(5..16);
-    cluster.run_rounds(6);
-    (5..16).for_each(|server| cluster.restart_server(server));
-    cluster.wait_until_serving(15, 10);
-    cluster.run_rounds(8);
+fn majority_that_has_kept_running_for_over_a_week_joins_the_restarted_network() {
+    let mut cluster = restart_isolated_minority(33);
+    skip_eight_days(&mut cluster);
+    cluster.run_rounds(15);
     cluster.simulation.heal_partitions();
     cluster.wait_for_status(15, 40, |status| status.ledger_height >= 1 << 32 && status.member_count == 16);
     cluster.send_text(0, 1);
@@ -921,12 +896,8 @@ fn expired_restart_order_is_refused() {
     let mut cluster = Cluster::start_network(34, 10, ParameterChanges::default());
     cluster.crash_servers(0..4);
     cluster.run_rounds(2);
-    let (mut file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    let (key, mut order) = (read_organizer_key(&cluster), file.orders.remove(0).value);
-    let Order::ExtendedRestart(_, extension) = &mut order else { panic!("expected a restart") };
-    let expiry = RootExpiry { round: 1, ..extension.root_expiry.take().unwrap().value };
-    extension.root_expiry = Some(key.sign_value(file.network, expiry));
-    file.orders.push(key.sign_value(file.network, order));
+    let (file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    skip_eight_days(&mut cluster);
     let error = cluster.submit_order(file).unwrap_err().to_string();
     assert!(error.contains("over a week old") && !has_joined_restart(&cluster, 9), "{error}");
 }
@@ -1014,9 +985,7 @@ fn assert_late_majority_joins_restart(threshold: usize) {
     cluster.assert_all_read(30);
 }
 
-/// The eleven vote, so their stage gives the generation of the first restart, which client 1 has followed.
 #[test]
-#[should_panic(expected = "the client of the first restart reads nothing")]
 fn client_of_a_lost_restart_follows_the_restart_of_a_returning_majority() {
     let mut cluster = Cluster::start_network(53, 16, ParameterChanges { min_threshold: Some(4), ..Default::default() });
     cluster.stop_client(0);
@@ -1166,8 +1135,7 @@ fn restart_without_a_certificate_is_repeated_with_at_most_t_unconfirmed_survivor
     cluster.crash_servers(0..17);
     cluster.run_rounds(2);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    cluster.crash_servers(17..20);
-    cluster.submit_order(order).unwrap();
+    submit_failing_restart(&mut cluster, order, 17..20);
     cluster.network.organizer.revoke_server(ServerId(17)).unwrap();
     cluster.run_rounds(2);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
@@ -1219,8 +1187,7 @@ fn former_members_take_part_in_the_restart_of_a_restart_without_a_certificate() 
     cluster.crash_servers(0..4);
     cluster.run_rounds(3);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    cluster.crash_servers(4..6);
-    cluster.submit_order(order).unwrap();
+    submit_failing_restart(&mut cluster, order, 4..6);
     (0..4).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(10);
     let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
@@ -1266,21 +1233,19 @@ fn import_adopts_the_key_with_which_a_slot_has_joined() {
 }
 
 #[test]
-fn returning_quorum_resumes_beside_one_server_with_a_restart_without_a_certificate() {
+fn order_that_too_few_founders_receive_has_no_effect() {
     let mut cluster = Cluster::start_network(40, 16, ParameterChanges::default());
     cluster.crash_servers(0..11);
     cluster.run_rounds(3);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    cluster.crash_servers(11..15);
+    cluster.crash_servers(11..13);
     cluster.submit_order(order).unwrap_err();
     for server in 0..11 {
         cluster.restart_server(server);
         cluster.run_rounds(1);
     }
-    assert!(
-        (0..11).all(|server| !has_joined_restart(&cluster, server)),
-        "a returning server adopts the failed restart"
-    );
+    assert!((0..11).chain(13..16).all(|server| !has_joined_restart(&cluster, server)), "a server adopts the order");
+    cluster.wait_until_serving(15, 20);
     cluster.send_text(0, 1);
     cluster.assert_all_read(30);
 }
@@ -1297,8 +1262,7 @@ fn client_repeats_the_first_revocation_of_a_key_that_has_replaced_revoked_ones()
 
 /// Its clients enforce the organizer's latest threshold, for which too few servers remain.
 #[test]
-#[should_panic(expected = "the majority's clients refuse the network")]
-fn clients_of_a_majority_follow_a_restart_that_cannot_apply_their_later_order() {
+fn clients_of_a_majority_with_a_later_threshold_follow_a_restart_only_after_a_further_order() {
     let mut cluster = submit_to_majority_after_restart(42, |organizer| {
         organizer.set_parameters(&ParameterChanges { min_threshold: Some(3), ..Default::default() }).unwrap()
     });
@@ -1306,7 +1270,20 @@ fn clients_of_a_majority_follow_a_restart_that_cannot_apply_their_later_order() 
     cluster.wait_for_status(8, 40, |status| status.ledger_height >= 1 << 32 && status.member_count == 9);
     cluster.send_text(0, 1);
     cluster.run_rounds(10);
-    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the majority's clients refuse the network");
+    assert!(cluster.clients[1].1.lock().read_texts.is_empty(), "the majority's clients accept a lower threshold");
+    assert_client_problem(&mut cluster, 0, "privacy threshold");
+    let order =
+        cluster.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(1), ..Default::default() });
+    cluster.submit_order(order.unwrap()).unwrap();
+    cluster.assert_all_read(20);
+}
+
+#[track_caller]
+fn assert_client_problem(cluster: &mut Cluster, client: usize, expected: &str) {
+    let (host, client) = (cluster.clients[client].0, cluster.clients[client].1.lock().handle.clone().unwrap());
+    let status = cluster.simulation.run_task(host, ROUND, |_| async move { client.get_status().await });
+    let problem = status.unwrap().unwrap().network.unwrap().problem;
+    assert!(problem.as_ref().is_some_and(|problem| problem.contains(expected)), "the problem is {problem:?}");
 }
 
 #[test]
@@ -1345,41 +1322,19 @@ fn restart_by_an_old_copy_of_the_directory_keeps_its_new_revocation_key_valid() 
 }
 
 #[test]
-#[should_panic(expected = "seven running servers cannot restart")]
 fn four_returning_members_and_three_servers_of_a_failed_restart_are_restarted() {
     let mut cluster = Cluster::start_network(45, 16, ParameterChanges::default());
     cluster.crash_servers(0..11);
     cluster.run_rounds(3);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    cluster.crash_servers(11..13);
-    cluster.submit_order(order).unwrap();
+    submit_failing_restart(&mut cluster, order, 11..13);
     (0..4).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(10);
-    let result = sign_restart(&mut cluster, Some(1)).map(|(_, plan)| plan);
-    assert!(result.is_ok(), "seven running servers cannot restart: {result:?}");
-}
-
-/// An order of 0.2.0 for a state of 0.2.0 leaves no record of the discarded rows.
-#[test]
-fn returning_servers_replace_the_rows_that_a_restart_before_the_activation_discarded() {
-    let mut cluster = Cluster::start_network(46, 10, ParameterChanges::default());
-    cluster.run_rounds(20);
-    (0..2).for_each(|client| cluster.stop_client(client));
-    cluster.crash_servers(0..10);
-    reset_to_v2_genesis(&cluster, 0..5);
-    (0..5).for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(3);
-    submit_v2_restart(&mut cluster);
-    cluster.start_client(0);
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).expect("seven running servers cannot restart");
+    assert_eq!(plan.survivors.len(), 7);
+    cluster.submit_order(order).unwrap();
     cluster.send_text(0, 1);
-    cluster.run_rounds(10);
-    assert!(cluster.clients[0].1.lock().delivered_count > 0);
-    cluster.stop_client(0);
-    (5..9).for_each(|server| cluster.restart_server(server));
-    (5..9).for_each(|server| cluster.wait_until_serving(server, 20));
-    cluster.start_client(1);
     cluster.assert_all_read(20);
-    assert!(cluster.servers.iter().all(|server| server.log.lock().wrong_reply_count == 0));
 }
 
 #[test]
@@ -1388,10 +1343,7 @@ fn returning_servers_replace_the_rows_that_a_released_restart_discarded_although
     cluster.run_rounds(20);
     (0..2).for_each(|client| cluster.stop_client(client));
     cluster.crash_servers(0..14);
-    reset_to_v2_genesis(&cluster, 0..8);
-    (0..8).for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(3);
-    submit_v2_restart(&mut cluster);
+    start_from_v2_restart(&mut cluster, 0..8);
     cluster.start_client(0);
     cluster.send_text(0, 1);
     cluster.run_rounds(10);
@@ -1445,7 +1397,7 @@ fn survey_takes_no_state_from_revoked_survivors() {
 }
 
 #[test]
-fn restart_with_a_vote_applies_a_revocation_that_the_ledger_has_refused() {
+fn restart_by_over_two_thirds_applies_a_revocation_that_the_ledger_has_refused() {
     let mut cluster = Cluster::start_network(49, 10, ParameterChanges { min_threshold: Some(3), ..Default::default() });
     cluster.crash_servers(0..1);
     cluster.run_rounds(3);
@@ -1491,22 +1443,28 @@ fn reopen_released_registry(cluster: &mut Cluster) {
     cluster.network.organizer = Organizer::open(&cluster.simulation.get_environment(host)).unwrap();
 }
 
-/// Servers 0 to 4 have only the genesis. Release 0.2.0 restarts `first_part`, and this release then restarts `second_part`.
-fn assert_released_restart_is_superseded(first_part: std::ops::Range<usize>, second_part: std::ops::Range<usize>) {
+/// The restart of 0.2.0 discards the first text, and this release's restart of the other servers the second.
+fn assert_v2_restart_is_superseded(has_second_part_rows: bool) {
+    let (first_part, second_part) = (0..5, 5..10);
     let mut cluster = Cluster::start_network(52, 10, ParameterChanges::default());
-    cluster.run_rounds(20);
     cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(20);
+    cluster.stop_client(0);
     cluster.crash_servers(0..10);
-    reset_to_v2_genesis(&cluster, 0..5);
-    first_part.clone().for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(3);
-    submit_v2_restart(&mut cluster);
+    start_from_v2_restart(&mut cluster, first_part.clone());
+    (0..2).for_each(|client| cluster.start_client(client));
+    cluster.assert_all_read(20);
+    cluster.stop_client(1);
     cluster.send_text(0, 1);
     cluster.run_rounds(15);
     assert!(cluster.clients[0].1.lock().delivered_count > 0);
     cluster.crash_servers(first_part.clone());
 
     reopen_released_registry(&mut cluster);
+    if !has_second_part_rows {
+        reset_to_v2_genesis(&cluster, second_part.clone());
+    }
     second_part.for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
@@ -1522,13 +1480,13 @@ fn assert_released_restart_is_superseded(first_part: std::ops::Range<usize>, sec
 }
 
 #[test]
-fn restart_supersedes_a_released_one_with_an_earlier_base() {
-    assert_released_restart_is_superseded(0..5, 5..10);
+fn restart_with_more_rows_supersedes_one_of_0_2_0() {
+    assert_v2_restart_is_superseded(true);
 }
 
 #[test]
-fn restart_supersedes_a_released_one_with_a_later_base() {
-    assert_released_restart_is_superseded(5..10, 0..5);
+fn restart_with_fewer_rows_supersedes_one_of_0_2_0() {
+    assert_v2_restart_is_superseded(false);
 }
 
 #[test]
@@ -1599,9 +1557,8 @@ fn reconnect_parts_after_retention(after_restart: fn(&mut Cluster)) -> Cluster {
     cluster
 }
 
-/// A revocation removes the server's address from the ledger, so neither part dials the other.
+/// The majority has forgotten the restarted servers, and has no client.
 #[test]
-#[should_panic(expected = "the revoked majority continues its ledger")]
 fn revoked_majority_stops_serving_although_it_has_committed_for_over_a_retention_period() {
     let mut cluster = reconnect_parts_after_retention(|cluster| {
         let targets = RevocationTargets { servers: (5..16).map(ServerId).collect(), ..Default::default() };
@@ -1649,10 +1606,8 @@ fn replaced_majority_that_returns_after_a_restart_stops_serving() {
     (10..21).for_each(|server| cluster.wait_for_status(server, 30, |status| !status.is_member));
 }
 
-/// The second restart has a vote, so its ledger has a higher generation than that of the first, but a lower height.
 #[test]
-#[should_panic(expected = "the servers of the first restart refuse clients")]
-fn restarted_network_serves_clients_after_it_has_met_a_server_of_a_lost_second_restart() {
+fn lost_higher_lineage_stops_a_running_one_until_a_restart_that_loses_nothing() {
     let mut cluster = Cluster::start_network(161, 16, ParameterChanges::default());
     (0..2).for_each(|client| cluster.stop_client(client));
     cluster.crash_servers(5..16);
@@ -1677,7 +1632,13 @@ fn restarted_network_serves_clients_after_it_has_met_a_server_of_a_lost_second_r
     cluster.crash_servers(15..16);
     cluster.send_text(0, 1);
     cluster.run_rounds(15);
-    assert_eq!(cluster.clients[1].1.lock().read_texts.len(), 2, "the servers of the first restart refuse clients");
+    assert_eq!(cluster.clients[1].1.lock().read_texts.len(), 1, "a fenced lineage delivers mail");
+    assert!(cluster.get_status(0).waiting_reason.unwrap().contains("the network was restarted"));
+    assert_client_problem(&mut cluster, 0, "the network was restarted");
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
+    assert!(!plan.are_mailboxes_reset && plan.discarded_rows.is_empty() && plan.voided_rows.is_empty(), "{plan:?}");
+    cluster.submit_order(order).unwrap();
+    cluster.assert_all_read(20);
 }
 
 /// Restarts the servers 0 to 4, revokes the other 11, and then runs only those.

@@ -339,28 +339,22 @@ fn only_unread_cells_count_as_expired_after_the_readings_are_forgotten() {
     }
 }
 
-/// Returns how many of `cell_count` cells of the last 3 days expire before a rescan polls them.
-fn count_cells_missed_by_rescan(cell_count: usize) -> usize {
-    let (mut model, mut rescan_backlog) = (Model::start_online(1, ROWS_PER_ROUND, 1), Backlog::default());
+/// Returns how many of `cell_count` cells of the last 3 days expire, although the client forgets that it has passed them.
+fn count_cells_missed_after_v2_restart(cell_count: usize) -> usize {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
     model.publish_rounds(3 * DAY_ROUNDS, cell_count, 0);
     model.run_round(0);
-    let (sums, round) = (model.deliveries.compute_sums(model.inputs.mailbox).to_vec(), model.inputs.round - 1);
-    let reading =
-        MailboxReading { sums, rows: 0..model.row_count, table: model.network.summarize_mailbox(round).table, round };
-    let unread_cells = std::mem::take(&mut model.unread);
-    rescan_backlog.start_rescan(&model.backlog, model.inputs.mailbox, &reading);
+    model.backlog.remove_rows(0..u64::MAX);
+    model.backlog.forget_readings();
     model.forget_scans();
-    (model.backlog.cells, model.backlog.gaps, model.unread) = (rescan_backlog.cells, rescan_backlog.gaps, unread_cells);
     model.drain_backlog(0);
     model.unread.len()
 }
 
 #[test]
-#[should_panic(expected = "cells expire during the rescan")]
-fn rescan_polls_500_cells_before_they_expire_in_the_reference_network() {
-    let missed_counts = [100, 500, 600].map(count_cells_missed_by_rescan);
-    assert_eq!(missed_counts[0], 0, "the control failed");
-    assert_eq!(missed_counts, [0; 3], "cells expire during the rescan");
+fn restart_of_0_2_0_lets_none_of_520_cells_expire_in_the_reference_network() {
+    let missed_counts = [100, 500, 520].map(count_cells_missed_after_v2_restart);
+    assert_eq!(missed_counts, [0; 3]);
 }
 
 #[test]

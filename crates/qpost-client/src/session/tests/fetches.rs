@@ -84,7 +84,7 @@ impl<'a> OpenedFetch<'a> {
             sum_set,
             table: TableExtent { line_count, first_mailbox_line, sender_count: SENDER_COUNT, ..TableExtent::default() },
             revoked_count: servers.revoked.len() as u32,
-            restarts: servers.restarts,
+            lineage: servers.ancestry.lineage,
         };
         let shares = self.pad_shares(&sums[sum_set.get_indices()], |key, share| {
             pad_mailbox_share(key, &self.context, format, share)

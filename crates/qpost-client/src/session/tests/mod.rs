@@ -169,9 +169,7 @@ impl Network {
     }
 
     fn start_epoch(&self) {
-        let mut servers = self.servers.lock();
-        let epoch = create_epoch(servers.epochs.len() as u64, servers.get_parameters());
-        servers.epochs.push(epoch);
+        self.servers.lock().start_epoch();
     }
 }
 

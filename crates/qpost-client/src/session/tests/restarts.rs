@@ -2,12 +2,12 @@
 
 use qpost_field::Fp;
 use qpost_protocol::admission::{ClientAdmission, Grant};
-use qpost_protocol::chain::{ChainPosition, EpochStatement};
+use qpost_protocol::chain::ChainElement;
 use qpost_protocol::epoch::Epoch;
+use qpost_protocol::lineage::Ancestry;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
-use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::revocation::Target;
-use qpost_rounds::public_files::{EPOCH_FILE, read_record_file, write_record_file};
+use qpost_rounds::public_files::EPOCH_FILE;
 use qpost_runtime::Disk;
 
 use super::mailboxes::create_editor;
@@ -28,15 +28,7 @@ fn check_restart(lose_rows: impl FnOnce(&mut Servers)) {
         let servers = &mut *network.servers.lock();
         servers.deliver_junk(1, None);
         lose_rows(servers);
-        let row_count = servers.rows.len() as u64;
-        let restart = RestartRecord {
-            generation: 9,
-            first_voided_row: 4,
-            end_voided_row: row_count,
-            row_count,
-            ..Default::default()
-        };
-        servers.restarts.push(restart);
+        restart_with_voided_rows(servers);
         servers.mailboxes.clear();
     }
     network.run_rounds(6.0);
@@ -66,32 +58,69 @@ fn delivered_message_is_resent_and_read_after_a_rollback_reuses_its_row() {
     }
 }
 
-/// Makes a restart at the current row count the only one.
-fn replace_restart_log(servers: &mut Servers, generation: u64) {
-    let row_count = servers.rows.len() as u64;
-    let (first_voided_row, end_voided_row) = (row_count, row_count);
-    servers.restarts.clear();
-    servers.restarts.push(RestartRecord { generation, first_kept_row: 0, first_voided_row, end_voided_row, row_count });
+/// Restarts the network at the current row count.
+fn restart_network(servers: &mut Servers) {
+    servers.start_lineage(servers.rows.len());
+}
+
+/// The same, and voids the rows from 4 on.
+fn restart_with_voided_rows(servers: &mut Servers) {
+    servers.ancestry.row_writers.void_rows(4..servers.rows.len() as u64);
+    restart_network(servers);
+}
+
+/// The same, from a base in the first lineage.
+fn restart_first_lineage(servers: &mut Servers) {
+    servers.ancestry = Ancestry::default();
+    restart_network(servers);
+}
+
+#[test]
+fn lossless_restart_causes_no_resend() {
+    let mut network = Network::new(2);
+    network.run_rounds(3.0);
+    network.simulation.crash_host(network.clients[1].host);
+    network.queue_message(0, 1, "first");
+    network.run_rounds(4.4);
+    restart_network(&mut network.servers.lock());
+    network.run_rounds(6.0);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(6.0);
+    assert_eq!((network.list_texts(1), network.servers.lock().list_cell_rounds(0, 1).len()), (vec!["first".into()], 1));
+}
+
+#[test]
+fn upgraded_client_refuses_a_restart_order_of_0_2_0() {
+    let identity = Identity::unlock(&create_clients(1).0[0], crate::Passphrase::refuse_request).unwrap();
+    let ancestry = Ancestry { lineage: 11, ..Ancestry::default() };
+    let mut proof = prove_epoch(&Epoch { ancestry, ..create_epoch(2, create_parameters()) }, 0, 10);
+    proof.elements = vec![ChainElement::Root(
+        get_organizer_key().sign_value(get_network(), proof.elements[0].get_signers().clone()),
+    )];
+    for is_v3 in [true, false] {
+        let current = Epoch { is_v3, ..create_epoch(1, create_parameters()) };
+        assert_eq!(verify_proof(&identity, &ChainVerifier::default(), Some(&current), &proof).is_ok(), is_v3);
+    }
 }
 
 #[test]
 fn delivered_message_is_resent_after_a_restart_with_a_later_base_supersedes_its_own() {
     let mut network = Network::new(2);
-    let replace_restart = |network: &Network, generation| {
+    let replace_restart = |network: &Network| {
         let servers = &mut *network.servers.lock();
-        replace_restart_log(servers, generation);
+        restart_first_lineage(servers);
         servers.rows.iter_mut().flatten().for_each(|body| body.fill(Fp::ZERO));
         servers.mailbox_first_row = servers.rows.len() as u64;
         servers.mailboxes.clear();
     };
     network.run_rounds(2.4);
-    replace_restart(&network, 9);
+    replace_restart(&network);
     network.run_rounds(3.6);
     network.add_faults(&Vec::from_iter((6..10).map(|round| (round, Fault::DropPollReplies))));
     network.queue_message(0, 1, "first");
     network.run_rounds(4.4);
     assert_eq!((network.list_states(0), network.list_texts(1).len()), (vec![MessageState::Delivered], 0));
-    replace_restart(&network, 20);
+    replace_restart(&network);
     network.run_rounds(12.0);
     assert_eq!(network.list_texts(1), ["first"], "the message of the superseded restart was not resent");
 }
@@ -112,14 +141,14 @@ fn message_that_only_a_superseded_restart_has_rolled_back_is_read() {
             let state = (servers.rows.clone(), std::mem::take(&mut servers.mailboxes));
             servers.rows.truncate(4);
             servers.mailbox_first_row = mailbox_first_row;
-            replace_restart_log(servers, 9);
+            restart_first_lineage(servers);
             state
         };
         network.run_rounds(superseded_rounds);
         {
             let servers = &mut *network.servers.lock();
             (servers.rows, servers.mailboxes, servers.mailbox_first_row) = (rows, mailboxes, 0);
-            replace_restart_log(servers, 20);
+            restart_first_lineage(servers);
         }
         network.run_rounds(8.0);
         assert_eq!(
@@ -146,14 +175,7 @@ fn saved_messages_of_every_mailbox_are_resent_after_their_row_is_voided() {
         servers.rows[4..].iter_mut().flatten().for_each(|body| body.fill(Fp::ZERO));
         servers.mailbox_first_row = row_count;
         servers.mailboxes.clear();
-        let (first_voided_row, end_voided_row) = (4, row_count);
-        servers.restarts.push(RestartRecord {
-            generation: 9,
-            first_kept_row: 0,
-            first_voided_row,
-            end_voided_row,
-            row_count,
-        });
+        restart_with_voided_rows(servers);
     }
     network.run_rounds(12.0);
     assert!(network.list_texts(0) == texts, "a voided message was not resent");
@@ -190,8 +212,7 @@ fn discard_join(network: &mut Network) {
     network.simulation.crash_host(network.clients[1].host);
     network.run_rounds(2.0);
     network.servers.lock().directory.truncate(1);
-    network.servers.lock().root_position = ChainPosition::from_restart_stage(9);
-    network.start_epoch();
+    restart_network(&mut network.servers.lock());
     network.run_rounds(2.0);
 }
 
@@ -553,10 +574,9 @@ fn t_servers_cannot_replace_a_pinned_key_in_a_restarted_network() {
     let mut network = Network::new(2);
     network.accept_contact(0, 1);
     network.run_rounds(3.0);
-    network.servers.lock().root_position = ChainPosition::from_restart_stage(9);
     let forged_directory = vec![network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
     network.servers.lock().forged_directory = Some(forged_directory);
-    network.start_epoch();
+    restart_network(&mut network.servers.lock());
     for _ in 0..20 {
         network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
         network.run_rounds(2.0);
@@ -565,49 +585,29 @@ fn t_servers_cannot_replace_a_pinned_key_in_a_restarted_network() {
     }
 }
 
-/// Returns whether new mail is read after a restart has superseded a reset of the mailboxes.
-fn is_mail_read_after_superseded_reset(is_reset_recorded: bool) -> bool {
+#[test]
+fn new_mail_is_read_after_a_restart_has_superseded_a_reset() {
     let mut network = Network::new(2);
     network.run_rounds(6.4);
     {
         let servers = &mut *network.servers.lock();
         servers.mailbox_first_row = servers.rows.len() as u64;
-        if is_reset_recorded {
-            replace_restart_log(servers, 9);
-        }
+        restart_network(servers);
     }
     network.run_rounds(3.0);
     {
         let servers = &mut *network.servers.lock();
         servers.mailbox_first_row = 0;
-        replace_restart_log(servers, 20);
+        restart_first_lineage(servers);
     }
     network.run_rounds(3.0);
     network.queue_message(0, 1, "new");
     network.run_rounds(20.0);
-    network.list_texts(1) == ["new"]
+    assert_eq!(network.list_texts(1), ["new"]);
 }
 
-/// A client of 0.2.0 kept no record of a restart.
-#[test]
-fn upgraded_client_reads_after_a_restart_supersedes_a_released_reset() {
-    assert!(is_mail_read_after_superseded_reset(true), "the control failed");
-    assert!(is_mail_read_after_superseded_reset(false), "the client reads no new mail");
-}
-
-/// Rewrites the epoch file of client `index` as 0.2.0 stored it, and starts the client again.
-fn store_released_epoch_file(network: &mut Network, index: usize) {
-    type ReleasedRecord = (ChainVerifier, Option<(Epoch, EpochStatement)>);
-    let host = network.clients[index].host;
-    let environment = network.simulation.get_environment(host);
-    let (record, _): (ReleasedRecord, Option<u64>) = read_record_file(&environment, EPOCH_FILE).unwrap().unwrap();
-    write_record_file(&environment, EPOCH_FILE, &record).unwrap();
-    network.simulation.restart_host(host);
-}
-
-/// Only the recipient follows a restart of 0.2.0, which rolls its message back. A later restart keeps that row. The record that the
-/// activation adds for the first has a later row count than its base.
-fn run_superseded_released_restart(is_reset: bool, is_activated: bool, has_epoch_file: bool) -> Network {
+/// Only the recipient follows a restart of 0.2.0, which rolls its message back. A later restart keeps that row.
+fn run_superseded_v2_restart(is_reset: bool) -> Network {
     let mut network = Network::new(2);
     network.run_rounds(2.0);
     network.queue_message(0, 1, "read");
@@ -627,51 +627,33 @@ fn run_superseded_released_restart(is_reset: bool, is_activated: bool, has_epoch
             servers.mailboxes.clear();
         }
         servers.deliver_junk(1, Some(ClientId(1)));
-        servers.root_position = ChainPosition::from_restart_stage(8);
+        servers.start_lineage(0);
     }
-    network.start_epoch();
     network.simulation.restart_host(network.clients[1].host);
     network.run_rounds(6.0);
-    if is_activated {
-        let servers = &mut *network.servers.lock();
-        replace_restart_log(servers, 9);
-        servers.restarts[0].first_kept_row = 1;
-    } else if has_epoch_file {
-        store_released_epoch_file(&mut network, 1);
-    }
     network.run_rounds(2.0);
     {
         let servers = &mut *network.servers.lock();
         (servers.rows, servers.mailboxes) = kept_state;
-        (servers.mailbox_first_row, servers.root_position) = (0, ChainPosition::from_restart_stage(19));
-        replace_restart_log(servers, 20);
+        servers.mailbox_first_row = 0;
+        restart_first_lineage(servers);
     }
-    network.start_epoch();
     network.run_rounds(12.0);
     network
 }
 
 #[test]
-fn message_that_only_a_superseded_released_restart_has_rolled_back_is_read() {
-    for (is_reset, is_activated) in [(true, false), (true, true), (false, true), (false, false)] {
-        let network = run_superseded_released_restart(is_reset, is_activated, true);
-        let case = format!("is_reset is {is_reset}, is_activated is {is_activated}");
+fn message_that_only_a_superseded_v2_restart_has_rolled_back_is_read() {
+    for is_reset in [true, false] {
+        let (network, case) = (run_superseded_v2_restart(is_reset), format!("is_reset is {is_reset}"));
         assert_eq!(network.list_texts(1), ["read", "rolled back"], "{case}");
         let status = network.get_status(1);
         assert_eq!((status.expired_cell_count, status.undecryptable_cell_count), (0, 0), "{case}");
     }
 }
 
-/// The client replaces a lost epoch file with one that has no generation of 0.2.0.
-#[test]
-fn message_that_a_superseded_released_restart_has_rolled_back_is_read_without_the_epoch_file() {
-    let is_read = |is_reset| run_superseded_released_restart(is_reset, false, false).list_texts(1).len() == 2;
-    assert!(is_read(true), "the control failed");
-    assert!(is_read(false), "the message is missed without a reset");
-}
-
 /// Client 1 has read a row which a restart of 0.2.0 has used again for another message. All clients are stopped.
-fn run_released_rollback() -> Network {
+fn run_v2_rollback() -> Network {
     let mut network = Network::new(3);
     network.run_rounds(4.4);
     network.simulation.crash_host(network.clients[0].host);
@@ -693,45 +675,44 @@ fn run_released_rollback() -> Network {
     network
 }
 
-/// Adds the activation's record of a restart of 0.2.0, and starts client 1 again.
-fn activate_after_released_restart(network: &mut Network) {
-    replace_restart_log(&mut network.servers.lock(), 9);
-    network.servers.lock().restarts[0].first_kept_row = 1;
+/// Upgrades a network that 0.2.0 has restarted, and starts client 1 again.
+fn upgrade_after_v2_restart(network: &mut Network) {
+    network.servers.lock().start_lineage(0);
     network.simulation.restart_host(network.clients[1].host);
 }
 
-/// Returns the inbox of client 1 after [`run_released_rollback`] and the activation.
-fn list_texts_after_released_rollback(added_row_count: usize, reads_before_activation: bool) -> Vec<String> {
-    let mut network = run_released_rollback();
+/// Returns the inbox of client 1 after [`run_v2_rollback`] and the activation.
+fn list_texts_after_v2_rollback(added_row_count: usize, reads_before_activation: bool) -> Vec<String> {
+    let mut network = run_v2_rollback();
     network.servers.lock().deliver_junk(added_row_count, None);
     if reads_before_activation {
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(10.0);
     }
-    activate_after_released_restart(&mut network);
+    upgrade_after_v2_restart(&mut network);
     network.run_rounds(10.0);
     network.list_texts(1)
 }
 
 /// The activation has fewer or more rows than the client knows.
 #[test]
-fn message_in_a_row_that_a_released_restart_has_reused_is_read() {
+fn message_in_a_row_that_a_v2_restart_has_reused_is_read() {
     for added_row_count in [0, 20] {
-        let texts = list_texts_after_released_rollback(added_row_count, false);
+        let texts = list_texts_after_v2_rollback(added_row_count, false);
         assert_eq!(texts, ["rolled back", "reused row"], "added_row_count is {added_row_count}");
     }
 }
 
 #[test]
 fn message_in_a_reused_row_that_the_client_has_passed_before_the_upgrade_is_read() {
-    let texts = list_texts_after_released_rollback(20, true);
+    let texts = list_texts_after_v2_rollback(20, true);
     assert_eq!(texts[0], "rolled back");
     assert_eq!(texts.len(), 2, "the message waits for its sender");
 }
 
-/// Client 1 has read beyond the reused row of [`run_released_rollback`], and has missed its message.
+/// Client 1 has read beyond the reused row of [`run_v2_rollback`], and has missed its message.
 fn pass_reused_row() -> Network {
-    let mut network = run_released_rollback();
+    let mut network = run_v2_rollback();
     network.servers.lock().deliver_junk(20, None);
     network.simulation.restart_host(network.clients[1].host);
     network.run_rounds(10.0);
@@ -754,7 +735,7 @@ fn message_in_a_reused_row_is_found_in_the_index_if_the_mailbox_cannot_name_it()
                 network.run_rounds(100.0);
             }
         }
-        activate_after_released_restart(&mut network);
+        upgrade_after_v2_restart(&mut network);
         network.run_rounds(12.0);
         assert_eq!(network.list_texts(1), ["rolled back", "reused row"], "is_reset is {is_reset}");
         let status = network.get_status(1);
@@ -763,52 +744,45 @@ fn message_in_a_reused_row_is_found_in_the_index_if_the_mailbox_cannot_name_it()
 }
 
 #[test]
-fn rescan_continues_after_a_crash() {
+fn reused_row_is_read_after_a_crash() {
     let mut network = pass_reused_row();
     network.add_faults(&Vec::from_iter((34..40).map(|round| (round, Fault::DropPollReplies))));
-    activate_after_released_restart(&mut network);
+    upgrade_after_v2_restart(&mut network);
     network.run_rounds(5.0);
-    assert_eq!((network.list_texts(1).len(), network.get_status(1).pending_poll_count), (1, 0));
+    assert_eq!(network.list_texts(1).len(), 1);
     network.simulation.restart_host(network.clients[1].host);
     network.run_rounds(10.0);
     assert_eq!(network.list_texts(1), ["rolled back", "reused row"]);
 }
 
 #[test]
-fn rescan_neither_delays_new_mail_nor_repeats() {
+fn retained_mail_is_polled_once_more_after_a_restart_of_0_2_0_and_not_shown_twice() {
     let mut network = Network::new(2);
-    let is_rescanning = |network: &Network| {
-        let load_backlog =
-            async |client: &Client| client.store.read(|records| records.get_single(crate::store::RESCAN_BACKLOG));
-        !network.call_client(1, load_backlog).unwrap().is_empty()
-    };
-    network.run_rounds(2.0);
+    network.queue_message(0, 1, "old");
+    network.run_rounds(4.0);
     network.servers.lock().deliver_junk(5, Some(ClientId(1)));
     network.run_rounds(30.0);
-    activate_after_released_restart(&mut network);
+    upgrade_after_v2_restart(&mut network);
     network.queue_message(0, 1, "new");
     network.run_rounds(5.0);
-    assert!(is_rescanning(&network));
-    assert_eq!((network.list_texts(1).len(), network.get_status(1).pending_poll_count), (1, 0));
+    assert!(network.get_status(1).pending_poll_count > 0);
     network.run_rounds(25.0);
-    assert!(!is_rescanning(&network));
     network.simulation.restart_host(network.clients[1].host);
     network.run_rounds(4.0);
-    assert!(!is_rescanning(&network), "the rescan has started again");
+    assert_eq!(network.get_status(1).pending_poll_count, 0, "the retained cells are polled again");
+    assert_eq!(network.list_texts(1), ["old", "new"]);
 }
 
 /// The recipient is offline from before the restart of 0.2.0 until after the reset.
 #[test]
 fn message_in_a_reused_row_is_read_although_a_later_restart_resets_the_mailboxes() {
-    let mut network = run_released_rollback();
+    let mut network = run_v2_rollback();
     {
         let servers = &mut *network.servers.lock();
         servers.deliver_junk(20, None);
-        replace_restart_log(servers, 9);
-        let later_restart = RestartRecord { generation: 20, ..servers.restarts[0] };
-        servers.restarts[0].first_kept_row = 1;
-        servers.restarts.push(later_restart);
-        servers.mailbox_first_row = later_restart.row_count;
+        servers.start_lineage(0);
+        restart_network(servers);
+        servers.mailbox_first_row = servers.rows.len() as u64;
         servers.mailboxes.clear();
     }
     network.simulation.restart_host(network.clients[1].host);

@@ -13,11 +13,12 @@ use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation, Outcome, get_cell_id};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret, Signed};
+use qpost_protocol::lineage::{Ancestry, RestartPermit, Start, StartCertificate, compute_keys_digest};
 use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, add_cells};
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::position::Position;
-use qpost_protocol::restart::RestartLog;
+use qpost_protocol::restart::StateId;
 use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, reconstruct_pieces};
 use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
@@ -121,9 +122,8 @@ pub struct Servers {
     pub rows: Vec<Vec<Vec<Fp>>>,
     /// The row of the latest reset of the mailboxes.
     pub mailbox_first_row: u64,
-    pub restarts: RestartLog,
-    /// The position of the chain's root, which a restart advances.
-    pub root_position: ChainPosition,
+    /// The lineage of the next epoch.
+    pub ancestry: Ancestry,
     /// The probability that a response is replaced by a mutation that still decodes.
     pub mutation_probability: f64,
     /// The submission and the recipient of each published cell.
@@ -180,16 +180,44 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
         code_lanes: 1,
         holders: (0..SERVER_COUNT).map(create_holder).collect(),
         committee_coin: [number as u8; 32],
+        ancestry: Default::default(),
         is_v3: false,
     }
 }
 
-/// Returns a proof of `epoch` that the first `signer_count` founders have signed in `round`.
-pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof {
-    prove_epoch_at(ChainPosition::default(), epoch, round, signer_count)
+/// The organizer's key is also the activation key.
+fn sign_root(signers: SignerSet) -> ChainElement {
+    let (key, network, lineage) = (get_organizer_key(), get_network(), signers.position.generation);
+    if lineage == 0 {
+        return ChainElement::Root(key.sign_value(network, signers));
+    }
+    let permit = RestartPermit {
+        first_lineage: lineage,
+        order_digest: [0; 32],
+        keys_digest: compute_keys_digest(&signers.keys),
+        threshold: signers.threshold,
+        serial: 0,
+        activation_key: network,
+        transport_key: get_endpoint(0).transport_key,
+        expiry_unix_millis: 0,
+    };
+    let start =
+        Start { lineage, base: StateId { lineage: 0, height: 0, digest: [0; 32] }, are_submissions_rejected: false };
+    let message = start.compute_message(network, &permit);
+    let signatures = (0..SERVER_COUNT).map(|id| Some(get_seed(id).get_signing_key().sign_bytes(&message))).collect();
+    let activation = (&key.sign_value(network, permit), &key);
+    ChainElement::Start(Box::new(StartCertificate::activate_start(
+        network,
+        activation,
+        start,
+        &signers.keys,
+        signatures,
+    )))
 }
 
-fn prove_epoch_at(position: ChainPosition, epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof {
+/// Returns a proof of `epoch` that the first `signer_count` founders have signed in `round`.
+pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof {
+    let position = ChainPosition { generation: epoch.ancestry.lineage, index: 0 };
     let keys = (0..SERVER_COUNT).map(|id| get_seed(id).get_signing_key().get_verifying_key()).collect();
     let signers = SignerSet { position, threshold: 2, keys };
     let (height, epoch_digest) = (epoch.number + round, epoch.compute_digest());
@@ -197,7 +225,7 @@ fn prove_epoch_at(position: ChainPosition, epoch: &Epoch, round: Round, signer_c
     let message = signers.compute_message(get_network(), &statement);
     let sign = |id| (id < signer_count).then(|| get_seed(id).get_signing_key().sign_bytes(&message));
     EpochProof {
-        elements: vec![ChainElement::Root(get_organizer_key().sign_value(get_network(), signers))],
+        elements: vec![sign_root(signers)],
         certificate: Some(EpochCertificate { statement, signatures: (0..SERVER_COUNT).map(sign).collect() }),
         epoch: Some(epoch.clone()),
     }
@@ -226,8 +254,7 @@ impl Servers {
             refused: ClientSet::default(),
             listener_count: SERVER_COUNT,
             mailbox_first_row: 0,
-            restarts: RestartLog::default(),
-            root_position: ChainPosition::default(),
+            ancestry: Ancestry::default(),
             epochs,
             directory,
             revoked,
@@ -255,6 +282,18 @@ impl Servers {
             uploads: BTreeMap::new(),
             waiting_submits: BTreeMap::new(),
         }
+    }
+
+    pub fn start_epoch(&mut self) {
+        let epoch = create_epoch(self.epochs.len() as u64, self.get_parameters());
+        self.epochs.push(Epoch { ancestry: self.ancestry.clone(), ..epoch });
+    }
+
+    /// Starts a lineage that writes the rows from `row_count` on.
+    pub fn start_lineage(&mut self, row_count: usize) {
+        self.ancestry.lineage = self.epochs.len() as u64;
+        self.ancestry.row_writers.start_lineage(self.ancestry.lineage, row_count as u64);
+        self.start_epoch();
     }
 
     pub fn get_parameters(&self) -> Parameters {
@@ -357,10 +396,7 @@ impl Servers {
             }
             Request::GetEpoch { .. } => {
                 let round = self.statement_round.unwrap_or(self.get_parameters().get_round_at(unix_millis));
-                Response::Epoch {
-                    proof: Box::new(prove_epoch_at(self.root_position, &self.epochs[status.epoch as usize], round, 7)),
-                    status,
-                }
+                Response::Epoch { proof: Box::new(prove_epoch(&self.epochs[status.epoch as usize], round, 7)), status }
             }
             Request::GetStatus { round } => Response::Status { round, status: self.forged_status.unwrap_or(status) },
             Request::GetDirectory { start_index } => {
@@ -369,7 +405,7 @@ impl Servers {
             }
             Request::GetDirectoryDigest { generation, start_index, length } => {
                 let page = directory.get(start_index as usize..(start_index + length) as usize);
-                match page.filter(|_| generation == self.root_position.generation) {
+                match page.filter(|_| generation == self.ancestry.lineage) {
                     Some(page) => Response::DirectoryDigest(compute_directory_digest(page)),
                     None => Response::Refused(Refusal::Unavailable),
                 }

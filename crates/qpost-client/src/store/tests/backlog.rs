@@ -92,7 +92,7 @@ fn mailbox_whose_admission_a_restart_has_discarded_leaves_no_pending_row() {
         Some(crate::polling::MailboxReading { sums, rows: 0..row_count, ..Default::default() })
     };
     mailboxes.into_iter().for_each(|mailbox| _ = backlog.apply_reading(mailbox, create_reading(20)));
-    backlog.apply_restart(&qpost_protocol::restart::RestartRecord { row_count: 10, ..Default::default() });
+    backlog.truncate_rows(10);
     backlog.apply_reading(mailboxes[0], create_reading(15));
     assert!(backlog.find_lowest_pending_row(|_| true) == Some(10) && backlog.has_unread_mailbox());
     backlog.remove_unread_mailbox(mailboxes[1]);

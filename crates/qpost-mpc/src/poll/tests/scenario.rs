@@ -140,6 +140,7 @@ impl Scenario {
             number: 0,
             first_round: 0,
             committee_coin: [0; 32],
+            ancestry: Default::default(),
             is_v3: false,
         };
         let mut network = MemoryNetwork::new(1);

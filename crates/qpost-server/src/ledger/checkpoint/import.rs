@@ -9,9 +9,12 @@ use qpost_dropbox::V1Code;
 use qpost_legacy::{BaseProof as V3Proof, ChainState as V3Chain, LedgerState as V3State, Snapshot as V3Snapshot};
 use qpost_mpc::{BodyLayout, MailboxLayout};
 use qpost_protocol::ServerId;
+use qpost_protocol::chain::ChainElement;
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::lineage::Ancestry;
 use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::row_writers::{RowWriters, V3RestartRecord};
 use qpost_protocol::table::{CommitLines, LineIndex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -48,7 +51,7 @@ pub fn import_snapshot(record: &[u8]) -> Option<History> {
         V3Proof::Statement(element, certificate) => {
             BaseProof::Statement(convert_value(&element), convert_value(&certificate))
         }
-        V3Proof::Restart(order) => BaseProof::Restart(encode(&order).into()),
+        V3Proof::Restart(order) => BaseProof::V3Restart(encode(&order).into()),
     };
     let blocks = blocks.into_iter().map(|(bytes, certificate)| {
         Arc::new(DecidedBlock { bytes: bytes.into(), certificate: convert_value(&certificate) })
@@ -267,12 +270,21 @@ fn import_row_holders(old: &V3State) -> RowHolders {
     RowHolders { reports: reports.collect(), repaired_servers: convert_value(&old.activation.repaired_servers) }
 }
 
+fn import_ancestry(old: &V3State) -> Ancestry {
+    let lineage = convert_value::<ChainElement>(&old.chain.element).get_signers().position.generation;
+    let mut records: Vec<V3RestartRecord> =
+        old.activation.v2_restart.iter().chain(&old.activation.restarts).map(convert_value).collect();
+    if records.last().map_or(0, |record| record.0) != lineage {
+        records.push((lineage, 0, 0..0, 0));
+    }
+    records.extend(old.extension.voided_rows.iter().map(|rows| (0, 0, rows.clone(), 0)));
+    Ancestry { lineage, permit: None, row_writers: RowWriters::from_v3_records(&records) }
+}
+
 fn import_restarts(old: &V3State) -> Restarts {
     let reset = old.activation.mailbox_reset;
     Restarts {
-        records: convert_value(&old.activation.restarts),
-        v2_record: convert_value(&old.activation.v2_restart),
-        voided_rows: old.extension.voided_rows.clone(),
+        ancestry: import_ancestry(old),
         mailbox_first_row: old.mailbox_first_row,
         mailbox_reset: MailboxReset {
             generation: reset.generation,
@@ -282,5 +294,6 @@ fn import_restarts(old: &V3State) -> Restarts {
             first_new_id: reset.first_new_id,
         },
         invitation_extensions: old.activation.invitation_extensions.clone(),
+        ..Restarts::default()
     }
 }

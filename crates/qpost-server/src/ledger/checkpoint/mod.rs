@@ -7,7 +7,7 @@ mod import;
 use std::sync::Arc;
 
 use qpost_legacy::{LedgerState as V3State, StoredState};
-use qpost_protocol::admission::{ClientAdmission, Genesis, Order};
+use qpost_protocol::admission::{ClientAdmission, Genesis};
 use qpost_protocol::certificate::{Certificate, Header};
 use qpost_protocol::chain::EpochStatement;
 use qpost_protocol::codec::{decode, encode};
@@ -147,16 +147,10 @@ impl ReplicatedState {
         }
     }
 
-    /// Returns the state after the encoded `signed_order`, if that is the organizer's restart without a vote of this state.
-    pub(super) fn apply_restart(&self, signed_order: &[u8]) -> Option<Self> {
-        match self {
-            Self::V3(state) => state.apply_encoded_restart(signed_order).map(Self::from),
-            Self::Current(state) => {
-                let order: Signed<Order> = decode(signed_order).ok()?;
-                let order = order.is_signed_by(state.network, &state.network).then_some(order.value)?;
-                state.force_restart_order(&order).ok().map(Self::from)
-            }
-        }
+    /// Returns the state after the encoded `signed_order`, if that is a restart of this state by a release up to 0.3.0.
+    pub(super) fn apply_v3_restart(&self, signed_order: &[u8]) -> Option<Self> {
+        let Self::V3(state) = self else { return None };
+        state.apply_encoded_restart(signed_order).map(Self::from)
     }
 
     /// Returns the hash in the votes for `block`, whose result is this state.

@@ -3,13 +3,13 @@
 use qpost_consensus::{Application, Verdict};
 use qpost_protocol::chain::ChainVerifier;
 use qpost_protocol::epoch::ThresholdBound;
-use qpost_protocol::restart::StateId;
 use qpost_simulation::{append_checksum, fuzz_parser, remove_checksum};
 
 use super::snapshots::Replica;
 use super::*;
 use crate::entry::find_accepting_epoch;
 use crate::ledger::checkpoint::{CHECKPOINT_BLOCK, ReplicatedState};
+use crate::ledger::snapshot::{BaseProof, History};
 use crate::ledger::{LedgerView, SnapshotError};
 
 /// Returns the genesis state of 0.3.0, or that of 0.1.0 if `parameters` have its number of columns.
@@ -44,10 +44,13 @@ fn commit_v3_rows(state: &mut ReplicatedState, row_count: u64, participants: &Se
 }
 
 /// Returns the restart of `state` that 0.2.0 would sign.
-fn sign_v2_restart(state: &ReplicatedState, survivors: ServerSet) -> Signed<Order> {
+fn sign_v2_restart(state: &ReplicatedState, survivors: ServerSet) -> Vec<u8> {
     let ReplicatedState::V3(old) = state else { unreachable!("the state has passed the checkpoint") };
-    let base = Some(StateId { height: old.height, digest: old.compute_digest() });
-    sign_value(ORGANIZER, Order::Restart(Restart { base, ..state.to_current().create_restart(survivors, 1) }))
+    let (base, parameters) =
+        (Some((old.height, old.compute_digest())), state.to_current().sign_next_parameters(Some(1)));
+    let signers = sign_root(ChainPosition { generation: old.stage + 1, index: 0 }, 1, &survivors);
+    let order = (3u8, parameters, old.stage, base, &survivors, signers, &survivors, [0u8; 3]);
+    encode(&(&order, get_key(ORGANIZER).sign_bytes(&hash_value("order", &(get_network(), &order)))))
 }
 
 fn apply_checkpoint(state: &ReplicatedState) -> LedgerState {
@@ -137,28 +140,38 @@ fn fuzz_snapshot_across_the_checkpoint_is_refused_even_with_a_valid_checksum() {
         if let Ok(view) = replica.verify_snapshot(&snapshot) {
             assert_eq!(view.state.compute_digest(), replica.view.state.compute_digest());
         }
-        crate::ledger::snapshot::History::decode_snapshot(&snapshot, get_network()).is_ok()
+        History::decode_snapshot(&snapshot, get_network()).is_ok()
     });
 }
 
 #[test]
-fn stalled_old_ledger_accepts_a_restart_order_of_either_release() {
+fn stalled_old_ledger_is_the_base_of_a_restart() {
     let replica = create_v3_replica();
-    let current_order = sign_value(ORGANIZER, Order::Restart(replica.view.state.create_restart(create_set(4..10), 1)));
-    for (order, is_due) in
-        [(current_order, false), (sign_v2_restart(&replica.view.replicated, create_set(4..10)), true)]
-    {
-        let view = replica.verify_snapshot(&replica.view.encode_restart_snapshot(&order).unwrap()).unwrap();
-        assert_eq!((view.is_checkpoint_due(), view.state.height, view.state.members.len()), (is_due, 1 << 32, 6));
-    }
+    let view = replica.verify_snapshot(&replica.encode_start_snapshot()).unwrap();
+    assert_eq!((view.is_checkpoint_due(), view.state.height, view.state.members.len()), (false, LINEAGE_STEP, 6));
+}
+
+#[test]
+fn old_restart_order_is_applied_only_from_the_own_disk() {
+    let replica = create_v3_replica();
+    let order = sign_v2_restart(&replica.view.replicated, create_set(4..10));
+    let snapshot =
+        History::from_base(replica.view.replicated.clone(), BaseProof::V3Restart(order.into())).encode_snapshot();
+    assert!(matches!(replica.verify_snapshot(&snapshot), Err(SnapshotError::Unproven)));
+    let view = LedgerView::decode_own_snapshot(&snapshot, get_network()).unwrap();
+    assert_eq!((view.is_checkpoint_due(), view.state.height, view.state.members.len()), (true, 1 << 32, 6));
 }
 
 #[test]
 fn server_does_not_return_to_the_old_rules() {
     let (mut upgraded, mut old) = (create_v3_replica(), create_v3_replica());
     upgraded.run_checkpoint();
-    old.run_v3_block(&[]);
-    let snapshot = old.view.encode_restart_snapshot(&sign_v2_restart(&old.view.replicated, create_set(4..10))).unwrap();
+    for round in [0, 0, 100, 100] {
+        let certificate = old.view.state.chain.pending.as_ref().map(|_| old.view.state.sign_pending_statement(10));
+        let transaction = certificate.map(|certificate| Transaction::CertifyStatement(Box::new(certificate)));
+        old.run_encoded_block(encode_v3_block(round, transaction.as_slice()), &create_set(0..10));
+    }
+    let snapshot = old.view.encode_snapshot();
     let result =
         LedgerView::verify_snapshot(&snapshot, &old.chain_store, Some(&upgraded.view), ThresholdBound::default());
     assert!(matches!(result, Err(SnapshotError::CheckpointMissing)));
@@ -177,7 +190,7 @@ fn every_stored_state_of_0_3_0_is_imported_with_valid_signatures_and_epoch_hashe
             _ => {
                 let message = blake3::hash(&[&encode(&("order", network)), bytes].concat());
                 let signature = get_key(ORGANIZER).sign_bytes(message.as_bytes());
-                replicated.as_ref().unwrap().apply_restart(&[bytes, &encode(&signature)].concat())
+                replicated.as_ref().unwrap().apply_v3_restart(&[bytes, &encode(&signature)].concat())
             }
         };
         (steps, replicated) = (rest, next_state.or(replicated));
@@ -261,24 +274,29 @@ fn outage_that_ends_with_the_checkpoint_expires_no_row() {
 }
 
 #[test]
-fn clients_are_told_of_a_restart_by_0_2_0() {
-    let old = create_v1_state(10);
-    let list_losses = |state: &LedgerState| {
-        Vec::from_iter(state.build_restart_log().iter().map(|record| (record.generation, record.first_kept_row > 0)))
+fn restart_by_0_2_0_counts_as_the_writer_of_every_row() {
+    let mut old = create_v1_state(10);
+    commit_v3_rows(&mut old, 3, &create_set(0..10));
+    let find_first_replaced_row = |state: &LedgerState| {
+        apply_checkpoint(&old)
+            .restarts
+            .ancestry
+            .row_writers
+            .find_changes(&state.restarts.ancestry.row_writers)
+            .first_replaced_row
     };
-    assert_eq!(list_losses(&apply_checkpoint(&old)), []);
+    assert_eq!(find_first_replaced_row(&apply_checkpoint(&old)), u64::MAX);
 
-    let state = apply_checkpoint(&old.apply_restart(&encode(&sign_v2_restart(&old, create_set(2..10)))).unwrap());
-    assert_eq!(list_losses(&state), [(1, true)]);
-    assert!(state.restarts.records.is_empty(), "servers would remove the rows after the checkpoint");
+    let state = apply_checkpoint(&old.apply_v3_restart(&sign_v2_restart(&old, create_set(2..10))).unwrap());
+    assert_eq!(find_first_replaced_row(&state), 0);
     let restarted = state.force_restart(&state.create_restart(create_set(4..10), 1)).unwrap();
-    assert_eq!(list_losses(&restarted), [(1, true), (2, false)]);
+    assert_eq!(find_first_replaced_row(&restarted), 0);
 }
 
 #[test]
 fn revocation_of_a_discarded_client_by_0_2_0_is_listed_when_it_is_repeated() {
     let old = create_v3_state(10, create_parameters(10));
-    let old = old.apply_restart(&encode(&sign_v2_restart(&old, create_set(2..10)))).unwrap();
+    let old = old.apply_v3_restart(&sign_v2_restart(&old, create_set(2..10))).unwrap();
     let order =
         Order::RevokeClientGrant(qpost_protocol::revocation::Target { id: ClientId(1), name: "ben".into() }, None);
     let mut state = apply_checkpoint(&old.apply_block(&encode_v3_block(0, &[create_order(order.clone())])).unwrap());

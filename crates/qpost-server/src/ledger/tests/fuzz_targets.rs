@@ -85,15 +85,15 @@ fn fuzz_snapshot_is_refused_even_with_a_valid_checksum() {
 #[test]
 fn fuzz_hello_or_request_is_not_authentic() {
     let (admission, announcement, network) = (create_admission(3, "a"), create_announcement(3, 1), get_network());
-    let order = sign_value(ORGANIZER, Order::Restart(create_genesis_state(10).create_restart(create_set(0..7), 1)));
+    let order = sign_value(ORGANIZER, Order::SetParameters(create_genesis_state(10).sign_next_parameters(Some(1))));
     let seeds = [
-        encode(&Hello::Introduction(Box::new(admission.clone()))),
+        encode(&Hello::Introduction(Box::new(admission.clone()), 0)),
         encode(&Hello::Orders(vec![order.clone()])),
         encode(&Request::Join(announcement.clone())),
     ];
     fuzz_parser(&seeds, 6000, |input| {
         match decode(input) {
-            Ok(Hello::Introduction(altered)) => assert!(*altered == admission || !altered.is_authentic(network)),
+            Ok(Hello::Introduction(altered, _)) => assert!(*altered == admission || !altered.is_authentic(network)),
             Ok(Hello::Orders(altered)) => {
                 assert!(altered.iter().all(|altered| *altered == order || !altered.is_authentic(network)));
             }

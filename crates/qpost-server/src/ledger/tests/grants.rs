@@ -118,17 +118,15 @@ fn restart_records_each_of_65000_revocations_once() {
     let signature = sign_value(ORGANIZER, Order::RevokeServer(ServerId(0))).signature;
     let orders = (10..65_010).chain(10..20).map(|id| Order::RevokeServerGrant(create_target(ServerId(id), "former")));
     let revocations = orders.map(|value| Signed { value, signature }).collect();
-    let extension = qpost_protocol::restart::RestartExtension { revocations, ..Default::default() };
-    let order = Order::ExtendedRestart(state.create_restart(create_set(0..6), 1), Box::new(extension));
-    assert_eq!(state.force_restart_order(&order).unwrap().revocations.repeatable_orders.len(), 65_000);
+    let order = RestartOrder { revocations, ..state.create_restart(create_set(0..6), 1) };
+    assert_eq!(state.force_restart(&order).unwrap().revocations.repeatable_orders.len(), 65_000);
 }
 
 /// Returns the state after a restart of `state` that applies `revocation`.
 fn restart_with_revocation(state: &LedgerState, revocation: &Signed<Order>) -> LedgerState {
     let revocations = vec![revocation.clone()];
-    let extension = qpost_protocol::restart::RestartExtension { revocations, ..Default::default() };
-    let order = Order::ExtendedRestart(state.create_restart(create_set(0..6), 1), Box::new(extension));
-    state.force_restart_order(&order).unwrap()
+    let order = RestartOrder { revocations, ..state.create_restart(create_set(0..6), 1) };
+    state.force_restart(&order).unwrap()
 }
 
 /// A scan for each revocation takes quadratic time. It would find the copy that this test inserts, and append no second one.

@@ -30,8 +30,9 @@ use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::confirmation::Outcome;
 use qpost_protocol::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey};
+use qpost_protocol::lineage::{RestartPermit, Start, StartCertificate, compute_keys_digest};
 use qpost_protocol::parameters::{CellLayout, Parameters};
-use qpost_protocol::restart::Restart;
+use qpost_protocol::restart::RestartOrder;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use super::block::{Action, Block, RoundResult, Transaction};
@@ -40,6 +41,9 @@ use super::transition::InvalidBlock;
 
 const ROUND_MILLIS: u64 = 1000;
 const ORGANIZER: u16 = u16::MAX;
+const ACTIVATOR: u16 = u16::MAX - 1;
+/// The distance between two lineages.
+const LINEAGE_STEP: u64 = 1 << 40;
 
 fn get_key(id: u16) -> SigningKey {
     SigningKey::from_seed(&Secret::from_bytes(hash_value("test key", &id)))
@@ -143,19 +147,50 @@ impl LedgerState {
         sign_value(ORGANIZER, parameters)
     }
 
-    /// Returns a restart without a vote that discards nothing.
-    fn create_restart(&self, survivors: ServerSet, min_threshold: usize) -> Restart {
-        Restart {
+    /// Returns a restart that discards nothing.
+    fn create_restart(&self, founders: ServerSet, min_threshold: usize) -> RestartOrder {
+        let position = ChainPosition { generation: self.get_lineage() + LINEAGE_STEP, index: 0 };
+        RestartOrder {
             parameters: self.sign_next_parameters(Some(min_threshold)),
+            surveyed_state: self.compute_id(),
             stage: self.stage,
-            base: Some(self.compute_id()),
-            signers: Box::new(sign_root(ChainPosition::from_restart_stage(self.stage), min_threshold, &survivors)),
-            signer_ids: survivors.clone(),
-            survivors,
+            founder_keys: sign_root(position, min_threshold, &founders).value.keys,
+            founders,
+            returning_servers: Vec::new(),
             is_sealed_round_voided: false,
             are_mailboxes_reset: false,
+            has_abandoned_commits: false,
             first_row: 0,
+            voided_rows: Vec::new(),
+            revocations: Vec::new(),
+            invitation_extension: None,
         }
+    }
+
+    /// Returns the start of `order` from this state, with all signatures.
+    fn certify_restart(&self, order: &RestartOrder) -> StartCertificate {
+        let (lineage, parameters) = (self.get_lineage() + LINEAGE_STEP, &order.parameters.value);
+        let permit = RestartPermit {
+            first_lineage: lineage,
+            order_digest: order.compute_digest(),
+            keys_digest: compute_keys_digest(&order.founder_keys),
+            threshold: parameters.min_threshold,
+            serial: parameters.serial,
+            activation_key: get_key(ACTIVATOR).get_verifying_key(),
+            transport_key: ExchangeKey([0; 32]),
+            expiry_unix_millis: 0,
+        };
+        let start = Start { lineage, base: self.compute_id(), are_submissions_rejected: order.has_abandoned_commits };
+        let (message, position) =
+            (start.compute_message(self.network, &permit), ChainPosition { generation: lineage, index: 0 });
+        let signatures =
+            order.founders.iter().map(|id| Some(get_chain_key(id, position).sign_bytes(&message))).collect();
+        let activation = (&sign_value(ORGANIZER, permit), &get_key(ACTIVATOR));
+        StartCertificate::activate_start(self.network, activation, start, &order.founder_keys, signatures)
+    }
+
+    fn force_restart(&self, order: &RestartOrder) -> Option<Self> {
+        self.start_lineage(order, &self.certify_restart(order))
     }
 
     /// Returns the block that commits the state's round with one row, in the next round.

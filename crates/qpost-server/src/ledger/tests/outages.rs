@@ -193,7 +193,7 @@ fn restart_moves_the_start_back_but_not_forward() {
     for (start_unix_millis, is_allowed) in [(1000, true), (6000, false)] {
         let mut restart = state.create_restart(create_set(0..6), 1);
         restart.parameters = sign_value(ORGANIZER, Parameters { start_unix_millis, ..restart.parameters.value });
-        let result = state.force_restart_order(&Order::ExtendedRestart(restart, Box::default()));
-        assert_eq!(result.is_ok(), is_allowed, "start_unix_millis is {start_unix_millis}");
+        let result = state.force_restart(&restart);
+        assert_eq!(result.is_some(), is_allowed, "start_unix_millis is {start_unix_millis}");
     }
 }

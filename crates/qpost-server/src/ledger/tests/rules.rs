@@ -162,7 +162,7 @@ fn restart_discards_only_what_it_names() {
     assert!(kept.sealed.is_some() && kept.committed.is_some());
     assert_eq!((kept.get_member_set(), kept.threshold, kept.rows), (create_set(4..10), 1, 0..3));
 
-    let discarding = Restart { is_sealed_round_voided: true, are_mailboxes_reset: true, first_row: 2, ..restart };
+    let discarding = RestartOrder { is_sealed_round_voided: true, are_mailboxes_reset: true, first_row: 2, ..restart };
     let mut reset = state.force_restart(&discarding).unwrap();
     assert!(reset.sealed.is_none() && reset.committed.is_none() && reset.restarts.mailbox_first_row == 3);
     reset.run_rounds(1, &create_set(4..10));
@@ -173,17 +173,30 @@ fn restart_discards_only_what_it_names() {
 #[test]
 fn restart_is_refused_for_another_state_or_too_few_survivors() {
     let mut state = create_genesis_state(10);
-    assert!(state.force_restart(&state.create_restart(create_set(4..10), 2)).is_err());
-    let forced = state.create_restart(create_set(2..10), 2);
-    let voted = Restart { base: None, ..forced.clone() };
-    assert!(state.force_restart(&voted).is_err());
-    assert_eq!(state.try_transaction(create_order(Order::Restart(forced.clone()))), REJECTED);
+    assert!(state.force_restart(&state.create_restart(create_set(4..10), 2)).is_none());
+    let (order, earlier) = (state.create_restart(create_set(2..10), 2), state.clone());
     state.try_leave(0).unwrap();
-    assert!(state.force_restart(&forced).is_err());
-    state.clone().try_transaction(create_order(Order::Restart(voted.clone()))).unwrap();
+    assert!(state.start_lineage(&order, &earlier.certify_restart(&order)).is_none());
+    assert!(earlier.force_restart(&state.create_restart(create_set(2..10), 2)).is_none());
+    assert!(state.force_restart(&order).is_some());
     state.report_rows(0..10);
     state.run_action(&create_set(0..10));
-    assert_eq!(state.try_transaction(create_order(Order::Restart(voted))), REJECTED);
+    assert!(state.force_restart(&order).is_none());
+}
+
+#[test]
+fn restart_with_abandoned_commits_rejects_all_pending_submissions_at_once() {
+    let mut state = create_genesis_state(10);
+    state.run_rounds(3, &create_set(0..10));
+    let pending = SubmissionId { round: 2, client: ClientId(5) };
+    for (has_abandoned_commits, expected) in [(false, Outcome::Pending), (true, Outcome::Lost)] {
+        let order = RestartOrder { has_abandoned_commits, ..state.create_restart(create_set(0..6), 1) };
+        let mut restarted = state.force_restart(&order).unwrap();
+        assert_eq!(restarted.is_submission_pending(0, pending), !has_abandoned_commits);
+        assert!(crate::entry::find_accepting_epoch(&restarted, 0, restarted.round).is_err());
+        restarted.run_rounds(1, &create_set(0..6));
+        assert_eq!([pending, get_submission(2)].map(|id| restarted.get_outcome(id)), [expected, Outcome::Delivered]);
+    }
 }
 
 #[test]

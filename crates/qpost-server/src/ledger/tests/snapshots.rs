@@ -237,27 +237,40 @@ fn unrelated_parameter_change_does_not_admit_a_lower_threshold() {
 }
 
 #[test]
-fn restart_snapshot_needs_the_organizers_order_for_its_state() {
+fn start_snapshot_needs_the_certificate_for_its_order_and_state() {
     let (replica, other) = (Replica::new(10), Replica::new(11));
-    let order = Order::Restart(replica.view.state.create_restart(create_set(4..10), 1));
-    let encode_snapshot = |replica: &Replica, signer| {
-        let proof = BaseProof::Restart(encode(&sign_value(signer, order.clone())).into());
+    let order = replica.view.state.create_restart(create_set(4..10), 1);
+    let certificate = replica.view.state.certify_restart(&order);
+    let encode_snapshot = |replica: &Replica, order: &RestartOrder, certificate: &StartCertificate| {
+        let proof = BaseProof::Start(Arc::new((order.clone(), certificate.clone())));
         History::from_base(replica.view.replicated.clone(), proof).encode_snapshot()
     };
-    let view = replica.verify_snapshot(&encode_snapshot(&replica, ORGANIZER)).unwrap();
-    assert_eq!((view.state.height, view.state.members.len()), (1 << 32, 6));
-    for snapshot in [encode_snapshot(&replica, 3), encode_snapshot(&other, ORGANIZER)] {
+    let view = replica.verify_snapshot(&encode_snapshot(&replica, &order, &certificate)).unwrap();
+    assert_eq!((view.state.height, view.state.members.len()), (LINEAGE_STEP, 6));
+    for snapshot in [
+        encode_snapshot(&other, &order, &certificate),
+        encode_snapshot(&replica, &RestartOrder { are_mailboxes_reset: true, ..order.clone() }, &certificate),
+        encode_snapshot(
+            &replica,
+            &order,
+            &StartCertificate { activation: certificate.permit.signature, ..certificate.clone() },
+        ),
+    ] {
         assert!(matches!(replica.verify_snapshot(&snapshot), Err(SnapshotError::InvalidRestart)));
     }
 }
 
-#[tokio::test]
-async fn unused_restart_order_does_not_undo_later_rounds() {
-    let mut replica = Replica::new(10);
-    let order = sign_value(ORGANIZER, Order::Restart(replica.view.state.create_restart(create_set(4..10), 1)));
-    let snapshot = replica.view.encode_restart_snapshot(&order).unwrap();
-    for is_installed in [true, false] {
-        assert_eq!(replica.start_application().await.install_snapshot(&snapshot).is_ok(), is_installed);
-        replica.run_block(&replica.view.state.create_action_block(&create_set(0..10)), &create_set(0..10));
+impl Replica {
+    /// Returns the snapshot of a restart of servers 4 to 9.
+    pub(super) fn encode_start_snapshot(&self) -> Vec<u8> {
+        let (state, order) = (&self.view.state, self.view.state.create_restart(create_set(4..10), 1));
+        let certificate = state.certify_restart(&order);
+        LedgerView::start_lineage((**state).clone().into(), order, certificate).unwrap().encode_snapshot()
     }
+}
+
+#[tokio::test]
+async fn snapshot_from_the_mesh_never_changes_the_lineage() {
+    let replica = Replica::new(10);
+    assert!(replica.start_application().await.install_snapshot(&replica.encode_start_snapshot()).is_err());
 }

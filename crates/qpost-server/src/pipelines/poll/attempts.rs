@@ -81,7 +81,7 @@ async fn compute_selectors<C: Channel>(
     });
     let (code, long_budget) = (Code::from_lanes(details.code_lanes), get_long_budget(state.get_parameters()));
     let mut plan = PollPlan::new(session.get_config(), code, details.rows.clone(), planned.collect(), long_budget);
-    plan.voided_rows = state.restarts.voided_rows.clone();
+    plan.voided_rows = state.list_voided_rows();
     plan.lines = polls.context.get_view().state.lines.clone();
     polls.record_priority_limit(opened.round, plan.get_priority_limit());
     let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.fetches.get(&fetch.id.client)?.share)).collect();

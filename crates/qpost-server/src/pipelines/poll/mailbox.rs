@@ -33,7 +33,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         sum_set: layout.sum_set,
         table: mailboxes.table,
         revoked_count: mailboxes.revoked_count,
-        restarts: mailboxes.restarts,
+        lineage: mailboxes.lineage,
     };
     let short_set = if layout.sum_set == SumSet::All { SumSet::Short } else { layout.sum_set };
     let get_sum_set =

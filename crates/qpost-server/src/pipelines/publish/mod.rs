@@ -1,7 +1,6 @@
 //! The work after a commit: the exchange of its rows, and the update of this server's stores.
 
 mod reencoding;
-mod rollback;
 mod rows;
 mod settle;
 
@@ -10,7 +9,6 @@ use std::sync::Arc;
 use qpost_dropbox::Dropbox;
 use tokio::sync::watch;
 
-pub use self::rollback::write_generation;
 use self::rows::RowInbox;
 pub use self::rows::{deliver_row_message, run_row_receiver, run_row_sender, wait_for_rows};
 pub use self::settle::{CommittedMailboxes, run_repair_updates, run_settlement};

@@ -5,16 +5,15 @@ use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
-use qpost_protocol::restart::RestartLog;
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::table::TableExtent;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Publisher;
 use super::reencoding::settle_codes;
-use super::rollback::RollbackState;
 use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
 use crate::ledger::{Confirmations, LedgerState};
@@ -30,7 +29,7 @@ pub struct CommittedMailboxes {
     pub first_retained_row: u64,
     pub confirmations: Confirmations,
     pub revoked_count: u32,
-    pub restarts: RestartLog,
+    pub lineage: Lineage,
     pub table: TableExtent,
     pub shares: MailboxShares,
 }
@@ -71,7 +70,7 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
         first_retained_row: state.commits.first_retained_row,
         confirmations: Confirmations::from_state(state),
         revoked_count: state.commits.revoked_count,
-        restarts: state.build_restart_log(),
+        lineage: state.get_lineage(),
         table: state.lines.get_extent(state.commits.first_retained_row, state.restarts.mailbox_first_row),
         shares,
     }))
@@ -96,24 +95,12 @@ pub async fn run_repair_updates(
     }
 }
 
-/// Follows the ledger. Once `upgrade` is set, it publishes the mailboxes for reading.
+/// Follows the ledger, and publishes the mailboxes for reading.
 pub async fn run_settlement(
     publisher: &Publisher,
-    upgrade: &SetOnce<()>,
     mailboxes: watch::Sender<Option<Arc<CommittedMailboxes>>>,
     report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
-    let mut rollback = RollbackState::default();
-    // A snapshot can replace the state of an earlier release, and only that state shows which rows it discards.
-    while !upgrade.initialized() {
-        let view = publisher.context.get_view();
-        rollback.follow_state(publisher, &view.state).await?;
-        tokio::select! {
-            biased;
-            _ = publisher.context.ledger.wait_for_block(view.state.height) => {}
-            _ = upgrade.wait() => {}
-        }
-    }
     let get_commit_digest = |state: &LedgerState| state.committed.as_ref().map(|committed| committed.digest);
     // A commit from before this process started was reported by an earlier one.
     let initial_digest = get_commit_digest(&publisher.context.get_view().state);
@@ -122,7 +109,6 @@ pub async fn run_settlement(
     loop {
         let view = publisher.context.get_view();
         let (state, digest) = (&view.state, get_commit_digest(&view.state));
-        rollback.follow_state(publisher, state).await?;
         if digest != reported_digest {
             reported_digest = digest;
             report_commit(publisher, state);

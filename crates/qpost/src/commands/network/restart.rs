@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
-use qpost_admin::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest, survey_network};
+use qpost_admin::restart::{AbandonedLineage, RestartOptions, RestartPlan, Survey, SurveyRequest, survey_lineage};
 use qpost_admin::{OrderFile, Organizer, OutputFile, describe_order, encode_token, load_token, open_environment};
 use qpost_protocol::admission::Order;
 use qpost_protocol::parameters::get_round_quorum;
@@ -26,6 +26,9 @@ pub enum RestartCommand {
         /// Write the survey to this new file
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Continue this lineage instead of the one with the most rows; `restart sign` lists the others
+        #[arg(long, value_name = "NUMBER")]
+        lineage: Option<u64>,
     },
     /// Step 3, offline: sign the order that restarts the network among the servers that answered
     Sign {
@@ -51,14 +54,14 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
             let remark = "Run `qpost network restart survey` with this request on an online machine, within a week.";
             Ok((encode_token(&organizer.request_survey()?), remark.into()))
         }),
-        RestartCommand::Survey { request, output } => {
+        RestartCommand::Survey { request, output, lineage } => {
             let (request, output): (SurveyRequest, _) = (load_token(&request)?, OutputFile::create(&output)?);
             let spinner = start_spinner("Surveying the servers");
             let environment = match find_state_directory().filter(|directory| directory.exists()) {
                 Some(directory) => open_environment(&directory)?,
                 None => create_diskless_environment(),
             };
-            let survey = run_interruptibly(survey_network(&environment, &request))?;
+            let survey = run_interruptibly(survey_lineage(&environment, &request, lineage))?;
             drop(spinner);
             output.commit_content(&format!("{}\n", encode_token(&survey)))?;
             let (former_count, member_count) = (survey.returning_servers.len(), survey.ledger.members.len());
@@ -94,11 +97,7 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     let spare_count = plan.survivors.len().saturating_sub(get_round_quorum(plan.survivors.len(), plan.threshold));
     let mut lines = vec![
         format!("Members: {staying_count} of {} stay", ledger.members.len()),
-        format!(
-            "Privacy threshold: {}, was {}",
-            plan.threshold,
-            later_epoch.map_or(ledger.threshold, |epoch| epoch.threshold)
-        ),
+        format!("Privacy threshold: {}, was {}", plan.threshold, organizer.find_previous_threshold(survey)),
         format!("Further servers that may fail: {spare_count}"),
         format!(
             "Latest round: {}",
@@ -121,7 +120,14 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     if plan.survivors.len() > staying_count {
         lines.insert(1, format!("Former members that return: {}", plan.survivors.len() - staying_count));
     }
-    for restart in file.orders.iter().filter_map(|order| order.value.get_restart()) {
+    for AbandonedLineage { id, round, lost_row_count, .. } in &survey.abandoned_lineages {
+        lines.push(format!(
+            "warning: another part of the network ran until round {round}. Its {lost_row_count} rows are discarded, and \
+             their senders resend. To continue that part instead, repeat the survey with --lineage {}.",
+            id.lineage
+        ));
+    }
+    if let Some(restart) = file.get_restart().map(|restart| &restart.order) {
         lines.push(format!("Parameters: {}", describe_parameters(&restart.parameters.value)));
         let (old, new) = (&ledger.parameters.value, &restart.parameters.value);
         if let round_count @ 1.. = old.start_unix_millis.saturating_sub(new.start_unix_millis) / old.round_millis {
