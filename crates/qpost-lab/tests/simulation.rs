@@ -102,7 +102,7 @@ fn polls_do_not_stall_while_rows_expire() {
 
 /// The 24 cells of round 0 share columns, so some are fetched after those of the three later senders.
 #[test]
-fn first_message_of_a_sender_is_shown_exactly_when_the_earlier_cells_are_fetched() {
+fn first_message_of_a_sender_is_shown_at_its_fetch_although_cells_of_others_are_unread() {
     let sends = Vec::from_iter((1..=27).map(|from: usize| (from.saturating_sub(24) as u64, from)));
     let header = r#"{"type":"header","servers":10,"clients":28,"rounds":4}"#.to_owned();
     let send = |&(round, from): &_| format!(r#"{{"type":"send","from":{from},"to":0,"bytes":10,"round":{round}}}"#);
@@ -112,14 +112,14 @@ fn first_message_of_a_sender_is_shown_exactly_when_the_earlier_cells_are_fetched
     let history = record.assemble_history();
     let fetch_rounds =
         Vec::from_iter(sends.iter().map(|&(round, from)| find_earliest_read_round(&trace, (round, from, 0)).unwrap()));
-    let mut waiting_count = 0;
+    let mut overtaking_count = 0;
     for (index, &(_, sender)) in sends.iter().enumerate().skip(24) {
         let is_read_entry = |entry: &&Entry| matches!(entry, &&Entry::Read { from, .. } if from == sender);
         let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
-        assert_eq!(read_round, fetch_rounds[..=index].iter().max().copied(), "sender is {sender}");
-        waiting_count += usize::from(read_round > Some(fetch_rounds[index]));
+        assert_eq!(read_round, Some(fetch_rounds[index]), "sender is {sender}");
+        overtaking_count += usize::from(read_round < fetch_rounds[..index].iter().max().copied());
     }
-    assert!(waiting_count > 0, "no message has waited; fetch_rounds is {fetch_rounds:?}");
+    assert!(overtaking_count > 0, "no message has overtaken a cell; fetch_rounds is {fetch_rounds:?}");
 }
 
 /// The twelfth server raises k from 1 to 2.
