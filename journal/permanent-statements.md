@@ -56,7 +56,8 @@ identical copies would be one code path, but costs up to 17 downloads where the 
 once the list has a reinstatement.
 
 Clients hold no certificates: 19 KB per order for each of 5,000 clients would help only if all servers and the log are lost, and the key is revoked too.
-They keep no orders of the organizer either, whose directory repeats them in each restart.
+They now keep the organizer's orders too, because an old copy of its directory can sign the restart. They used to submit their orders at each start, which
+would then cost 600 bytes per revocation forever, so they record the lineage that has them.
 
 ## A test that could not pass
 
@@ -65,11 +66,13 @@ so it still failed after the fix. It now checks only rounds after the revocation
 
 ## Removing each rule
 
-Each of these 15 changes was made in a temporary build, and failed the named test. The one of the agreed page passed at first, because the test checked only the revoked client.
+Each of these 17 changes was made in a temporary build, and failed the named test. The one of the agreed page passed at first, because the test checked only the revoked client.
 
 | removed | failing test, abbreviated |
 |---|---|
 | Offers | `online_revocation_that_a_revoked_majority...`, `online_revocation_that_only_revoked_servers_hold...`, `single_revoked_server_offers...` |
+| Offers to servers that introduce themselves | `revoked_servers_offer_a_revocation_although...` |
+| Clients' copies | `client_offers_a_revocation...` |
 | The file | `postponed_revocation_of_a_server...` |
 | Proposals | `majority_that_joins_a_restarted_network_repeats_its_later_parameter_order` |
 | Slot statements | `single_revoked_server_offers...` |

@@ -40,6 +40,11 @@ fn online_revocation_that_only_revoked_servers_hold_takes_effect() {
 }
 
 #[test]
+fn revoked_servers_offer_a_revocation_although_they_have_forgotten_the_restarted_servers() {
+    assert_invariants("revocation_with_forgotten_servers");
+}
+
+#[test]
 fn rounds_continue_after_a_majority_that_has_run_longer_joins_a_restart() {
     assert_invariants("late_merge");
 }

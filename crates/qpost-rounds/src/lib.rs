@@ -17,7 +17,6 @@ mod health;
 #[cfg(feature = "lab")]
 pub mod lab;
 pub mod mailboxes;
-mod online_orders;
 mod prepared_rounds;
 mod private;
 pub mod public_files;
@@ -33,6 +32,7 @@ mod rounds;
 pub mod schedule;
 mod session;
 mod status;
+mod stored_orders;
 mod sync;
 #[cfg(test)]
 mod testing;

@@ -13,11 +13,11 @@ use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Request, Response};
 use qpost_protocol::{ClientId, ClientSet};
 
 use crate::error::Result;
-use crate::online_orders::store_online_orders;
 use crate::public_files::{PublicFiles, write_record_file};
 use crate::query::ServerQuery;
 use crate::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, count_sample_majority};
 use crate::session::Session;
+use crate::stored_orders::store_orders;
 use crate::sync::read_replaceable_record;
 use crate::view::View;
 
@@ -110,7 +110,7 @@ pub async fn download_order_sequence(
         (revoked.reinstated_targets, revoked.void_order_count) = Default::default();
     }
     for page in orders.chunks(DIRECTORY_PAGE_ENTRIES) {
-        store_online_orders(session, page.to_vec(), &revoked.ids).await;
+        store_orders(session, page.to_vec(), &revoked.ids).await;
     }
     true
 }

@@ -14,11 +14,11 @@ use qpost_protocol::revocation::{Target, list_revoked_clients};
 use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Request, Response};
 use qpost_protocol::{ClientId, ClientSet};
 
-use crate::online_orders::store_online_orders;
 use crate::public_files::PublicFiles;
 use crate::query::ServerQuery;
 use crate::reinstatements::download_order_sequence;
 use crate::session::Session;
+use crate::stored_orders::store_orders;
 use crate::view::View;
 
 /// The key holders that are asked for one page at most. A fifth of all are a majority of these with a probability
@@ -136,7 +136,7 @@ pub async fn download_revocations(
                 }
             }
             revoked.ids = revoked.ids.union(&page.ids);
-            store_online_orders(session, orders, &page.ids).await;
+            store_orders(session, orders, &page.ids).await;
             if !revoked.is_restarted {
                 continue;
             }

@@ -21,7 +21,7 @@ use crate::public_files::PublicFiles;
 use crate::request_state::RequestState;
 use crate::rounds::run_rounds;
 use crate::status::{Problem, ProblemSource};
-use crate::{Rounds, health, online_orders, sync};
+use crate::{Rounds, health, stored_orders, sync};
 
 /// The public state that all mailboxes share.
 #[derive(Default)]
@@ -202,7 +202,7 @@ impl RoundTasks {
                 _ = futures::future::join_all(sessions.iter().map(run_mailbox)) => Ok(()),
                 result = sync::run_sync(&sessions[0], view_sender, status_receiver.clone()) => result,
                 result = sync::run_download_writer(&sessions[0], status_receiver) => result,
-                never = online_orders::run_order_repetition(&sessions[0], view_receiver.clone()) => match never {},
+                never = stored_orders::run_order_repetition(&sessions[0], view_receiver.clone()) => match never {},
             }
         };
         tokio::try_join!(biased; network_tasks, builder_task, request_writer_task).map(drop)

@@ -23,7 +23,6 @@ use crate::connection::Backoff;
 use crate::directory::Directory;
 use crate::error::{Result, RoundsError};
 use crate::fence::{offer_fence, store_fence};
-use crate::online_orders::{are_orders_missing, download_missing_orders};
 use crate::public_files::{BOOTSTRAP_FILE, EPOCH_FILE, PublicFiles, read_record_file, write_record_file};
 use crate::query::{MAX_CANDIDATES, ServerQuery};
 use crate::reinstatements::{read_void_order_count, write_void_order_count};
@@ -33,6 +32,7 @@ use crate::revocations::{
 };
 use crate::session::Session;
 use crate::status::{Problem, ProblemSource};
+use crate::stored_orders::{are_orders_missing, download_missing_orders};
 use crate::view::{View, verify_proof};
 
 /// The longest delay between requests for the first epoch, while servers refuse them.

@@ -204,3 +204,15 @@ fn postponed_revocation_of_a_server_takes_effect_once_enough_members_remain() {
     cluster.run_rounds(8);
     assert_eq!(query_members(&mut cluster).admissions.revoked.servers.len(), 1);
 }
+
+#[test]
+fn client_offers_a_revocation_that_the_servers_and_the_organizer_have_lost() {
+    let mut cluster = start_network_with_former_members(5);
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    revoke_targets(&mut cluster, RevocationTargets { clients: vec![ClientId(2)], ..Default::default() });
+    cluster.run_rounds(3);
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    discard_latest_blocks(&mut cluster);
+    cluster.run_rounds(6);
+    assert_revoked(&mut cluster, 0, ClientId(2));
+}

@@ -625,6 +625,7 @@ async fn serve_connection(
             }
             id
         }
+        Hello::Orders(_) => return,
         _ => panic!("a client sent a hello of another kind"),
     };
     let ((mut sender, mut receiver), (outlet, mut responses)) = (inbound.connection.split(), mpsc::unbounded_channel());

@@ -1,17 +1,17 @@
-//! Keeps the revocations that online keys have signed, and submits them again after a restart.
+//! Keeps the orders that have revoked clients, and offers them to the ledger after each restart.
 //!
-//! The organizer's directory may not know of them, so a restart can discard every other copy. The ledger checks each
-//! against its key's permit. All of this follows from public events alone.
+//! The organizer's directory may not know of them, so a restart can discard every other copy. The ledger checks those of
+//! an online key against its permit. All of this follows from public events alone.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::keys::Signed;
+use qpost_protocol::keys::{Signed, VerifyingKey};
 use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Hello, MAX_RESPONSE_BYTES, Refusal, Response};
+use qpost_protocol::{ClientId, ClientSet};
 use rand::seq::IndexedRandom;
 use tokio::sync::watch;
 
@@ -22,7 +22,10 @@ use crate::session::Session;
 use crate::sync::read_replaceable_record;
 use crate::view::View;
 
+/// Release 0.3.0 stored only the orders of online keys in it.
 const ORDERS_FILE: &str = "online-revocations.bin";
+/// Holds the highest lineage whose servers have answered for all orders.
+const OFFERED_LINEAGE_FILE: &str = "offered-lineage.bin";
 /// The orders per connection. They fit in a hello with names of any length.
 const BATCH_ORDERS: usize = 32;
 /// The servers that must answer. All are among a given fifth with probability 6e-5.
@@ -35,25 +38,25 @@ fn read_orders(files: &PublicFiles) -> Result<Vec<Signed<Order>>> {
     Ok(read_replaceable_record(&files.environment, ORDERS_FILE)?.unwrap_or_default())
 }
 
-/// Stores the authentic orders of online keys in one server's `page` whose targets are among the confirmed `revoked`.
-pub async fn store_online_orders(session: &Session, mut page: Vec<Signed<Order>>, revoked: &ClientSet) {
+/// Returns the identifier in a named revocation, and its online key or else its name. One order per result bounds the file,
+/// whatever names the holder of a stolen key signs.
+fn get_order_key(order: &Signed<Order>) -> Option<(ClientId, Option<VerifyingKey>, Option<&str>)> {
+    let Order::RevokeClientGrant(target, permit) = &order.value else { return None };
+    Some((target.id, permit.as_ref().map(|permit| permit.value.key), permit.is_none().then_some(target.name.as_str())))
+}
+
+/// Stores the authentic orders in one server's `page` whose targets are among the confirmed `revoked`.
+pub async fn store_orders(session: &Session, mut page: Vec<Signed<Order>>, revoked: &ClientSet) {
     page.truncate(DIRECTORY_PAGE_ENTRIES);
-    page.retain(
-        |order| matches!(&order.value, Order::RevokeClientGrant(target, Some(_)) if revoked.contains(target.id)),
-    );
+    page.retain(|order| get_order_key(order).is_some_and(|(id, ..)| revoked.contains(id)));
     if page.is_empty() {
         return;
     }
-    // One order per target and key bounds the file, whatever the holder of a stolen key signs.
-    let get_key = |order: &Signed<Order>| match &order.value {
-        Order::RevokeClientGrant(target, Some(permit)) => Some((target.id, permit.value.key)),
-        _ => None,
-    };
-    let store_orders = move |files: &PublicFiles| {
+    let append_orders = move |files: &PublicFiles| {
         let mut orders = read_orders(files)?;
         let old_count = orders.len();
         for order in page {
-            if orders.iter().all(|known| get_key(known) != get_key(&order))
+            if orders.iter().all(|known| get_order_key(known) != get_order_key(&order))
                 && order.is_authentic(files.identity.network)
             {
                 orders.push(order);
@@ -64,7 +67,7 @@ pub async fn store_online_orders(session: &Session, mut page: Vec<Signed<Order>>
             false => write_record_file(&files.environment, ORDERS_FILE, &orders),
         }
     };
-    if let Err(error) = session.files.run_blocking(store_orders).await {
+    if let Err(error) = session.files.run_blocking(append_orders).await {
         tracing::warn!("cannot store {ORDERS_FILE}: {error}");
     }
 }
@@ -75,7 +78,7 @@ pub fn are_orders_missing(files: &PublicFiles) -> Result<bool> {
     Ok(orders.is_none() && !files.open_directory()?.get_revoked().is_empty())
 }
 
-/// Downloads the first `order_count` orders of the ledger again, and returns whether all those of online keys are stored.
+/// Downloads the first `order_count` orders of the ledger again, and returns whether all of them are stored.
 pub async fn download_missing_orders(
     session: &Session,
     view: &View,
@@ -110,9 +113,7 @@ async fn submit_batch(session: &Session, endpoint: &Endpoint, orders: &[Signed<O
 async fn repeat_orders(session: &Session, view: &View) -> bool {
     let Ok(mut orders) = session.files.run_blocking(read_orders).await else { return false };
     let unix_millis = view.get_parameters().get_round_time(view.statement.round, 0.0);
-    orders.retain(|order| {
-        matches!(&order.value, Order::RevokeClientGrant(_, Some(permit)) if permit.value.expiry_unix_millis >= unix_millis)
-    });
+    orders.retain(|order| order.value.get_permit().is_none_or(|permit| permit.expiry_unix_millis >= unix_millis));
     for batch in orders.chunks(BATCH_ORDERS) {
         let mut holders = Vec::from_iter(view.epoch.holders.sample(&mut *session.public_rng.lock(), SAMPLE_SIZE));
         let mut answer_count = 0;
@@ -125,10 +126,11 @@ async fn repeat_orders(session: &Session, view: &View) -> bool {
     true
 }
 
-/// Repeats the orders once per session and restart.
+/// Repeats the orders once per restart.
 pub async fn run_order_repetition(session: &Session, mut views: watch::Receiver<Option<Arc<View>>>) -> Infallible {
     let get_lineage = |view: &View| view.epoch.ancestry.lineage;
-    let mut lineage = 0;
+    let read_lineage = |files: &PublicFiles| read_replaceable_record(&files.environment, OFFERED_LINEAGE_FILE);
+    let mut lineage = session.files.run_blocking(read_lineage).await.ok().flatten().unwrap_or(0);
     loop {
         let is_due = |view: &Option<Arc<View>>| view.as_ref().is_some_and(|view| get_lineage(view) > lineage);
         let Ok(Some(view)) = views.wait_for(is_due).await.map(|view| view.clone()) else {
@@ -136,6 +138,11 @@ pub async fn run_order_repetition(session: &Session, mut views: watch::Receiver<
         };
         if repeat_orders(session, &view).await {
             lineage = get_lineage(&view);
+            let write_lineage =
+                move |files: &PublicFiles| write_record_file(&files.environment, OFFERED_LINEAGE_FILE, &lineage);
+            if let Err(error) = session.files.run_blocking(write_lineage).await {
+                tracing::warn!("cannot store {OFFERED_LINEAGE_FILE}: {error}");
+            }
         } else {
             tokio::time::sleep(RETRY_ROUNDS * view.get_parameters().get_round_duration()).await;
         }
