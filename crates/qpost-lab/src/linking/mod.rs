@@ -50,7 +50,7 @@ use crate::workload::Header;
 const TRANSCRIPT_VERSION: u8 = 2;
 const WEAKNESSES: [Weakness; 2] = [Weakness::PairTag, Weakness::Client(ClientWeakness::WindowsByMail)];
 /// The size of a run of weakened code, on the fewest servers.
-const CONTROL_CLIENTS: usize = 120;
+const CONTROL_CLIENTS: usize = 180;
 const CONTROL_ROUNDS: usize = 16;
 /// The clients of one trial.
 const MIN_CLIENTS: usize = 4;
