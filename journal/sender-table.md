@@ -26,7 +26,8 @@ submission. [sender-table.md](../docs/protocol/sender-table.md) specifies both.
 | A wrong sender is junk. | `cell_under_another_sender_is_junk_and_does_not_suppress_the_original` |
 
 **Cost.** By `qpost plan`, a server sends 26.3 MB per round instead of 24.4 with 500 servers and 5,000 clients, and 235 instead of 222 with 1,000 and
-50,000. A mailbox moves 74 or 116 kB instead of 72 or 115.
+50,000. A mailbox moves 74 or 116 kB instead of 72 or 115. Small networks pay more: in a simulation of 10 servers and 40 clients, a server
+sends 6.4 MB, against 5.2 with release 0.3.0.
 
 Two cases became worse:
 
