@@ -207,6 +207,10 @@ impl<'a> Attempt<'a> {
         }
         if let Err(AttemptError::Computation(error)) = &result {
             self.driver.history.record_failure(self.context.get_round(), error);
+            // The leader may have timed out first, and its abort does not state the cause.
+            if self.driver.topic == Topic::Poll && matches!(error, qpost_mpc::MpcError::LeaderUnavailable(_)) {
+                self.driver.history.extend_allowance(self.context.get_round());
+            }
         }
         result
     }
