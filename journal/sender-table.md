@@ -37,3 +37,10 @@ Two cases became worse:
   about a slow link now needs two slow rounds.
 
 A recipient can now prove that a cell came from a mailbox, by revealing the mask of its entry. Before, it could have forged the cell.
+
+**Later corrections.**
+
+- Classes let newer cells of other senders go first, so the deadline for reading now counts those.
+- Without stamps, a sender's first message after an absence waited for all of that sender's cells. It now waits only for those of no later
+  submission round, which the locators state.
+- The longer preparations starved the polls of overloaded servers more often. Such a server now asks for a batch only once it has no preparation.

@@ -164,11 +164,16 @@ impl Backlog {
         }
     }
 
-    /// Returns the highest row that may be in the commit of `row`, and may have an unread cell of a mailbox for which
-    /// `is_sender` holds. It is at least `row`.
-    pub fn find_last_commit_row(&self, row: u64, is_sender: impl Fn(ClientId) -> bool + Copy) -> u64 {
+    /// Returns the highest row that may be in the commit of `key`, and may have an unread cell of a mailbox for which
+    /// `is_sender` holds. It is at least that of `key`. Cells of later submission rounds do not count.
+    pub fn find_last_commit_row(&self, key: CellKey, is_sender: impl Fn(ClientId) -> bool + Copy) -> u64 {
+        let row = key.position.row;
+        let round = self.cells.iter(row..row + 1).find(|(other, _)| **other == key).and_then(|(_, cell)| cell.round);
         let end_row = self.versions.range(row + 1..).next().map_or(u64::MAX, |(&version, _)| version);
-        let cells = self.cells.iter(row..end_row).filter(|(cell, _)| cell.sender.is_none_or(is_sender));
+        let cells = self
+            .cells
+            .iter(row..end_row)
+            .filter(|(other, cell)| other.sender.is_none_or(is_sender) && (round.is_none() || cell.round <= round));
         let gaps = self.gaps.iter().filter(|gap| gap.find_lowest_row(row, is_sender).is_some_and(|row| row < end_row));
         let gap_rows = gaps.map(|gap| gap.rows.end.min(end_row) - 1);
         cells.map(|(cell, _)| cell.position.row).chain(gap_rows).fold(row, u64::max)
@@ -236,7 +241,8 @@ impl Backlog {
 
     /// Adds the cells of the unresolved `gap`, and searches it unless those are all.
     pub(super) fn add_gap(&mut self, mut gap: Gap) {
-        self.add_cells(gap.resolve_sums());
+        let cells = gap.resolve_sums();
+        gap.attach_rounds(cells).into_iter().for_each(|(cell, round)| self.cells.insert(cell, round));
         if self.forgotten_rows.has_row(gap.rows.start) {
             gap.evidence = Evidence::None;
         }
@@ -268,12 +274,14 @@ impl Backlog {
     }
 
     pub(super) fn add_cells(&mut self, cells: impl IntoIterator<Item = CellKey>) {
-        cells.into_iter().for_each(|cell| self.cells.insert(cell));
+        cells.into_iter().for_each(|cell| self.cells.insert(cell, None));
     }
 
-    fn search_gaps(&mut self, search_gap: impl FnMut(&mut Gap) -> Vec<CellKey>) {
-        let cells = Vec::from_iter(self.gaps.iter_mut().flat_map(search_gap));
-        self.add_cells(cells);
+    fn search_gaps(&mut self, mut search_gap: impl FnMut(&mut Gap) -> Vec<CellKey>) {
+        for gap in &mut self.gaps {
+            let cells = search_gap(gap);
+            gap.attach_rounds(cells).into_iter().for_each(|(cell, round)| self.cells.insert(cell, round));
+        }
         self.remove_finished_gaps();
     }
 

@@ -46,6 +46,8 @@ impl From<Position> for CellKey {
 pub struct PendingCell {
     /// The replies that did not decrypt.
     pub failure_count: u32,
+    /// That of its submission, if it is known.
+    pub round: Option<Round>,
     /// The hash of the latest body that did not decrypt.
     body_hash: Option<u64>,
 }
@@ -80,8 +82,8 @@ fn get_keys(rows: Range<u64>) -> Range<CellKey> {
 
 impl UnreadCells {
     /// Adds `key`, unless it is unread already.
-    pub fn insert(&mut self, key: CellKey) {
-        self.cells.entry(key).or_default();
+    pub fn insert(&mut self, key: CellKey, round: Option<Round>) {
+        self.cells.entry(key).or_insert(PendingCell { round, ..PendingCell::default() });
     }
 
     pub fn contains(&self, key: CellKey) -> bool {

@@ -83,8 +83,8 @@ pub struct Gap {
     has_residuals: bool,
     /// Those of them whose pages are not confirmed.
     open_senders: ClientSet,
-    /// The cells that the gap has returned, and whether each is subtracted from `difference`.
-    found_cells: BTreeMap<CellKey, bool>,
+    /// The cells that the gap has returned, and the submission round of each that is subtracted from `difference`.
+    found_cells: BTreeMap<CellKey, Option<Round>>,
     pub readings: PageReadings,
     /// The search of the legacy rows among `rows`.
     pub index_search: IndexSearch,
@@ -162,7 +162,7 @@ impl Gap {
         known_cells: &BTreeSet<CellKey>,
     ) -> Self {
         let difference = Some(Difference { sums: sums.into(), first_round, has_legacy_cells, is_decoded: false });
-        Self { difference, found_cells: known_cells.iter().map(|&cell| (cell, false)).collect(), ..self }
+        Self { difference, found_cells: known_cells.iter().map(|&cell| (cell, None)).collect(), ..self }
     }
 
     /// Restricts the search to the pages of `sender`.
@@ -203,11 +203,17 @@ impl Gap {
     fn add_cell(&mut self, term: CellTerm, subtracted_terms: Option<&mut Vec<CellTerm>>) -> Option<CellKey> {
         let cell = locate_cell(term.id.client, term.value, &self.rows)?;
         let is_new = !self.found_cells.contains_key(&cell);
-        let is_subtracted = self.found_cells.entry(cell).or_default();
-        if let Some(terms) = subtracted_terms.filter(|_| !std::mem::replace(is_subtracted, true)) {
+        let round = self.found_cells.entry(cell).or_default();
+        if let Some(terms) = subtracted_terms.filter(|_| round.is_none()) {
+            *round = Some(term.id.round);
             terms.push(term.negate_value());
         }
         is_new.then_some(cell)
+    }
+
+    /// Pairs each of `cells`, which the gap has returned, with its submission round if that is known.
+    pub fn attach_rounds(&self, cells: Vec<CellKey>) -> Vec<(CellKey, Option<Round>)> {
+        cells.into_iter().map(|cell| (cell, self.found_cells.get(&cell).copied().flatten())).collect()
     }
 
     /// Decodes the sums as far as possible, and returns the new cells. Some are guesses, which only a poll can verify.

@@ -207,7 +207,7 @@ impl Reader {
         }
         for cell in cells {
             let arrival = Arrival { round, row: cell.position.row };
-            let verdict = self.receive_cell(records, arrival, &cell.body, None)?;
+            let verdict = self.receive_cell(records, arrival, &cell.body, cell.position.into())?;
             if verdict != CellVerdict::UnknownSender || round.abs_diff(cell.round) > DEFERRAL_ROUNDS {
                 records.remove(DEFERRED_CELLS, cell.get_key())?;
             }
@@ -351,7 +351,7 @@ impl Reader {
         is_repeated: bool,
     ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
-        match self.receive_cell(records, arrival, &cell.body, key.sender)? {
+        match self.receive_cell(records, arrival, &cell.body, key)? {
             CellVerdict::Accepted => self.backlog.remove_cell(key, cell.round),
             CellVerdict::Invalid if is_repeated => {}
             CellVerdict::Invalid => self.backlog.record_failure(key, Some(&cell.body), cell.round),
@@ -372,7 +372,7 @@ impl Reader {
         records: &mut Transaction,
         arrival: Arrival,
         body: &[Fp],
-        mailbox: Option<ClientId>,
+        key @ CellKey { sender: mailbox, .. }: CellKey,
     ) -> Result<CellVerdict> {
         let Some(cell) = self.secret.decrypt_body(body) else { return Ok(CellVerdict::Invalid) };
         let other_mailboxes = list_other_mailboxes(&self.files, cell.claimed_sender)?;
@@ -396,7 +396,7 @@ impl Reader {
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         // The shuffle orders the cells of one commit at random, so a predecessor can be in a later row.
         let row = match frame {
-            Frame::Message(_) => self.backlog.find_last_commit_row(arrival.row, is_sender),
+            Frame::Message(_) => self.backlog.find_last_commit_row(key, is_sender),
             _ => arrival.row,
         };
         let arrival = Arrival { row, ..arrival };

@@ -27,6 +27,8 @@ const CATCH_UP_RATIO: u64 = 4;
 const DUPLICATE_ROUNDS: [u64; 2] = [24, 128];
 /// The most rounds that server faults add to the limit of a backlog of at most [`FETCH_CELLS`] cells.
 const MAX_FAULT_ROUNDS: u64 = 4;
+/// The rounds for which a read cell counts toward its sender's class.
+const CLASS_ROUNDS: u64 = 64;
 /// The fewest rows of an index page, up to 1,000 servers.
 const MIN_PAGE_ROWS: u64 = 94;
 
@@ -54,12 +56,33 @@ fn derive_levels(header: &Header) -> Levels {
 #[derive(Default)]
 struct Inbox<'a> {
     messages: Vec<&'a Message<'a>>,
+    /// The same, by sender.
+    conversations: Vec<&'a [Message<'a>]>,
     /// The round of each resend of one of `messages`, with the duplicate cells that it can cause.
     resends: Vec<(u64, u64)>,
     /// By round: the peers whose receipts the client read.
     receipt_counts: BTreeMap<u64, u64>,
     /// By round: the client's fetches, which is one for each of its mailboxes.
     fetch_counts: BTreeMap<u64, u64>,
+}
+
+impl Inbox<'_> {
+    /// Returns the cells that are delivered after a message of `conversation`, and may be read before it. Only a sender with fewer
+    /// recent cells has a lower class.
+    fn count_overtaking_cells(&self, conversation: &[Message], [delivered, start, read]: [u64; 3]) -> u64 {
+        let first_round = start.saturating_sub(CLASS_ROUNDS);
+        let is_recent =
+            |message: &&Message| message.queued <= read && message.read.is_none_or(|round| round >= first_round);
+        let own_count = conversation.iter().filter(is_recent).map(count_cells).sum::<u64>()
+            + self.receipt_counts.range(first_round..=read).map(|(_, count)| count).sum::<u64>();
+        let max_count = own_count.saturating_sub(1) * (read - start).div_ceil(CLASS_ROUNDS);
+        let is_later = |message: &&Message| {
+            message.read.is_none_or(|round| round > start)
+                && message.delivered.is_some_and(|round| (delivered + 1..read).contains(&round))
+        };
+        let others = self.conversations.iter().filter(|other| !std::ptr::addr_eq(**other, conversation));
+        others.map(|messages| messages.iter().filter(is_later).map(count_cells).sum::<u64>().min(max_count)).sum()
+    }
 }
 
 struct Deadlines<'a> {
@@ -78,6 +101,7 @@ impl<'a> Deadlines<'a> {
         let mut recipients = BTreeMap::new();
         for (&(_, to), messages) in conversations {
             deadlines.inboxes.entry(to).or_default().messages.extend(messages);
+            deadlines.inboxes.entry(to).or_default().conversations.push(messages);
             recipients.extend(messages.iter().map(|message| (message.id, (to, count_cells(message)))));
         }
         for entry in &history.entries {
@@ -147,7 +171,7 @@ impl<'a> Deadlines<'a> {
 
     /// Returns the last round in which `client`, fetching from `start` on, may read a message that needs the cells that
     /// were delivered through `delivered`. The result is at most `read`, the round in which it did.
-    fn find_deadline(&self, client: usize, delivered: u64, start: u64, read: u64) -> u64 {
+    fn find_deadline(&self, client: usize, conversation: &[Message], delivered: u64, start: u64, read: u64) -> u64 {
         let inbox = &self.inboxes[&client];
         let is_unread = |message: &&Message| message.read.is_none_or(|round| round > start);
         let unread = Vec::from_iter(inbox.messages.iter().copied().filter(is_unread));
@@ -170,8 +194,11 @@ impl<'a> Deadlines<'a> {
         });
         let overhead_cell_count = duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
             + inbox.receipt_counts.range(start + 1..=read).map(|(_, count)| count).sum::<u64>();
-        let other_cell_count =
-            count_cells_through(if is_overflowed { read } else { delivered }).saturating_sub(1) + overhead_cell_count;
+        let overtaking_count =
+            if is_overflowed { 0 } else { inbox.count_overtaking_cells(conversation, [delivered, start, read]) };
+        let other_cell_count = count_cells_through(if is_overflowed { read } else { delivered }).saturating_sub(1)
+            + overtaking_count
+            + overhead_cell_count;
 
         let add_passes = |first_round: u64, earlier_cell_count: u64, max_fault_rounds: u64| {
             let lossless_deadline =
@@ -203,11 +230,11 @@ impl<'a> Deadlines<'a> {
 
     /// Returns the deadline that `client` missed although it could fetch in every round up to it, if there is one. A fault
     /// or an absence restarts the limit.
-    fn find_missed_deadline(&self, client: usize, delivered: u64, read: u64) -> Option<u64> {
+    fn find_missed_deadline(&self, client: usize, conversation: &[Message], delivered: u64, read: u64) -> Option<u64> {
         let can_fetch = |round| self.health.can_fetch(self.presence, client, round);
         let starts = delivered..read.saturating_sub(MAX_READ_ROUNDS);
         starts.filter(|&start| can_fetch(start) && (start == delivered || !can_fetch(start - 1))).find_map(|start| {
-            let deadline = self.find_deadline(client, delivered, start, read);
+            let deadline = self.find_deadline(client, conversation, delivered, start, read);
             (deadline < read && (start..=deadline).all(can_fetch)).then_some(deadline)
         })
     }
@@ -234,7 +261,7 @@ pub(super) fn check_read_latency(
             let Some(read) = message.read else { break };
             delivered = delivered.max(message.delivered.unwrap_or(read));
             let expiry_round = message.queued.saturating_add(retention_rounds);
-            if let Some(deadline) = deadlines.find_missed_deadline(to, delivered, read.min(expiry_round)) {
+            if let Some(deadline) = deadlines.find_missed_deadline(to, messages, delivered, read.min(expiry_round)) {
                 let detail = format!(
                     "message {} to client {to} was retrievable in round {delivered}, due in round {deadline} and read in round {read}",
                     message.id

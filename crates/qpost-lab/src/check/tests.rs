@@ -316,6 +316,22 @@ fn assert_read_deadline(mut history: History, last_timely_round: u64) {
     }
 }
 
+#[test]
+fn later_flood_excuses_fewer_cells_than_the_late_sender_has() {
+    for (message_count, last_timely_round) in [(1, 6), (2, 10)] {
+        let mut history = build_history(&vec!["a"; message_count], &vec!["a"; message_count]);
+        for id in 10..60 {
+            history.entries.extend([
+                Entry::Queued { round: 1, id, from: 2, to: 1, bytes: 1, sha256: "b".into() },
+                Entry::Saved { round: 3, id },
+                Entry::Delivered { round: 3, id },
+                Entry::Read { round: 4, from: 2, to: 1, sha256: "b".into() },
+            ]);
+        }
+        assert_read_deadline(history, last_timely_round);
+    }
+}
+
 /// The table of `docs/promises.md`.
 #[test]
 fn backlog_must_be_read_at_the_minimum_rate() {

@@ -225,7 +225,7 @@ fn cell_waits_for_no_cell_of_a_later_commit_or_another_sender() {
     backlog.add_cells([99, 100, 150].map(create_cell));
     for (sender, expected_rows, pending_row) in [(5, [99, 150], Some(3)), (6, [3, 100], None)] {
         let is_sender = |other| other == ClientId(sender);
-        assert_eq!([3, 100].map(|row| backlog.find_last_commit_row(row, is_sender)), expected_rows);
+        assert_eq!([3, 100].map(|row| backlog.find_last_commit_row(create_cell(row), is_sender)), expected_rows);
         assert_eq!(backlog.find_lowest_pending_row(is_sender), pending_row);
     }
 }
