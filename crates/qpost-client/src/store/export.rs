@@ -80,19 +80,20 @@ impl<Raw: Readable> Records<Raw> {
             let (ratchet, key) = (self.load_ratchet(peer)?, FAILED_SESSIONS.to_raw_key((peer.0.into(), 0, 0)));
             let record = encode_value(&(peer, ratchet.get_failed_ids()));
             exported.extend(ratchet.has_request().then_some(ExportedRecord { key, peer: None, record }));
-            let mut snapshots = self.load_snapshots(peer)?;
-            // A deletion erases the snapshot whose restore prekey the pending request has.
-            if snapshots.is_empty() {
-                let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
-                let requesting_ratchet = (ratchet.has_request() && !ratchet.has_session()).then_some(&ratchet);
-                snapshots.extend(restored_ratchet.as_ref().or(requesting_ratchet).map(Ratchet::create_prekey_snapshot));
-            }
+            // A ratchet without a session matters only for the prekey of its request.
+            let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
+            let current_state = match ratchet.has_session() {
+                true => Some(ratchet),
+                false => restored_ratchet
+                    .or(Some(ratchet).filter(Ratchet::has_request))
+                    .map(|ratchet| ratchet.create_prekey_snapshot()),
+            };
             for (table, mut ratchets) in
-                [(RATCHET_SNAPSHOTS, snapshots), (BACKUP_RATCHETS, self.load_backup_ratchets(peer)?)]
+                [(RATCHET_SNAPSHOTS, self.load_snapshots(peer)?), (BACKUP_RATCHETS, self.load_backup_ratchets(peer)?)]
             {
-                if ratchet.has_session() {
-                    push_bounded(&mut ratchets, ratchet.clone(), MAX_RATCHET_SNAPSHOTS);
-                }
+                current_state
+                    .iter()
+                    .for_each(|state| push_bounded(&mut ratchets, state.clone(), MAX_RATCHET_SNAPSHOTS));
                 let (key, record) = (table.to_raw_key((peer.0.into(), 0, 0)), encode_value(&ratchets));
                 exported.extend((!ratchets.is_empty()).then_some(ExportedRecord { key, peer: Some(peer), record }));
             }

@@ -120,6 +120,20 @@ fn recovery_shows_no_repeated_or_deleted_message_and_none_of_a_blocked_sender() 
 }
 
 #[test]
+fn backup_has_the_prekey_of_a_pending_request_and_revives_no_used_one() {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    alice.receive_cell(&bob, &restore_from_backup(&backup, 7).submit_cell(1, DELIVERED).unwrap(), None);
+    let (bob, first_cell) = (restore_from_backup(&backup, 9), alice.send_message(&bob, "first", 2));
+    bob.receive_cell(&alice, &first_cell, None);
+    alice.receive_cell(&bob, &bob.submit_cell(3, DELIVERED).unwrap(), None);
+    let bob = restore_from_backup(&bob.write_backup(), 11);
+    assert!(!can_decrypt(&bob, &alice, &first_cell));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "second", 4), None);
+    assert_eq!(bob.list_texts(), ["first", "second"]);
+}
+
+#[test]
 fn kept_cells_are_bounded_and_strangers_displace_none_of_an_accepted_contact() {
     let bob = Party::create(0);
     let senders = Vec::from_iter((1..=MAX_KEPT_CELLS / MAX_KEPT_CELLS_PER_SENDER + 1).map(Party::create));

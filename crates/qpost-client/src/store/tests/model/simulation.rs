@@ -388,7 +388,10 @@ impl<'a> Simulation<'a> {
         let is_used = mail.as_ref().is_some_and(|(.., payload)| payload.is_request || !payload.part_keys.is_empty());
         self.check_invariant(Invariant::NoIdleCell, is_used || messages.iter().all(|message| !message.is_queued));
         let Some((_, frame, payload)) = mail else { return Ok(()) };
-        self.check_withdrawal(side, &frame);
+        // A cell that only a backup's keys decrypt changes no list, and causes a request instead.
+        if !records.load_ratchet(payload.peer)?.has_request() {
+            self.check_withdrawal(side, &frame);
+        }
         let parts = Vec::from_iter(
             payload.part_keys.iter().map(|&(id, part)| (self.text_indices[&(side, MessageId(id))], part)),
         );
@@ -456,12 +459,19 @@ impl<'a> Simulation<'a> {
         exchange_cells(device, peer, round + 1..round + 20);
         let copy = Party::open(device.disk.copy_contents(), 1);
         for (round, text) in (round + 20..).zip(["answer", "secret"]) {
-            peer.receive_cell(device, &device.send_message(peer, "question", round), None);
+            let question = device.send_message(peer, "question", round);
+            peer.receive_cell(device, &question, None);
             let cell = peer.send_message(device, text, round);
+            let session_ids = [&question, &cell].map(|cell| match decode(&cell.1) {
+                Ok(Frame::Message(message)) => Some(message.session_id),
+                _ => None,
+            });
+            self.print_trace(side, format_args!("is copied, and exchanges cells in sessions {session_ids:?}"));
             [device, &copy].iter().for_each(|party| party.receive_cell(peer, &cell, None));
         }
         copy.reveal_messages(peer);
         let has_secret = [device, &copy].map(|party| party.list_texts().contains(&"secret".to_owned()));
+        self.print_trace(side, format_args!("and its copy have read the last text: {has_secret:?}"));
         self.check_invariant(Invariant::CopyLosesAccess, has_secret == [true, false]);
     }
 }
