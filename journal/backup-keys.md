@@ -32,6 +32,8 @@ The first version passed its 25 directed tests and a review. The [model](message
 | 1 of 5,200 | Requests and restores evicted the session of a late cell. | 16 retired sessions stay, instead of 4 in all. |
 | 1 of 5,200 | A moved store repeated a pending request under a new identifier, and got two answers to one prekey. | It keeps the identifier. |
 | 1 of 5,200 | Cancelling a conversation's first message looked like a deletion under 0.2.0, so a resend erased the secret. | New conversations record that they have none. |
+| 2 of 5,000 | After crossing requests or restores, each side sent in a session that the other had retired, so no ratchet advanced again. The old code had this in 1 of 10,000. | A flag in each Olm message, and a request |
+| 1 of 10,000 | The backup of a restored client without a session lacked its request's prekey, as in the old code. | It is always exported. |
 
 For the first row, announcing no key after a restore would lose mail at a second restore of the same file. A random new key per restore would need
 `recover` after each such restore. A hash chain over time needs a coarse unit, within which the same holds. The tree stores at most 32 nodes for a unit of one second.

@@ -122,4 +122,6 @@ pub enum Rule {
     DetectPlainCopy,
     /// A restored client does not reply in a session that its original can have answered.
     AvoidSessionOfOriginal,
+    /// If neither side can send in the session of the other, one requests a new session.
+    ReplaceCrossedSessions,
 }

@@ -367,15 +367,16 @@ impl Transaction<'_> {
         let backup_bytes = self.advance_backup_ratchets(cell.sender, message, pair_key)?;
         let secret_bytes = self.load_backup_secret()?.and_then(|secret| secret.decrypt_message(message, pair_key));
         let is_wrapped_for_secret = secret_bytes.is_some();
-        let bytes = if let Some(plaintext) = plaintext {
-            Some(plaintext.payload)
-        } else {
-            if !is_wrapped_for_secret || is_rule_enabled!(RequestSessionDespiteSecret) {
-                let due_round = ratchet.record_failure(message.session_id, &mut self.tables.rng);
-                self.schedule_request(cell.sender, due_round)?;
-            }
-            backup_bytes.or(secret_bytes).or_else(|| cell.decrypt_with_snapshots(&snapshots, pair_key))
+        let needs_session = match &plaintext {
+            Some(plaintext) => plaintext.has_crossed_sessions,
+            None => !is_wrapped_for_secret || is_rule_enabled!(RequestSessionDespiteSecret),
         };
+        if needs_session {
+            let due_round = ratchet.record_failure(message.session_id, &mut self.tables.rng);
+            self.schedule_request(cell.sender, due_round)?;
+        }
+        let bytes = plaintext.map(|plaintext| plaintext.payload).or(backup_bytes).or(secret_bytes);
+        let bytes = bytes.or_else(|| cell.decrypt_with_snapshots(&snapshots, pair_key));
         let Some(bytes) = bytes else { return self.keep_undecryptable_cell(cell).map(|()| None) };
         let (payload, mut has_erased_key) = (decode_payload(&bytes), false);
         if let Some(sent_round) = payload.as_ref().map(|payload| payload.get_round().min(cell.arrival.round)) {

@@ -35,7 +35,15 @@ impl BackupSecret {
 pub(super) struct OlmPlaintext {
     /// New in each message. It is first, because a disk that is rolled back repeats an Olm key and its IV.
     pub content_key: Secret,
-    pub sender_keys: BackupKeyList,
+    pub sender_state: SenderState,
+}
+
+/// What each Olm message states about its sender.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct SenderState {
+    pub backup_keys: BackupKeyList,
+    /// Whether it cannot send in the session of the recipient's newest message.
+    pub is_reply_impossible: bool,
 }
 
 /// A payload under its content key.
@@ -97,12 +105,12 @@ impl Ciphertext {
         bytes
     }
 
-    /// Returns the payload and the sender's backup keys, unless they are malformed.
-    pub fn decrypt_payload(&self, olm_plaintext: &[u8]) -> Option<(Zeroizing<Vec<u8>>, BackupKeyList)> {
+    /// Returns the payload and the sender's state, unless they are malformed.
+    pub fn decrypt_payload(&self, olm_plaintext: &[u8]) -> Option<(Zeroizing<Vec<u8>>, SenderState)> {
         let Self::WithContentKey(_, payload) = self else {
-            return Some((olm_plaintext.get(Self::V1_PREFIX_BYTES..)?.to_vec().into(), BackupKeyList::default()));
+            return Some((olm_plaintext.get(Self::V1_PREFIX_BYTES..)?.to_vec().into(), SenderState::default()));
         };
-        let OlmPlaintext { content_key, sender_keys } = decode(olm_plaintext).ok()?;
-        Some((payload.decrypt_bytes(&content_key)?, sender_keys))
+        let OlmPlaintext { content_key, sender_state } = decode(olm_plaintext).ok()?;
+        Some((payload.decrypt_bytes(&content_key)?, sender_state))
     }
 }

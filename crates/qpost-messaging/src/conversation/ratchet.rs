@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::announcements::{Announcement, Announcements, AnsweredKey};
-use super::content_key::{BackupKeyList, Ciphertext, EncryptedPayload, OlmPlaintext};
+use super::content_key::{BackupKeyList, Ciphertext, EncryptedPayload, OlmPlaintext, SenderState};
 use super::olm::{MAX_SKIPPED_KEYS, OlmSession, PublicKey, derive_public_key, parse_header};
 use crate::{Rng, is_rule_enabled};
 
@@ -115,6 +115,9 @@ pub struct Plaintext {
     pub announcement: Option<Announcement>,
     /// Whether the ratchet did not have that session.
     pub is_new_session: bool,
+    /// Whether each side sends in a session in which the other cannot, so that neither ratchet advances. It is set on one
+    /// side only, which then requests a session.
+    pub has_crossed_sessions: bool,
 }
 
 /// The sessions with one peer.
@@ -243,14 +246,19 @@ impl Ratchet {
         announcements: &Announcements,
         rng: &mut Rng,
     ) -> RatchetMessage {
-        let sender_keys = own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInMessage)));
-        let (plaintext, order) = (OlmPlaintext { content_key: Secret::generate(rng), sender_keys }, self.next_order);
+        let order = self.next_order;
         self.next_order = order.get_successor();
         let is_unanswered = self.expected_order == SendOrder::default() && self.retired_ids.is_empty();
         let is_exhausted = is_unanswered && order.serial.is_multiple_of(UNANSWERED_SESSION_MESSAGES);
         if is_exhausted || self.find_sending_session().is_none() {
             self.start_session(pair_key, derive_public_key(&derive_static_prekey(pair_key)), rng);
         }
+        let sender_state = SenderState {
+            backup_keys: own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInMessage))),
+            is_reply_impossible: self.find_sending_session().map(|(id, _)| *id)
+                != self.sessions.last().map(|(id, _)| *id),
+        };
+        let plaintext = OlmPlaintext { content_key: Secret::generate(rng), sender_state };
         // A failure must not select the static prekey, which would silently end forward secrecy.
         let (id, session) = self.find_sending_session().expect("the static prekey starts a session");
         let olm_message = session
@@ -273,8 +281,9 @@ impl Ratchet {
         let (remote_key, chain_index) = parse_header(ciphertext.get_olm_message())?;
         let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, ciphertext.get_olm_message());
         let own_id = message.session_id ^ 1;
-        let create_plaintext = |olm_plaintext: &[u8], is_new_session| {
-            let (payload, backup_keys) = ciphertext.decrypt_payload(olm_plaintext).unwrap_or_default();
+        let create_plaintext = |olm_plaintext: &[u8], is_new_session, sending_id: Option<SessionId>| {
+            let (payload, SenderState { backup_keys, is_reply_impossible }) =
+                ciphertext.decrypt_payload(olm_plaintext).unwrap_or_default();
             let announcement = Announcement {
                 answered_key: (own_id, Some(remote_key)),
                 chain_index,
@@ -282,18 +291,24 @@ impl Ratchet {
                 order: message.order,
                 backup_keys,
             };
-            Plaintext { payload, announcement: Some(announcement), is_new_session }
+            let has_crossed_sessions =
+                is_reply_impossible && sending_id > Some(own_id) && is_rule_enabled!(ReplaceCrossedSessions);
+            Plaintext { payload, announcement: Some(announcement), is_new_session, has_crossed_sessions }
         };
         if let Some(index) = self.sessions.iter().position(|(id, _)| *id == own_id) {
             let Some(plaintext) = self.sessions[index].1.decrypt(ciphertext.get_olm_message()) else {
                 // A restored sender repeats erased keys. Those of the first chain follow from the static prekey.
-                let mut plaintext = create_plaintext(&respond(&derive_static_prekey(pair_key))?.1, false);
+                let mut plaintext = create_plaintext(&respond(&derive_static_prekey(pair_key))?.1, false, None);
                 // Whoever has the pair's key can forge such a message for any ratchet key.
                 plaintext.announcement.take_if(|_| is_rule_enabled!(IgnoreListOfStaticPrekey));
                 return Some(plaintext);
             };
             self.sessions[index..].rotate_left(is_newest.into());
-            return Some(create_plaintext(&plaintext, false));
+            return Some(create_plaintext(
+                &plaintext,
+                false,
+                self.find_sending_session().filter(|_| is_newest).map(|(id, _)| *id),
+            ));
         }
         let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
             // A later message may have failed, so the request stays. The next prekey does not reveal the used one.
@@ -315,7 +330,7 @@ impl Ratchet {
         if is_newest {
             self.add_session(own_id, session);
         }
-        Some(create_plaintext(&plaintext, true))
+        Some(create_plaintext(&plaintext, true, None))
     }
 
     /// Returns the peer's sessions that the request names.

@@ -109,6 +109,23 @@ fn copy_of_a_restored_device_loses_access_after_the_next_exchange() {
 }
 
 #[test]
+fn copy_of_a_device_loses_access_although_neither_side_can_reply_in_the_session_of_the_other() {
+    let (alice, bob) = create_answered_pair();
+    let [alice, bob] = [(alice, 7), (bob, 8)].map(|(party, seed)| Party::open(party.disk.copy_files(), seed));
+    // The session requests and the first cell of each new session are lost.
+    let cells =
+        [(&alice, &bob), (&bob, &alice)].map(|(from, to)| [1, 2, 3].map(|round| from.send_message(to, "text", round)));
+    bob.receive_cell(&alice, &cells[0][2], None);
+    alice.receive_cell(&bob, &cells[1][2], None);
+    advance_ratchets(&alice, &bob, 4);
+    exchange_cells(&alice, &bob, 6..60);
+    let copy = Party::open(bob.disk.copy_contents(), 9);
+    advance_ratchets(&alice, &bob, 60);
+    advance_ratchets(&alice, &bob, 62);
+    assert!(!can_decrypt(&copy, &alice, &alice.send_message(&bob, "report", 64)));
+}
+
+#[test]
 fn message_that_only_the_static_prekey_decrypts_plants_no_key() {
     let (alice, bob) = create_answered_pair();
     let copy = Party::open(bob.disk.copy_contents(), 7);
@@ -256,6 +273,10 @@ fn removal_of_each_rule_fails_its_test() {
         (Rule::RequestSessionDespiteSecret, backup_reads_the_session_of_a_later_request),
         (Rule::BindListToKey, copy_of_a_device_loses_access_after_the_next_exchange_although_it_plants_a_key),
         (Rule::AnnounceNewGeneration, copy_of_a_restored_device_loses_access_after_the_next_exchange),
+        (
+            Rule::ReplaceCrossedSessions,
+            copy_of_a_device_loses_access_although_neither_side_can_reply_in_the_session_of_the_other,
+        ),
         (Rule::IgnoreListOfStaticPrekey, message_that_only_the_static_prekey_decrypts_plants_no_key),
         (Rule::PreferHighestIndex, neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key),
         (Rule::RetryWithCurrentLists, neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key),
