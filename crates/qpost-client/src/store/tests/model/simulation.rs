@@ -93,6 +93,9 @@ impl<'a> Simulation<'a> {
                     self.run_round(side);
                 }
             }
+            if self.round == EVENT_ROUNDS + MAX_DRAIN_ROUNDS / 2 && self.awaits_missing_timeout() {
+                self.apply_action(1, Action::Reveal);
+            }
             if self.round >= EVENT_ROUNDS && self.is_idle() {
                 self.check_losses();
                 (0..2).for_each(|side| self.recover_mail(side));
@@ -109,6 +112,13 @@ impl<'a> Simulation<'a> {
         if self.is_traced {
             println!("round {}, client {side} {text}", self.round);
         }
+    }
+
+    /// Returns whether the second client lacks a text that only an earlier copy of it has shown and confirmed. Without a further
+    /// cell and its floor, only a timeout or the user ends the wait for that text.
+    fn awaits_missing_timeout(&self) -> bool {
+        let is_missing = |(&index, sent): (&usize, &SentText)| sent.is_confirmed && !self.logs[1].is_shown(index);
+        self.scenario.profile == Profile::NoTimeouts && self.logs[0].sent.iter().any(is_missing)
     }
 
     fn is_idle(&self) -> bool {
