@@ -42,6 +42,7 @@ Brotli, on one core of an AMD EPYC under other load, with 500 of the lab's rando
 - **That order for late messages.** The model showed a late text after a newer one of the same poll, in 5 of 900 seeds.
 - **Using it only to sort what one poll shows.** A waiting text of the later branch still blocked the earlier branch, in 2 of 1,500 seeds.
 - **Taking that round from the cell.** A resend by a third copy then moved the oldest branch to the end, in 2 of 700 seeds. The header has it now.
+- **Resending only messages after a rollback.** A lost session request or receipt then cost a timeout, which a sweep of 10,000 seeds showed.
 - **A limit on decompression per message.** The reviewer noted that 33 texts of 64 KiB then fit one cell, so that any client could
   write 3 GB a day to another's disk. Padding now limits the ratio to 16.
 - **Taking the floor of an old payload like a new one.** It is only a lower bound, so a newer cell lowered it, and mail that was in

@@ -100,7 +100,10 @@ impl Transaction<'_> {
             let peer = self.get_peer(id)?;
             if peer.conversation.outgoing.list_progress().is_empty() || !peer.is_held(&directory)? {
                 self.remove(PENDING_ROLLBACKS, (id.0.into(), 0, 0))?;
-                self.update_conversation(id, |conversation| conversation.outgoing.handle_rollback(first_lost_row))?;
+                self.update_conversation(id, |conversation| conversation.handle_rollback(first_lost_row))?;
+                if self.load_ratchet(id)?.has_request() {
+                    self.schedule_request(id, 0)?;
+                }
             }
         }
         Ok(())

@@ -133,6 +133,12 @@ impl Conversation {
         self.outgoing.handle_session_request()
     }
 
+    /// Queues the messages and receipts again that can have been in a row from `first_lost_row` on.
+    pub fn handle_rollback(&mut self, first_lost_row: u64) -> Vec<Transition> {
+        self.receipts.handle_rollback(first_lost_row);
+        self.outgoing.handle_rollback(first_lost_row)
+    }
+
     /// Shows each complete message that need not wait any longer. The caller polls in each round while
     /// [`Incoming::has_messages`].
     pub fn poll_messages(&mut self, watermark: Watermark) -> (Vec<ShownMessage>, Vec<Action>) {

@@ -75,6 +75,14 @@ impl Receipts {
         self.entries.extend(latest);
     }
 
+    /// Queues the receipts again that a restart may have lost.
+    pub fn handle_rollback(&mut self, first_lost_row: u64) {
+        for (_, transmission) in self.entries.iter_mut().filter(|entry| entry.1.may_be_lost(first_lost_row)) {
+            *transmission = Transmission::Queued;
+            self.due_round.get_or_insert(self.min_due_round);
+        }
+    }
+
     /// Makes all receipts due in `round`. The cell is due without any too, because it starts the session that the peer awaits.
     pub fn handle_session_request(&mut self, round: Round) {
         self.entries.iter_mut().for_each(|(_, transmission)| *transmission = Transmission::Queued);

@@ -47,6 +47,11 @@ impl Transmission {
         }
     }
 
+    /// Returns whether it was delivered in a row that can be `first_lost_row` or a later one.
+    pub fn may_be_lost(self, first_lost_row: u64) -> bool {
+        matches!(self, Self::Delivered { row_count, .. } if row_count > first_lost_row)
+    }
+
     /// Returns the state after `outcome` of `submission`. An outcome that repeats, or that is of another submission, changes
     /// nothing.
     pub fn apply_outcome(self, submission: SubmissionId, outcome: CellOutcome) -> Self {

@@ -138,20 +138,19 @@ impl Incoming {
     /// Returns the complete messages, sorted by identifier. If a restore has forked their chain, the branch that was submitted
     /// earlier goes first, because identifiers follow the clocks of two devices then.
     fn list_in_order(&self) -> Vec<MessageId> {
-        let (mut rounds, mut highest_round) = (BTreeMap::new(), 0);
-        for (&id, CompleteMessage { header, .. }) in &self.complete {
-            let min_round = match header.missing_id {
-                _ if !header.header.cancelled_ids.is_empty() => highest_round,
-                Some(id) => *rounds.get(&id).unwrap_or(&highest_round),
-                None => 0,
-            };
-            let round = if self.position.is_late(id, &header.header) {
-                min_round
-            } else {
-                min_round.max(header.header.first_round)
-            };
-            highest_round = highest_round.max(round);
-            rounds.insert(id, round);
+        // A later copy can have given a message a new header, but it first left no later than its successor. After a gap or a
+        // cancellation, any message with a lower identifier can be a predecessor.
+        let (mut rounds, mut max_round) = (BTreeMap::new(), Round::MAX);
+        for (&id, CompleteMessage { header, .. }) in self.complete.iter().rev() {
+            let mut round =
+                if self.position.is_late(id, &header.header) { 0 } else { header.header.first_round.min(max_round) };
+            let predecessor = header.missing_id.filter(|id| self.complete.contains_key(id));
+            for id in [id].into_iter().chain(predecessor) {
+                round = *rounds.entry(id).and_modify(|other| *other = round.min(*other)).or_insert(round);
+            }
+            if predecessor != header.missing_id || !header.header.cancelled_ids.is_empty() {
+                max_round = round;
+            }
         }
         let mut ids = Vec::from_iter(rounds.keys().copied());
         if is_rule_enabled!(OrderBranchesBySubmission) {

@@ -45,7 +45,7 @@ impl Outgoing {
     /// Resends each message that can have a delivered part in a row from `first_lost_row` on.
     pub fn handle_rollback(&mut self, first_lost_row: u64) -> Vec<Transition> {
         let first_lost_row = if is_rule_enabled!(KeepIntactDeliveries) { first_lost_row } else { 0 };
-        let is_lost = |part: &Transmission| matches!(*part, Transmission::Delivered { row_count, .. } if row_count > first_lost_row);
+        let is_lost = |part: &Transmission| part.may_be_lost(first_lost_row);
         self.requeue_messages(|_, message| message.parts.iter().any(is_lost) && is_rule_enabled!(ResendAfterRollback))
     }
 
