@@ -33,6 +33,7 @@ The first version passed its 25 directed tests and a review. The [model](message
 | 1 of 5,200 | A moved store repeated a pending request under a new identifier, and got two answers to one prekey. | It keeps the identifier. |
 | 1 of 5,200 | Cancelling a conversation's first message looked like a deletion under 0.2.0, so a resend erased the secret. | New conversations record that they have none. |
 | 2 of 5,000 | After crossing requests or restores, each side sent in a session that the other had retired, so no ratchet advanced again. The old code had this in 1 of 10,000. | A flag in each Olm message, and a request |
+| 1 of 2,500 | A restored client that could not reply in a new session fell back to a retired one, which delayed that repair. | It starts another session. |
 | 1 of 10,000 | The backup of a restored client without a session lacked its request's prekey, as in the old code. | It is always exported. |
 
 For the first row, announcing no key after a restore would lose mail at a second restore of the same file. A random new key per restore would need

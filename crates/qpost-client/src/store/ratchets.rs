@@ -388,7 +388,8 @@ impl Transaction<'_> {
                 self.record_announcement(cell, announcement, ratchet)?;
             }
             if is_new_session && self.precedes_restore(start_round, cell.arrival.round)? {
-                ratchet.erase_reply_keys(message);
+                // The peer may have retired the other sessions.
+                ratchet.erase_sending_keys();
             }
         }
         if let Some(payload) = &payload

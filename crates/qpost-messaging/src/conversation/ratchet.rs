@@ -113,7 +113,7 @@ pub struct Plaintext {
     pub payload: Zeroizing<Vec<u8>>,
     /// `None` if the session that the message names has not authenticated it. The caller sets its round.
     pub announcement: Option<Announcement>,
-    /// Whether the ratchet did not have that session.
+    /// Whether the ratchet has added that session, and would reply in it.
     pub is_new_session: bool,
     /// Whether each side sends in a session in which the other cannot, so that neither ratchet advances. It is set on one
     /// side only, which then requests a session.
@@ -193,12 +193,6 @@ impl Ratchet {
             self.prekey = self.restore_prekey.take();
             self.record_failure(rng.random(), rng);
         }
-    }
-
-    /// Like [`Self::erase_sending_keys`], for the session of the peer's `message`.
-    pub fn erase_reply_keys(&mut self, message: &RatchetMessage) {
-        let sessions = self.sessions.iter_mut().filter(|(id, _)| *id == message.session_id ^ 1);
-        sessions.for_each(|(_, session)| session.erase_sending_keys());
     }
 
     /// Erases the keys from which those of sent messages follow. The next message starts a session.
@@ -330,7 +324,7 @@ impl Ratchet {
         if is_newest {
             self.add_session(own_id, session);
         }
-        Some(create_plaintext(&plaintext, true, None))
+        Some(create_plaintext(&plaintext, is_newest, None))
     }
 
     /// Returns the peer's sessions that the request names.

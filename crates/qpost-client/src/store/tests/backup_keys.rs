@@ -112,11 +112,12 @@ fn copy_of_a_restored_device_loses_access_after_the_next_exchange() {
 fn copy_of_a_device_loses_access_although_neither_side_can_reply_in_the_session_of_the_other() {
     let (alice, bob) = create_answered_pair();
     let [alice, bob] = [(alice, 7), (bob, 8)].map(|(party, seed)| Party::open(party.disk.copy_files(), seed));
-    // The session requests and the first cell of each new session are lost.
-    let cells =
-        [(&alice, &bob), (&bob, &alice)].map(|(from, to)| [1, 2, 3].map(|round| from.send_message(to, "text", round)));
-    bob.receive_cell(&alice, &cells[0][2], None);
-    alice.receive_cell(&bob, &cells[1][2], None);
+    // Each request retires its recipient's new session, and the text after it selects that of its sender.
+    let cells = [(&alice, &bob), (&bob, &alice)]
+        .map(|(from, to)| (from, to, [1, 2].map(|round| from.send_message(to, "text", round))));
+    for (from, to, cells) in cells {
+        cells.iter().for_each(|cell| to.receive_cell(from, cell, None));
+    }
     advance_ratchets(&alice, &bob, 4);
     exchange_cells(&alice, &bob, 6..60);
     let copy = Party::open(bob.disk.copy_contents(), 9);

@@ -30,11 +30,11 @@ const MUTATIONS: &[(Rule, Invariant, u64)] = &[
     (Rule::AbandonDeletedMessage, Invariant::NoNeedlessResend, 85),
     (Rule::ConfirmSingleMessage, Invariant::TrueReceipt, 8),
     (Rule::ConfirmRepeatedMessage, Invariant::AllConfirmed, 324),
-    (Rule::RepeatFailedReceipts, Invariant::AllConfirmed, 190),
+    (Rule::RepeatFailedReceipts, Invariant::AllConfirmed, 366),
     (Rule::ResendAfterFailure, Invariant::PromptResend, 0),
     (Rule::ResendAfterRollback, Invariant::PromptResend, 0),
     (Rule::KeepIntactDeliveries, Invariant::NoNeedlessResend, 0),
-    (Rule::ResendAfterSessionRequest, Invariant::AllConfirmed, 7),
+    (Rule::ResendAfterSessionRequest, Invariant::AllConfirmed, 6),
     (Rule::ResendAfterTimeout, Invariant::AllConfirmed, 0),
     (Rule::ResendAfterGap, Invariant::PromptResend, 40),
     (Rule::DropRepeatedMessage, Invariant::AtMostOnce, 0),
@@ -43,16 +43,16 @@ const MUTATIONS: &[(Rule, Invariant, u64)] = &[
     (Rule::WaitForCellsAfterGap, Invariant::SendOrder, 199),
     (Rule::WaitForCellsAfterStart, Invariant::SendOrder, 37),
     (Rule::ShowAfterTimeout, Invariant::NotWithheld, 104),
-    (Rule::ShowEarlierMessagesFirst, Invariant::SendOrder, 75),
+    (Rule::ShowEarlierMessagesFirst, Invariant::SendOrder, 76),
     (Rule::OrderBranchesBySubmission, Invariant::SendOrder, 23),
-    (Rule::OmitGapOfLateMessage, Invariant::ExactMissingCount, 11),
-    (Rule::AnnounceInMessage, Invariant::BackupReadsMail, 0),
-    (Rule::AnnounceInRequest, Invariant::BackupReadsMail, 0),
-    (Rule::EraseSecretAtDeletion, Invariant::DeletedTextIsErased, 0),
+    (Rule::OmitGapOfLateMessage, Invariant::ExactMissingCount, 28),
+    (Rule::AnnounceInMessage, Invariant::BackupReadsMail, 6),
+    (Rule::AnnounceInRequest, Invariant::BackupReadsMail, 2),
+    (Rule::EraseSecretAtDeletion, Invariant::DeletedTextIsErased, 11),
     (Rule::AnnounceNewGeneration, Invariant::CopyLosesAccess, 7),
-    (Rule::RestrictLateList, Invariant::WithdrawnKeyIsUnused, 477),
+    (Rule::RestrictLateList, Invariant::WithdrawnKeyIsUnused, 245),
     (Rule::AvoidSessionOfOriginal, Invariant::CopyRepeatsNoKey, 821),
-    (Rule::DetectPlainCopy, Invariant::CopyRepeatsNoKey, 0),
+    (Rule::DetectPlainCopy, Invariant::CopyRepeatsNoKey, 117),
 ];
 
 fn find_violation(scenario: &Scenario, removed_rule: Option<Rule>) -> Option<Invariant> {
@@ -102,8 +102,12 @@ fn seeds_violate_no_invariant() {
 /// If a change has outdated the seed of a mutation, this searches for another and prints it.
 #[test]
 fn removing_any_rule_violates_an_invariant() {
+    assert_eq!(find_violation(&Scenario::create_expired_receipt(), None), None);
     let mut undetected_rules = Vec::new();
     for &(rule, invariant, known_seed) in MUTATIONS {
+        if find_violation(&Scenario::create_expired_receipt(), Some(rule)) == Some(invariant) {
+            continue;
+        }
         let is_detected = |&seed: &u64| find_violation(&Scenario::generate(seed), Some(rule)) == Some(invariant);
         match Some(known_seed).filter(is_detected).or_else(|| (0..1000).par_bridge().find_any(is_detected)) {
             Some(seed) => println!("(Rule::{rule:?}, Invariant::{invariant:?}, {seed}),"),

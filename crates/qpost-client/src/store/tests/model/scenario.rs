@@ -170,6 +170,13 @@ impl Scenario {
         Self { seed, profile, mailbox_counts: [(); 2].map(|()| rng.random_range(1..=2)), events }.add_backup_events()
     }
 
+    /// Returns a scenario in which a client's last cell has a receipt and expires unread, as in under 1 of 1,000 seeds.
+    pub fn create_expired_receipt() -> Self {
+        let write = Action::Write { byte_count: 30 };
+        let events = vec![(0, 1, write), (40, 0, write), (42, 0, Action::GoOffline { round_count: 70 })];
+        Self { seed: 0, profile: Profile::NetworkFaults, mailbox_counts: [1; 2], events }
+    }
+
     pub fn get_retention_rounds(&self) -> u64 {
         if matches!(self.profile, Profile::NoTimeouts | Profile::SlowClock) { 1 << 20 } else { RETENTION_ROUNDS }
     }
