@@ -83,6 +83,7 @@ pub struct SentText {
     pub cell_indices: BTreeMap<u16, usize>,
     /// The deliveries of its last part since anything but a timeout could have caused a resend.
     pub unanswered_count: usize,
+    pub first_counted_cell: usize,
 }
 
 /// A text in the inbox of one copy of its recipient.
@@ -128,6 +129,10 @@ pub struct DeviceLog {
 impl DeviceLog {
     pub fn is_shown(&self, index: usize) -> bool {
         self.shown.iter().any(|shown| shown.index == index)
+    }
+
+    pub fn reset_unanswered_counts(&mut self, next_cell: usize) {
+        self.sent.values_mut().for_each(|sent| (sent.unanswered_count, sent.first_counted_cell) = (0, next_cell));
     }
 
     pub fn find_sent_text(&self, outbox_id: u64) -> usize {

@@ -310,7 +310,8 @@ impl<'a> Simulation<'a> {
             for &(text, part) in &cell.parts {
                 let is_last = usize::from(part) + 1 == self.texts[text].part_count;
                 let sent = log.sent.get_mut(&text).filter(|sent| is_last && sent.cell_indices[&part] == index);
-                sent.into_iter().for_each(|sent| sent.unanswered_count += 1);
+                sent.into_iter()
+                    .for_each(|sent| sent.unanswered_count += usize::from(index >= sent.first_counted_cell));
             }
         }
         self.handle_event(
@@ -329,7 +330,7 @@ impl<'a> Simulation<'a> {
             outcome.map_or(Ok(()), |outcome| self.report_outcome(records, side, index, outcome))?;
         }
         let Some(first_lost_row) = first_lost_row else { return Ok(()) };
-        self.logs[side].sent.values_mut().for_each(|sent| sent.unanswered_count = 0);
+        self.logs[side].reset_unanswered_counts(self.network.cells.len());
         let event_count = records.events.len();
         self.handle_event(records, side, MessageEvent::Rollback { first_lost_row: first_lost_row as u64 })?;
         self.check_rollback(side, first_lost_row, &records.events[event_count..]);
@@ -344,7 +345,7 @@ impl<'a> Simulation<'a> {
         let new_rows = std::mem::replace(&mut log.row_count, network.rows.len())..network.rows.len();
         log.pending_rows.extend(new_rows.filter(|&row| network.get_cell(row).sender != side));
         if !log.pending_rows.is_empty() {
-            log.sent.values_mut().for_each(|sent| sent.unanswered_count = 0);
+            log.reset_unanswered_counts(network.cells.len());
         }
         log.pending_rows
             .retain(|&row| !network.rows[row].is_lost && round < network.rows[row].commit_round + retention_rounds);
