@@ -111,6 +111,7 @@ fn copy_of_a_restored_device_loses_access_after_the_next_exchange() {
 #[test]
 fn copy_of_a_device_loses_access_although_neither_side_can_reply_in_the_session_of_the_other() {
     let (alice, bob) = create_answered_pair();
+    alice.accept_contact(&bob);
     let [alice, bob] = [(alice, 7), (bob, 8)].map(|(party, seed)| Party::open(party.disk.copy_files(), seed));
     // Each request retires its recipient's new session, and the text after it selects that of its sender.
     let cells = [(&alice, &bob), (&bob, &alice)]

@@ -468,8 +468,13 @@ impl<'a> Simulation<'a> {
         let (device, peer, round) = (&self.parties[side], &self.parties[1 - side], self.round);
         // Without an answer to the pending session requests, the next cells would not be those of the texts.
         exchange_cells(device, peer, round + 1..round + 20);
+        // Restores of both ends can cross their sessions, which the first exchange detects and a request then replaces.
+        if self.is_restored == [true; 2] {
+            super::super::backup_keys::advance_ratchets(device, peer, round + 20);
+            exchange_cells(device, peer, round + 22..round + 50);
+        }
         let copy = Party::open(device.disk.copy_contents(), 1);
-        for (round, text) in (round + 20..).zip(["answer", "secret"]) {
+        for (round, text) in (round + 50..).zip(["answer", "secret"]) {
             let question = device.send_message(peer, "question", round);
             peer.receive_cell(device, &question, None);
             let cell = peer.send_message(device, text, round);
