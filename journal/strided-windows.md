@@ -68,7 +68,24 @@ is that two cells of one column share their only scan in the last level. The rec
 ## Blocked senders
 
 A blocked sender's positions stay in the backlog, so unblocking needs no search. The status first named only senders of 20 cells. On real
-processes, 60 flooders with 10 cells each then caused an overflow without being named, so 8 cells now suffice if 20 senders have as many.
+processes, 60 flooders with 10 cells each then caused an overflow without being named, so 8 cells now suffice if 20 senders have as many. That
+named a contact with 12 cells among flooders with 40 each, so a sender also needs half of their median.
+
+## On real processes
+
+The machine had 32 cores and a load average of 70 to 110. The build was the optimized `dev` profile.
+
+```sh
+crates/qpost-lab/scripts/measure_floods.py D 4 18100   # 10 servers, 74 clients, rounds of 4 s
+```
+
+| rounds from `send`, or from the recipient's start | 4 flooders | 60 flooders |
+|---|---|---|
+| One cell while they flood, 6 times | 1.8 to 3.3 | 1.9 to 3.0 |
+| One cell after an absence with an overflow | 2.6 | 3.3 |
+| Two cells likewise, with the flooders blocked beforehand | 3.0 | 5.1 |
+
+With an unoptimized build and rounds of 3 s, 2 of 18 online messages took over 6 rounds: 6.1 and 6.4. Late replies are the probable cause.
 
 ## What got worse
 

@@ -261,7 +261,7 @@ pub struct ClientStatus {
     /// Their senders, as far as they are known, latest first. A count of 0 means that the sender's cells may have expired.
     pub expired_senders: Vec<SenderCells>,
     /// The senders of at least 20 cells that wait or were fetched within 64 rounds, largest first. If 20 senders have 8
-    /// such cells, 8 suffice.
+    /// such cells, 8 can suffice.
     pub flooders: Vec<SenderCells>,
     /// The authentic cells whose key this client lacked, after a restore at either end. The same applies to them.
     pub undecryptable_cell_count: u64,

@@ -10,7 +10,7 @@ use super::Backlog;
 
 /// The unread and recent cells from which a mailbox floods. The longest message has fewer.
 const MIN_FLOOD_CELLS: u32 = 20;
-/// The same count, if at least [`MIN_GROUP_SIZE`] mailboxes reach it.
+/// If at least [`MIN_GROUP_SIZE`] mailboxes reach this count, it suffices for those with half of their median.
 const MIN_GROUP_FLOOD_CELLS: u32 = 8;
 const MIN_GROUP_SIZE: usize = 20;
 
@@ -45,8 +45,12 @@ impl Backlog {
     /// Determines the mailboxes that flood in `round`.
     pub fn record_floods(&mut self, round: Round) {
         let counts = self.cells.count_recent_cells(round);
-        let group_size = counts.values().filter(|&&count| count >= MIN_GROUP_FLOOD_CELLS).count();
-        let min_count = if group_size >= MIN_GROUP_SIZE { MIN_GROUP_FLOOD_CELLS } else { MIN_FLOOD_CELLS };
+        let mut group_counts = Vec::from_iter(counts.values().filter(|&&count| count >= MIN_GROUP_FLOOD_CELLS));
+        group_counts.sort_unstable();
+        let min_count = match group_counts.len() {
+            size @ MIN_GROUP_SIZE.. => (group_counts[size / 2] / 2).clamp(MIN_GROUP_FLOOD_CELLS, MIN_FLOOD_CELLS),
+            _ => MIN_FLOOD_CELLS,
+        };
         let counts = counts.into_iter().filter(|&(_, count)| count >= min_count);
         self.senders.flood_counts = counts.filter_map(|(sender, count)| Some((sender?, count))).collect();
     }

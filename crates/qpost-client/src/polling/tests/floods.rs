@@ -120,9 +120,9 @@ fn blocked_flooders_get_no_poll_and_their_cells_count_only_after_an_unblock() {
 }
 
 #[test]
-fn senders_of_ten_cells_are_flooders_only_if_they_are_many() {
-    for (sender_count, expected_count) in [(19, 0), (20, 20)] {
-        let mut model = return_after_flood(10, &list_flooders(sender_count), 2, 8);
+fn senders_of_ten_cells_are_flooders_only_among_many_similar_ones() {
+    for (sender_count, round_count, expected_count) in [(18, 10, 0), (19, 10, 20), (20, 24, 20)] {
+        let mut model = return_after_flood(round_count, &list_flooders(sender_count), 10, 8);
         model.run_round(0);
         model.backlog.record_floods(model.inputs.round);
         assert_eq!(model.backlog.list_flooders().len(), expected_count);
