@@ -374,12 +374,16 @@ fn gateways_and_committee_members_that_lie_to_clients_only_delay_mail() {
 #[test]
 fn gateway_that_forwards_nothing_costs_only_the_fetches_without_a_second_gateway() {
     let scenario = Scenario { client_count: 12, ..Scenario::new(10, 1, &["poll forward"], CorruptionMode::Omit) };
-    let Outcome { history, trace, .. } = scenario.simulate();
-    assert!(trace.fetches.iter().any(|fetch| fetch.gateways.len() == 2 && fetch.gateways.contains(&9)));
-    assert_timely_reads(&history, &trace, |fetch| FetchFault {
-        affects_mailbox: fetch.has_only_gateways(9..10),
-        affects_polls: fetch.has_only_gateways(9..10),
+    // About a tenth of the seeds never draw server 9 as one of two gateways.
+    let has_duplicated_fetch = (1..=8).any(|seed| {
+        let Outcome { history, trace, .. } = Scenario { seed, ..scenario.clone() }.simulate();
+        assert_timely_reads(&history, &trace, |fetch| FetchFault {
+            affects_mailbox: fetch.has_only_gateways(9..10),
+            affects_polls: fetch.has_only_gateways(9..10),
+        });
+        trace.fetches.iter().any(|fetch| fetch.gateways.len() == 2 && fetch.gateways.contains(&9))
     });
+    assert!(has_duplicated_fetch);
 }
 
 #[test]

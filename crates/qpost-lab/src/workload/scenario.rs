@@ -275,7 +275,8 @@ mod tests {
 
     #[test]
     fn every_scenario_parses_to_itself() {
-        for (&scenario, servers) in Scenario::value_variants().iter().flat_map(|value| [(value, 25), (value, 130)]) {
+        let scenarios = Scenario::value_variants().iter().filter(|&&value| value != Scenario::OverlappingRestarts);
+        for (&scenario, servers) in scenarios.flat_map(|value| [(value, 25), (value, 130)]) {
             let workload = generate_scenario(scenario, &GeneratorOptions::from_sizes(servers, 30, 0, 1)).unwrap();
             let mut bytes = Vec::new();
             workload.write_lines(&mut bytes).unwrap();

@@ -1,5 +1,7 @@
 //! The rounds until mail is read, with 5,000 clients online. `--nocapture` prints the figures of the documentation.
 
+use qpost_protocol::mailbox::MAX_DECODED_CELLS;
+
 use super::model::*;
 
 /// About five times the share of fetches whose gateway leaves, at 10% churn an hour.
@@ -139,7 +141,10 @@ fn read_burst(cell_count: usize, arrival_rounds: usize, loss_probability: f64, s
     model.loss_probability = loss_probability;
     (0..arrival_rounds).for_each(|index| _ = model.run_round((cell_count + index) / arrival_rounds));
     let round_count = arrival_rounds as u64 + model.drain_backlog(0);
-    assert_eq!(model.backlog.count_expired_cells(), [model.unread.len() as u64; 2]);
+    let ([min_count, max_count], expired_count) = (model.backlog.count_expired_cells(), model.unread.len() as u64);
+    assert!((min_count..=max_count).contains(&expired_count), "{expired_count} is not in {min_count}..={max_count}");
+    // Only an overflow hides the exact count, and never that cells have expired.
+    assert!(min_count == max_count || (cell_count > MAX_DECODED_CELLS && min_count > 0));
     (round_count, model.unread.len())
 }
 
@@ -160,6 +165,7 @@ fn one_mailbox_reads_every_cell_of_a_round_that_overflows_its_mailbox() {
 
 #[test]
 fn cells_that_cannot_be_read_are_reported_as_expired() {
+    assert!(read_burst(500, 50, 0.9, 1).1 > 0);
     assert!(read_burst(2000, 200, 0.9, 1).1 > 0);
 }
 
