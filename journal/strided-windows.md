@@ -87,6 +87,17 @@ crates/qpost-lab/scripts/measure_floods.py D 4 18100   # 10 servers, 74 clients,
 
 With an unoptimized build and rounds of 3 s, 2 of 18 online messages took over 6 rounds: 6.1 and 6.4. Late replies are the probable cause.
 
+**No real run has confirmed the model's bursts.** Two with 2,000 clients got too little of that machine to commit their rounds. With 30 servers
+and rounds of 15 s, a commit took 26 s, and about 180 core-seconds. With 10 servers and rounds of 20 s, it took up to 121 s. The next attempt would be:
+
+```sh
+crates/qpost-lab/scripts/write_burst_workload.py 30 > W
+qpost-lab run --workload W --dir D --round-seconds 36 --prefill-days 0.5 --max-drain-rounds 60 --history H   # 6 cores, 20 GB
+qpost-lab model-reading --servers 30 --clients 2000 --cells 100 --round-seconds 36
+```
+
+The median of the recipients' last reads in `H` should be within 25% of the model's, which is 27 rounds at 15 s.
+
 ## What got worse
 
 - A row has 3 dense passes instead of 10. A burst of 40 took a mean of 16.9 rounds, and now takes 15.3.
