@@ -165,7 +165,7 @@ fn one_mailbox_reads_every_cell_of_a_round_that_overflows_its_mailbox() {
 
 #[test]
 fn cells_that_cannot_be_read_are_reported_as_expired() {
-    assert!(read_burst(500, 50, 0.9, 1).1 > 0);
+    assert!(read_burst(500, 50, 0.99, 1).1 > 0);
     assert!(read_burst(2000, 200, 0.9, 1).1 > 0);
 }
 
