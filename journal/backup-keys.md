@@ -39,6 +39,10 @@ The first version passed its 25 directed tests and a review. The [model](message
 For the first row, announcing no key after a restore would lose mail at a second restore of the same file. A random new key per restore would need
 `recover` after each such restore. A hash chain over time needs a coarse unit, within which the same holds. The tree stores at most 32 nodes for a unit of one second.
 
+A model that tested the program then lost a message with the newest backup of a *restored* client, whose absent contact knew only the restored file's key.
+A review had asked that no backup contain an earlier secret. A backup with a key now inherits it. While the device has that secret, no text has been deleted
+since the restore. The seeded model had missed this, because its invariant covers only the backups before a client's first restore.
+
 ## Plain copies
 
 | option | result |

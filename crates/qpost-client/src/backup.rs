@@ -133,7 +133,8 @@ pub(crate) fn create_backup(client: &Client, passphrase: Option<Passphrase>) -> 
         None => matches!(identity, Protected::Plain(_)),
     };
     refuse_replaced_identity(client, &identity)?;
-    let key_pair = may_create_key.then(|| create_key_pair(client)).flatten();
+    let restored_secret = client.store.read(|records| records.load_backup_secret())?;
+    let key_pair = may_create_key.then(|| create_key_pair(client, restored_secret)).flatten();
     encrypt_snapshot(client, identity, key_pair.as_ref()).inspect_err(|_| {
         // A key that remains is unconfirmed, and its secret exists nowhere.
         key_pair.iter().for_each(|(key, _)| _ = client.store.update_backup_keys(|keys| keys.withdraw_key(key.id)));
@@ -153,10 +154,11 @@ fn refuse_replaced_identity(client: &Client, identity: &Protected) -> Result<()>
 
 /// Returns a key pair whose public key is announced, or `None` if that cannot be stored. A read-only or failing disk must not
 /// prevent a backup.
-fn create_key_pair(client: &Client) -> Option<KeyPair> {
+fn create_key_pair(client: &Client, restored_secret: Option<BackupSecret>) -> Option<KeyPair> {
     let mut rng = client.environment.entropy.create_rng();
-    let ((secret, public_key), created_unix_millis) =
+    let ((mut secret, public_key), created_unix_millis) =
         (BackupSecret::generate(&mut rng), client.rounds.clock.get_corrected_clock().get_unix_millis());
+    restored_secret.into_iter().for_each(|earlier| secret.inherit_secret(earlier));
     let key = BackupKey { id: rng.random(), public_key, created_unix_millis, is_confirmed: false };
     let result = client.store.update_backup_keys(|keys| keys.add_key(key));
     result.inspect_err(|error| tracing::warn!("the backup has no key for later mail: {error}")).ok()?;

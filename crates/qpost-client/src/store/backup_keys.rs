@@ -106,7 +106,7 @@ impl<Raw: Readable> Records<Raw> {
         let mut count = 0;
         for (peer, transmission) in self.list_values(WITHDRAWALS, ALL_KEYS, usize::MAX)? {
             let is_delivered = matches!(transmission, Transmission::Delivered { .. });
-            count += usize::from(!is_delivered && !self.get_peer(peer)?.is_held(directory)?);
+            count += usize::from(!is_delivered && self.get_peer(peer)?.can_use_slot(directory)?);
         }
         Ok(count)
     }

@@ -240,7 +240,7 @@ impl Transaction<'_> {
     pub fn find_request_recipient(&self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
         for (_, id) in self.list_due_requests(round)? {
             let peer = self.get_peer(id)?;
-            if peer.is_accepted() && !peer.is_held(directory)? && self.load_ratchet(id)?.has_request() {
+            if peer.can_use_slot(directory)? && self.load_ratchet(id)?.has_request() {
                 return Ok(Some(id));
             }
         }

@@ -19,7 +19,7 @@ pub(super) const FILE_IDENTITY: Table<FileIdentity> = Table::with_version(174, 1
 const SECRET_OWNER: ClientId = ClientId(u32::MAX);
 
 impl<Raw: Readable> Records<Raw> {
-    pub(super) fn load_backup_secret(&self) -> Result<Option<BackupSecret>> {
+    pub fn load_backup_secret(&self) -> Result<Option<BackupSecret>> {
         self.get_unless_damaged(BACKUP_SECRET, SINGLE_KEY)
     }
 

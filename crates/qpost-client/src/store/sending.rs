@@ -98,8 +98,7 @@ impl Transaction<'_> {
         let (round, mut recipient) = (submission.round, None);
         self.record_online_round(round)?;
         if let Some(peer) = slot_owner.map(|id| self.get_peer(id)).transpose()?
-            && peer.is_accepted()
-            && !peer.is_held(directory)?
+            && peer.can_use_slot(directory)?
         {
             if !peer.conversation.outgoing.has_queued_part() {
                 self.schedule_restore_request(peer.contact.id)?;

@@ -65,6 +65,11 @@ impl Peer {
             || directory.find_replacement(&self.contact)?.is_some())
     }
 
+    /// Returns whether the peer may get a cell that the user did not write.
+    pub fn can_use_slot(&self, directory: &Directory) -> Result<bool> {
+        Ok(self.is_accepted() && !self.is_held(directory)?)
+    }
+
     fn list_task_keys(&self) -> Vec<Key> {
         let Conversation { outgoing, incoming, .. } = &self.conversation;
         let messages = outgoing.list_progress();

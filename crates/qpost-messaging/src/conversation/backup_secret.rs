@@ -16,6 +16,9 @@ use zeroize::Zeroizing;
 
 use crate::{Rng, is_rule_enabled};
 
+/// Sufficient for 16 restores, each of a backup of the previous one.
+const MAX_INHERITED_NODES: usize = 512;
+
 /// The X25519 public key of one generation.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupPublicKey {
@@ -31,6 +34,8 @@ pub struct BackupPublicKey {
 pub struct BackupSecret {
     file_tag: [u8; 2],
     nodes: Vec<Node>,
+    /// Those of earlier files, the newest first.
+    inherited_nodes: Vec<Node>,
 }
 
 /// The seed of the 2^`height` generations whose higher bits are `prefix`.
@@ -62,6 +67,7 @@ impl BackupSecret {
     pub fn generate(rng: &mut Rng) -> (Self, BackupPublicKey) {
         let secret = Self {
             file_tag: rng.random(),
+            inherited_nodes: Vec::new(),
             nodes: vec![Node { prefix: 0, height: Self::HEIGHT, seed: Secret::generate(rng) }],
         };
         let public_key = secret.derive_public_key(0).expect("the root gives every generation");
@@ -75,49 +81,51 @@ impl BackupSecret {
         let nodes = heights.map(|height| self.derive_node(u64::from(generation >> height) - 1, height));
         let announced_generation = if is_rule_enabled!(AnnounceNewGeneration) { generation } else { 0 };
         Some((
-            Self { file_tag: self.file_tag, nodes: nodes.collect::<Option<_>>()? },
+            Self { nodes: nodes.collect::<Option<_>>()?, ..self.clone() },
             self.derive_public_key(announced_generation)?,
         ))
     }
 
-    fn derive_node(&self, prefix: u64, height: u8) -> Option<Node> {
-        self.nodes.iter().find_map(|ancestor| {
-            let depth = ancestor.height.checked_sub(height)?;
-            let derive_child =
-                |seed: Secret, shift: u8| seed.derive_secret("backup generation", &(prefix >> shift & 1));
-            (prefix.checked_shr(depth.into())? == ancestor.prefix).then(|| Node {
-                prefix,
-                height,
-                seed: (0..depth).rev().fold(ancestor.seed.clone(), derive_child),
-            })
-        })
+    /// Adds the secret that a restored client still has, because a contact may not know its new backup yet.
+    pub fn inherit_secret(&mut self, earlier: Self) {
+        self.inherited_nodes =
+            earlier.nodes.into_iter().chain(earlier.inherited_nodes).take(MAX_INHERITED_NODES).collect();
     }
 
-    fn derive_key_pair(
-        &self,
-        generation: u32,
-    ) -> Option<(<X25519HkdfSha256 as Kem>::PrivateKey, <X25519HkdfSha256 as Kem>::PublicKey)> {
-        Some(X25519HkdfSha256::derive_keypair(self.derive_node(generation.into(), 0)?.seed.expose_bytes()))
+    fn derive_node(&self, prefix: u64, height: u8) -> Option<Node> {
+        self.nodes.iter().find_map(|node| node.derive_descendant(prefix, height))
     }
 
     fn derive_public_key(&self, generation: u32) -> Option<BackupPublicKey> {
-        Some(BackupPublicKey {
-            file_tag: self.file_tag,
-            generation,
-            bytes: self.derive_key_pair(generation)?.1.to_bytes().into(),
-        })
+        let (_, key) = X25519HkdfSha256::derive_keypair(self.derive_node(generation.into(), 0)?.seed.expose_bytes());
+        Some(BackupPublicKey { file_tag: self.file_tag, generation, bytes: key.to_bytes().into() })
     }
 
     pub(super) fn unwrap_key(&self, key: &WrappedKey, pair_key: &Secret) -> Option<Secret> {
-        let bytes = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
-            &OpModeR::Base,
-            &self.derive_key_pair(key.generation)?.0,
-            &Deserializable::from_bytes(&key.encapsulated_key).ok()?,
-            derive_info(pair_key).expose_bytes(),
-            &key.ciphertext,
-            &[],
-        );
-        decode(&Zeroizing::new(bytes.ok()?)).ok()
+        self.nodes.iter().chain(&self.inherited_nodes).find_map(|node| {
+            let leaf = node.derive_descendant(key.generation.into(), 0)?;
+            let bytes = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+                &OpModeR::Base,
+                &X25519HkdfSha256::derive_keypair(leaf.seed.expose_bytes()).0,
+                &Deserializable::from_bytes(&key.encapsulated_key).ok()?,
+                derive_info(pair_key).expose_bytes(),
+                &key.ciphertext,
+                &[],
+            );
+            decode(&Zeroizing::new(bytes.ok()?)).ok()
+        })
+    }
+}
+
+impl Node {
+    fn derive_descendant(&self, prefix: u64, height: u8) -> Option<Self> {
+        let depth = self.height.checked_sub(height)?;
+        let derive_child = |seed: Secret, shift: u8| seed.derive_secret("backup generation", &(prefix >> shift & 1));
+        (prefix.checked_shr(depth.into())? == self.prefix).then(|| Self {
+            prefix,
+            height,
+            seed: (0..depth).rev().fold(self.seed.clone(), derive_child),
+        })
     }
 }
 

@@ -243,6 +243,40 @@ fn blocked_contact_gets_the_withdrawal_after_its_unblocking() {
 }
 
 #[test]
+fn recipient_of_a_cancelled_first_message_is_not_counted_as_untold() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.queue_message(&alice, "cancelled");
+    run_call(bob.client.cancel_message(0));
+    bob.forget_backups();
+    assert!(bob.submit_cell(1, DELIVERED).is_none());
+    assert_eq!(run_call(bob.client.get_status()).backups.pending_withdrawal_count, 0);
+}
+
+#[test]
+fn later_backup_reads_mail_for_the_restored_one_unless_a_deletion_has_erased_its_secret() {
+    for has_deletion in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        let first_backup = bob.write_backup();
+        advance_ratchets(&alice, &bob, 1);
+        let mut bob = restore_from_backup(&first_backup, 7);
+        if has_deletion {
+            bob.delete_conversation(&alice);
+        }
+        for seed in [9, 11] {
+            bob = restore_from_backup(&bob.write_backup(), seed);
+        }
+        let cell = alice.send_message(&bob, "report", 3);
+        bob.receive_cell(&alice, &cell, None);
+        if has_deletion {
+            assert_eq!(bob.list_undecryptable_mail(), [(alice.contact.id, 1)]);
+            bob.recover_mail(&first_backup);
+        }
+        assert_eq!(bob.list_texts(), ["report"]);
+        assert!(!can_decrypt(&bob, &alice, &cell));
+    }
+}
+
+#[test]
 fn neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key() {
     let (alice, bob) = create_answered_pair();
     let backup = bob.write_backup();
