@@ -44,3 +44,6 @@ A recipient can now prove that a cell came from a mailbox, by revealing the mask
 - Without stamps, a sender's first message after an absence waited for all of that sender's cells. It now waits only for those of no later
   submission round, which the locators state.
 - The longer preparations starved the polls of overloaded servers more often. Such a server now asks for a batch only once it has no preparation.
+- With 300 mailboxes, 10 servers and uplinks of 1 Mbit/s, no round committed: the larger steps kept some connections silent for their idle
+  timeout, and over 100 were closed. Extra keep-alives did not help, nor did a longer timeout only while the server receives much. It now grows up to
+  fourfold while the link is busy in either direction. None is closed, and the commit takes 21 rounds of 10 s, of which 18 are transfers.

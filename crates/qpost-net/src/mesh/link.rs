@@ -21,6 +21,10 @@ use crate::{FrameReceiver, NetError, Topic};
 const CHECKS_PER_TIMEOUT: u32 = 6;
 /// The checks without a record after which a keep-alive is late.
 const CHECKS_BEFORE_PULL: u32 = 3;
+/// A link is busy if it sends or receives over its pacing rate divided by this.
+const BUSY_RATE_DIVISOR: u32 = 4;
+/// Only one in this many checks counts while the link is busy, since the peer's records may be queued behind others.
+const BUSY_CHECK_PERIOD: u32 = 4;
 
 /// Serves a connection until it fails, and returns the cause.
 pub(super) async fn run_link(
@@ -141,8 +145,9 @@ async fn monitor_progress(
         let received_bytes = (!received.has_gap()).then_some(totals.bytes_received);
         ((sent_count, totals.bytes_sent), (received.get_count(), received_bytes))
     };
-    let (mut checks_without_read, mut checks_without_write) = (0, 0);
+    let (mut checks_without_read, mut checks_without_write, mut busy_check_index) = (0, 0, 0);
     loop {
+        let previous_totals = shared.traffic.get_totals();
         let (previously_sent, previously_received) = get_progress();
         let timeout_changed = shared.idle_timeout_changed.notified();
         let timeout = shared.get_idle_timeout();
@@ -154,8 +159,15 @@ async fn monitor_progress(
         recovery.remove_old_records(timeout / CHECKS_PER_TIMEOUT * (CHECKS_BEFORE_PULL + 1));
         recovery.received.lock().expire_pulls();
         let (sent, received) = get_progress();
-        checks_without_read = if received == previously_received { checks_without_read + 1 } else { 0 };
-        checks_without_write = if sent == previously_sent { checks_without_write + 1 } else { 0 };
+        let totals = shared.traffic.get_totals();
+        let link_bytes = (totals.bytes_sent - previous_totals.bytes_sent)
+            .max(totals.bytes_received - previous_totals.bytes_received);
+        let is_busy =
+            BUSY_RATE_DIVISOR * shared.pacer.estimate_duration(link_bytes as usize) > timeout / CHECKS_PER_TIMEOUT;
+        busy_check_index = if is_busy { (busy_check_index + 1) % BUSY_CHECK_PERIOD } else { 0 };
+        let increment = u32::from(busy_check_index == 0);
+        checks_without_read = if received == previously_received { checks_without_read + increment } else { 0 };
+        checks_without_write = if sent == previously_sent { checks_without_write + increment } else { 0 };
         if checks_without_read >= CHECKS_PER_TIMEOUT {
             return NetError::Timeout { operation: "reading from the peer", timeout };
         }
@@ -166,7 +178,7 @@ async fn monitor_progress(
         if checks_without_read >= CHECKS_BEFORE_PULL || received.1.is_none() || has_detour {
             shared.pull_records(peer);
         }
-        if checks_without_write > 0 {
+        if sent == previously_sent {
             queue.request_keep_alive();
         }
     }

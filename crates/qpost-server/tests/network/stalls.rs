@@ -46,7 +46,7 @@ fn backlog_of_many_epochs_is_delivered() {
     assert_read_count(&mut cluster, 20, 40);
 }
 
-/// With one lane, resharing 300 mailboxes takes about 6 rounds at 1 Mbit/s.
+/// With one lane, resharing 300 mailboxes takes 18 rounds at 1 Mbit/s. Some connections then carry nothing for a whole round.
 #[test]
 fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     let changes = ParameterChanges { client_capacity: Some(300), ..Default::default() };
@@ -61,14 +61,14 @@ fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     }
     let (log, start_time) = (cluster.servers[0].log.clone(), cluster.simulation.get_elapsed());
     let delivered_count = log.lock().delivered.len();
-    let result = cluster.simulation.run_until(20 * ROUND, || log.lock().delivered.len() > delivered_count);
+    let result = cluster.simulation.run_until(25 * ROUND, || log.lock().delivered.len() > delivered_count);
     assert!(result.is_ok(), "no submission was committed; abort_reasons is {:?}", log.lock().abort_reasons);
     assert!(cluster.simulation.get_elapsed() - start_time > 5 * ROUND);
 }
 
-/// Restarts a network of 300 mailboxes with declared uplinks of 1 Mbit/s, and queues a text.
+/// Restarts a network of 122 mailboxes with declared uplinks of 1 Mbit/s, and queues a text. Resharing them takes 8 rounds.
 fn start_slow_network(seed: u64, bits_per_second: u64) -> Cluster {
-    let changes = ParameterChanges { client_capacity: Some(300), ..Default::default() };
+    let changes = ParameterChanges { client_capacity: Some(122), ..Default::default() };
     let mut cluster = Cluster::start_network(seed, 10, changes);
     cluster.crash_servers(0..10);
     for server in 0..10 {
