@@ -47,3 +47,4 @@ A recipient can now prove that a cell came from a mailbox, by revealing the mask
 - With 300 mailboxes, 10 servers and uplinks of 1 Mbit/s, no round committed: the larger steps kept some connections silent for their idle
   timeout, and over 100 were closed. Extra keep-alives did not help, nor did a longer timeout only while the server receives much. It now grows up to
   fourfold while the link is busy in either direction. None is closed, and the commit takes 21 rounds of 10 s, of which 18 are transfers.
+  That regression remains: with 1,254 sums instead of 512, those uplinks carry 122 mailboxes where 0.3.0 carried 300.

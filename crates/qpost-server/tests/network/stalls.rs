@@ -49,7 +49,12 @@ fn backlog_of_many_epochs_is_delivered() {
 /// With one lane, resharing 300 mailboxes takes 18 rounds at 1 Mbit/s. Some connections then carry nothing for a whole round.
 #[test]
 fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
-    let changes = ParameterChanges { client_capacity: Some(300), ..Default::default() };
+    assert_slow_commit(122, 20);
+    assert_slow_commit(300, 25);
+}
+
+fn assert_slow_commit(client_capacity: u16, round_count: u32) {
+    let changes = ParameterChanges { client_capacity: Some(client_capacity.into()), ..Default::default() };
     let mut cluster = Cluster::start_network(2, 10, changes);
     crate::publication::save_message_and_leave(&mut cluster);
     cluster.stop_client(1);
@@ -61,7 +66,7 @@ fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     }
     let (log, start_time) = (cluster.servers[0].log.clone(), cluster.simulation.get_elapsed());
     let delivered_count = log.lock().delivered.len();
-    let result = cluster.simulation.run_until(25 * ROUND, || log.lock().delivered.len() > delivered_count);
+    let result = cluster.simulation.run_until(round_count * ROUND, || log.lock().delivered.len() > delivered_count);
     assert!(result.is_ok(), "no submission was committed; abort_reasons is {:?}", log.lock().abort_reasons);
     assert!(cluster.simulation.get_elapsed() - start_time > 5 * ROUND);
 }
