@@ -1,0 +1,159 @@
+//! The rules of founders and fences.
+
+use qpost_admin::ParameterChanges;
+use qpost_admin::restart::{RestartFile, RestartOptions, Survey, survey_lineage};
+use qpost_net::{Credentials, connect};
+use qpost_protocol::ServerId;
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::keys::{IdentitySeed, Secret};
+use qpost_protocol::lineage::{Lineage, Start};
+use qpost_protocol::restart::{RestartRefusal, RestartRequest, RestartResponse};
+use qpost_protocol::wire::{Hello, MAX_RESTART_FRAME_BYTES};
+
+use crate::cluster::{Cluster, ROUND};
+use crate::restart::sign_restart;
+
+const FOUNDER: usize = 9;
+
+/// Returns the answer of [`FOUNDER`], or `None` if it closes the connection.
+fn ask_founder(
+    cluster: &mut Cluster,
+    file: &RestartFile,
+    request: RestartRequest,
+) -> Option<Result<RestartResponse, RestartRefusal>> {
+    let credentials = Credentials {
+        network: cluster.network.organizer.get_network(),
+        secret: file.activation_seed.get_transport_secret(),
+    };
+    let (endpoint, hello) =
+        (file.endpoints[&ServerId(FOUNDER as u16)].clone(), encode(&Hello::Restart(Box::new(file.permit.clone()))));
+    let send_request = |environment| async move {
+        let (mut sender, mut receiver) =
+            connect(&environment, &credentials, &endpoint, &hello, &Default::default()).await.ok()?.split();
+        sender.send_frame(&encode(&request)).await.ok()?;
+        decode(&receiver.receive_frame(MAX_RESTART_FRAME_BYTES).await.ok()?).ok()
+    };
+    cluster.simulation.run_task(cluster.organizer_host, ROUND, send_request).unwrap()
+}
+
+fn run_survey(cluster: &mut Cluster, lineage: Option<Lineage>) -> Survey {
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_survey = move |environment| async move { survey_lineage(&environment, &request, lineage).await };
+    cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap()
+}
+
+/// With t = 3, nine servers decide blocks but commit no round.
+#[test]
+fn founder_signs_one_start_of_its_latest_state_and_only_while_its_ledger_is_paused() {
+    let changes = ParameterChanges { min_threshold: Some(3), epoch_rounds: Some(5), ..Default::default() };
+    let cluster = &mut Cluster::start_network(1, 10, changes);
+    cluster.crash_servers(0..1);
+    cluster.run_rounds(2);
+    let file = &sign_restart(cluster, Some(1)).unwrap().0.get_restart().unwrap().clone();
+    let stranger = RestartFile { activation_seed: IdentitySeed(Secret::from_bytes([1; 32])), ..file.clone() };
+    assert!(ask_founder(cluster, &stranger, RestartRequest::GetStatus).is_none());
+    let Some(Ok(RestartResponse::State(old_proof))) = ask_founder(cluster, file, RestartRequest::GetState) else {
+        panic!("expected a state")
+    };
+    let network = cluster.network.organizer.get_network();
+    let old_base = qpost_server::ProvenState::verify_proof(network, &old_proof).unwrap().build_outline().id;
+    cluster.wait_for_status(FOUNDER, 10, |status| status.ledger_height > old_base.height);
+
+    let pause = RestartRequest::Pause(*file.order.founder_keys.last().unwrap());
+    let pause_ledger = |cluster: &mut Cluster| match ask_founder(cluster, file, pause.clone()) {
+        Some(Ok(RestartResponse::Paused(report))) => report.state.id,
+        response => panic!("expected a report, but found {response:?}"),
+    };
+    let base = pause_ledger(cluster);
+    for _ in 0..2 {
+        cluster.run_rounds(5);
+        assert_eq!(pause_ledger(cluster), base);
+    }
+    assert!(cluster.get_status(1).ledger_height > base.height, "the other servers have decided no block");
+    let sign_start = |cluster: &mut Cluster, base, proof, are_submissions_rejected| {
+        ask_founder(cluster, file, RestartRequest::Prepare(Box::new(file.order.clone()), proof)).unwrap().unwrap();
+        let start = Start { lineage: file.permit.value.first_lineage, base, are_submissions_rejected };
+        ask_founder(cluster, file, RestartRequest::Sign(start)).unwrap().map(drop)
+    };
+    assert_eq!(sign_start(cluster, old_base, Some(old_proof.clone()), false), Err(RestartRefusal::Superseded));
+    assert_eq!(sign_start(cluster, base, None, false), Ok(()));
+    assert_eq!(sign_start(cluster, base, None, true), Err(RestartRefusal::Superseded));
+    cluster.wait_for_status(FOUNDER, 10, |status| status.ledger_height > base.height && status.is_member);
+    assert_eq!(sign_start(cluster, old_base, Some(old_proof), false), Err(RestartRefusal::Unavailable));
+}
+
+/// Five absent members and t = 2 are a consensus quorum.
+#[test]
+fn start_rejects_pending_submissions_if_the_absent_members_may_have_decided_a_block() {
+    for (absent_count, expected) in [(4, false), (5, true)] {
+        let cluster = &mut Cluster::start_network(2, 10, ParameterChanges::default());
+        cluster.crash_servers(0..absent_count);
+        cluster.run_rounds(2);
+        let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+        cluster.submit_order(order.clone()).unwrap();
+        let response = ask_founder(cluster, order.get_restart().unwrap(), RestartRequest::GetStatus);
+        let Some(Ok(RestartResponse::Status(_, Some(fence)))) = response else { panic!("response is {response:?}") };
+        assert_eq!(fence.start.are_submissions_rejected, expected);
+    }
+}
+
+/// The first restart has a survey from a year ahead, and all of its servers are lost.
+#[test]
+fn client_carries_a_fence_to_the_survey_of_an_old_copy_of_the_directory() {
+    let cluster = &mut Cluster::start_network(3, 10, ParameterChanges::default());
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    cluster.crash_servers(5..10);
+    let mut survey = run_survey(cluster, None);
+    survey.unix_millis += 365 * 24 * 3600 * 1000;
+    let options = RestartOptions { min_threshold: Some(1), ..Default::default() };
+    let (order, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(3);
+
+    cluster.crash_servers(0..5);
+    (5..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(4);
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(12);
+}
+
+/// The restarted part has stalled, so the others keep their further rows.
+#[test]
+fn survey_selects_the_requested_lineage_and_counts_the_rows_of_the_other() {
+    let cluster = &mut Cluster::start_network(4, 16, ParameterChanges::default());
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.crash_servers(0..5);
+    cluster.run_rounds(10);
+    cluster.crash_servers(5..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(1);
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    let lineage = order.get_restart().unwrap().permit.value.first_lineage;
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(2);
+    cluster.crash_servers(0..2);
+    cluster.run_rounds(5);
+    (5..12).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    for (requested, expected) in [(None, [0, lineage]), (Some(lineage), [lineage, 0])] {
+        let Survey { ledger, abandoned_lineages, holdings, .. } = run_survey(cluster, requested);
+        assert_eq!(([ledger.id.lineage, abandoned_lineages[0].id.lineage], holdings.len()), (expected, 10));
+        assert!(abandoned_lineages[0].lost_row_count > 0);
+    }
+    (12..16).for_each(|id| _ = cluster.network.organizer.revoke_server(ServerId(id)).unwrap());
+    assert_eq!(run_survey(cluster, None).ledger.id.lineage, lineage, "over t signers of the default are revoked");
+}
+
+#[test]
+fn refusal_names_all_missing_options() {
+    let cluster = &mut Cluster::start_network(5, 10, ParameterChanges::default());
+    let mut registry = cluster.network.organizer.get_registry().clone();
+    registry.servers[8].name = registry.servers[9].name.clone();
+    cluster.network.organizer.restore_registry(registry).unwrap();
+    cluster.crash_servers(0..5);
+    let error = sign_restart(cluster, None).unwrap_err().to_string();
+    assert!(error.contains("--min-threshold with 1 to 1") && error.contains("--trust-large-operators"), "{error}");
+}
