@@ -119,6 +119,17 @@ fn removed_peer_is_refused_until_it_is_added_again() {
 }
 
 #[test]
+fn only_peers_of_one_scope_connect() {
+    let mut cluster = Cluster::start_connected(3, 3);
+    for (index, expected) in [(0, [vec![0], vec![1, 2]]), (1, [vec![0, 1], vec![2]])] {
+        cluster.get_mesh(index).set_scope(7);
+        cluster.get_mesh(index).set_peers(create_peers(3));
+        cluster.run_for(SECOND * 100);
+        assert_eq!([cluster.get_connected(0), cluster.get_connected(2)], expected);
+    }
+}
+
+#[test]
 fn queue_overflow_closes_only_that_connection() {
     let mut cluster = Cluster::start_connected(4, 3);
     let (mesh, payload) = (cluster.get_mesh(0), Bytes::from(vec![7; 100_000]));

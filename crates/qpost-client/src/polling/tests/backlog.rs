@@ -358,6 +358,16 @@ fn restart_of_0_2_0_lets_none_of_520_cells_expire_in_the_reference_network() {
 }
 
 #[test]
+#[should_panic(expected = "cells expired")]
+fn none_of_600_cells_expires_after_3_days_in_the_reference_network() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
+    model.publish_rounds(3 * DAY_ROUNDS, 600, 0);
+    model.run_round(0);
+    model.drain_backlog(0);
+    assert_eq!([model.unread.len(), count_cells_missed_after_v2_restart(600)], [0; 2], "cells expired");
+}
+
+#[test]
 fn search_that_a_release_has_stored_continues_after_the_upgrade() {
     let mut model = Model::start_before_upgrade(1, 10, 1);
     let rows = model.publish_rounds(20, 5, 600);
