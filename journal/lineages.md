@@ -37,6 +37,14 @@ their content is not on disk. Precommits are in the write-ahead log, and without
 **No server abstains for a served round.** One wrong clock would stop it for as long. The stored round counts only under a current
 certificate, which is also the limit of what clients use.
 
+## Tests
+
+Of the scenario's first 123 seeds, 3 failed. In two, a client's epoch had only revoked servers, whose refusals ended its search. In one,
+a crash left the request schedule in a superseded lineage, whose first retained row then expired a cell of the new one.
+
+Fourteen rules were disabled one at a time, and each time a test failed. The merge of two halves still passes without the server's call of
+`Mesh::set_scope`, so only the mesh's own test is known to cover the scope.
+
 ## Not built
 
 - `submit` keeps no copy of an activated certificate. Distributing it later would fence a network that has resumed.

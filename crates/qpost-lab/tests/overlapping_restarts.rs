@@ -48,3 +48,8 @@ fn revoked_servers_offer_a_revocation_although_they_have_forgotten_the_restarted
 fn rounds_continue_after_a_majority_that_has_run_longer_joins_a_restart() {
     assert_invariants("late_merge");
 }
+
+#[test]
+fn client_finds_the_network_although_all_servers_of_its_epoch_are_revoked_and_refuse() {
+    assert_invariants("revoked_founders");
+}

@@ -185,7 +185,7 @@ impl Builder {
             view,
             id,
             inputs,
-            fetch: FetchPlan { scans, rows, first_dense_row },
+            fetch: FetchPlan { scans, rows, lineage: self.state.row_writers.get_lineage(), first_dense_row },
             committed_revoked_count: self.committed_revoked_count,
             revocation_check_millis: self.revocation_check_millis.take(),
             needs_other_committee,

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_field::Fp;
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::reply::{MailboxFormat, PollReply};
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -21,6 +22,8 @@ pub struct FetchPlan {
     pub scans: ScanForecast,
     /// The rows within retention.
     pub rows: Range<u64>,
+    /// The lineage of `rows`. After a crash it can precede that of the worker's latest reading.
+    pub lineage: Lineage,
     /// The oldest row that is due in every pass.
     pub first_dense_row: u64,
 }

@@ -60,6 +60,8 @@ pub struct ServerQuery<'a> {
     pub changed_addresses: BTreeSet<String>,
     pub refusals: Vec<Refusal>,
     max_refusal_count: usize,
+    /// A refusal that does not count towards `max_refusal_count`.
+    pub uncounted_refusal: Option<Refusal>,
     pub has_response: bool,
     last_error: Option<String>,
 }
@@ -80,6 +82,7 @@ impl<'a> ServerQuery<'a> {
             changed_addresses: BTreeSet::new(),
             refusals,
             max_refusal_count: MAX_REFUSALS,
+            uncounted_refusal: None,
             has_response,
             last_error,
         }
@@ -118,7 +121,9 @@ impl<'a> ServerQuery<'a> {
 
     /// Returns the next response that is not a refusal, or `None` at the end of the query.
     pub async fn receive_response(&mut self) -> Option<Exchange> {
-        while self.refusals.len() < self.max_refusal_count {
+        while self.refusals.iter().filter(|&&refusal| Some(refusal) != self.uncounted_refusal).count()
+            < self.max_refusal_count
+        {
             self.start_requests(1);
             let result = match self.candidates.is_empty() {
                 true => self.running.next().await,

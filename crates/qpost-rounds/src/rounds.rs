@@ -639,7 +639,10 @@ impl RoundLoop {
             health.upload_duration = ClientTimeline::MAX_UPLOAD_DURATION;
         }
         self.session.set_problem(health.choose_problem(round, acknowledgements.find_problem()));
-        self.publish_status(status);
+        // Former members can know that the epoch has ended without knowing the certificate of a later one.
+        let has_epoch_ended = acknowledgements.find_refusal() == Some(Refusal::WrongEpoch);
+        let min_epoch = if has_epoch_ended { self.view.epoch.number.saturating_add(1) } else { 0 };
+        self.publish_status(status.map(|status| PublicStatus { epoch: status.epoch.max(min_epoch), ..status }));
         let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
         if !acknowledgements.is_saved() {
             self.queue_builder_job(BuilderJob::RecordUnsaved(id));

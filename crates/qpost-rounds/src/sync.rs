@@ -10,7 +10,7 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Epoch, ThresholdBound};
-use qpost_protocol::wire::{PublicStatus, Request, Response};
+use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
 use qpost_runtime::Environment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -212,6 +212,8 @@ impl Synchronizer<'_> {
             let next_position = self.verifier.get_next_position();
             let request = Request::GetEpoch { next_position };
             let mut query = ServerQuery::new(self.session, self.get_view().as_deref(), &bootstrap, &request);
+            // Former members answer so, and the known epoch may consist of them.
+            query.uncounted_refusal = Some(Refusal::Unavailable);
             drop(bootstrap);
             page_source.take().into_iter().for_each(|endpoint| query.prefer_server(endpoint));
             let mut rejection = None;

@@ -61,6 +61,7 @@ impl Backlog {
         }
         self.gaps.iter_mut().for_each(|gap| gap.truncate_rows(row_count));
         self.remove_rows(row_count..u64::MAX);
+        self.extent.first_row = self.extent.first_row.min(row_count);
         self.forgotten_rows.end_row = self.forgotten_rows.end_row.min(row_count);
     }
 

@@ -180,10 +180,17 @@ impl Reader {
     }
 
     /// Removes the cells that have left retention, and computes the forecast for the others.
-    fn expire_cells(&mut self, view: &View, round: Round, &FetchPlan { ref rows, first_dense_row, .. }: &FetchPlan) {
+    fn expire_cells(
+        &mut self,
+        view: &View,
+        round: Round,
+        &FetchPlan { ref rows, lineage, first_dense_row, .. }: &FetchPlan,
+    ) {
         let (parameters, retention_rounds) = (view.get_parameters(), self.get_retention_rounds(view));
         let extent = Extent { first_row: rows.start, row_count: rows.end, retention_rounds };
-        self.backlog.record_extent(extent);
+        if lineage >= self.row_writers.get_lineage() {
+            self.backlog.record_extent(extent);
+        }
         self.backlog.first_dense_row = first_dense_row;
         let [min_expired_count, max_expired_count] = self.backlog.count_expired_cells();
         self.forecast = Some(ReadingForecast {

@@ -19,9 +19,12 @@ pub async fn accept_fence(context: &Context, certificate: StartCertificate) -> R
 }
 
 /// Returns the answer to a client's `request` if this server is fenced. It serves only the root of the higher lineage.
+/// A server that has not caught up answers a client of a higher lineage likewise, so that the client offers its fence.
 pub fn find_fenced_response(context: &Context, request: &Request) -> Option<Response> {
+    let is_client_ahead =
+        matches!(request, Request::GetEpoch { next_position } if next_position.generation > context.lineage);
     match request {
-        _ if !context.is_fenced() => None,
+        _ if !context.is_fenced() && (!is_client_ahead || context.ledger.is_caught_up()) => None,
         Request::RaiseFence(_) => None,
         Request::GetEpoch { next_position } => {
             let root = context.fence.find_higher_certificate(next_position.generation).map(ChainElement::Start);

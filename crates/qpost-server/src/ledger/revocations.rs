@@ -58,8 +58,10 @@ impl LedgerState {
     /// Refuses the revocation of a member without which no round could commit. One that would leave too few
     /// holders of the mailboxes waits until the next commit has reshared them.
     pub(super) fn check_server_removal(&self, id: ServerId) -> Result<(), Refusal> {
-        let has_spare_member = self.members.len() > get_product_quorum(self.threshold, 1);
-        require_condition(has_spare_member || !self.members.contains_key(&id), Refusal::TooFewServers)?;
+        if !self.members.contains_key(&id) {
+            return Ok(());
+        }
+        require_condition(self.members.len() > get_product_quorum(self.threshold, 1), Refusal::TooFewServers)?;
         let mut present = self.get_present_members();
         let spare_count = self.count_spare_commit_holders(&present, self.threshold);
         let is_essential = present.contains(id) && present.len() == get_product_quorum(self.threshold, 1);

@@ -76,7 +76,7 @@ impl<'a> OpenedFetch<'a> {
         let format = MailboxFormat {
             version: servers.rows.len() as u64,
             first_row: servers.mailbox_first_row,
-            first_retained_row: 0,
+            first_retained_row: servers.first_retained_row,
             commit_round,
             confirmation,
             degree,

@@ -125,10 +125,12 @@ fn delivered_message_is_resent_after_a_restart_with_a_later_base_supersedes_its_
     assert_eq!(network.list_texts(1), ["first"], "the message of the superseded restart was not resent");
 }
 
-/// Only the recipient follows the first restart, which rolls its message back. The second keeps every row and the mailboxes.
+/// Only the recipient follows the first restart, which rolls its message back or discards it. The second keeps every row and
+/// the mailboxes.
 #[test]
 fn message_that_only_a_superseded_restart_has_rolled_back_is_read() {
-    for (mailbox_first_row, superseded_rounds) in [(4, 1.0), (4, 3.0), (0, 1.0), (0, 5.0)] {
+    let cases = [(4, 1.0, false), (4, 3.0, false), (0, 1.0, false), (0, 5.0, false), (0, 3.0, true)];
+    for (mailbox_first_row, superseded_rounds, are_rows_discarded) in cases {
         let mut network = Network::new(2);
         network.run_rounds(6.0);
         network.add_faults(&Vec::from_iter((6..14).map(|round| (round, Fault::DropPollReplies))));
@@ -139,16 +141,28 @@ fn message_that_only_a_superseded_restart_has_rolled_back_is_read() {
         let (rows, mailboxes) = {
             let servers = &mut *network.servers.lock();
             let state = (servers.rows.clone(), std::mem::take(&mut servers.mailboxes));
-            servers.rows.truncate(4);
-            servers.mailbox_first_row = mailbox_first_row;
-            restart_first_lineage(servers);
+            if are_rows_discarded {
+                [servers.mailbox_first_row, servers.first_retained_row] = [servers.rows.len() as u64; 2];
+                servers.rows.iter_mut().flatten().for_each(|body| body.fill(Fp::ZERO));
+                servers.ancestry.row_writers.void_rows(0..servers.first_retained_row);
+            } else {
+                servers.rows.truncate(4);
+                servers.mailbox_first_row = mailbox_first_row;
+            }
+            restart_network(servers);
             state
         };
         network.run_rounds(superseded_rounds);
         {
             let servers = &mut *network.servers.lock();
             (servers.rows, servers.mailboxes, servers.mailbox_first_row) = (rows, mailboxes, 0);
+            servers.first_retained_row = 0;
             restart_first_lineage(servers);
+        }
+        // One crash follows the first reading, and precedes the request that stores the schedule.
+        for _ in 0..if are_rows_discarded { 3 } else { 0 } {
+            network.run_rounds(1.0);
+            network.simulation.restart_host(network.clients[1].host);
         }
         network.run_rounds(8.0);
         assert_eq!(

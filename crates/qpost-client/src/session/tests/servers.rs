@@ -122,6 +122,7 @@ pub struct Servers {
     pub rows: Vec<Vec<Vec<Fp>>>,
     /// The row of the latest reset of the mailboxes.
     pub mailbox_first_row: u64,
+    pub first_retained_row: u64,
     /// The lineage of the next epoch.
     pub ancestry: Ancestry,
     /// The probability that a response is replaced by a mutation that still decodes.
@@ -254,6 +255,7 @@ impl Servers {
             refused: ClientSet::default(),
             listener_count: SERVER_COUNT,
             mailbox_first_row: 0,
+            first_retained_row: 0,
             ancestry: Ancestry::default(),
             epochs,
             directory,
