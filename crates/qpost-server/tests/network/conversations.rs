@@ -21,8 +21,15 @@ fn saved_message_is_read_without_its_sender_after_fifty_refused_rounds() {
     cluster.run_rounds(50);
     cluster.restart_server(9);
     let log = cluster.clients[0].1.clone();
-    cluster.simulation.run_until(8 * ROUND, || log.lock().delivered_count > 0).unwrap();
+    let server_log = cluster.servers[0].log.clone();
+    let mut commit_count_at_save = None;
+    let is_second_message_committed = || {
+        let commit_count = server_log.lock().commits.len();
+        log.lock().saved_count == 2 && commit_count > *commit_count_at_save.get_or_insert(commit_count)
+    };
+    cluster.simulation.run_until(8 * ROUND, is_second_message_committed).unwrap();
     cluster.run_rounds(2);
+    assert_eq!(log.lock().delivered_count, 0, "a message was reported as delivered before its predecessor");
     (4..7).for_each(|server| cluster.restart_server(server));
     cluster.simulation.run_until(12 * ROUND, || log.lock().delivered_count == 2).unwrap();
     cluster.stop_client(0);
