@@ -389,6 +389,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "H180")]
+    fn upload_grows_by_at_most_a_quarter_while_a_fifth_of_the_servers_is_down() {
+        let Submission { fixture: Fixture { mut epoch, keys, mut rng }, cell, upload, .. } = Submission::new(100);
+        epoch.holders = epoch.holders.iter().take(80).cloned().collect();
+        epoch.input_lanes = crate::parameters::get_input_lanes(80, epoch.threshold);
+        let healthy_bytes = encode(&upload).len();
+        let outage_bytes = encode(&split_submission(&epoch, ID, &keys[..80], &cell, &mut rng)).len();
+        assert!(4 * outage_bytes <= 5 * healthy_bytes, "H180: {healthy_bytes} bytes grow to {outage_bytes}");
+    }
+
+    #[test]
     fn part_opens_to_the_same_share_as_the_pieces_unless_it_is_altered() {
         let submission = Submission::new(60);
         let Fixture { epoch, keys, .. } = &submission.fixture;
