@@ -176,10 +176,12 @@ test("a blocked contact's mail is hidden until it is unblocked", async () => {
   await clickButton("Block contact");
   await clickButton("Block");
   await page.getByRole("button", { name: /Ana Blocked/ }).waitFor();
-  await sendFromAna("While blocked");
-  await retryUntilSuccess(async () =>
-    assert.match(await network.runQpost("client status --dir kiona"), /inbox +2 messages/),
-  );
+  await network.runQpost("send --dir ana Kiona --wait delivered", "While blocked");
+  const readStatus = () => network.runQpost("client status --dir kiona");
+  const readRound = async () => Number((await readStatus()).match(/last saved round (\d+)/)[1]);
+  const deliveryRound = await readRound();
+  await retryUntilSuccess(async () => assert.ok((await readRound()) > deliveryRound + 5));
+  assert.match(await readStatus(), /inbox +1 messages/, "a blocked sender's cell was polled");
   await page.reload();
   await clickButton(/Ana Blocked/);
   await page.getByRole("button", { name: "Unblock" }).waitFor();
