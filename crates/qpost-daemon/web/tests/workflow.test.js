@@ -178,7 +178,7 @@ test("a blocked contact's mail is hidden until it is unblocked", async () => {
   await page.getByRole("button", { name: /Ana Blocked/ }).waitFor();
   await network.runQpost("send --dir ana Kiona --wait delivered", "While blocked");
   const readStatus = () => network.runQpost("client status --dir kiona");
-  const readRound = async () => Number((await readStatus()).match(/last saved round (\d+)/)[1]);
+  const readRound = async () => Number((await readStatus()).match(/last saved round (\d+)/)?.[1]);
   const deliveryRound = await readRound();
   await retryUntilSuccess(async () => assert.ok((await readRound()) > deliveryRound + 5));
   assert.match(await readStatus(), /inbox +1 messages/, "a blocked sender's cell was polled");
