@@ -6,7 +6,7 @@ mod local_id;
 mod search;
 mod senders;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -16,7 +16,7 @@ const MAX_LISTED_SENDERS: usize = 100;
 /// The mailboxes of the blocked contacts.
 #[derive(Default)]
 pub(crate) struct BlockedMailboxes {
-    /// The blocked contacts and the length of the directory from which `mailboxes` follows.
+    /// The blocked contacts in ascending order, and the length of the directory from which `mailboxes` follows.
     inputs: (Vec<ClientId>, usize),
     mailboxes: ClientSet,
 }
@@ -52,6 +52,12 @@ impl BlockedMailboxes {
             *self = Self { inputs, mailboxes };
         }
         Ok(self.mailboxes.clone())
+    }
+
+    /// Returns whether the conversation with `sender` may wait for the cells of `mailbox`, which get no poll if it is blocked.
+    /// A blocked `sender` waits for them, so that its messages are decryptable and in order after an unblock.
+    pub fn can_await_mailbox(&self, sender: ClientId, mailbox: ClientId) -> bool {
+        !self.mailboxes.contains(mailbox) || self.inputs.0.binary_search(&sender).is_ok()
     }
 }
 

@@ -8,8 +8,8 @@ use crate::init_client;
 use crate::testing::create_invitation;
 
 /// Client 0 of a network in which `names[id]` is the name of client `id`.
-struct Fixture {
-    client: Client,
+pub struct Fixture {
+    pub client: Client,
     admissions: Vec<ClientAdmission>,
 }
 
@@ -20,7 +20,7 @@ fn admit_client(id: usize, name: &str) -> (Environment, ClientAdmission) {
 }
 
 impl Fixture {
-    fn new(names: &[&str]) -> Self {
+    pub fn new(names: &[&str]) -> Self {
         let (environments, admissions): (Vec<_>, _) =
             names.iter().enumerate().map(|(id, name)| admit_client(id, name)).unzip();
         let fixture = Self { client: Client::open(environments[0].clone(), Arc::new(())).unwrap(), admissions };

@@ -414,7 +414,12 @@ impl Reader {
     fn read_messages(&self, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
         let is_revoked = |id| Ok(self.files.open_directory()?.get_revoked().contains(get_ledger_id(id)));
         let common = records.compute_watermark(round, view.get_parameters().retention_rounds)?;
-        let watermarks = SenderWatermarks { common, backlog: &self.backlog, files: &self.files };
+        let watermarks = SenderWatermarks {
+            common,
+            backlog: &self.backlog,
+            files: &self.files,
+            blocked_mailboxes: &self.blocked_mailboxes,
+        };
         records.decrypt_cells(&self.secret, watermarks)?;
         records.read_messages(&self.secret, watermarks, is_revoked)
     }

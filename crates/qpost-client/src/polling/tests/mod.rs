@@ -3,7 +3,7 @@ mod floods;
 mod headers;
 mod latency;
 mod mass_return;
-mod model;
+pub mod model;
 mod resends;
 
 pub use model::Model;
