@@ -143,3 +143,24 @@ fn expired_cells_name_their_unblocked_senders_also_after_an_overflow() {
         assert_eq!(model.backlog.list_expired_senders().len(), 4);
     }
 }
+
+#[test]
+#[should_panic(expected = "false expiry notice with blocked_count 1")]
+fn block_causes_no_expiry_notice_after_a_reset_of_the_mailboxes() {
+    for blocked_count in [0, 1] {
+        let mut model = Model::new(1, ROWS_PER_ROUND, 1);
+        model.network.sender_count = 12;
+        model.run_rounds(5);
+        model.backlog.set_blocked_senders((0..blocked_count).map(ClientId).collect());
+        model.publish_rounds(10, 0, 0);
+        model.reset_mailboxes();
+        model.run_rounds(300);
+        model.publish_rounds(RETENTION_ROUNDS + 1, 0, 0);
+        model.run_rounds(5);
+        assert_eq!(
+            model.backlog.count_expired_cells(),
+            [0; 2],
+            "false expiry notice with blocked_count {blocked_count}"
+        );
+    }
+}
