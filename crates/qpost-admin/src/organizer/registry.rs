@@ -79,6 +79,13 @@ impl Invitee {
         !self.is_revoked() && !self.name.is_empty()
     }
 
+    /// Returns whether `next`, the mailbox with the next identifier, belongs to the same client. An online key can revoke a
+    /// subset of a client's mailboxes, whereas the organizer revokes all of them.
+    pub(super) fn has_same_client(&self, next: &Self) -> bool {
+        (&self.name, self.expiry_unix_millis) == (&next.name, next.expiry_unix_millis)
+            && (next.is_revoked() || !self.is_revoked_permanently())
+    }
+
     fn is_present(&self) -> bool {
         self.endpoint.is_some() && !self.is_absent
     }
@@ -172,13 +179,16 @@ impl Registry {
 
     /// Returns the indices of all mailboxes of the client that has the valid `id`.
     pub(super) fn find_mailboxes(&self, id: ClientId) -> Range<usize> {
-        let (index, client) = (id.to_index(), &self.clients[id.to_index()]);
-        let is_same = |other: &&Invitee| {
-            (&other.name, other.expiry_unix_millis, other.is_revoked())
-                == (&client.name, client.expiry_unix_millis, client.is_revoked())
-        };
-        let (earlier, later) = self.clients.split_at(index);
-        index - earlier.iter().rev().take_while(is_same).count()..index + later.iter().take_while(is_same).count()
+        let index = id.to_index();
+        let start_offset = self.clients[..=index].chunk_by(Invitee::has_same_client).next_back().map_or(0, <[_]>::len);
+        let end_offset = self.clients[index..].chunk_by(Invitee::has_same_client).next().map_or(0, <[_]>::len);
+        index + 1 - start_offset..index + end_offset
+    }
+
+    /// Iterates over the mailboxes of the clients that have no revoked mailbox.
+    pub(super) fn iter_active_mailboxes(&self) -> impl Iterator<Item = &Invitee> {
+        let clients = self.clients.chunk_by(Invitee::has_same_client);
+        clients.filter(|mailboxes| mailboxes.iter().all(Invitee::is_active)).flatten()
     }
 
     /// Returns an order for each revocation that is signed but not confirmed.
@@ -343,7 +353,7 @@ impl Registry {
         Ok(ids)
     }
 
-    fn iter_active_servers(&self) -> impl Iterator<Item = &Invitee> {
+    pub(super) fn iter_active_servers(&self) -> impl Iterator<Item = &Invitee> {
         self.servers.iter().filter(|server| server.is_active())
     }
 

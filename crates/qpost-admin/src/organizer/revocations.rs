@@ -36,23 +36,29 @@ fn derive_operator_key(seed: &Secret, slot: &Invitee) -> VerifyingKey {
 }
 
 fn list_active_name_keys(registry: &Registry) -> BTreeSet<String> {
-    registry.clients.iter().filter(|client| client.is_active()).map(|client| compute_name_key(&client.name)).collect()
+    registry.iter_active_mailboxes().map(|client| compute_name_key(&client.name)).collect()
 }
 
 /// Records the reinstatement of all mailboxes of the client `id`.
 fn reinstate_client(registry: &mut Registry, id: ClientId) -> Result<(), AdminError> {
     let (client, cutoff) = (registry.get_client_mut(id)?.clone(), registry.online_key_cutoff_unix_millis);
-    let is_replaced = client.is_revoked() && list_active_name_keys(registry).contains(&compute_name_key(&client.name));
     let mailboxes = registry.find_mailboxes(id);
+    let is_replaced = registry.clients[mailboxes.clone()].iter().any(Invitee::is_revoked)
+        && list_active_name_keys(registry).contains(&compute_name_key(&client.name));
+    let has_revocation =
+        registry.clients[mailboxes.clone()].iter().any(|mailbox| mailbox.revocation != Revocation::None);
     for mailbox in &mut registry.clients[mailboxes] {
         let cause = match mailbox.revocation {
-            Revocation::None => "no imported members file shows it as suspended: run `qpost network import-members`",
+            Revocation::None if !has_revocation => {
+                "no imported members file shows it as suspended: run `qpost network import-members`"
+            }
             Revocation::Signed | Revocation::Confirmed => "its revocation is permanent: invite the name again",
             Revocation::Online(_) if is_replaced => "its name has been invited again",
             Revocation::Online(state) if mailbox.is_revoked() && state.get_unix_millis() >= cutoff => {
                 "this directory has not revoked the key that revoked it: run `qpost network revoke --online-keys` first"
             }
-            Revocation::Online(_) => {
+            // The key may have revoked the client's other mailboxes after the import.
+            Revocation::None | Revocation::Online(_) => {
                 mailbox.revocation = Revocation::Online(OnlineRevocation::Reinstated(cutoff));
                 continue;
             }
@@ -87,11 +93,12 @@ impl Organizer {
             }
             // A client whose name has been invited again cannot be reinstated.
             let active_keys = list_active_name_keys(registry);
-            for client in
-                registry.clients.iter_mut().filter(|client| client.is_revoked() && !client.is_revoked_permanently())
-            {
-                if targets.has_online_revocations || active_keys.contains(&compute_name_key(&client.name)) {
-                    client.revocation = Revocation::Signed;
+            for mailboxes in registry.clients.chunk_by_mut(Invitee::has_same_client) {
+                if mailboxes.iter().any(|mailbox| mailbox.is_revoked() && !mailbox.is_revoked_permanently())
+                    && (targets.has_online_revocations || active_keys.contains(&compute_name_key(&mailboxes[0].name)))
+                {
+                    let remaining = mailboxes.iter_mut().filter(|mailbox| !mailbox.is_revoked_permanently());
+                    remaining.for_each(|mailbox| mailbox.revocation = Revocation::Signed);
                 }
             }
             if targets.has_online_keys {

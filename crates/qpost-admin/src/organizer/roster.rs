@@ -79,9 +79,13 @@ impl<'a> ActiveInvitees<'a> {
     fn new(registry: &'a Registry, kind: SheetKind) -> Self {
         let revoked_names = registry.revoked_names.iter().filter(|(other, ..)| *other == kind);
         let mut groups = BTreeMap::from_iter(revoked_names.map(|(_, name, _)| (compute_name_key(name), Vec::new())));
-        let invitees = if kind == SheetKind::Clients { &registry.clients } else { &registry.servers };
-        for invitee in invitees {
-            groups.entry(compute_name_key(&invitee.name)).or_default().extend(invitee.is_active().then_some(invitee));
+        let (invitees, active_invitees) = match kind {
+            SheetKind::Clients => (&registry.clients, Vec::from_iter(registry.iter_active_mailboxes())),
+            SheetKind::Operators => (&registry.servers, Vec::from_iter(registry.iter_active_servers())),
+        };
+        groups.extend(invitees.iter().map(|invitee| (compute_name_key(&invitee.name), Vec::new())));
+        for invitee in active_invitees {
+            groups.entry(compute_name_key(&invitee.name)).or_default().push(invitee);
         }
         Self(groups)
     }

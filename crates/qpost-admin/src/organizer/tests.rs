@@ -1,5 +1,6 @@
 use qpost_protocol::admission::ServerKeys;
 use qpost_protocol::keys::ExchangeKey;
+use qpost_protocol::revocation::OnlineRevocation;
 use qpost_simulation::{append_checksum, fuzz_parser, remove_checksum};
 
 use super::storage::{GENESIS_FILE, REGISTRY_FILE};
@@ -250,6 +251,56 @@ fn mailboxes_of_one_client_are_reissued_and_revoked_together() {
     let Invitation::<ClientId> { grant, extra_grants, .. } = crate::decode_token(&token).unwrap();
     assert!(extra_grants.into_iter().map(|grant| grant.value).eq([Grant { id: ClientId(1), ..grant.value }]));
     assert_eq!(organizer.revoke_client(ClientId(1)).unwrap().orders.len(), 2);
+}
+
+/// Returns an organizer whose client "desk" has 3 mailboxes. An online key has revoked those whose bits are set in `mask`.
+fn create_partly_revoked_client(mask: u8) -> Organizer {
+    let mut organizer = create_founded_organizer();
+    let sheet = Sheet::parse_text("file", "name,mailboxes\ndesk,3", "name").unwrap();
+    organizer.import_clients(&sheet, LIFETIME).unwrap();
+    let state = OnlineRevocation::Revoked(organizer.get_registration_time());
+    organizer.authorize_revoker(mask.count_ones(), LIFETIME).unwrap();
+    for index in (0..3).filter(|index| mask & (1 << index) != 0) {
+        organizer.registry.clients[index].revocation = Revocation::Online(state);
+    }
+    assert_eq!(organizer.import_clients(&sheet, LIFETIME).unwrap().revoked_names, ["desk"]);
+    organizer
+}
+
+/// Returns the numbers of mailboxes that `file` revokes and reinstates.
+fn count_client_orders(file: &OrderFile) -> (usize, usize) {
+    let count_orders = |is_match: fn(&Order) -> bool| file.orders.iter().filter(|order| is_match(&order.value)).count();
+    (
+        count_orders(|order| matches!(order, Order::RevokeClientGrant(..))),
+        count_orders(|order| matches!(order, Order::ReinstateClient(..))),
+    )
+}
+
+#[test]
+fn client_is_reinstated_after_an_online_revocation_of_any_subset_of_its_mailboxes() {
+    let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
+    for mask in 1..8 {
+        let mut organizer = create_partly_revoked_client(mask);
+        let ids = organizer.get_registry().find_clients("desk").unwrap();
+        assert_error(organizer.reinstate_clients(&ids), "has not revoked the key");
+        assert_eq!(count_client_orders(&organizer.revoke_targets(&targets).unwrap()), (0, 0), "mask is {mask}");
+        assert_eq!(count_client_orders(&organizer.reinstate_clients(&ids).unwrap()), (0, 3), "mask is {mask}");
+        assert_eq!(count_client_orders(&organizer.revoke_targets(&targets).unwrap()), (0, 3), "mask is {mask}");
+    }
+}
+
+#[test]
+fn permanent_revocation_of_a_partly_revoked_client_covers_all_of_its_mailboxes() {
+    for mask in 1..8 {
+        for targets in [
+            RevocationTargets { has_online_revocations: true, ..Default::default() },
+            RevocationTargets { clients: vec![ClientId(1)], ..Default::default() },
+        ] {
+            let mut organizer = create_partly_revoked_client(mask);
+            assert_eq!(count_client_orders(&organizer.revoke_targets(&targets).unwrap()), (3, 0), "mask is {mask}");
+            assert_error(organizer.reinstate_clients(&[ClientId(2)]), "is permanent");
+        }
+    }
 }
 
 #[test]
