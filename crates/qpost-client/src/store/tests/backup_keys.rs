@@ -73,6 +73,34 @@ fn backup_reads_the_session_of_a_later_request() {
     assert_eq!(bob.list_texts(), ["report"]);
 }
 
+/// Returns the original and its backup. It has received a cell with "report" after a trial run that sent a receipt.
+fn receive_cell_after_trial_receipt() -> (Party, Vec<u8>) {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    let (cell, trial) = (alice.send_message(&bob, "greeting", 1), restore_from_backup(&backup, 7));
+    for (recipient, rounds) in [(&bob, 2..10), (&trial, 10..60)] {
+        recipient.receive_cell(&alice, &cell, None);
+        exchange_cells(&alice, recipient, rounds);
+    }
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 60), None);
+    (bob, backup)
+}
+
+#[test]
+#[should_panic(expected = "the original cannot decrypt the message")]
+fn original_decrypts_after_a_trial_run_that_has_sent_a_receipt() {
+    let (bob, _) = receive_cell_after_trial_receipt();
+    assert_eq!(bob.list_texts(), ["greeting", "report"], "the original cannot decrypt the message");
+}
+
+#[test]
+fn original_reports_and_recovers_a_message_after_a_trial_run_that_has_sent_a_receipt() {
+    let (bob, backup) = receive_cell_after_trial_receipt();
+    assert_eq!(bob.list_undecryptable_mail(), [(ClientId(0), 1)]);
+    bob.recover_mail(&backup);
+    assert_eq!(bob.list_texts(), ["greeting", "report"]);
+}
+
 #[test]
 fn copy_of_a_device_loses_access_after_the_next_exchange_although_it_plants_a_key() {
     let (alice, bob) = create_answered_pair();
