@@ -83,14 +83,14 @@ impl Store {
         file.write_keys(keys).map(|()| output)
     }
 
-    /// Removes all keys, and queues a cell to each contact that can have learned one.
+    /// Removes all keys, queues a cell to each contact that can have learned one, and replaces the restore prekeys.
     pub fn forget_backup_keys(&self) -> Result<()> {
         self.update_backup_keys(|keys| *keys = OwnBackupKeys::default())?;
         self.update(|records| {
             for peer in records.load_slot_owners()? {
                 records.insert(WITHDRAWALS, (peer.0.into(), 0, 0), &(peer, Transmission::Queued))?;
             }
-            Ok(())
+            records.rotate_restore_prekeys()
         })
     }
 }

@@ -224,6 +224,21 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Replaces each restore prekey. A snapshot keeps the old one, because a trial run may have requested a session with it.
+    pub(super) fn rotate_restore_prekeys(&mut self) -> Result<()> {
+        for peer in self.list_known_contacts()? {
+            let mut ratchet = self.load_ratchet(peer)?;
+            if ratchet.has_session() {
+                let mut snapshots = self.load_snapshots(peer)?;
+                push_bounded(&mut snapshots, ratchet.clone(), MAX_RATCHET_SNAPSHOTS);
+                self.insert_text(RATCHET_SNAPSHOTS, (peer.0.into(), 0, 0), peer, &snapshots)?;
+                ratchet.erase_restore_prekey();
+                self.store_ratchet(peer, &mut ratchet)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Schedules the prepared session request for `peer`, unless no restore has left one.
     pub(super) fn schedule_restore_request(&mut self, peer: ClientId) -> Result<()> {
         let key = (peer.0.into(), 0, 0);

@@ -174,6 +174,11 @@ impl Ratchet {
         }
     }
 
+    /// Erases the restore prekey, so that [`Self::create_restore_prekey`] generates one that no existing backup has.
+    pub fn erase_restore_prekey(&mut self) {
+        self.restore_prekey = None;
+    }
+
     /// Returns the ratchet of a client that is restored with this state. It requests a new session, because the peer may have
     /// advanced beyond this state, and may not be online to resend an undecryptable message.
     pub fn create_restored_ratchet(&self, rng: &mut Rng) -> Option<Self> {

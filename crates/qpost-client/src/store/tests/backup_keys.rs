@@ -73,6 +73,47 @@ fn backup_reads_the_session_of_a_later_request() {
     assert_eq!(bob.list_texts(), ["report"]);
 }
 
+/// Returns whether an old backup decrypts the session that a restore of a newer one requests, or a plain copy if `is_plain_copy`.
+fn can_old_backup_decrypt_requested_session(is_forgotten: bool, is_plain_copy: bool) -> bool {
+    let (alice, bob) = create_answered_pair();
+    let old_backup = bob.write_backup();
+    if is_forgotten {
+        bob.forget_backups();
+    }
+    (1..4).for_each(|index| advance_ratchets(&alice, &bob, 2 * index));
+    exchange_cells(&alice, &bob, 10..40);
+    let [_, new_backup] = [(); 2].map(|()| bob.write_backup());
+    let bob = if is_plain_copy { Party::open(bob.disk.copy_files(), 7) } else { restore_from_backup(&new_backup, 7) };
+    assert!(exchange_cells(&alice, &bob, 40..60) > 0, "the restore requests no session");
+    let (cell, thief) = (alice.send_message(&bob, "report", 60), restore_after_minutes(&old_backup, 9, 1));
+    [&bob, &thief].iter().for_each(|party| party.receive_cell(&alice, &cell, None));
+    assert_eq!(bob.list_texts().last().unwrap(), "report");
+    thief.list_undecryptable_mail().is_empty()
+}
+
+#[test]
+fn forgotten_backup_cannot_decrypt_the_session_of_a_later_restore_or_copy() {
+    for is_plain_copy in [false, true] {
+        assert!(!can_old_backup_decrypt_requested_session(true, is_plain_copy), "is_plain_copy is {is_plain_copy}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the superseded backup decrypts the message")]
+fn superseded_backup_cannot_decrypt_the_session_of_a_later_restore() {
+    assert!(!can_old_backup_decrypt_requested_session(false, false), "the superseded backup decrypts the message");
+}
+
+#[test]
+fn original_decrypts_the_session_of_a_trial_run_after_it_has_forgotten_that_backup() {
+    let (alice, bob) = create_answered_pair();
+    exchange_cells(&alice, &bob, 1..10);
+    exchange_cells(&alice, &restore_from_backup(&bob.write_backup(), 7), 10..30);
+    bob.forget_backups();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 30), None);
+    assert_eq!(bob.list_texts(), ["report"]);
+}
+
 /// Returns the original and its backup. It has received a cell with "report" after a trial run that sent a receipt.
 fn receive_cell_after_trial_receipt() -> (Party, Vec<u8>) {
     let (alice, bob) = create_answered_pair();
