@@ -94,9 +94,7 @@ impl AttemptPipeline for Preparations {
             _ = self.context.ledger.wait_for_state(is_idle) => {}
             () = self.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME) => {}
         }
-        // Under an overload, a batch that runs beside the shuffle makes the polls too late.
-        let min_size = if self.context.mesh.is_overloaded() { 1 } else { MIN_POOL_SIZE };
-        if count_suitable_preparations(self, &self.context.get_view().state) >= min_size {
+        if count_suitable_preparations(self, &self.context.get_view().state) >= MIN_POOL_SIZE {
             self.context.sleep_until_round_time(round, 1.0).await;
         }
     }
