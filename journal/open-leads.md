@@ -25,19 +25,12 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
 - A second restore inherits the expiry of the first backup's ratchets. With a retention of 60 rounds, 6 of 16 pairs that restored and deleted at
   random had undecryptable mail (one run). It looked like L43 and L94, but nobody isolated the cases.
-- A restart without a vote names one exact state. If an import proves later blocks while a majority still decides blocks, that majority may refuse the order,
-  as it did in the attempt at H149.
-- A copy of a tombstone has its own count of resends, so a cancelled text may be reported as missing. A few random runs had a count that was 1 too high.
-- `forget_readings` trusts the first row of a superseded network, which may skip kept rows if that outlived a retention period.
 - Two restarts by 0.2.0 may leave stale rows on a server that missed both (L144).
 - A block that ends before a restored client has been online takes its inbox indices from an uncorrected clock (W139).
 - t may still rise beyond an open epoch's intact keys while one intact holder is briefly down (H142).
-- A server tracks a superseded restart of 0.2.0 only in memory, so a crash just after it has installed the snapshot may keep stale rows.
 - A restart does not repeat imported revocations of invitees that a restored directory lacks.
 - One random run of restarts ended split 8 to 8 before the fix of H151, and two of its logs lacked that bug's error.
-- A server that crashes between storing its restart's root and that ledger may refuse clients if the restart then fails (L154).
 - The first replacement of a lost key holder can evict a healthy member, which must join again (H153, seen in a run).
-- A first restart by 0.3.0 that discards rows can be mistaken for one of 0.2.0, so clients may poll their mail again.
 - `check_server_removal` checks neither the signer quorum nor the row holders. Five mass revocations showed no failure, but none followed a commit with one lane.
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
 - After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
@@ -48,5 +41,9 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - After a restart from old copies with `--discard-shares`, one or two clients counted an expired cell although all mail was read (6 of 9 runs). A known cell in a
   rolled-back row counts by design, but nobody confirmed that cause.
 - In L60's split, a third restart did not merge the parts once a sixth server had joined the first (seen in a run).
-- An expired floor update may withhold the next message, as a tombstone does (L157). A requeued tombstone keeps its count of resends, so it may time out after its successor.
-- Of 202 random conversations, 9 with deletions and expiry had a late message or a `missing_count` above 0. They looked like W132 and W160, but nobody traced each.
+- A block may leave `undelivered_message_count` stuck behind a held predecessor, and `--block --cancel-held` may skip messages in flight.
+- `forget-backups` after the store's removal may tell no contact.
+- After an upgrade of a restarted, stalled 0.3.0 network, `restart sign` warned that it voids an earlier order, with identical parameters (one run).
+- `expired_cell_count` counts cells that a later lineage restores.
+- Fenced servers log aborted attempts in every round, and a change of lineage logs that the disk accepts writes again (seen in runs).
+- Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
