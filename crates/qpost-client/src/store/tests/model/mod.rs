@@ -99,6 +99,12 @@ fn seeds_violate_no_invariant() {
     assert_eq!(failures, []);
 }
 
+#[test]
+#[should_panic(expected = "L192")]
+fn recipient_decrypts_every_cell_after_a_move_and_three_restores_of_its_sender() {
+    assert_ne!(find_violation(&Scenario::generate(45900), None), Some(Invariant::CopyRepeatsNoKey), "L192");
+}
+
 /// If a change has outdated the seed of a mutation, this searches for another and prints it.
 #[test]
 fn removing_any_rule_violates_an_invariant() {
