@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Topic;
 
+/// The payload of a TCP segment at an MTU of 1,500, over IPv6 and with timestamps.
+const SEGMENT_BYTES: usize = 1428;
+/// The Ethernet, IPv4 and TCP headers of a packet.
+const PACKET_HEADER_BYTES: u64 = 66;
+
 /// Bytes in each direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficTotals {
@@ -46,6 +51,7 @@ pub struct Traffic(Arc<TrafficCounters>);
 #[derive(Debug, Default)]
 struct TrafficCounters {
     sockets: Counters,
+    segment_count: AtomicU64,
     /// Indexed by topic, and allocated on first use, because only a mesh has topics.
     topics: OnceLock<Vec<Counters>>,
 }
@@ -59,6 +65,16 @@ impl Traffic {
     /// Returns the bytes written to and read from sockets, with handshakes and framing but without TCP headers.
     pub fn get_totals(&self) -> TrafficTotals {
         self.0.sockets.get_totals()
+    }
+
+    /// Estimates the header bytes in both directions. It assumes that each transfer at a socket begins a segment, and that
+    /// each segment has its own acknowledgement.
+    pub fn estimate_header_bytes(&self) -> u64 {
+        2 * PACKET_HEADER_BYTES * self.0.segment_count.load(Ordering::Relaxed)
+    }
+
+    fn add_segments(&self, byte_count: usize) {
+        self.0.segment_count.fetch_add(byte_count.div_ceil(SEGMENT_BYTES) as u64, Ordering::Relaxed);
     }
 
     /// Returns the payload bytes queued for and received from mesh peers, for each topic that has any.
@@ -86,11 +102,13 @@ impl Meter {
 
     pub(crate) fn add_sent(&self, byte_count: usize) {
         self.traffic.0.sockets.add_sent(byte_count);
+        self.traffic.add_segments(byte_count);
         self.connection.add_sent(byte_count);
     }
 
     pub(crate) fn add_received(&self, byte_count: usize) {
         self.traffic.0.sockets.add_received(byte_count);
+        self.traffic.add_segments(byte_count);
         self.connection.add_received(byte_count);
     }
 

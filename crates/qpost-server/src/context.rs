@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qpost_net::{Mesh, Traffic};
@@ -43,6 +43,7 @@ pub struct Context {
     pub timeouts: Timeouts,
     /// The rate at which this server writes to the others.
     pub link_bytes_per_second: u64,
+    pub prefers_light_work: Arc<AtomicBool>,
     pub observer: Arc<dyn Observer>,
     pub mesh: Mesh,
     pub traffic: Traffic,

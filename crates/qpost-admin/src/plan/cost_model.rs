@@ -11,6 +11,7 @@ use qpost_protocol::submission::SUBMISSION_MAC_ELEMENTS;
 use qpost_protocol::table::count_line_rows;
 use serde::Serialize;
 
+use super::Usage;
 use super::read_cost::{add_fetch_steps, add_selectors, list_fetches};
 use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes};
 
@@ -24,16 +25,18 @@ const OTHER_MESSAGE_COUNT: f64 = 14.0;
 const MESSAGE_OVERHEAD_BYTES: f64 = 25.0;
 /// The ledger's bytes to each other server in a round. Measured at 60 and 500 servers.
 const LEDGER_BYTES_PER_PEER: f64 = 240.0;
-/// The fraction of the servers that is replaced in an hour.
-const HOURLY_CHURN: f64 = 0.1;
 /// The bytes of the busiest established server relative to the mean. It leads attempts, and deals for light servers.
 const BUSIEST_SERVER_FACTOR: f64 = 1.12;
 const SECONDS_PER_MONTH: f64 = 30.0 * 24.0 * 3600.0;
 
 /// Returns the fraction of its stored bytes that the mean server uploads per hour: the shares of the newcomers that stay
-/// long enough to get them, and k shares for each chunk whose decoder changes. See journal/steady-repair.md.
-fn get_hourly_repair_fraction(code: Code, servers: f64) -> f64 {
-    HOURLY_CHURN * (0.945 + 1.5 * code.get_lanes() as f64 / servers)
+/// long enough to get them, and k shares for each chunk whose decoder changes. A server that returns with its disk needs
+/// only the rows of one hour, and decoders fetch older chunks only for newcomers. See journal/steady-repair.md.
+fn get_hourly_repair_fraction(code: Code, servers: f64, usage: Usage, retained_hours: f64) -> f64 {
+    let newcomer_fraction = 1.0 - usage.returning_fraction;
+    let decoder_fraction = code.get_lanes() as f64 * newcomer_fraction.min(1.5 / servers);
+    usage.hourly_churn
+        * (0.945 * newcomer_fraction + decoder_fraction + usage.returning_fraction / retained_hours.max(1.0))
 }
 
 /// Bytes by protocol step.
@@ -74,7 +77,7 @@ pub struct Cost {
 }
 
 /// Predicts the cost of a network with a full dropbox, in which every server is live.
-pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presence: Presence) -> Cost {
+pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presence: Presence, usage: Usage) -> Cost {
     let FetchScheme { threshold, code, holder_count: server_count, .. } = scheme;
     let input_lanes = get_input_lanes(server_count, threshold);
     let (lanes, capacity) = (Lanes::choose(server_count, server_count, threshold), parameters.client_capacity);
@@ -100,13 +103,15 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let relay_bytes = (member_count - 1.0) * (relayed_bytes + MESSAGE_OVERHEAD_BYTES);
     let part_bytes = count_dense_bytes(NONCE_ELEMENTS) + upload_bytes / servers;
     let round_seconds = parameters.get_round_duration().as_secs_f64();
+    let repair_fraction =
+        get_hourly_repair_fraction(code, servers, usage, retained_rounds as f64 * round_seconds / 3600.0);
     let message_count = ((2 * traffic.layer_count + traffic.opening_count) as f64 + OTHER_MESSAGE_COUNT) * servers;
 
     let mut server_steps = vec![
         ("relay", clients / servers * relay_bytes),
         ("forward", clients * (part_bytes + 2.0 * member_count / 8.0) + servers * BATCH_HEADER_BYTES),
         ("ledger", servers * LEDGER_BYTES_PER_PEER),
-        ("repair", server_storage_bytes as f64 * get_hourly_repair_fraction(code, servers) * round_seconds / 3600.0),
+        ("repair", server_storage_bytes as f64 * repair_fraction * round_seconds / 3600.0),
         ("framing", traffic.get_overhead_bytes() as f64 + message_count * MESSAGE_OVERHEAD_BYTES),
     ];
     server_steps.extend(traffic.share_bytes.iter().map(|(step, &bytes)| (step.get_name(), bytes as f64)));

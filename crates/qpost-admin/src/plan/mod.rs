@@ -21,18 +21,22 @@ use self::steps::Presence;
 use crate::error::AdminError;
 use crate::organizer::derive_parameters;
 
-/// How a network's clients use it.
+/// How a network's clients use it, and how its servers come and go.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Usage {
     /// The fraction of the clients that is online in a round, from 0 to 1.
     pub online_fraction: f64,
     /// The mailboxes beyond one per client. They are taken to be always online.
     pub extra_mailboxes: usize,
+    /// The fraction of the servers that stops in an hour, from 0 to 1. As many start.
+    pub hourly_churn: f64,
+    /// The fraction of those that returns with its disk after an hour, from 0 to 1. New servers replace the others.
+    pub returning_fraction: f64,
 }
 
 impl Default for Usage {
     fn default() -> Self {
-        Self { online_fraction: 1.0, extra_mailboxes: 0 }
+        Self { online_fraction: 1.0, extra_mailboxes: 0, hourly_churn: 0.1, returning_fraction: 0.0 }
     }
 }
 
@@ -197,7 +201,7 @@ pub fn compute_plan(
             committee_before_save: committee.member_count - committee.save_count,
             committee_after_save: committee.save_count - committee.reconstruct_count,
         },
-        cost: predict_cost(&parameters, scheme, presence),
+        cost: predict_cost(&parameters, scheme, presence, usage),
     })
 }
 
@@ -238,7 +242,9 @@ mod tests {
     #[test]
     fn budget_holds_a_week_with_all_clients_online_and_a_month_with_a_fifth() {
         let [all, fifth, with_editors] = [(1.0, 0), (0.2, 0), (0.2, 60)].map(|(online_fraction, extra_mailboxes)| {
-            compute_plan(500, 5000, ROUND_DURATION, Usage { online_fraction, extra_mailboxes }).unwrap().cost
+            compute_plan(500, 5000, ROUND_DURATION, Usage { online_fraction, extra_mailboxes, ..Usage::default() })
+                .unwrap()
+                .cost
         });
         assert_eq!([&all, &fifth].map(|cost| cost.retained_rounds / (24 * 60)), [7, 30]);
         assert!(
@@ -251,11 +257,23 @@ mod tests {
     fn traffic_without_repair_rises_with_the_online_fraction_from_zero() {
         let predict_bytes = |online_fraction| {
             let cost =
-                compute_plan(500, 5000, ROUND_DURATION, Usage { online_fraction, extra_mailboxes: 0 }).unwrap().cost;
+                compute_plan(500, 5000, ROUND_DURATION, Usage { online_fraction, ..Usage::default() }).unwrap().cost;
             cost.server_bytes_per_round.total - cost.server_bytes_per_round.by_step["repair"]
         };
         let bytes = [0.0, 0.01, 0.2, 0.5, 1.0].map(predict_bytes);
         assert!(bytes.is_sorted() && bytes[2] < bytes[4] / 2, "{bytes:?}");
+    }
+
+    #[test]
+    fn repair_is_proportional_to_the_churn_and_falls_with_the_returning_fraction() {
+        let predict_bytes = |(hourly_churn, returning_fraction)| {
+            let usage = Usage { hourly_churn, returning_fraction, ..Usage::default() };
+            compute_plan(500, 5000, ROUND_DURATION, usage).unwrap().cost.server_bytes_per_round.by_step["repair"]
+        };
+        let default_bytes = predict_bytes((0.1, 0.0)) as f64;
+        let percentages = [(0.0, 0.0), (0.2, 0.0), (0.1, 0.5), (0.1, 1.0)]
+            .map(|churn| (100.0 * predict_bytes(churn) as f64 / default_bytes).round());
+        assert_eq!(percentages, [0.0, 200.0, 60.0, 0.0]);
     }
 
     #[test]

@@ -9,10 +9,10 @@ use serde::Serialize;
 
 use super::findings::{
     Finding, STALE_ROUNDS, create_stopped_finding, find_disk_finding, find_poll_problem, find_reachability,
-    list_joining_findings, list_status_findings,
+    find_traffic_finding, list_joining_findings, list_status_findings,
 };
 use super::traffic_log::TrafficLog;
-use super::{ServerConfig, StatusFile, open_server_directory};
+use super::{ServerConfig, StatusFile, TrafficBudget, TrafficMode, open_server_directory};
 use crate::error::AdminError;
 use crate::files::is_directory_locked;
 use crate::token::encode_token;
@@ -48,6 +48,8 @@ pub struct ServerDiagnosis {
     pub monthly_bytes: ByteCounts,
     /// The traffic of 30 days at the mean rate of the running process.
     pub projected_monthly_bytes: Option<ByteCounts>,
+    /// The use of the monthly traffic limit, if the configuration has one.
+    pub traffic_budget: Option<TrafficBudget>,
     /// The latest status of the running process.
     pub status: Option<ServerStatus>,
 }
@@ -59,15 +61,21 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
     let admission = qpost_server::read_admission(&environment)?;
     let (endpoint, unix_millis) = (&admission.keys.value.endpoint, environment.clock.get_unix_millis());
     let is_running = is_directory_locked(directory);
-    let file = StatusFile::read_file(directory).filter(|_| is_running);
+    let (config, traffic_log) = (ServerConfig::read_config(directory), TrafficLog::read_file(&*environment.disk));
+    let traffic_limit = config.as_ref().ok().and_then(ServerConfig::get_traffic_limit);
+    let traffic_budget = traffic_limit.map(|limit| limit.compute_budget(&traffic_log, unix_millis));
+    let is_paused = traffic_budget.is_some_and(|budget| budget.mode == TrafficMode::Paused);
+    let file = StatusFile::read_file(directory).filter(|_| is_running && !is_paused);
     let mut findings = match &file {
         Some(file) => list_status_findings(&file.status, unix_millis, &endpoint.address),
+        None if is_running && is_paused => Vec::new(),
         None if is_running => {
-            let bootstrap = ServerConfig::read_config(directory)?.parse_bootstrap()?;
+            let bootstrap = config?.parse_bootstrap()?;
             list_joining_findings(&qpost_server::probe_bootstrap(&environment, &bootstrap).await?)
         }
         None => vec![create_stopped_finding()],
     };
+    findings.extend(traffic_budget.as_ref().and_then(find_traffic_finding));
     // A server that starts without one of its volumes has no status yet.
     let links = walkdir::WalkDir::new(directory).min_depth(1).max_depth(1).into_iter().flatten();
     let dangling_links = links.filter(|entry| file.is_none() && entry.path_is_symlink() && !entry.path().exists());
@@ -100,8 +108,9 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         findings,
         disk_bytes: entries.filter(|metadata| metadata.is_file()).map(|metadata| metadata.len()).sum(),
         available_disk_bytes,
-        monthly_bytes: TrafficLog::read_file(directory).sum_recent_bytes(unix_millis),
+        monthly_bytes: traffic_log.sum_recent_bytes(unix_millis),
         projected_monthly_bytes: file.as_ref().and_then(project_monthly_bytes),
+        traffic_budget,
         status: file.map(|file| file.status),
     })
 }

@@ -6,6 +6,8 @@ use qpost_protocol::wire::Refusal;
 use qpost_server::{ContactSummary, PROBE_BYTES, Pipeline, REACHABILITY_ACTION, ServerStatus};
 use serde::Serialize;
 
+use super::{TrafficBudget, TrafficMode};
+
 /// The rounds without a status, or without a commit, after which the absence is reported.
 pub(super) const STALE_ROUNDS: u64 = 3;
 /// The rounds without an inbound probe, of two per round, after which the server counts as unreachable.
@@ -209,6 +211,23 @@ pub(super) fn list_joining_findings(contacts: &ContactSummary) -> Vec<Finding> {
 
 pub(super) fn create_stopped_finding() -> Finding {
     create_problem("the server is not running", "start it with `qpost server run`")
+}
+
+pub(super) fn find_traffic_finding(budget: &TrafficBudget) -> Option<Finding> {
+    let action = "none; to help more, raise monthly_traffic_limit_gb in server.toml, and restart the server";
+    match budget.mode {
+        TrafficMode::Full => None,
+        TrafficMode::Light => {
+            Some(create_note("the server asks for light work, to stay within its monthly traffic limit", action))
+        }
+        TrafficMode::Paused => {
+            let date = budget.reset_date;
+            Some(create_problem(
+                format!("the server has reached its monthly traffic limit, and resumes on {date}"),
+                action,
+            ))
+        }
+    }
 }
 
 pub(super) fn find_disk_finding(available_bytes: u64) -> Option<Finding> {

@@ -5,10 +5,13 @@ mod diagnosis;
 mod findings;
 mod metrics;
 mod status_file;
+mod supervisor;
+mod traffic_limit;
 mod traffic_log;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Genesis, Invitation, MAX_NAME_BYTES, ServerAdmission};
@@ -24,6 +27,8 @@ pub use self::diagnosis::{ServerDiagnosis, diagnose_server};
 pub use self::findings::Finding;
 pub(crate) use self::findings::get_clock_tolerance_millis;
 pub(crate) use self::status_file::StatusFile;
+pub use self::supervisor::run_metered_server;
+pub use self::traffic_limit::{TrafficBudget, TrafficLimit, TrafficMode};
 use crate::OperatorGrant;
 use crate::error::{AdminError, IoContext};
 use crate::files::{lock_directory, open_environment};
@@ -98,7 +103,7 @@ pub async fn run_server_directory(
 ) -> Result<(), AdminError> {
     let environment = open_server_directory(directory)?;
     let _lock = lock_directory(directory)?;
-    let bootstrap = config.parse_bootstrap()?;
+    let (bootstrap, traffic_limit) = (config.parse_bootstrap()?, config.get_traffic_limit());
 
     let (sender, receiver) = watch::channel(None);
     if let Some(address) = config.metrics_address {
@@ -107,7 +112,11 @@ pub async fn run_server_directory(
         tokio::spawn(metrics::serve_metrics(listener, receiver.clone()));
     }
     StatusFile::remove_file(directory)?;
-    tokio::spawn(status_file::write_updates(directory.to_owned(), environment.clock.get_unix_millis(), receiver));
+    tokio::spawn(status_file::write_updates(
+        directory.to_owned(),
+        environment.clock.get_unix_millis(),
+        receiver.clone(),
+    ));
 
     let observer = Arc::new(StatusObserver(sender));
     let options = ServerOptions {
@@ -115,8 +124,10 @@ pub async fn run_server_directory(
         upload_mbit_per_second: config.upload_mbit_per_second,
         bootstrap,
         observer,
+        ..Default::default()
     };
-    Ok(qpost_server::run_server(environment, options, shutdown).await?)
+    let get_round_duration = || receiver.borrow().as_ref().map(|status| Duration::from_millis(status.round_millis));
+    Ok(run_metered_server(environment, options, traffic_limit, get_round_duration, shutdown).await?)
 }
 
 /// Passes the latest status to the tasks that publish it, so that the server never waits for them.

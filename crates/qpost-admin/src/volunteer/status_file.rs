@@ -7,7 +7,6 @@ use qpost_server::ServerStatus;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::traffic_log::TrafficLog;
 use crate::error::{AdminError, IoContext};
 
 const STATUS_FILE: &str = "status.json";
@@ -43,22 +42,21 @@ impl StatusFile {
 }
 
 /// Replaces the file atomically. It is not fsynced, to leave the disk to the server.
-pub(super) fn replace_json_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
+fn replace_json_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");
     fs::write(&temporary_path, serde_json::to_vec_pretty(value)?)?;
     fs::rename(temporary_path, path)
 }
 
-/// Writes each status that `receiver` gets, and adds it to the traffic log, until its sender is dropped.
+/// Writes each status that `receiver` gets, until its sender is dropped.
 pub(super) async fn write_updates(
     directory: PathBuf,
     start_unix_millis: u64,
     mut receiver: watch::Receiver<Option<ServerStatus>>,
 ) {
-    let (mut traffic_log, mut last_complete_round) = (TrafficLog::read_file(&directory), None);
+    let mut last_complete_round = None;
     while receiver.changed().await.is_ok() {
         let Some(status) = receiver.borrow_and_update().clone() else { continue };
-        traffic_log.record_status(&status);
         last_complete_round = (status.missing_row_count == 0).then_some(status.round).or(last_complete_round);
         let file = StatusFile {
             version: FORMAT_VERSION,
@@ -67,12 +65,8 @@ pub(super) async fn write_updates(
             status,
             last_complete_round,
         };
-        let (directory, traffic_log) = (directory.clone(), traffic_log.clone());
-        let write_files = move || {
-            traffic_log.write_file(&directory)?;
-            replace_json_file(&directory.join(STATUS_FILE), &file)
-        };
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(write_files).await {
+        let path = directory.join(STATUS_FILE);
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || replace_json_file(&path, &file)).await {
             tracing::warn!(%error, "cannot write the status");
         }
     }
@@ -83,7 +77,7 @@ mod tests {
     use super::*;
     use crate::test_support::create_healthy_status;
     use crate::volunteer::findings::list_status_findings;
-    use crate::volunteer::traffic_log::TRAFFIC_FILE;
+    use crate::volunteer::traffic_log::{TRAFFIC_FILE, TrafficLog, WireBytes};
 
     #[tokio::test]
     async fn latest_status_is_readable_and_damage_is_ignored() {
@@ -111,8 +105,11 @@ mod tests {
     fn mutated_status_and_traffic_files_cause_no_panic() {
         let (directory, status) = (tempfile::tempdir().unwrap(), create_healthy_status());
         let (directory, mut rng) = (directory.path(), <qpost_runtime::Rng as rand::SeedableRng>::seed_from_u64(1));
-        let mut log = TrafficLog::read_file(directory);
-        log.record_status(&status);
+        let disk = crate::files::open_environment(directory).unwrap().disk;
+        let totals = WireBytes { sent: status.socket_bytes.sent, received: status.socket_bytes.received, headers: 1 };
+        let limit = crate::volunteer::TrafficLimit { limit_bytes: 1000, reset_day: 1 };
+        let mut log = TrafficLog::read_file(&*disk);
+        log.record_totals(status.unix_millis, totals, std::time::Duration::ZERO);
         let file = StatusFile {
             version: FORMAT_VERSION,
             pid: 1,
@@ -127,9 +124,10 @@ mod tests {
             for (name, text) in &files {
                 fs::write(directory.join(name), qpost_simulation::mutate_json(&mut rng, text)).unwrap();
             }
-            let mut log = TrafficLog::read_file(directory);
-            log.record_status(&status);
+            let mut log = TrafficLog::read_file(&*disk);
+            log.record_totals(status.unix_millis, totals, std::time::Duration::ZERO);
             assert!(log.sum_recent_bytes(status.unix_millis).sent >= status.socket_bytes.sent);
+            limit.compute_budget(&log, status.unix_millis);
             if let Some(file) = StatusFile::read_file(directory) {
                 parsed_count += 1;
                 list_status_findings(&file.status, status.unix_millis, "host:1");

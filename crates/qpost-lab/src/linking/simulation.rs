@@ -111,12 +111,7 @@ fn run_network(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun>
         });
         recorders.push(recorder.clone());
         simulation.start_program(host, move |environment| {
-            let options = ServerOptions {
-                listen_address: None,
-                upload_mbit_per_second: None,
-                bootstrap: Vec::new(),
-                observer: recorder.clone(),
-            };
+            let options = ServerOptions { observer: recorder.clone(), ..Default::default() };
             run_server(environment, options, std::future::pending())
         });
     }

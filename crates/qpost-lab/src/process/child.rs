@@ -104,6 +104,7 @@ pub fn run_child(config: &str) -> Result<()> {
                 upload_mbit_per_second: manifest.upload_mbit_per_second,
                 bootstrap,
                 observer,
+                ..Default::default()
             };
             let runtime = builder.enable_all().build()?;
             let result =

@@ -48,7 +48,7 @@ pub(super) async fn run_observed_server(
     checker: SharedChecker,
 ) -> Result<(), Infallible> {
     let observer = Arc::new(ServerObserver { server, checker: checker.clone() });
-    let options = ServerOptions { listen_address: None, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
+    let options = ServerOptions { observer, ..Default::default() };
     let result = run_server(environment, options, std::future::pending()).await;
     let (mut checker, description) = (checker.lock(), format!("server {server} exits with {result:?}"));
     checker.processes[server] = ProcessRecord::default();

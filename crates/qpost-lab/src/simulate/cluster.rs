@@ -181,10 +181,10 @@ impl SimulatedCluster {
             let observer = LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone());
             let observer = Arc::new(observer.with_instrumentation(&instrumentation, &environment));
             let options = ServerOptions {
-                listen_address: None,
                 upload_mbit_per_second,
                 bootstrap: endpoints.lock().clone(),
                 observer,
+                ..Default::default()
             };
             run_server(environment, options, shutdown.clone().notified_owned())
         });

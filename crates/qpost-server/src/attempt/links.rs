@@ -11,11 +11,13 @@ const MAX_AWAITED_SLOWDOWN: u64 = 4;
 const MAX_FAST_SLOWDOWN: u64 = 2;
 
 /// What a server says about itself when it enters an attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkStatus {
     pub bytes_per_second: u64,
     /// Whether it paused, or was late for most layers, in a recent attempt.
     pub is_lagging: bool,
+    /// Whether it must save traffic.
+    pub prefers_light_work: bool,
 }
 
 /// The status of each server. They are unverified, so only timing and the division of work depend on them. Rates count
@@ -54,11 +56,15 @@ impl Links {
             .collect()
     }
 
-    /// Returns up to `max_count` slow servers, those with the lowest rates first.
+    /// Returns up to `max_count` servers: the slow ones, those with the lowest rates first, and then those that prefer
+    /// light work.
     pub fn select_light_servers(&self, max_count: usize) -> ServerSet {
-        let mut servers = Vec::from_iter(self.find_slow_servers().iter());
-        servers.sort_by_key(|id| self.0[id].bytes_per_second);
-        servers.into_iter().take(max_count).collect()
+        let slow_servers = self.find_slow_servers();
+        let mut servers = Vec::from_iter(
+            self.0.iter().filter(|&(&id, status)| slow_servers.contains(id) || status.prefers_light_work),
+        );
+        servers.sort_by_key(|&(&id, status)| (!slow_servers.contains(id), status.bytes_per_second));
+        servers.into_iter().map(|(&id, _)| id).take(max_count).collect()
     }
 }
 
@@ -67,17 +73,26 @@ mod tests {
     use super::*;
 
     fn build_links(rates: &[u64]) -> Links {
-        let statuses = rates.iter().map(|&bytes_per_second| LinkStatus { bytes_per_second, is_lagging: false });
+        let statuses = rates.iter().map(|&bytes_per_second| LinkStatus { bytes_per_second, ..Default::default() });
         Links((0..).map(ServerId).zip(statuses).collect())
     }
 
     #[test]
     fn slowest_servers_are_light_and_their_rate_delays_no_timeout() {
         let mut links = build_links(&[20, 5, 20, 20, 12]);
-        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 20, is_lagging: true });
+        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false });
         assert_eq!(links.find_slow_servers(), ServerSet::from_iter([ServerId(0), ServerId(1)]));
         assert_eq!(links.select_light_servers(1), ServerSet::from_iter([ServerId(1)]));
         assert_eq!([0, 1].map(|count| links.get_min_awaited_rate(&links.select_light_servers(count))), [5, 12]);
+    }
+
+    #[test]
+    fn request_for_light_work_displaces_no_slow_server() {
+        let mut links = build_links(&[20, 20, 20, 20, 5]);
+        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 15, is_lagging: false, prefers_light_work: true });
+        links.0.insert(ServerId(1), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false });
+        assert_eq!(links.select_light_servers(2), ServerSet::from_iter([1, 4].map(ServerId)));
+        assert_eq!(links.select_light_servers(4), ServerSet::from_iter([0, 1, 4].map(ServerId)));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The entry into an attempt, and the waits that end shortly after a quorum.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 
 use qpost_protocol::codec::encode;
 use qpost_protocol::{ServerId, ServerSet};
@@ -76,7 +77,12 @@ impl Attempt<'_> {
     pub(super) async fn announce_attempt(&self) -> Infallible {
         let (mut connected, mut informed) = (self.context.mesh.watch_connected(), ServerSet::default());
         let is_lagging = self.driver.history.is_lagging(self.id.round);
-        let status = encode(&LinkStatus { bytes_per_second: self.context.link_bytes_per_second, is_lagging });
+        let prefers_light_work = self.context.prefers_light_work.load(Ordering::Relaxed);
+        let status = encode(&LinkStatus {
+            bytes_per_second: self.context.link_bytes_per_second,
+            is_lagging,
+            prefers_light_work,
+        });
         loop {
             let current = connected.borrow_and_update().clone();
             current

@@ -14,6 +14,11 @@ const MAX_LEAVE_DURATION: Duration = Duration::from_secs(80);
 /// The longest wait for the ledger to record the departure.
 const MAX_NOTICE_DURATION: Duration = Duration::from_secs(10);
 
+/// Returns the longest duration of a graceful leave.
+pub fn get_leave_timeout(round_duration: Duration) -> Duration {
+    round_duration.saturating_mul(2).min(MAX_LEAVE_DURATION)
+}
+
 /// Returns whether the ledger has recorded the notice. Otherwise it detects an absence at the next commit.
 pub async fn announce_departure(context: &Context) -> bool {
     let round = context.get_round();
@@ -35,7 +40,7 @@ pub async fn leave_network(membership: &Membership, handover: impl Future<Output
     if !membership.context.ledger.is_caught_up() || !state.members.contains_key(&membership.context.id) {
         return;
     }
-    let leave_timeout = (2 * membership.context.parameters.get_round_duration()).min(MAX_LEAVE_DURATION);
+    let leave_timeout = get_leave_timeout(membership.context.parameters.get_round_duration());
     let notice_timeout = (leave_timeout / 8).min(MAX_NOTICE_DURATION);
     tracing::info!(?leave_timeout, "handing over the saved submissions before stopping");
     let leave = async {

@@ -27,7 +27,7 @@ pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use self::later_lineage::{connect_to_current_peer, fetch_later_view};
 use self::leave::announce_departure;
-pub use self::leave::leave_network;
+pub use self::leave::{get_leave_timeout, leave_network};
 pub use self::link_keys::run_link_key_derivation;
 pub use self::presence::{Presence, run_introductions, send_introduction};
 use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachability};

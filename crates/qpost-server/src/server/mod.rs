@@ -8,6 +8,7 @@ mod tasks;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -44,6 +45,23 @@ pub struct ServerOptions {
     pub upload_mbit_per_second: Option<NonZeroU32>,
     /// Receives events and the status.
     pub observer: Arc<dyn Observer>,
+    /// Counts the bytes at the server's sockets.
+    pub traffic: Traffic,
+    /// While this is set, the server asks each attempt for the light work of a server with a slow link.
+    pub prefers_light_work: Arc<AtomicBool>,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self {
+            listen_address: None,
+            bootstrap: Vec::new(),
+            upload_mbit_per_second: None,
+            observer: Arc::new(()),
+            traffic: Traffic::default(),
+            prefers_light_work: Arc::default(),
+        }
+    }
 }
 
 type Tasks = JoinSet<Result<Infallible, ServerError>>;
@@ -58,6 +76,7 @@ struct Process {
     mesh: Mesh,
     inbound_queue: Arc<InboundQueue>,
     traffic: Traffic,
+    prefers_light_work: Arc<AtomicBool>,
     presence: Arc<Presence>,
     /// Receives the mesh's messages. The mesh has peers only while the instance exists.
     instance: Arc<RwLock<Weak<Instance>>>,
@@ -142,7 +161,7 @@ impl Process {
         {
             return Err(error);
         }
-        let (id, traffic) = (identity.admission.get_id(), Traffic::default());
+        let (id, traffic) = (identity.admission.get_id(), options.traffic);
         let instance: Arc<RwLock<Weak<Instance>>> = Arc::default();
         let handler_node = instance.clone();
         let handler = Arc::new(move |from, topic, message| {
@@ -178,6 +197,7 @@ impl Process {
             mesh,
             inbound_queue,
             traffic,
+            prefers_light_work: options.prefers_light_work,
             presence,
             instance,
         })

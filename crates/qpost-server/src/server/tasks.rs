@@ -88,6 +88,7 @@ pub(super) async fn start_tasks(
         identity,
         timeouts,
         link_bytes_per_second: pacing.bytes_per_second,
+        prefers_light_work: process.prefers_light_work.clone(),
         observer: process.observer.clone(),
         mesh: mesh.clone(),
         traffic,

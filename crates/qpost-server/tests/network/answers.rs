@@ -75,8 +75,7 @@ fn mutated_identity_is_refused_or_runs_without_a_panic() {
         cluster.simulation.remove_programs(host);
         cluster.simulation.get_disk(host).replace_file(IDENTITY_FILE, &mutate_record(&mut rng, &identity)).unwrap();
         let observer = Arc::new(());
-        let options =
-            ServerOptions { listen_address: None, bootstrap: Vec::new(), upload_mbit_per_second: None, observer };
+        let options = ServerOptions { observer, ..Default::default() };
         let run = |environment| async move {
             tokio::time::timeout(ROUND / 20, run_server(environment, options, std::future::pending())).await.is_ok()
         };

@@ -253,7 +253,7 @@ impl Cluster {
             let observer = Arc::new(LogObserver(log.clone(), interceptor.clone()));
             let upload_mbit_per_second = log.lock().upload_mbit_per_second;
             let listen_address = log.lock().listen_address.clone();
-            let options = ServerOptions { listen_address, upload_mbit_per_second, bootstrap: Vec::new(), observer };
+            let options = ServerOptions { listen_address, upload_mbit_per_second, observer, ..Default::default() };
             async move {
                 let shutdown = async move { _ = shutdown.wait_for(|&is_requested| is_requested).await };
                 run_server(environment, options, shutdown).await.inspect(|()| log.lock().has_exited = true)

@@ -40,4 +40,5 @@ mod stored_network;
 mod stored_releases;
 mod timeline;
 mod traffic;
+mod traffic_limit;
 mod used_invitations;

@@ -70,12 +70,7 @@ fn list_admissions(cluster: &Cluster) -> Vec<ServerAdmission> {
 fn replace_observer(cluster: &mut Cluster, server: usize, observer: Arc<dyn Observer>) {
     cluster.simulation.remove_programs(cluster.servers[server].host);
     cluster.simulation.start_program(cluster.servers[server].host, move |environment| {
-        let options = ServerOptions {
-            listen_address: None,
-            bootstrap: Vec::new(),
-            upload_mbit_per_second: None,
-            observer: observer.clone(),
-        };
+        let options = ServerOptions { observer: observer.clone(), ..Default::default() };
         run_server(environment, options, std::future::pending())
     });
 }

@@ -559,12 +559,7 @@ fn old_copy_of_the_directory_revokes_the_later_slots_of_an_operator() {
     let slot = grant.select_slot(Some(ServerId(11))).unwrap();
     qpost_server::init_slot_server(&cluster.simulation.get_environment(host), &slot, "college:7400").unwrap();
     let run_server = |environment| async move {
-        let options = qpost_server::ServerOptions {
-            listen_address: None,
-            upload_mbit_per_second: None,
-            bootstrap: Vec::new(),
-            observer: std::sync::Arc::new(()),
-        };
+        let options = qpost_server::ServerOptions::default();
         qpost_server::run_server(environment, options, tokio::time::sleep(3 * ROUND)).await
     };
     assert!(

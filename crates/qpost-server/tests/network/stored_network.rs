@@ -45,8 +45,7 @@ impl StoredNetwork {
         let disk = environment.disk.clone();
         self.simulation.start_program(self.host, move |environment| {
             let observer = Arc::new(());
-            let options =
-                ServerOptions { listen_address: None, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
+            let options = ServerOptions { observer, ..Default::default() };
             run_server(Environment { disk: disk.clone(), ..environment }, options, std::future::pending())
         });
     }

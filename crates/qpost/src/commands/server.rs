@@ -208,6 +208,10 @@ fn describe_server(diagnosis: &ServerDiagnosis) -> Vec<(&'static str, String)> {
     ]);
     let projection = diagnosis.projected_monthly_bytes;
     fields.extend(projection.map(|bytes| ("30 days at this rate", format_traffic(bytes.sent, bytes.received))));
+    fields.extend(diagnosis.traffic_budget.map(|budget| {
+        let [used, limit] = [budget.used_bytes, budget.limit_bytes].map(DecimalBytes);
+        ("traffic limit", format!("{used} of {limit} used, with estimated headers; resets on {}", budget.reset_date))
+    }));
     fields.push(("endpoint", diagnosis.endpoint.clone()));
     fields
 }
