@@ -1,6 +1,7 @@
 //! The interface of the replicated state machine.
 
 use qpost_protocol::certificate::Certificate;
+use qpost_protocol::incarnation::Incarnation;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::{Digest, ServerId};
 
@@ -37,6 +38,10 @@ pub trait Application: Send + 'static {
 
     /// Returns the validators of the next height.
     fn get_validators(&self) -> Validators;
+
+    /// Returns the incarnation that the applied blocks have recorded for `validator`. Its other incarnations cast only
+    /// provisional votes, so the application should record [`crate::Status::incarnation`] soon.
+    fn get_recorded_incarnation(&self, validator: ServerId) -> Incarnation;
 
     /// Returns whether a height should start. Called often, so it must be cheap.
     fn has_work(&self) -> bool;

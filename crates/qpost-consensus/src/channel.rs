@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_protocol::ServerId;
+use qpost_protocol::incarnation::Incarnation;
 use tokio::sync::{Notify, watch};
 
 use crate::MAX_BLOCK_BYTES;
@@ -26,8 +27,10 @@ pub struct Status {
     pub is_caught_up: bool,
     /// Whether the server has precommitted a block at the next height.
     pub has_precommitted: bool,
-    /// Whether a missing or damaged log may have held votes for that height.
+    /// Whether the server may have cast votes of that height that it does not know.
     pub is_log_lost: bool,
+    /// The incarnation of the log.
+    pub incarnation: Incarnation,
 }
 
 #[derive(Default)]
@@ -63,10 +66,10 @@ pub struct Inbox {
     status: watch::Sender<Status>,
 }
 
-/// Creates the channel. Messages that arrive before the engine starts are queued.
-pub fn create_channel() -> (Handle, Inbox) {
+/// Creates the channel of an engine whose store has `incarnation`. Messages that arrive before the engine starts are queued.
+pub fn create_channel(incarnation: Incarnation) -> (Handle, Inbox) {
     let shared = Arc::<Shared>::default();
-    let (sender, receiver) = watch::channel(Status::default());
+    let (sender, receiver) = watch::channel(Status { incarnation, is_log_lost: true, ..Status::default() });
     (Handle { shared: shared.clone(), status: receiver }, Inbox { shared, status: sender })
 }
 
@@ -139,7 +142,7 @@ mod tests {
 
     #[test]
     fn quota_limits_only_the_flooding_peer() {
-        let (handle, inbox) = create_channel();
+        let (handle, inbox) = create_channel(Incarnation::INITIAL);
         let block = Bytes::from(vec![0; MAX_BLOCK_BYTES]);
         for _ in 0..1000 {
             handle.deliver_message(ServerId(0), Bytes::new());

@@ -27,4 +27,4 @@ pub use error::Error;
 pub use fetcher::DownloadPacer;
 pub use peers::MAX_HEIGHT_LEAD;
 pub use store::{Store, restore_application};
-pub use wal::{WAL_LENGTH_NAME, initialize_log};
+pub use wal::{INITIAL_FILE_NAMES, initialize_log};

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_protocol::codec::{DecodeError, encode_record};
+use qpost_protocol::incarnation::Incarnation;
 use qpost_runtime::{Disk, Environment};
 
 use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records};
 use crate::voter::Batch;
-use crate::wal::{Recovery, WAL_LENGTH_NAME, WAL_NAME, WriteAheadLog};
+use crate::wal::{INCARNATION_NAME, Recovery, WAL_LENGTH_NAME, WAL_NAME, WriteAheadLog};
 use crate::wire::{Content, Decision};
 use crate::{Application, Error};
 
@@ -87,7 +88,11 @@ impl Files {
 pub struct Store {
     environment: Environment,
     files: Arc<Mutex<Files>>,
-    pub(crate) recovery: Recovery,
+    incarnation: Incarnation,
+    /// The incarnation that the disk had at the start.
+    stored_incarnation: Option<Incarnation>,
+    /// The content of the write-ahead log at the start, until the engine replays it.
+    pub(crate) logged_batches: Vec<Batch>,
 }
 
 async fn run_operation<T: Send + 'static>(
@@ -112,7 +117,8 @@ async fn read_decoded<T>(
 
 /// Installs the stored snapshot in `application`, which is at genesis, and replays the later blocks.
 ///
-/// Damaged records, and the blocks after them, are discarded. The engine fetches them from peers.
+/// Damaged records, and the blocks after them, are discarded. The engine fetches them from peers. A write-ahead
+/// log that may have lost votes is replaced by that of a new incarnation.
 ///
 /// # Errors
 ///
@@ -150,13 +156,47 @@ pub async fn restore_application(
     let recovery = read_decoded(environment, WAL_NAME, |content| Recovery::parse_log(content, next_height)).await?;
     let recovery =
         read_decoded(environment, WAL_LENGTH_NAME, |record| recovery.check_length(record, next_height)).await?;
-    let open = move |disk: &dyn Disk| Ok((WriteAheadLog::open_log(disk, &recovery)?, recovery));
-    let (wal, recovery) = run_operation(environment, "open the write-ahead log", open).await?;
-    let files = Files { disk: environment.disk.clone(), wal, segments };
-    Ok(Store { environment: environment.clone(), files: Arc::new(Mutex::new(files)), recovery })
+    let stored_incarnation =
+        read_decoded(environment, INCARNATION_NAME, |record| recovery.find_incarnation(record)).await?;
+    let incarnation = stored_incarnation.unwrap_or_else(|| generate_incarnation(environment, "is missing or damaged"));
+    let open = move |disk: &dyn Disk| match stored_incarnation {
+        Some(_) => Ok((WriteAheadLog::open_log(disk, &recovery, incarnation)?, recovery.batches)),
+        None => Ok((WriteAheadLog::create_log(disk, incarnation)?, Vec::new())),
+    };
+    let (wal, logged_batches) = run_operation(environment, "open the write-ahead log", open).await?;
+    let files = Arc::new(Mutex::new(Files { disk: environment.disk.clone(), wal, segments }));
+    Ok(Store { environment: environment.clone(), files, incarnation, stored_incarnation, logged_batches })
+}
+
+fn generate_incarnation(environment: &Environment, log_defect: &str) -> Incarnation {
+    tracing::warn!(
+        "the write-ahead log {log_defect}; votes are provisional until the ledger records a new incarnation"
+    );
+    Incarnation::generate(&mut environment.entropy.create_rng())
 }
 
 impl Store {
+    /// Returns the incarnation of the write-ahead log.
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// Returns whether the write-ahead log was created before this start.
+    pub(crate) fn may_be_old_copy(&self) -> bool {
+        self.stored_incarnation == Some(self.incarnation)
+    }
+
+    /// Replaces the write-ahead log, which has `log_defect`, with the empty one of a new incarnation.
+    pub(crate) async fn replace_log(&mut self, log_defect: &str) -> Result<(), Error> {
+        let incarnation = generate_incarnation(&self.environment, log_defect);
+        self.access_files("replace the write-ahead log", move |files| {
+            WriteAheadLog::create_log(&*files.disk, incarnation).map(|wal| files.wal = wal)
+        })
+        .await?;
+        self.incarnation = incarnation;
+        Ok(())
+    }
+
     async fn access_files<T: Send + 'static>(
         &self,
         operation: &'static str,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use qpost_protocol::certificate::{Certificate, VoteKind};
+use qpost_protocol::certificate::{Certificate, VoteKind, VoteStatus};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::{NetworkId, VerifyingKey};
 use qpost_protocol::{ServerId, ServerSet};
@@ -13,6 +13,26 @@ use crate::{Error, Validators};
 
 /// The most rounds that go to the application's proposers before all members take turns.
 const PREFERRED_ROUND_COUNT: usize = 4;
+
+/// The votes of distinct validators for one value.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    pub vote_count: usize,
+    /// Those with [`VoteStatus::Recorded`].
+    pub recorded_count: usize,
+}
+
+impl Tally {
+    pub fn add_vote(&mut self, status: VoteStatus) {
+        self.vote_count += 1;
+        self.recorded_count += usize::from(status == VoteStatus::Recorded);
+    }
+
+    pub fn remove_vote(&mut self, status: VoteStatus) {
+        self.vote_count -= 1;
+        self.recorded_count -= usize::from(status == VoteStatus::Recorded);
+    }
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct ValidatorSet {
@@ -37,8 +57,14 @@ impl ValidatorSet {
     }
 
     /// Returns whether `count` validators are more than two thirds.
-    pub fn is_quorum(&self, count: usize) -> bool {
+    pub fn exceeds_two_thirds(&self, count: usize) -> bool {
         3 * count > 2 * self.members.len()
+    }
+
+    /// Returns whether `tally` has the votes of more than two thirds, and recorded votes of more than half. Two quorums
+    /// thus share a validator that has lost no vote, however many logs are lost.
+    pub fn is_quorum(&self, tally: Tally) -> bool {
+        self.exceeds_two_thirds(tally.vote_count) && 2 * tally.recorded_count > self.members.len()
     }
 
     /// Returns whether `count` validators are more than a third, and so include an honest one.
@@ -71,8 +97,8 @@ impl ValidatorSet {
         self.find_index(id).map(|index| &self.members[index].1)
     }
 
-    pub fn verify_vote(&self, signer: ServerId, vote: &Vote) -> bool {
-        vote.height == self.height && self.get_key(signer).is_some_and(|key| vote.is_signed_by(self.network, key))
+    pub fn verify_vote(&self, signer: ServerId, vote: &Vote) -> Option<VoteStatus> {
+        vote.verify_signature(self.network, self.get_key(signer).filter(|_| vote.height == self.height)?)
     }
 
     pub fn verify_proposal(&self, proposal: &Proposal) -> bool {
@@ -80,19 +106,23 @@ impl ValidatorSet {
         proposal.height == self.height && key.is_some_and(|key| proposal.is_signed_by(self.network, key))
     }
 
-    /// Returns whether `certificate` consists of a quorum of valid votes of distinct validators.
-    /// Votes for which `is_verified` holds are not verified again.
+    /// Returns the status of each vote, if `certificate` consists of a quorum of valid votes of distinct validators.
+    /// Votes for which `find_status` returns a status are not verified again.
     pub fn verify_quorum(
         &self,
         kind: VoteKind,
         certificate: &Certificate,
-        is_verified: impl Fn(ServerId, &Vote) -> bool,
-    ) -> bool {
-        let mut signers = ServerSet::default();
-        self.is_quorum(certificate.signatures.len())
-            && certificate.signatures.iter().all(|&(signer, _)| signers.insert(signer))
-            && iter_votes(kind, certificate)
-                .all(|(signer, vote)| is_verified(signer, &vote) || self.verify_vote(signer, &vote))
+        find_status: impl Fn(ServerId, &Vote) -> Option<VoteStatus>,
+    ) -> Option<Vec<VoteStatus>> {
+        let (mut signers, mut tally, mut statuses) = (ServerSet::default(), Tally::default(), Vec::new());
+        let has_enough_signers = self.exceeds_two_thirds(certificate.signatures.len())
+            && certificate.signatures.iter().all(|&(signer, _)| signers.insert(signer));
+        for (signer, vote) in has_enough_signers.then(|| iter_votes(kind, certificate))? {
+            let status = find_status(signer, &vote).or_else(|| self.verify_vote(signer, &vote))?;
+            tally.add_vote(status);
+            statuses.push(status);
+        }
+        self.is_quorum(tally).then_some(statuses)
     }
 }
 
@@ -100,20 +130,22 @@ impl Validators {
     /// Returns whether a quorum of these validators has precommitted the value of `certificate` at `height`.
     pub fn have_decided(self, network: NetworkId, height: u64, certificate: &Certificate) -> bool {
         let validators = ValidatorSet::new(network, height, self);
-        validators.is_ok_and(|validators| validators.verify_quorum(VoteKind::Precommit, certificate, |_, _| false))
+        validators
+            .is_ok_and(|validators| validators.verify_quorum(VoteKind::Precommit, certificate, |_, _| None).is_some())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tests::fixtures::{create_certificate, create_validator_set};
+    use crate::tests::fixtures::{NETWORK, create_certificate, create_provisional_vote, create_validator_set};
 
     #[test]
     fn certificate_needs_a_quorum_of_distinct_valid_signers() {
         let validators = create_validator_set(1, 6);
-        let verify =
-            |certificate: &Certificate| validators.verify_quorum(VoteKind::Precommit, certificate, |_, _| false);
+        let verify = |certificate: &Certificate| {
+            validators.verify_quorum(VoteKind::Precommit, certificate, |_, _| None).is_some()
+        };
         let create = |height, signers: &[u16]| create_certificate(VoteKind::Precommit, height, [7; 32], signers);
         assert!(verify(&create(1, &[0, 1, 2, 3, 5])));
         assert!(!verify(&create(1, &[0, 1, 2, 3])), "exactly two thirds");
@@ -122,6 +154,33 @@ mod tests {
         assert!(!verify(&create(2, &[0, 1, 2, 3, 5])), "other height");
         assert!(!verify(&Certificate { value_id: [8; 32], ..create(1, &[0, 1, 2, 3, 5]) }), "other value");
         assert!(!verify(&create_certificate(VoteKind::Prevote, 1, [7; 32], &[0, 1, 2, 3, 5])), "prevotes");
+    }
+
+    #[test]
+    fn certificate_needs_the_recorded_votes_of_a_majority() {
+        for (member_count, recorded_count, provisional_count, expected) in [
+            (4, 2, 2, false),
+            (5, 3, 1, true),
+            (5, 3, 0, false),
+            (10, 6, 1, true),
+            (10, 5, 5, false),
+            (500, 251, 83, true),
+            (500, 251, 82, false),
+            (500, 250, 250, false),
+        ] {
+            let mut certificate =
+                create_certificate(VoteKind::Precommit, 1, [7; 32], &Vec::from_iter(0..recorded_count));
+            let sign_vote =
+                |id| (ServerId(id), create_provisional_vote(id, VoteKind::Precommit, Some([7; 32])).signature);
+            certificate.signatures.extend((recorded_count..recorded_count + provisional_count).map(sign_vote));
+            let validators =
+                Validators { members: create_validator_set(1, member_count).members, proposers: Vec::new() };
+            assert_eq!(
+                validators.have_decided(NETWORK, 1, &certificate),
+                expected,
+                "{recorded_count} of {member_count}"
+            );
+        }
     }
 
     #[test]

@@ -3,32 +3,40 @@
 //! A marker, which is an empty batch, is appended after each batch has been fsynced. A crash can tear only the last
 //! batch and the marker before it. An intact record beyond those proves that an fsynced record is damaged. A second
 //! file has the fsynced length of the log, which reveals damage that leaves no such record.
+//!
+//! That file and a third one both have the log's incarnation, so that it is lost only together with votes.
 
 use std::io;
 use std::sync::Arc;
 
-use qpost_protocol::codec::{DecodeError, encode_record};
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_protocol::incarnation::Incarnation;
 use qpost_runtime::{Disk, File};
 
 use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records, scan_records};
 use crate::voter::Batch;
 
 pub const WAL_NAME: &str = "consensus/wal";
-/// The only file that [`initialize_log`] writes.
 pub const WAL_LENGTH_NAME: &str = "consensus/wal-length";
+pub const INCARNATION_NAME: &str = "consensus/incarnation";
+/// The files that [`initialize_log`] writes.
+pub const INITIAL_FILE_NAMES: [&str; 2] = [INCARNATION_NAME, WAL_LENGTH_NAME];
 /// The height of the log and its fsynced length. They have a fixed size, so that each record overwrites the last.
-type LengthRecord = [[u8; 8]; 2];
+type LogEnd = [[u8; 8]; 2];
+/// The version of a [`LogEnd`] with an incarnation. Release 0.3.0 stored only the former.
+const LENGTH_VERSION: u8 = 2;
 /// An upper bound of a marker with its length prefix. A batch with a vote or a block is longer.
 const MAX_MARKER_BYTES: usize = 29;
 
 /// The content of the log at the start.
+#[derive(Default)]
 pub struct Recovery {
     /// The batches to replay.
     pub batches: Vec<Batch>,
-    /// The height at which the server may have sent votes that the log has lost.
-    pub damaged_height: Option<u64>,
-    /// Whether the disk has no trace of a log, so that the server may have voted at any height.
-    pub is_missing: bool,
+    /// The undecided height at which the server may have sent votes that the log has lost.
+    damaged_height: Option<u64>,
+    /// The incarnation in [`WAL_LENGTH_NAME`].
+    incarnation: Option<Incarnation>,
     /// The part of the file that is kept.
     kept_extent: Option<Extent>,
 }
@@ -38,41 +46,54 @@ impl Recovery {
     pub fn parse_log(content: &[u8], next_height: u64) -> Result<Self, DecodeError> {
         let (extents, batches): (Vec<_>, Vec<Batch>) = parse_records(content)?.into_iter().unzip();
         let intact_bytes = extents.last().map_or(0, Extent::get_end) as usize;
-        // A logged block can hold bytes that parse as a record, so their height is capped.
-        let later_height =
-            scan_records(content, intact_bytes + MAX_MARKER_BYTES + 1).map(|batch: Batch| batch.height).max();
-        if later_height < Some(next_height) {
-            return Ok(Self { batches, damaged_height: None, is_missing: false, kept_extent: extents.last().copied() });
-        }
-        let damaged_height = batches.iter().map(|batch| batch.height).chain([next_height]).max();
-        // The file stays as it is, so that the next start detects the damage too.
-        let kept_extent = Some(Extent { offset: 0, length: content.len() });
-        Ok(Self { batches: Vec::new(), damaged_height, is_missing: false, kept_extent })
+        let mut later_batches = scan_records::<Batch>(content, intact_bytes + MAX_MARKER_BYTES + 1);
+        let damaged_height = later_batches.any(|batch| batch.height >= next_height).then_some(next_height);
+        Ok(Self { batches, damaged_height, incarnation: None, kept_extent: extents.last().copied() })
     }
 
-    /// Marks the log as damaged if it ends before the position in `length_record`, the content of [`WAL_LENGTH_NAME`].
+    /// Marks the log as damaged if it ends before the position in `length_record`, the content of [`WAL_LENGTH_NAME`], or if
+    /// neither file has an intact record.
     pub fn check_length(self, length_record: &[u8], next_height: u64) -> Result<Self, DecodeError> {
-        if length_record.is_empty() {
-            return Ok(Self { is_missing: self.batches.is_empty(), ..self });
-        }
-        let length_record = decode_intact::<LengthRecord>(length_record)?;
-        let [height, length] = length_record.map_or([next_height, 1], |record| record.map(u64::from_le_bytes));
-        let intact_end =
-            self.batches.last().zip(self.kept_extent).map(|(batch, extent)| (batch.height, extent.get_end()));
-        if height < next_height || intact_end >= Some((height, length)) {
+        let (end, incarnation) = match decode_record::<(LogEnd, Incarnation)>(LENGTH_VERSION, length_record) {
+            Ok((end, incarnation)) => (Some(end), Some(incarnation)),
+            Err(_) => (decode_intact(length_record)?, None),
+        };
+        if end.is_none() && !self.batches.is_empty() {
             return Ok(self);
         }
-        Ok(Self { batches: Vec::new(), damaged_height: self.damaged_height.max(Some(height)), ..self })
+        let [height, length] = end.map_or([next_height, 1], |end| end.map(u64::from_le_bytes));
+        let intact_end =
+            self.batches.last().zip(self.kept_extent).map(|(batch, extent)| (batch.height, extent.get_end()));
+        let is_intact = height < next_height || intact_end >= Some((height, length));
+        Ok(Self { damaged_height: self.damaged_height.or((!is_intact).then_some(height)), incarnation, ..self })
+    }
+
+    /// Returns the incarnation of the log, or `None` if votes may be lost. `record` is the content of [`INCARNATION_NAME`].
+    pub fn find_incarnation(&self, record: &[u8]) -> Result<Option<Incarnation>, DecodeError> {
+        let incarnation = match (decode_intact::<Incarnation>(record)?, self.incarnation) {
+            (None, None) => record.is_empty().then_some(Incarnation::INITIAL),
+            // A crash has interrupted the replacement of the log.
+            (Some(first), Some(second)) if first != second => None,
+            (first, second) => first.or(second),
+        };
+        Ok(incarnation.filter(|_| self.damaged_height.is_none()))
     }
 }
 
-/// Records on `disk` that a new signing key has never voted, which distinguishes its disk from a lost one.
+/// Creates the log of a new signing key, which distinguishes its disk from a lost one.
 ///
 /// # Errors
 ///
 /// Fails if the disk fails.
 pub fn initialize_log(disk: &dyn Disk) -> io::Result<()> {
-    disk.replace_file(WAL_LENGTH_NAME, &encode_record(FORMAT_VERSION, &LengthRecord::default()))
+    write_empty_log(disk, Incarnation::INITIAL)
+}
+
+/// The earlier incarnation ends before its votes are removed.
+fn write_empty_log(disk: &dyn Disk, incarnation: Incarnation) -> io::Result<()> {
+    disk.replace_file(INCARNATION_NAME, &encode_record(FORMAT_VERSION, &incarnation))?;
+    disk.remove_file(WAL_NAME)?;
+    disk.replace_file(WAL_LENGTH_NAME, &encode_record(LENGTH_VERSION, &(LogEnd::default(), incarnation)))
 }
 
 pub struct WriteAheadLog {
@@ -80,23 +101,33 @@ pub struct WriteAheadLog {
     length_file: Arc<dyn File>,
     /// The height of the batches in `log`.
     height: u64,
+    incarnation: Incarnation,
 }
 
 impl WriteAheadLog {
-    pub fn open_log(disk: &dyn Disk, recovery: &Recovery) -> io::Result<Self> {
+    /// Opens the log for which [`Recovery::find_incarnation`] has returned `incarnation`, and repairs the copies of that.
+    pub fn open_log(disk: &dyn Disk, recovery: &Recovery, incarnation: Incarnation) -> io::Result<Self> {
+        let record = encode_record(FORMAT_VERSION, &incarnation);
+        if disk.read_file(INCARNATION_NAME)?.as_ref() != Some(&record) {
+            disk.replace_file(INCARNATION_NAME, &record)?;
+        }
         let height = recovery.batches.last().map_or(0, |batch| batch.height);
         let log = Log::open_log(disk, WAL_NAME, recovery.kept_extent)?;
-        let wal = Self { log, length_file: disk.open_file(WAL_LENGTH_NAME)?, height };
+        let wal = Self { log, length_file: disk.open_file(WAL_LENGTH_NAME)?, height, incarnation };
         // The replay sends the votes of a last batch whose length a crash has left unrecorded.
-        if let Some(extent) = recovery.kept_extent.filter(|_| recovery.damaged_height.is_none()) {
-            wal.record_length(extent)?;
-        }
+        recovery.kept_extent.into_iter().try_for_each(|extent| wal.record_length(extent))?;
         Ok(wal)
     }
 
+    /// Replaces the log with an empty one of the new `incarnation`.
+    pub fn create_log(disk: &dyn Disk, incarnation: Incarnation) -> io::Result<Self> {
+        write_empty_log(disk, incarnation)?;
+        Self::open_log(disk, &Recovery::default(), incarnation)
+    }
+
     fn record_length(&self, last_extent: Extent) -> io::Result<()> {
-        let record: LengthRecord = [self.height, last_extent.get_end()].map(u64::to_le_bytes);
-        self.length_file.write_at(0, &encode_record(FORMAT_VERSION, &record))?;
+        let end: LogEnd = [self.height, last_extent.get_end()].map(u64::to_le_bytes);
+        self.length_file.write_at(0, &encode_record(LENGTH_VERSION, &(end, self.incarnation)))?;
         self.length_file.sync()
     }
 
@@ -124,7 +155,7 @@ mod tests {
     /// Returns a log of two batches, and the end offset of each of its four records.
     fn create_log() -> (Vec<u8>, Vec<usize>) {
         let disk = MemoryDisk::new();
-        let mut log = WriteAheadLog::open_log(&disk, &Recovery::parse_log(&[], HEIGHT).unwrap()).unwrap();
+        let mut log = WriteAheadLog::create_log(&disk, Incarnation::INITIAL).unwrap();
         let batch = Batch { height: HEIGHT, inputs: vec![Input::Start; 64], votes: Vec::new() };
         (0..2).for_each(|_| log.append_batch(&batch).unwrap());
         let content = disk.read_file(WAL_NAME).unwrap().unwrap();
@@ -160,7 +191,7 @@ mod tests {
     #[test]
     fn zeroed_or_truncated_end_of_an_fsynced_batch_is_detected() {
         let disk = MemoryDisk::new();
-        let mut log = WriteAheadLog::open_log(&disk, &Recovery::parse_log(&[], HEIGHT).unwrap()).unwrap();
+        let mut log = WriteAheadLog::create_log(&disk, Incarnation::INITIAL).unwrap();
         let batch = Batch { height: HEIGHT, inputs: vec![Input::Start; 64], votes: Vec::new() };
         (0..2).for_each(|_| log.append_batch(&batch).unwrap());
         let [original, record] = [WAL_NAME, WAL_LENGTH_NAME].map(|name| disk.read_file(name).unwrap().unwrap());
@@ -181,7 +212,7 @@ mod tests {
     #[test]
     fn garbled_pages_of_unsynced_appends_are_not_damage() {
         let disk = MemoryDisk::new();
-        let mut log = WriteAheadLog::open_log(&disk, &Recovery::parse_log(&[], HEIGHT).unwrap()).unwrap();
+        let mut log = WriteAheadLog::create_log(&disk, Incarnation::INITIAL).unwrap();
         log.append_batch(&Batch { height: HEIGHT, inputs: vec![Input::Start; 64], votes: Vec::new() }).unwrap();
         let [mut content, record] = [WAL_NAME, WAL_LENGTH_NAME].map(|name| disk.read_file(name).unwrap().unwrap());
         let last_page_offset = (content.len() - 1) / 4096 * 4096;

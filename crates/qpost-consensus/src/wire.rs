@@ -1,7 +1,7 @@
 //! The messages between engines. The mesh handshake compares their version, `PROTOCOL_VERSION`.
 
 use bytes::Bytes;
-use qpost_protocol::certificate::{Certificate, VoteKind, encode_vote};
+use qpost_protocol::certificate::{Certificate, VoteKind, VoteStatus, encode_vote};
 use qpost_protocol::codec::encode;
 use qpost_protocol::keys::{NetworkId, Signature, VerifyingKey};
 use qpost_protocol::{Digest, ServerId, ServerSet};
@@ -78,13 +78,22 @@ pub struct Vote {
 }
 
 impl Vote {
-    pub fn sign_vote(config: &Config, height: u64, round: u32, kind: VoteKind, value_id: Option<Digest>) -> Self {
-        let signature = config.signing_key.sign_bytes(&encode_vote(config.network, kind, height, round, value_id));
-        Self { height, round, kind, value_id, signature }
+    pub fn sign_with_status(
+        config: &Config,
+        status: VoteStatus,
+        (height, round, kind): (u64, u32, VoteKind),
+        value_id: Option<Digest>,
+    ) -> Self {
+        let message = encode_vote(config.network, status, kind, height, round, value_id);
+        Self { height, round, kind, value_id, signature: config.signing_key.sign_bytes(&message) }
     }
 
-    pub fn is_signed_by(&self, network: NetworkId, key: &VerifyingKey) -> bool {
-        key.verify_bytes(&encode_vote(network, self.kind, self.height, self.round, self.value_id), &self.signature)
+    /// Returns the status with which `key` has signed the vote, or `None` if the signature is invalid.
+    pub fn verify_signature(&self, network: NetworkId, key: &VerifyingKey) -> Option<VoteStatus> {
+        [VoteStatus::Recorded, VoteStatus::Provisional].into_iter().find(|&status| {
+            let message = encode_vote(network, status, self.kind, self.height, self.round, self.value_id);
+            key.verify_bytes(&message, &self.signature)
+        })
     }
 
     /// Returns a key that orders an honest validator's votes by time.

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{Checkpoint, SignerSet};
+use crate::incarnation::IncarnationChange;
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
 use crate::revocation::{RevocationPermit, Target};
@@ -102,6 +103,8 @@ pub struct KeyAnnouncement {
     pub epoch_key: ExchangeKey,
     /// Whether the server lacks the private half of its key in the current epoch.
     pub is_current_key_lost: bool,
+    /// `Some` if the ledger has not recorded the server's incarnation.
+    pub incarnation_change: Option<Box<IncarnationChange>>,
 }
 
 impl Signable for KeyAnnouncement {

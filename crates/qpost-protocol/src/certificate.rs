@@ -15,15 +15,30 @@ pub enum VoteKind {
     Precommit,
 }
 
+/// Whether the state before a vote's height has the [incarnation](crate::incarnation) that signs the vote. Only the signed
+/// bytes contain it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteStatus {
+    /// The signer's log has all its recorded votes of the height. Releases up to 0.3.0 signed only such votes.
+    Recorded,
+    /// The signer may have lost a conflicting vote of the height.
+    Provisional,
+}
+
 /// Returns the bytes that a validator signs for a vote. `value_id` is `None` for a nil vote.
 pub fn encode_vote(
     network: NetworkId,
+    status: VoteStatus,
     kind: VoteKind,
     height: u64,
     consensus_round: u32,
     value_id: Option<Digest>,
 ) -> Vec<u8> {
-    encode(&("vote", network, kind, height, consensus_round, value_id))
+    let domain = match status {
+        VoteStatus::Recorded => "vote",
+        VoteStatus::Provisional => "provisional vote",
+    };
+    encode(&(domain, network, kind, height, consensus_round, value_id))
 }
 
 /// The precommits that decided one block.

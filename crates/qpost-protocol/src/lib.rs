@@ -13,6 +13,7 @@ pub mod epoch;
 #[cfg(test)]
 mod fixtures;
 pub mod ids;
+pub mod incarnation;
 mod input;
 pub mod keys;
 pub mod legacy;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::{Endpoint, Order, ServerAdmission};
 use crate::chain::EpochProof;
 use crate::codec::hash_value;
+use crate::incarnation::Incarnation;
 use crate::keys::{Signable, Signature, Signed, VerifyingKey};
 use crate::lineage::{Lineage, RestartPermit, Start, StartCertificate};
 use crate::parameters::Parameters;
@@ -103,6 +104,8 @@ pub struct Holdings {
     pub missing_rows_by_code: Vec<Vec<Range<u64>>>,
     /// Its key as a founder, which it erases once its network has recovered.
     pub chain_key: Option<VerifyingKey>,
+    /// The incarnation of its consensus log.
+    pub incarnation: Incarnation,
 }
 
 /// A server's answer to a survey.
@@ -134,6 +137,8 @@ pub struct RestartOrder {
     pub founders: ServerSet,
     /// The [`Holdings::chain_key`] of each founder.
     pub founder_keys: Vec<VerifyingKey>,
+    /// The [`Holdings::incarnation`] of each founder.
+    pub founder_incarnations: Vec<Incarnation>,
     /// The admissions of the founders that are no members of `surveyed_state`.
     pub returning_servers: Vec<ServerAdmission>,
     /// Whether the round whose rows are not stored yet is voided, so that its senders resend.

@@ -1,5 +1,6 @@
 //! The commands that prepare a server's directory before it runs.
 
+use qpost_consensus::INITIAL_FILE_NAMES;
 use qpost_dropbox::Dropbox;
 use qpost_field::Fp;
 use qpost_protocol::ServerId;
@@ -64,8 +65,8 @@ fn create_identity(
     if environment.disk.read_file(IDENTITY_FILE)?.is_some() {
         return Err(ServerError::AlreadyInitialized);
     }
-    // An interrupted `init` leaves only that file.
-    if environment.disk.list_files("consensus/")?.iter().any(|name| name != qpost_consensus::WAL_LENGTH_NAME) {
+    // An interrupted `init` leaves only those files.
+    if environment.disk.list_files("consensus/")?.iter().any(|name| !INITIAL_FILE_NAMES.contains(&name.as_str())) {
         return Err(ServerError::IdentityMissing);
     }
     let seed = IdentitySeed(Secret::generate(&mut environment.entropy.create_rng()));

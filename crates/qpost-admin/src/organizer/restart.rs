@@ -226,6 +226,7 @@ impl Organizer {
             stage: ledger.stage,
             founders: plan.survivors.clone(),
             founder_keys,
+            founder_incarnations: plan.survivors.iter().map(|id| survey.holdings[&id].incarnation).collect(),
             returning_servers,
             is_sealed_round_voided: plan.is_sealed_round_voided,
             are_mailboxes_reset: plan.are_mailboxes_reset,

@@ -71,6 +71,7 @@ pub(super) fn convert_holdings(ServerReport { ledger, holdings, .. }: &ServerRep
     };
     let has_commit = (ledger.commit_digest, ledger.sealed_degree) == (base.commit_digest, base.sealed_degree);
     Holdings {
+        incarnation: holdings.incarnation,
         has_sealed_shares: holdings.has_sealed_shares && has_commit,
         has_mailbox_shares: holdings.has_mailbox_shares && has_commit,
         missing_rows: list_missing_rows(base.code_lanes),

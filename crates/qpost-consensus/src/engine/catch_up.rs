@@ -160,7 +160,7 @@ impl<A: Application> Engine<A> {
             if certificate.height != self.get_height() + 1 {
                 continue;
             }
-            let result = self.instance.pool.verify_quorum(VoteKind::Precommit, certificate);
+            let result = self.instance.pool.verify_quorum(VoteKind::Precommit, certificate).map(drop);
             if result.is_err() {
                 self.record_verification(from, result);
                 break;

@@ -3,13 +3,12 @@
 //! The disk may be empty or stale, so the server first learns from its peers how far the ledger is,
 //! and which of its own votes they have seen.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::Instant;
 
-use crate::peers::{MAX_HEIGHT_LEAD, Peers};
+use crate::peers::Peers;
 use crate::validators::ValidatorSet;
 
 pub struct Gate {
@@ -18,8 +17,8 @@ pub struct Gate {
     straggler_deadline: Option<Instant>,
     /// This server, and the peers that have reported since the start.
     reporters: ServerSet,
-    /// The heights at which this server may have cast a vote that its log lacks.
-    abstention_heights: BTreeSet<u64>,
+    /// The greatest height at which this server is known to have voted before the start.
+    voted_height: u64,
     has_caught_up: bool,
     is_lagging: bool,
 }
@@ -31,7 +30,7 @@ impl Gate {
             straggler_timeout,
             straggler_deadline: None,
             reporters,
-            abstention_heights: BTreeSet::new(),
+            voted_height: 0,
             has_caught_up: false,
             is_lagging: false,
         }
@@ -45,27 +44,20 @@ impl Gate {
         self.reporters.contains(peer)
     }
 
-    /// Forbids votes at `height` and below, down to the snapshot that has skipped to it.
-    pub fn abstain_through(&mut self, height: u64) {
-        if self.abstention_heights.insert(height) {
-            tracing::warn!(height, "abstaining: the write-ahead log lacks this server's votes of the height");
-        }
-    }
-
-    /// Returns whether this server may have voted at `height` or above, other than after a snapshot that it lacks.
-    fn has_unlogged_vote_from(&self, height: u64) -> bool {
-        self.abstention_heights.range(height..height.saturating_add(MAX_HEIGHT_LEAD)).next().is_some()
+    /// Records a vote of this server, which proves that the blocks before `height` are decided.
+    pub fn record_own_vote(&mut self, height: u64) {
+        self.voted_height = self.voted_height.max(height);
     }
 
     pub fn has_report_quorum(&self, validators: &ValidatorSet) -> bool {
-        validators.is_quorum(self.reporters.intersection(&validators.ids).len())
+        validators.exceeds_two_thirds(self.reporters.intersection(&validators.ids).len())
     }
 
     pub fn update_state(&mut self, validators: &ValidatorSet, peers: &Peers) {
         let (now, height) = (Instant::now(), validators.height - 1);
         // A server that has caught up is routinely one block behind for an instant.
         let tolerated_height = height + u64::from(self.has_caught_up);
-        self.is_lagging = self.has_unlogged_vote_from(validators.height + 1)
+        self.is_lagging = self.voted_height > validators.height
             || (validators.exceeds_third(peers.get_ahead().len())
                 && validators.exceeds_third(peers.count_ahead(validators, tolerated_height)));
         if !self.has_caught_up && self.has_report_quorum(validators) {
@@ -81,7 +73,7 @@ impl Gate {
 
     /// Returns whether this server may vote at the height of `validators`.
     pub fn is_voting_allowed(&self, validators: &ValidatorSet) -> bool {
-        self.is_caught_up() && !self.has_unlogged_vote_from(validators.height) && self.has_report_quorum(validators)
+        self.is_caught_up() && self.has_report_quorum(validators)
     }
 
     /// Returns the time at which [`Self::update_state`] must run without a further message.

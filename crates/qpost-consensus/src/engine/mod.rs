@@ -1,8 +1,9 @@
 //! The event loop, which connects the pool, the voter, the store and the mesh.
 
+mod abstention;
 mod catch_up;
 mod gate;
-mod lost_log;
+mod incarnation;
 mod receive;
 mod send;
 
@@ -11,13 +12,13 @@ use std::sync::Arc;
 
 use qpost_net::Mesh;
 use qpost_protocol::ServerSet;
-use qpost_protocol::certificate::VoteKind;
+use qpost_protocol::certificate::{VoteKind, VoteStatus};
 use qpost_runtime::{Environment, Rng};
 use tokio::time::Instant;
 
+use self::abstention::Abstention;
 use self::catch_up::FetchTimers;
 use self::gate::Gate;
-use self::lost_log::LostLog;
 use crate::fetcher::{Fetcher, RetryTimer};
 use crate::peers::Peers;
 use crate::pool::Pool;
@@ -35,6 +36,8 @@ const MESSAGES_PER_ITERATION: usize = 128;
 /// The state of the height that is being decided.
 struct Instance {
     pool: Pool,
+    /// The status of this server's votes.
+    status: VoteStatus,
     /// `None` if this server is not a validator.
     voter: Option<Voter>,
     /// The peers that sent an invalid signature. Their votes and proposals are not verified again.
@@ -44,12 +47,15 @@ struct Instance {
 }
 
 impl Instance {
-    fn new(config: &Arc<Config>, application: &impl Application) -> Result<Self, Error> {
+    fn new(config: &Arc<Config>, application: &impl Application, store: &Store) -> Result<Self, Error> {
         let validators = ValidatorSet::new(config.network, application.get_height() + 1, application.get_validators())?;
         let own_entry = (config.own_id, config.signing_key.get_verifying_key());
         let pool = Pool::new(validators);
+        let is_recorded = application.get_recorded_incarnation(config.own_id) == store.get_incarnation();
+        let status = if is_recorded { VoteStatus::Recorded } else { VoteStatus::Provisional };
         Ok(Self {
-            voter: pool.validators.members.contains(&own_entry).then(|| Voter::new(config.clone(), &pool)),
+            status,
+            voter: pool.validators.members.contains(&own_entry).then(|| Voter::new(config.clone(), &pool, status)),
             pool,
             faulty_peers: ServerSet::default(),
             fetch_timers: FetchTimers::new(&config.timeouts),
@@ -69,7 +75,7 @@ struct Engine<A> {
     peers: Peers,
     gate: Gate,
     /// `Some` while this server abstains because its log may lack votes from before the start.
-    lost_log: Option<LostLog>,
+    abstention: Option<Abstention>,
     fetcher: Fetcher,
     instance: Instance,
     heartbeat_time: Instant,
@@ -96,9 +102,9 @@ pub async fn run_engine(
         connected: ServerSet::from_iter([config.own_id]),
         peers: Peers::default(),
         gate: Gate::new(config.own_id, config.timeouts.vote),
-        lost_log: Some(LostLog::new(config.own_id, &config.timeouts, store.recovery.is_missing)),
+        abstention: Some(Abstention::new(config.own_id, &config.timeouts)),
         fetcher: Fetcher::default(),
-        instance: Instance::new(&config, &application)?,
+        instance: Instance::new(&config, &application, &store)?,
         heartbeat_time: Instant::now() + config.timeouts.heartbeat,
         config,
         application,
@@ -106,7 +112,7 @@ pub async fn run_engine(
         store,
     };
     engine.peers.set_own_height(engine.get_height());
-    engine.replay_log()?;
+    engine.replay_log().await?;
     loop {
         let connected = connections.borrow_and_update().clone();
         engine.update_connections(connected);
@@ -131,11 +137,11 @@ impl<A: Application> Engine<A> {
     }
 
     fn build_status(&self) -> Status {
-        let (height, recovery) = (self.get_height(), &self.store.recovery);
-        let is_log_lost = (recovery.is_missing && self.lost_log.is_some()) || recovery.damaged_height > Some(height);
+        let (height, incarnation) = (self.get_height(), self.store.get_incarnation());
+        let is_log_lost = self.instance.status == VoteStatus::Provisional;
         let has_precommitted =
             self.get_own_votes().iter().any(|vote| vote.kind == VoteKind::Precommit && vote.value_id.is_some());
-        Status { height, is_caught_up: self.gate.is_caught_up(), has_precommitted, is_log_lost }
+        Status { height, is_caught_up: self.gate.is_caught_up(), has_precommitted, is_log_lost, incarnation }
     }
 
     /// Returns the connected servers, except those that have voted at neither the previous height nor this one, and a
@@ -145,7 +151,7 @@ impl<A: Application> Engine<A> {
         let mut voters = self.peers.get_recent_voters().intersection(&validators.ids);
         voters.insert(self.config.own_id);
         // A server that fetched the previous block has not seen who voted.
-        let mut responsive = if validators.is_quorum(voters.len()) {
+        let mut responsive = if validators.exceeds_two_thirds(voters.len()) {
             voters.intersection(&self.connected)
         } else {
             self.connected.clone()
@@ -155,26 +161,6 @@ impl<A: Application> Engine<A> {
             responsive.remove(proposer);
         }
         responsive
-    }
-
-    fn replay_log(&mut self) -> Result<(), Error> {
-        let next_height = self.get_height() + 1;
-        if let Some(height) = self.store.recovery.damaged_height {
-            self.gate.abstain_through(height);
-        }
-        for batch in std::mem::take(&mut self.store.recovery.batches) {
-            let (height, Instance { pool, voter, .. }) = (batch.height, &mut self.instance);
-            if height == next_height && voter.as_mut().is_some_and(|voter| voter.replay_batch(batch, pool)) {
-                continue;
-            }
-            // Either the blocks before the log are damaged, or another release wrote the log.
-            if height >= next_height {
-                self.gate.abstain_through(height);
-                self.instance = Instance::new(&self.config, &self.application)?;
-                break;
-            }
-        }
-        Ok(())
     }
 
     /// Handles queued messages and expired timers. Returns the time of the next timer, or `None` if
@@ -190,13 +176,15 @@ impl<A: Application> Engine<A> {
         for (from, payload) in std::iter::from_fn(|| inbox.take_message()).take(MESSAGES_PER_ITERATION) {
             self.receive_payload(from, &payload).await?;
         }
+        self.check_fetched_votes().await?;
         let update_time = Instant::now();
         self.gate.update_state(&self.instance.pool.validators, &self.peers);
         if self.gate.is_caught_up() {
-            let pool = &self.instance.pool;
+            let Instance { pool, status, .. } = &self.instance;
             let has_work = || pool.is_started() || self.application.has_work();
-            self.lost_log
-                .take_if(|lost_log| !lost_log.update_abstention(&pool.validators, &self.connected, has_work()));
+            self.abstention.take_if(|abstention| {
+                !abstention.update_abstention(&pool.validators, *status, &self.connected, has_work())
+            });
         }
         self.advance_height().await?;
         if self.get_height() > initial_height {
@@ -206,11 +194,12 @@ impl<A: Application> Engine<A> {
         self.poll_fetch_timers();
         self.poll_send_timers();
         let Instance { pool, voter, fetch_timers, resend_timer, .. } = &self.instance;
-        let voter = voter.as_ref().filter(|_| self.lost_log.is_none() && self.gate.is_voting_allowed(&pool.validators));
+        let voter =
+            voter.as_ref().filter(|_| self.abstention.is_none() && self.gate.is_voting_allowed(&pool.validators));
         let deadlines = [
             voter.and_then(|voter| voter.get_deadline(pool, &self.find_responsive_servers())),
             self.gate.get_deadline(update_time),
-            self.lost_log.as_ref().and_then(LostLog::get_deadline).filter(|&deadline| deadline > update_time),
+            self.abstention.as_ref().and_then(Abstention::get_deadline).filter(|&deadline| deadline > update_time),
             fetch_timers.get_deadline(),
             resend_timer.get_deadline(),
         ];
@@ -225,13 +214,11 @@ impl<A: Application> Engine<A> {
         let responsive = self.find_responsive_servers();
         let Instance { pool, voter, .. } = &mut self.instance;
         let mut outbox = None;
-        if let Some(voter) = voter {
-            if pool.iter_votes_of(self.config.own_id).any(|vote| !voter.get_own_votes().contains(vote)) {
-                self.gate.abstain_through(pool.validators.height);
-            }
-            if self.lost_log.is_none() && self.gate.is_voting_allowed(&pool.validators) {
-                outbox = voter.advance_machine(pool, &mut self.application, &responsive)?;
-            }
+        if let Some(voter) = voter
+            && self.abstention.is_none()
+            && self.gate.is_voting_allowed(&pool.validators)
+        {
+            outbox = voter.advance_machine(pool, &mut self.application, &responsive)?;
         }
         let decision = pool.find_decision();
         // The log holds the votes of a decided height too, since the decision's record can be damaged later.
@@ -266,7 +253,7 @@ impl<A: Application> Engine<A> {
     }
 
     fn start_instance(&mut self) -> Result<(), Error> {
-        self.instance = Instance::new(&self.config, &self.application)?;
+        self.instance = Instance::new(&self.config, &self.application, &self.store)?;
         for (from, message) in self.peers.set_own_height(self.get_height()) {
             self.receive_consensus_message(from, message);
         }

@@ -22,7 +22,7 @@ impl<A: Application> Engine<A> {
                 }
             }
             Ok(Message::Query) => self.answer_query(from),
-            Ok(Message::Report { height, last_vote }) => self.receive_report(from, height, last_vote),
+            Ok(Message::Report { height, last_vote }) => self.receive_report(from, height, last_vote).await?,
             Ok(Message::Request { height, summaries }) => self.answer_request(from, height, &summaries).await?,
             Ok(Message::Reply { height, content }) => self.receive_reply(from, height, content).await?,
             Err(error) => tracing::debug!(peer = %from, %error, "peer sent a malformed consensus message"),
@@ -75,25 +75,21 @@ impl<A: Application> Engine<A> {
         let votes = self.instance.pool.iter_votes_of(from).copied().chain(self.peers.get_last_vote(from));
         let last_vote = votes.max_by_key(Vote::get_sequence_key);
         self.send_message(from, &Message::Report { height: self.get_height(), last_vote });
-        self.lost_log.iter_mut().for_each(|lost_log| lost_log.record_start(from));
+        self.abstention.iter_mut().for_each(|abstention| abstention.record_start(from));
         self.peers.record_start(from);
         // The peer has restarted, which the set of connections does not show if it was quick.
         self.greet_peer(from);
     }
 
-    fn receive_report(&mut self, from: ServerId, height: u64, last_vote: Option<Vote>) {
+    async fn receive_report(&mut self, from: ServerId, height: u64, last_vote: Option<Vote>) -> Result<(), Error> {
         if self.gate.has_reported(from) {
-            return;
+            return Ok(());
         }
         self.gate.record_report(from);
         self.peers.set_height(from, height);
-        // The signature keeps a peer from inventing a vote to silence this server.
-        if let Some(vote) = last_vote
-            && vote.height > self.get_height()
-            && !self.get_own_votes().contains(&vote)
-            && vote.is_signed_by(self.config.network, &self.config.signing_key.get_verifying_key())
-        {
-            self.gate.abstain_through(vote.height);
+        match last_vote {
+            Some(vote) => self.check_reported_vote(vote).await,
+            None => Ok(()),
         }
     }
 }

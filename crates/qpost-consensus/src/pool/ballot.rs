@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::certificate::Certificate;
+use qpost_protocol::certificate::{Certificate, VoteStatus};
 use qpost_protocol::{Digest, ServerId, ServerSet};
 
+use crate::validators::Tally;
 use crate::wire::Vote;
 
 /// At most one verified vote per validator.
@@ -12,24 +13,35 @@ use crate::wire::Vote;
 pub struct Ballot {
     votes: BTreeMap<ServerId, Vote>,
     voters: ServerSet,
-    /// The number of votes per value, where `None` is nil.
-    counts: BTreeMap<Option<Digest>, usize>,
+    provisional_voters: ServerSet,
+    /// The votes per value, where `None` is nil.
+    tallies: BTreeMap<Option<Digest>, Tally>,
 }
 
 impl Ballot {
     /// Adds `vote`, and replaces an earlier one of `signer`.
-    pub fn insert_vote(&mut self, signer: ServerId, vote: Vote) {
+    pub fn insert_vote(&mut self, signer: ServerId, vote: Vote, status: VoteStatus) {
         self.remove_vote(signer);
         self.votes.insert(signer, vote);
         self.voters.insert(signer);
-        *self.counts.entry(vote.value_id).or_default() += 1;
+        if status == VoteStatus::Provisional {
+            self.provisional_voters.insert(signer);
+        }
+        self.tallies.entry(vote.value_id).or_default().add_vote(status);
     }
 
     pub fn remove_vote(&mut self, signer: ServerId) {
         let Some(vote) = self.votes.remove(&signer) else { return };
+        let status = self.get_status(signer);
         self.voters.remove(signer);
-        self.counts.entry(vote.value_id).and_modify(|count| *count -= 1);
-        self.counts.retain(|_, count| *count > 0);
+        self.provisional_voters.remove(signer);
+        self.tallies.entry(vote.value_id).and_modify(|tally| tally.remove_vote(status));
+        self.tallies.retain(|_, tally| tally.vote_count > 0);
+    }
+
+    /// Returns the status of the vote of `signer`, which must be a voter.
+    pub fn get_status(&self, signer: ServerId) -> VoteStatus {
+        if self.provisional_voters.contains(signer) { VoteStatus::Provisional } else { VoteStatus::Recorded }
     }
 
     pub fn get_vote(&self, signer: ServerId) -> Option<&Vote> {
@@ -40,13 +52,13 @@ impl Ballot {
         &self.voters
     }
 
-    pub fn count_votes(&self, value_id: Option<Digest>) -> usize {
-        self.counts.get(&value_id).copied().unwrap_or(0)
+    pub fn get_tally(&self, value_id: Option<Digest>) -> Tally {
+        self.tallies.get(&value_id).copied().unwrap_or_default()
     }
 
-    /// Iterates over the values, nil aside, whose number of votes satisfies `is_enough`.
-    pub fn iter_values(&self, is_enough: impl Fn(usize) -> bool) -> impl Iterator<Item = Digest> {
-        self.counts.iter().filter_map(move |(value_id, &count)| value_id.filter(|_| is_enough(count)))
+    /// Iterates over the values, nil aside, whose tally satisfies `is_enough`.
+    pub fn iter_values(&self, is_enough: impl Fn(Tally) -> bool) -> impl Iterator<Item = Digest> {
+        self.tallies.iter().filter_map(move |(value_id, &tally)| value_id.filter(|_| is_enough(tally)))
     }
 
     /// Returns the votes whose signers are not in `excluded`.

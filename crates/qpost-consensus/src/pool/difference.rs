@@ -24,7 +24,8 @@ impl Pool {
         self.find_decided_value().or_else(|| {
             let proposer = self.validators.select_proposer(self.round);
             let ballots = VOTE_KINDS.into_iter().filter_map(|kind| self.get_ballot(self.round, kind));
-            let supported = ballots.flat_map(|ballot| ballot.iter_values(|count| self.validators.exceeds_third(count)));
+            let supported =
+                ballots.flat_map(|ballot| ballot.iter_values(|tally| self.validators.exceeds_third(tally.vote_count)));
             let proposed = self.get_vote(proposer, self.round, VoteKind::Prevote).and_then(|vote| vote.value_id);
             let mut keys = supported.chain(proposed).map(|value_id| (self.round, value_id));
             keys.find(|key| !self.proposals.contains_key(key))
@@ -103,8 +104,7 @@ impl Pool {
         let height = self.validators.height;
         for (kind, certificate) in difference.quorums.iter().take(MAX_BALLOTS) {
             if certificate.height == height && !self.has_quorum(certificate.consensus_round, *kind) {
-                self.verify_quorum(*kind, certificate)?;
-                self.insert_quorum(*kind, certificate);
+                self.add_quorum(*kind, certificate)?;
             }
         }
         let votes = difference.votes.iter().take(MAX_BALLOTS * self.validators.members.len());

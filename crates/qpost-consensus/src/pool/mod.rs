@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qpost_protocol::certificate::{Certificate, VoteKind};
+use qpost_protocol::certificate::{Certificate, VoteKind, VoteStatus};
 use qpost_protocol::{Digest, ServerId, ServerSet};
 
 pub use self::ballot::Ballot;
@@ -79,14 +79,25 @@ impl Pool {
         if is_redundant || !self.validators.ids.contains(signer) {
             return Ok(());
         }
-        if !self.validators.verify_vote(signer, &vote) {
-            return Err(InvalidSignature);
-        }
-        self.insert_vote(signer, vote);
+        self.add_vote_without_quota(signer, vote)?;
         if vote.round > self.round {
             self.enforce_round_quota(signer, vote.round);
         }
         Ok(())
+    }
+
+    /// Verifies and adds `vote`, which replaces an earlier one of `signer`.
+    pub fn add_vote_without_quota(&mut self, signer: ServerId, vote: Vote) -> Result<(), InvalidSignature> {
+        let status = self.validators.verify_vote(signer, &vote).ok_or(InvalidSignature)?;
+        self.insert_vote(signer, vote, status);
+        Ok(())
+    }
+
+    /// Adds a vote that this server has signed, unless an earlier incarnation's vote, which a quorum may need, is there.
+    pub fn add_own_vote(&mut self, own_id: ServerId, vote: Vote, status: VoteStatus) {
+        if self.get_vote(own_id, vote.round, vote.kind).is_none() {
+            self.insert_vote(own_id, vote, status);
+        }
     }
 
     fn enforce_round_quota(&mut self, signer: ServerId, new_round: u32) {
@@ -104,8 +115,8 @@ impl Pool {
     }
 
     /// Adds a vote that is known to be valid.
-    pub fn insert_vote(&mut self, signer: ServerId, vote: Vote) {
-        self.ballots.entry((vote.round, vote.kind)).or_default().insert_vote(signer, vote);
+    fn insert_vote(&mut self, signer: ServerId, vote: Vote, status: VoteStatus) {
+        self.ballots.entry((vote.round, vote.kind)).or_default().insert_vote(signer, vote, status);
         if vote.round > self.round || !self.has_honest_vote {
             let [prevoters, precommitters] = VOTE_KINDS.map(|kind| self.get_voters(vote.round, kind));
             if self.validators.exceeds_third(prevoters.union(&precommitters).len()) {
@@ -115,15 +126,29 @@ impl Pool {
         }
     }
 
-    /// Verifies `certificate`, except for the signatures that the pool holds.
-    pub fn verify_quorum(&self, kind: VoteKind, certificate: &Certificate) -> Result<(), InvalidSignature> {
-        let is_verified = |signer, vote: &Vote| self.get_vote(signer, vote.round, vote.kind) == Some(vote);
-        self.validators.verify_quorum(kind, certificate, is_verified).then_some(()).ok_or(InvalidSignature)
+    /// Returns the status of `vote`, if the pool holds it.
+    pub fn find_status(&self, signer: ServerId, vote: &Vote) -> Option<VoteStatus> {
+        let ballot = self.get_ballot(vote.round, vote.kind)?;
+        (ballot.get_vote(signer) == Some(vote)).then(|| ballot.get_status(signer))
     }
 
-    /// Adds a quorum that is known to be valid. It replaces the conflicting votes of equivocators.
-    pub fn insert_quorum(&mut self, kind: VoteKind, certificate: &Certificate) {
-        iter_votes(kind, certificate).for_each(|(signer, vote)| self.insert_vote(signer, vote));
+    /// Verifies `certificate`, except for the signatures that the pool holds, and returns the status of each vote.
+    pub fn verify_quorum(
+        &self,
+        kind: VoteKind,
+        certificate: &Certificate,
+    ) -> Result<Vec<VoteStatus>, InvalidSignature> {
+        self.validators
+            .verify_quorum(kind, certificate, |signer, vote| self.find_status(signer, vote))
+            .ok_or(InvalidSignature)
+    }
+
+    /// Verifies and adds a quorum. It replaces the conflicting votes of equivocators and of other incarnations.
+    pub fn add_quorum(&mut self, kind: VoteKind, certificate: &Certificate) -> Result<(), InvalidSignature> {
+        for ((signer, vote), status) in iter_votes(kind, certificate).zip(self.verify_quorum(kind, certificate)?) {
+            self.insert_vote(signer, vote, status);
+        }
+        Ok(())
     }
 
     /// Verifies, evaluates and adds `proposal`, and returns whether it is new and valid. Beyond the
@@ -181,7 +206,7 @@ impl Pool {
 
     /// Returns whether more than a third voted for `value_id` in one ballot.
     fn is_supported(&self, value_id: Digest) -> bool {
-        self.ballots.values().any(|ballot| self.validators.exceeds_third(ballot.count_votes(Some(value_id))))
+        self.ballots.values().any(|ballot| self.validators.exceeds_third(ballot.get_tally(Some(value_id)).vote_count))
     }
 
     /// Returns whether the proposer of `round` sent only invalid proposals.
@@ -230,17 +255,21 @@ impl Pool {
     }
 
     pub fn count_nil_votes(&self, round: u32, kind: VoteKind) -> usize {
-        self.get_ballot(round, kind).map_or(0, |ballot| ballot.count_votes(None))
+        self.get_ballot(round, kind).map_or(0, |ballot| ballot.get_tally(None).vote_count)
+    }
+
+    pub fn has_nil_quorum(&self, round: u32, kind: VoteKind) -> bool {
+        self.get_ballot(round, kind).is_some_and(|ballot| self.validators.is_quorum(ballot.get_tally(None)))
     }
 
     /// Returns the value that has a quorum in the ballot.
     pub fn find_quorum_value(&self, round: u32, kind: VoteKind) -> Option<Digest> {
-        self.get_ballot(round, kind)?.iter_values(|count| self.validators.is_quorum(count)).next()
+        self.get_ballot(round, kind)?.iter_values(|tally| self.validators.is_quorum(tally)).next()
     }
 
     /// Returns whether one value, or nil, has a quorum in the ballot.
     fn has_quorum(&self, round: u32, kind: VoteKind) -> bool {
-        self.validators.is_quorum(self.count_nil_votes(round, kind)) || self.find_quorum_value(round, kind).is_some()
+        self.has_nil_quorum(round, kind) || self.find_quorum_value(round, kind).is_some()
     }
 
     /// Returns the votes for the value that has a quorum in the ballot.

@@ -1,7 +1,9 @@
 use qpost_protocol::certificate::VoteKind::{Precommit, Prevote};
 
 use super::*;
-use crate::tests::fixtures::{Chain, create_certificate, create_config, create_proposal, create_validator_set};
+use crate::tests::fixtures::{
+    Chain, create_certificate, create_config, create_proposal, create_provisional_vote, create_validator_set,
+};
 
 fn create_pool() -> (Pool, Chain) {
     (Pool::new(create_validator_set(1, 4)), Chain::new(0, 4, Arc::default()))
@@ -55,8 +57,18 @@ fn difference_delivers_a_decision_that_equivocation_hid() {
     assert_eq!(misled.find_gap(), Some((0, *value_id)));
 
     informed.add_proposal(decided, false, &mut chain).unwrap();
-    informed.insert_quorum(Precommit, &create_certificate(Precommit, 1, *value_id, &[0, 1, 3]));
+    informed.add_quorum(Precommit, &create_certificate(Precommit, 1, *value_id, &[0, 1, 3])).unwrap();
     misled.merge_difference(&informed.compute_difference(&misled.summarize_rounds()), &mut chain).unwrap();
     assert_eq!(misled.find_decision().unwrap(), informed.find_decision().unwrap());
     assert_eq!(informed.compute_difference(&misled.summarize_rounds()), Default::default());
+}
+
+#[test]
+fn provisional_nil_votes_do_not_hide_the_polka_of_their_predecessors() {
+    let ((mut informed, mut chain), (mut misled, _)) = (create_pool(), create_pool());
+    add_votes(&mut informed, &[0, 1, 2], 0, Prevote, Some([7; 32]));
+    add_votes(&mut misled, &[3], 0, Prevote, None);
+    (1..3).for_each(|id| misled.add_vote(ServerId(id), create_provisional_vote(id, Prevote, None)).unwrap());
+    misled.merge_difference(&informed.compute_difference(&misled.summarize_rounds()), &mut chain).unwrap();
+    assert_eq!(misled.find_quorum_value(0, Prevote), Some([7; 32]));
 }

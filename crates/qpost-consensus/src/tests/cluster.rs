@@ -9,8 +9,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_net::{Credentials, Limits, Mesh, Traffic};
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::certificate::VoteKind;
+use qpost_protocol::certificate::{VoteKind, VoteStatus};
 use qpost_protocol::codec::decode;
+use qpost_protocol::incarnation::Incarnation;
 use qpost_protocol::{Digest, ServerId, ServerSet};
 use qpost_runtime::{Environment, Rng};
 use qpost_simulation::{HostId, Simulation};
@@ -19,12 +20,15 @@ use rand::RngExt;
 use super::byzantine::run_byzantine_server;
 use super::fixtures::{Chain, NETWORK, World, compute_value_id, create_config, create_identity, create_validator_set};
 use crate::wire::Message;
-use crate::{Handle, MAX_BLOCK_BYTES, Status, create_channel, restore_application, run_engine};
+use crate::{Handle, MAX_BLOCK_BYTES, Status, create_channel, initialize_log, restore_application, run_engine};
 
 /// The virtual time within which every expected event must occur.
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub type ProgramError = Box<dyn Error + Send + Sync>;
+
+/// The value of each vote, by signer, height, round and kind.
+type VoteValues = BTreeMap<(ServerId, u64, u32, VoteKind), Option<Digest>>;
 
 /// Observes, and may drop, the messages that reach honest servers.
 pub struct Interceptor {
@@ -34,8 +38,9 @@ pub struct Interceptor {
     pub is_dropped: fn(ServerId, &Message) -> bool,
     /// The servers whose equivocation does not fail the test.
     pub exempt_servers: ServerSet,
-    /// The value of each vote, by signer, height, round and kind.
-    pub votes: BTreeMap<(ServerId, u64, u32, VoteKind), Option<Digest>>,
+    pub votes: VoteValues,
+    /// If `Some`, it has the provisional votes instead of `votes`, and those and proposals may conflict with earlier ones.
+    pub provisional_votes: Option<VoteValues>,
     /// The value of each proposal, by height and round. Checked only without exempt servers.
     proposals: BTreeMap<(u64, u32), Digest>,
 }
@@ -46,10 +51,20 @@ impl Interceptor {
         let Ok(message) = decode(payload) else { return true };
         match &message {
             Message::Vote(vote) if !self.exempt_servers.contains(from) => {
-                let first = *self.votes.entry((from, vote.height, vote.round, vote.kind)).or_insert(vote.value_id);
-                assert_eq!(first, vote.value_id, "server {from} equivocated at {:?}", vote.get_sequence_key());
+                let key = (from, vote.height, vote.round, vote.kind);
+                let get_status =
+                    || vote.verify_signature(NETWORK, &create_config(from.0).signing_key.get_verifying_key());
+                if let Some(provisional_votes) = &mut self.provisional_votes
+                    && self.votes.get(&key) != Some(&vote.value_id)
+                    && get_status() == Some(VoteStatus::Provisional)
+                {
+                    provisional_votes.insert(key, vote.value_id);
+                } else {
+                    let first = *self.votes.entry(key).or_insert(vote.value_id);
+                    assert_eq!(first, vote.value_id, "server {from} equivocated at {:?}", vote.get_sequence_key());
+                }
             }
-            Message::Proposal(proposal, _) if self.exempt_servers.is_empty() => {
+            Message::Proposal(proposal, _) if self.exempt_servers.is_empty() && self.provisional_votes.is_none() => {
                 let (key, value_id) = ((proposal.height, proposal.round), compute_value_id(&proposal.block));
                 assert_eq!(*self.proposals.entry(key).or_insert(value_id), value_id, "two proposals at {key:?}");
             }
@@ -84,8 +99,6 @@ pub struct Cluster {
     pub world: Arc<Mutex<World>>,
     pub interceptor: Arc<Mutex<Interceptor>>,
     pub traffic: Vec<Traffic>,
-    /// The handle of each honest server's latest start.
-    handles: Arc<Mutex<BTreeMap<u16, Handle>>>,
 }
 
 impl Cluster {
@@ -103,6 +116,7 @@ impl Cluster {
             is_dropped: |_, _| false,
             exempt_servers: byzantine_ids.iter().map(|&id| ServerId(id)).collect(),
             votes: BTreeMap::new(),
+            provisional_votes: None,
             proposals: BTreeMap::new(),
         };
         let mut cluster = Self {
@@ -110,7 +124,6 @@ impl Cluster {
             world: Arc::default(),
             interceptor: Arc::new(Mutex::new(interceptor)),
             traffic: (0..server_count).map(|_| Traffic::default()).collect(),
-            handles: Arc::default(),
         };
         for id in 0..server_count {
             let host = cluster.simulation.add_host(&format!("server{id}"));
@@ -121,6 +134,7 @@ impl Cluster {
                 };
                 cluster.simulation.start_program(host, program);
             } else {
+                initialize_log(&cluster.simulation.get_disk(host)).unwrap();
                 cluster.start_server(id, server_count, member_count);
             }
         }
@@ -128,11 +142,11 @@ impl Cluster {
     }
 
     fn start_server(&mut self, id: u16, server_count: u16, member_count: u16) {
-        let (world, interceptor, handles) = (self.world.clone(), self.interceptor.clone(), self.handles.clone());
+        let (world, interceptor) = (self.world.clone(), self.interceptor.clone());
         let traffic = self.traffic[usize::from(id)].clone();
         self.simulation.start_program(get_host(id), move |environment| {
-            let (handle, inbox) = create_channel();
-            handles.lock().insert(id, handle.clone());
+            let (handle, inbox) = create_channel(Incarnation::INITIAL);
+            world.lock().handles.insert(id, handle.clone());
             let (interceptor, traffic) = (interceptor.clone(), traffic.clone());
             let mut chain = Chain::new(id, member_count, world.clone());
             let handler = move |from, payload: Bytes| {
@@ -151,11 +165,11 @@ impl Cluster {
     /// Changes the applications' inputs, and notifies all engines.
     pub fn update_world(&self, update: impl FnOnce(&mut World)) {
         update(&mut self.world.lock());
-        self.handles.lock().values().for_each(Handle::notify_change);
+        self.world.lock().handles.values().for_each(Handle::notify_change);
     }
 
     pub fn get_status(&self, id: u16) -> Status {
-        *self.handles.lock()[&id].watch_status().borrow()
+        *self.world.lock().handles[&id].watch_status().borrow()
     }
 
     /// Returns the greatest height that any server has applied.
@@ -174,7 +188,7 @@ impl Cluster {
 
     /// Runs until every running honest server has caught up at `height` or above.
     pub fn wait_for_height(&mut self, height: u64) {
-        let mut handles = self.handles.lock().clone();
+        let mut handles = self.world.lock().handles.clone();
         handles.retain(|&id, _| self.simulation.is_running(get_host(id)));
         let get_statuses = || handles.values().map(|handle| *handle.watch_status().borrow());
         let is_reached = || get_statuses().all(|status| status.height >= height && status.is_caught_up);

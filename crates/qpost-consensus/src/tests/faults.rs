@@ -2,6 +2,7 @@
 //! server equivocates.
 
 use qpost_protocol::ServerId;
+use qpost_protocol::certificate::VoteKind;
 use qpost_runtime::{MemoryDisk, Rng};
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -27,7 +28,7 @@ fn apply_random_fault(cluster: &mut Cluster, server_count: u16, rng: &mut Rng) {
     }
 }
 
-fn end_faults(cluster: &mut Cluster, server_count: u16) {
+pub fn end_faults(cluster: &mut Cluster, server_count: u16) {
     cluster.simulation.heal_partitions();
     for host in (0..server_count).map(get_host) {
         cluster.simulation.resume_host(host);
@@ -38,8 +39,12 @@ fn end_faults(cluster: &mut Cluster, server_count: u16) {
     }
 }
 
-/// Runs random faults and `extra_fault` under continuous load, then ends them and asserts progress.
-fn run_fault_schedule(cluster: &mut Cluster, server_count: u16, mut extra_fault: impl FnMut(&mut Cluster, &mut Rng)) {
+/// Runs random faults and `extra_fault` under continuous load.
+pub fn run_random_faults(
+    cluster: &mut Cluster,
+    server_count: u16,
+    mut extra_fault: impl FnMut(&mut Cluster, &mut Rng),
+) {
     let mut rng = cluster.simulation.create_rng();
     for _ in 0..30 {
         let target_height = cluster.get_decided_height() + 3;
@@ -49,6 +54,11 @@ fn run_fault_schedule(cluster: &mut Cluster, server_count: u16, mut extra_fault:
         apply_random_fault(cluster, server_count, &mut rng);
         extra_fault(cluster, &mut rng);
     }
+}
+
+/// Does the same, then ends the faults and asserts progress.
+fn run_fault_schedule(cluster: &mut Cluster, server_count: u16, extra_fault: impl FnMut(&mut Cluster, &mut Rng)) {
+    run_random_faults(cluster, server_count, extra_fault);
     end_faults(cluster, server_count);
     cluster.decide_blocks(3);
 }
@@ -138,9 +148,9 @@ fn server_that_loses_its_disk_within_a_height_votes_only_once() {
     assert!(!has_voted(&cluster), "the server voted again in round 0 of height 3");
 }
 
-/// Returns a cluster of 4 whose next proposer has voted at height 3 unseen, and that server.
+/// Returns a cluster of 5 whose next proposer has voted at height 3 unseen, and that server.
 fn start_unseen_height() -> (Cluster, u16) {
-    let mut cluster = Cluster::new(0, 4);
+    let mut cluster = Cluster::new(0, 5);
     cluster.decide_blocks(2);
     cluster.run_for(1000);
     let id = cluster.get_next_proposer();
@@ -152,7 +162,7 @@ fn start_unseen_height() -> (Cluster, u16) {
 
 #[test]
 fn server_without_a_log_votes_if_the_quorum_needs_it() {
-    let mut cluster = Cluster::new(0, 4);
+    let mut cluster = Cluster::new(0, 5);
     cluster.decide_blocks(2);
     cluster.run_for(1000);
     cluster.simulation.crash_host(get_host(0));
@@ -162,15 +172,16 @@ fn server_without_a_log_votes_if_the_quorum_needs_it() {
 
 /// To the server, this run equals that of `server_without_a_log_votes_if_the_quorum_needs_it`.
 #[test]
-#[should_panic(expected = "two proposals at (3, 0)")]
-fn server_that_loses_its_disk_within_a_stalled_height_votes_only_once() {
+fn server_that_loses_its_disk_within_a_stalled_height_repeats_only_a_provisional_vote() {
     let (mut cluster, id) = start_unseen_height();
-    cluster.simulation.crash_host(get_host((id + 2) % 4));
+    cluster.simulation.crash_host(get_host((id + 2) % 5));
     cluster.simulation.restart_host_with_disk(get_host(id), MemoryDisk::new());
     cluster.run_for(100);
-    cluster.interceptor.lock().votes.clear();
+    cluster.interceptor.lock().provisional_votes = Some(Default::default());
     cluster.interceptor.lock().is_dropped = |_, _| false;
     cluster.wait_for_height(3);
+    let (interceptor, key) = (cluster.interceptor.lock(), (ServerId(id), 3, 0, VoteKind::Prevote));
+    assert_ne!(interceptor.votes[&key], interceptor.provisional_votes.as_ref().unwrap()[&key]);
 }
 
 /// An old copy has an intact log, so the server cannot tell it from its latest disk.

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proptest::test_runner::{Config as ProptestConfig, RngSeed};
-use qpost_protocol::certificate::{Certificate, VoteKind};
+use qpost_protocol::certificate::{Certificate, VoteKind, VoteStatus};
 use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::incarnation::Incarnation;
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret, VerifyingKey};
 use qpost_protocol::{Digest, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use crate::validators::ValidatorSet;
 use crate::wire::{Proposal, Vote};
-use crate::{Application, Config, Timeouts, Validators, Verdict};
+use crate::{Application, Config, Handle, Timeouts, Validators, Verdict};
 
 pub const NETWORK: NetworkId = VerifyingKey([9; 32]);
 
@@ -46,6 +47,18 @@ pub fn create_validator_set(height: u64, count: u16) -> ValidatorSet {
     ValidatorSet::new(NETWORK, height, create_validators((0..count).map(ServerId))).unwrap()
 }
 
+impl Vote {
+    /// Signs a recorded vote.
+    pub fn sign_vote(config: &Config, height: u64, round: u32, kind: VoteKind, value_id: Option<Digest>) -> Self {
+        Self::sign_with_status(config, VoteStatus::Recorded, (height, round, kind), value_id)
+    }
+}
+
+/// Returns a provisional vote of height 1 and round 0.
+pub fn create_provisional_vote(id: u16, kind: VoteKind, value_id: Option<Digest>) -> Vote {
+    Vote::sign_with_status(&create_config(id), VoteStatus::Provisional, (1, 0, kind), value_id)
+}
+
 /// Returns a certificate of round 0.
 pub fn create_certificate(kind: VoteKind, height: u64, value_id: Digest, signers: &[u16]) -> Certificate {
     let sign = |id| Vote::sign_vote(&create_config(id), height, 0, kind, Some(value_id)).signature;
@@ -72,6 +85,7 @@ pub struct Block {
     pub nonce: u64,
     /// The validators from the next height on.
     pub members: Option<ServerSet>,
+    pub incarnations: BTreeMap<ServerId, Incarnation>,
     pub padding: bytes::Bytes,
 }
 
@@ -87,6 +101,10 @@ pub struct World {
     /// The servers that endorse only their own blocks.
     pub objecting_servers: ServerSet,
     pub next_members: Option<ServerSet>,
+    /// The handle of each honest server's latest start.
+    pub handles: BTreeMap<u16, Handle>,
+    /// Whether blocks omit the new incarnations of `handles`.
+    pub omits_incarnations: bool,
     pub padding_bytes: usize,
     pub snapshot_padding_bytes: usize,
     pub block_count: u64,
@@ -100,6 +118,7 @@ struct State {
     height: u64,
     value_id: Digest,
     members: ServerSet,
+    incarnations: BTreeMap<ServerId, Incarnation>,
 }
 
 /// A hash chain that asserts agreement with all other instances of its [`World`].
@@ -112,7 +131,12 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(own_id: u16, member_count: u16, world: Arc<Mutex<World>>) -> Self {
-        let state = State { height: 0, value_id: [0; 32], members: (0..member_count).map(ServerId).collect() };
+        let state = State {
+            height: 0,
+            value_id: [0; 32],
+            members: (0..member_count).map(ServerId).collect(),
+            incarnations: BTreeMap::new(),
+        };
         Self { own_id: ServerId(own_id), world, state, own_nonce: None }
     }
 }
@@ -124,6 +148,10 @@ impl Application for Chain {
 
     fn get_validators(&self) -> Validators {
         create_validators(self.state.members.iter())
+    }
+
+    fn get_recorded_incarnation(&self, validator: ServerId) -> Incarnation {
+        self.state.incarnations.get(&validator).copied().unwrap_or(Incarnation::INITIAL)
     }
 
     fn has_work(&self) -> bool {
@@ -140,7 +168,14 @@ impl Application for Chain {
         let mut world = self.world.lock();
         world.block_count += 1;
         self.own_nonce = Some(world.block_count);
+        let incarnations = (world.handles.iter())
+            .map(|(&id, handle)| (ServerId(id), handle.watch_status().borrow().incarnation))
+            .filter(|&(id, incarnation)| {
+                !world.omits_incarnations
+                    && ![Incarnation::INITIAL, self.get_recorded_incarnation(id)].contains(&incarnation)
+            });
         encode(&Block {
+            incarnations: incarnations.collect(),
             height: self.state.height + 1,
             parent_id: self.state.value_id,
             nonce: world.block_count,
@@ -167,12 +202,13 @@ impl Application for Chain {
         let mut world = self.world.lock();
         let first = world.certificates.entry(block.height).or_insert_with(|| {
             let validators = ValidatorSet::new(NETWORK, block.height, self.get_validators()).unwrap();
-            assert!(validators.verify_quorum(VoteKind::Precommit, certificate, |_, _| false));
+            assert!(validators.verify_quorum(VoteKind::Precommit, certificate, |_, _| None).is_some());
             certificate.clone()
         });
         assert_eq!(first.value_id, value_id, "server {} disagrees at height {}", self.own_id, block.height);
         let members = block.members.unwrap_or_else(|| self.state.members.clone());
-        self.state = State { height: block.height, value_id, members };
+        let incarnations = self.state.incarnations.clone().into_iter().chain(block.incarnations).collect();
+        self.state = State { height: block.height, value_id, members, incarnations };
     }
 
     fn export_snapshot(&self) -> Vec<u8> {

@@ -4,5 +4,6 @@ mod byzantine;
 mod cluster;
 mod faults;
 pub mod fixtures;
+mod incarnations;
 mod outages;
 mod scenarios;

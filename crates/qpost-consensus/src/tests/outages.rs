@@ -62,7 +62,7 @@ fn polka_that_only_one_validator_saw_is_fetched_within_its_round() {
     // Server 3 prevotes nil, and only server 0 has its own prevote.
     cluster.interceptor.lock().is_dropped = |to, message| match message {
         Message::Vote(vote) if (vote.round, vote.kind) == (0, VoteKind::Prevote) => {
-            vote.is_signed_by(NETWORK, &create_config(0).signing_key.get_verifying_key())
+            vote.verify_signature(NETWORK, &create_config(0).signing_key.get_verifying_key()).is_some()
         }
         Message::Proposal(..) | Message::Reply { content: Content::Difference(_), .. } => to == ServerId(3),
         _ => false,

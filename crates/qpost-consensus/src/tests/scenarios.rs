@@ -117,14 +117,19 @@ fn server_abstains_at_the_height_whose_votes_its_disk_lacks() {
 
         cluster.interceptor.lock().votes.clear();
         cluster.simulation.restart_host_with_disk(get_host(id), disk);
-        cluster.run_for(10_000);
+        // After the stall timeout of 4 s it may vote, but only provisionally.
+        cluster.run_for(4000);
+        cluster.interceptor.lock().provisional_votes = Some(Default::default());
+        cluster.run_for(6000);
         cluster.interceptor.lock().is_dropped = |_, _| false;
         cluster.wait_for_height(3);
         assert_eq!(count_votes(&cluster, id, 3), 0);
 
+        // This block records the new incarnation.
+        cluster.decide_blocks(1);
         cluster.simulation.crash_host(get_host((id + 1) % 4));
         cluster.decide_blocks(1);
-        assert!(count_votes(&cluster, id, 4) > 0);
+        assert!(count_votes(&cluster, id, 5) > 0);
     });
 }
 
@@ -204,7 +209,7 @@ fn damaged_file_is_replaced_from_peers() {
     cluster.decide_blocks(SNAPSHOT_INTERVAL + 8);
     let original = cluster.simulation.get_disk(get_host(0)).copy_contents();
     let names = original.list_files("consensus/").unwrap();
-    assert_eq!(names.len(), 5);
+    assert_eq!(names.len(), 6);
     for name in names {
         let (disk, mut content) = (original.copy_contents(), original.read_file(&name).unwrap().unwrap());
         let index = content.len() / 2;

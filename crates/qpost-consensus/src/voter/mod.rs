@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use malachite_consensus::full_proposal::MAX_PROPOSALS_PER_ROUND;
-use qpost_protocol::certificate::VoteKind;
+use qpost_protocol::certificate::{VoteKind, VoteStatus};
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -39,8 +39,24 @@ pub struct Outbox {
     pub proposals: Vec<Proposal>,
 }
 
+/// Replaces the value of each provisional vote with nil. The machine counts any two thirds as a quorum, so it must learn of a
+/// polka with such votes only from [`Input::Polka`]. As nil votes they still start its timeouts.
+fn mask_provisional_votes(input: &Input, pool: &Pool) -> Input {
+    let mut input = input.clone();
+    if let Input::Votes(_, votes) = &mut input {
+        for (signer, vote) in votes {
+            if pool.find_status(*signer, vote) != Some(VoteStatus::Recorded) {
+                vote.value_id = None;
+            }
+        }
+    }
+    input
+}
+
 pub struct Voter {
     config: Arc<Config>,
+    /// The status of this server's votes.
+    status: VoteStatus,
     machine: Machine,
     outbox: Outbox,
     own_votes: Vec<Vote>,
@@ -55,10 +71,11 @@ pub struct Voter {
 }
 
 impl Voter {
-    pub fn new(config: Arc<Config>, pool: &Pool) -> Self {
+    pub fn new(config: Arc<Config>, pool: &Pool, status: VoteStatus) -> Self {
         Self {
             machine: Machine::new(config.own_id, pool.validators.clone()),
             config,
+            status,
             outbox: Outbox::default(),
             own_votes: Vec::new(),
             fed_voters: BTreeMap::new(),
@@ -74,13 +91,18 @@ impl Voter {
     /// the logged votes, in which case neither may be used.
     pub fn replay_batch(&mut self, batch: Batch, pool: &mut Pool) -> bool {
         for input in batch.inputs {
-            match &input {
-                Input::Votes(_, votes) => votes.iter().for_each(|&(signer, vote)| pool.insert_vote(signer, vote)),
-                Input::Polka(polka) => pool.insert_quorum(VoteKind::Prevote, polka),
-                Input::Proposal(proposal, value_id) => pool.insert_proposal(proposal.clone(), *value_id, None),
-                Input::Start | Input::Block(..) | Input::Timeout(_) => {}
-            }
-            if self.feed_input(input, pool).is_err() {
+            let result = match &input {
+                Input::Votes(_, votes) => {
+                    votes.iter().try_for_each(|&(signer, vote)| pool.add_vote_without_quota(signer, vote))
+                }
+                Input::Polka(polka) => pool.add_quorum(VoteKind::Prevote, polka),
+                Input::Proposal(proposal, value_id) => {
+                    pool.insert_proposal(proposal.clone(), *value_id, None);
+                    Ok(())
+                }
+                Input::Start | Input::Block(..) | Input::Timeout(_) => Ok(()),
+            };
+            if result.is_err() || self.feed_input(input, pool).is_err() {
                 return false;
             }
         }
@@ -150,7 +172,8 @@ impl Voter {
             let votes = VOTE_KINDS.into_iter().filter_map(|kind| {
                 Some(pool.get_ballot(round, kind)?.collect_votes(self.fed_voters.get(&(round, kind)).unwrap_or(&none)))
             });
-            let votes: Vec<_> = votes.flatten().collect();
+            // The machine would take a vote of an earlier incarnation for its own.
+            let votes: Vec<_> = votes.flatten().filter(|&(signer, _)| signer != self.config.own_id).collect();
             (!votes.is_empty()).then_some(Input::Votes(round, votes))
         })
     }
@@ -199,7 +222,7 @@ impl Voter {
         let is_polka_impossible = validators.exceeds_third(pool.count_nil_votes(round, VoteKind::Prevote));
         // Nil precommits alone leave room for a lock, whose polka must spread during the precommit timeout. A quorum of
         // nil prevotes proves that there is none.
-        let is_round_nil = VOTE_KINDS.into_iter().all(|kind| validators.is_quorum(pool.count_nil_votes(round, kind)));
+        let is_round_nil = VOTE_KINDS.into_iter().all(|kind| pool.has_nil_quorum(round, kind));
         let is_proposer_absent =
             !responsive.contains(validators.select_proposer(round)) && pool.iter_proposals(round).next().is_none();
         self.timeout_starts.iter().map(move |(&step, &start)| {
@@ -230,7 +253,7 @@ impl Voter {
             Input::Timeout(step) => _ = self.timeout_starts.remove(step),
             Input::Start | Input::Block(..) => {}
         }
-        for output in self.machine.process_input(&input)? {
+        for output in self.machine.process_input(&mask_provisional_votes(&input, pool))? {
             self.handle_output(output, &input, pool)?;
         }
         pool.raise_round(self.machine.get_round().unwrap_or(0));
@@ -249,7 +272,7 @@ impl Voter {
             Output::CancelTimeout(step) => _ = self.timeout_starts.remove(&step),
             Output::RequestBlock => self.block_request_time = Some(Instant::now()),
             Output::Vote { round, kind, value_id } => {
-                let vote = Vote::sign_vote(&self.config, height, round, kind, value_id);
+                let vote = Vote::sign_with_status(&self.config, self.status, (height, round, kind), value_id);
                 // A vote ends the steps up to its own.
                 let ended_step = if kind == VoteKind::Prevote { Step::Propose } else { Step::Prevote };
                 self.timeout_starts.retain(|&step, _| step > ended_step);
@@ -257,7 +280,7 @@ impl Voter {
                 self.fed_voters.entry((round, kind)).or_default().insert(own_id);
                 self.own_votes.push(vote);
                 self.outbox.batch.votes.push(vote);
-                pool.insert_vote(own_id, vote);
+                pool.add_own_vote(own_id, vote, self.status);
             }
             Output::Propose { round, polka_round, value_id } => {
                 let block = if let Input::Block(block, _) = input { Some(block) } else { pool.get_block(value_id) };

@@ -5,7 +5,8 @@ use qpost_protocol::codec::{decode, encode};
 
 use super::*;
 use crate::tests::fixtures::{
-    Chain, TIMEOUTS, World, create_certificate, create_config, create_proposal, create_validator_set,
+    Chain, TIMEOUTS, World, create_certificate, create_config, create_proposal, create_provisional_vote,
+    create_validator_set,
 };
 
 /// Server 0 of 4 at height 1. The proposers of rounds 0 to 3 are servers 1, 2, 3 and 0.
@@ -23,7 +24,8 @@ type CastVote = (u32, VoteKind, Option<Digest>);
 impl Validator {
     fn new() -> Self {
         let (pool, world) = (Pool::new(create_validator_set(1, 4)), Arc::<Mutex<World>>::default());
-        let (voter, chain) = (Voter::new(Arc::new(create_config(0)), &pool), Chain::new(0, 4, world.clone()));
+        let (voter, chain) =
+            (Voter::new(Arc::new(create_config(0)), &pool, VoteStatus::Recorded), Chain::new(0, 4, world.clone()));
         Self { voter, chain, world, responsive: pool.validators.ids.clone(), pool, log: Vec::new() }
     }
 
@@ -136,6 +138,23 @@ async fn precommit_timeout_is_skipped_only_after_a_quorum_of_nil_prevotes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn polka_needs_the_recorded_prevotes_of_a_majority() {
+    for has_majority in [false, true] {
+        let mut validator = Validator::new();
+        validator.pool = Pool::new(create_validator_set(1, 5));
+        validator.voter = Voter::new(Arc::new(create_config(0)), &validator.pool, VoteStatus::Recorded);
+        let value_id = Some(validator.add_proposal(0, 100));
+        (3..5).for_each(|id| {
+            validator.pool.add_vote(ServerId(id), create_provisional_vote(id, Prevote, value_id)).unwrap()
+        });
+        assert_eq!(validator.receive_votes(&[1], (0, Prevote, value_id)), [(0, Prevote, value_id)]);
+        tokio::time::advance(TIMEOUTS.vote).await;
+        let last_value_id = value_id.filter(|_| has_majority);
+        assert_eq!(validator.receive_votes(&[2], (0, Prevote, last_value_id)), [(0, Precommit, last_value_id)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lock_survives_replay() {
     let (original, value_id) = Validator::create_locked();
     let mut restarted = Validator::new();
@@ -169,7 +188,7 @@ async fn fetched_polka_overrides_an_equivocator_and_unlocks_a_repeated_proposal(
     assert!(validator.pool.add_proposal(&repeated, false, &mut validator.chain).unwrap());
     assert_eq!(validator.advance_voter(), []);
     assert_eq!(validator.pool.find_gap(), Some((1, value_id)));
-    validator.pool.insert_quorum(Prevote, &create_certificate(Prevote, 1, value_id, &[1, 2, 3]));
+    validator.pool.add_quorum(Prevote, &create_certificate(Prevote, 1, value_id, &[1, 2, 3])).unwrap();
     assert_eq!(validator.advance_voter(), [(1, Prevote, Some(value_id))]);
 }
 
@@ -191,8 +210,11 @@ async fn measure_time_of_one_validator_per_block() {
     for count in [500, 1000] {
         let durations = (0..10).map(|_| {
             let pool = Pool::new(create_validator_set(1, count));
-            let mut validator =
-                Validator { voter: Voter::new(Arc::new(create_config(0)), &pool), pool, ..Validator::new() };
+            let mut validator = Validator {
+                voter: Voter::new(Arc::new(create_config(0)), &pool, VoteStatus::Recorded),
+                pool,
+                ..Validator::new()
+            };
             let value_id = Some(validator.add_proposal(0, 1));
             let sign_votes =
                 |kind| (1..count).map(move |id| (id, Vote::sign_vote(&create_config(id), 1, 0, kind, value_id)));

@@ -29,6 +29,7 @@ pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
 use self::release::UndeliverableReporters;
 pub use self::release::{deliver_undeliverable_report, release_epochs};
 pub use self::retention::restrict_epoch_keys;
+pub use self::store::DATABASE_FILE;
 pub use self::store::EntryStore;
 pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, save_submission};
 pub use self::undeliverable::report_undeliverable;

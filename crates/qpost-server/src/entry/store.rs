@@ -22,7 +22,7 @@ use crate::ledger::LedgerState;
 use crate::storage::quarantine_file;
 
 const SUBMISSION_VERSION: u8 = 2;
-const DATABASE_FILE: &str = "submissions.redb";
+pub const DATABASE_FILE: &str = "submissions.redb";
 const CACHE_BYTES: usize = 4 << 20;
 /// Maps a client and a round to a [`SavedShare`].
 const SHARES: SubmissionTable = TableDefinition::new("shares");

@@ -86,6 +86,7 @@ async fn build_report(inbound: &Inbound) -> ServerReport {
     let (chain_key, served_round) = inbound.context.environment.run_blocking(read_files).await;
     let holdings = Holdings {
         chain_key: chain_key.ok(),
+        incarnation: inbound.context.ledger.get_own_incarnation(),
         has_sealed_shares: inbound.results.load_shuffled_shares(state).await.is_some(),
         has_mailbox_shares: inbound.results.load_mailboxes(state).await.is_some(),
         missing_rows: limit_ranges(

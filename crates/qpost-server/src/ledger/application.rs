@@ -8,6 +8,7 @@ use qpost_consensus::{Application, MAX_BLOCK_BYTES, Store, Validators, Verdict};
 use qpost_protocol::certificate::Certificate;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
+use qpost_protocol::incarnation::Incarnation;
 use qpost_protocol::{Digest, Round, ServerId};
 use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
@@ -114,6 +115,10 @@ impl Application for LedgerApplication {
 
     fn get_validators(&self) -> Validators {
         self.get_view().state.get_validators()
+    }
+
+    fn get_recorded_incarnation(&self, validator: ServerId) -> Incarnation {
+        self.get_view().state.get_recorded_incarnation(validator)
     }
 
     fn has_work(&self) -> bool {

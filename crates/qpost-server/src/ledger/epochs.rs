@@ -58,7 +58,7 @@ pub fn build_epoch<'a>(
 pub struct Epochs {
     /// The superseded epochs that are still open, oldest first.
     pub earlier: Vec<OpenEpoch>,
-    /// For each of them, the members that reported the loss of their keys while it was the current one.
+    /// For each of them, the key holders that are replaced, or have reported the loss of their keys.
     pub lost_key_holders: BTreeMap<u64, ServerSet>,
     /// Whether the open epochs and their outcomes exceeded their part of a snapshot at the latest commit.
     pub is_snapshot_full: bool,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use qpost_protocol::code::Code;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::keys::Signable;
+use qpost_protocol::keys::{ExchangeKey, Signable};
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -73,11 +73,18 @@ impl LedgerState {
         }
     }
 
-    /// Records that a server with other keys has taken the slot `id`, so that its keys of the superseded epochs are lost.
-    pub(super) fn record_replaced_holder(&mut self, id: ServerId) {
-        for open in self.epochs.earlier.iter().filter(|open| open.epoch.find_holder_index(id).is_some()) {
-            self.epochs.lost_key_holders.entry(open.epoch.number).or_default().insert(id);
+    /// Records that `epoch_keys` are the only keys of superseded epochs that the server `id` has.
+    pub(super) fn record_retained_keys(&mut self, id: ServerId, epoch_keys: &[ExchangeKey]) {
+        for epoch in self.epochs.earlier.iter().map(|open| &open.epoch) {
+            let Some(index) = epoch.find_holder_index(id) else { continue };
+            let lost = self.epochs.lost_key_holders.entry(epoch.number).or_default();
+            if epoch_keys.contains(&epoch.holders[index].epoch_key) {
+                lost.remove(id);
+            } else {
+                lost.insert(id);
+            }
         }
+        self.epochs.lost_key_holders.retain(|_, lost| !lost.is_empty());
     }
 
     /// Returns the members that are neither inactive nor unresponsive.
@@ -134,8 +141,8 @@ impl LedgerState {
         self.members.iter().filter(|(_, member)| member.is_current_key_lost).map(|(&id, _)| id).collect()
     }
 
-    /// Returns the key holders of the open `epoch` that are neither revoked nor replaced, and that reported no loss of their
-    /// keys while it was the current one.
+    /// Returns the key holders of the open `epoch` that are neither revoked nor replaced, and that have reported no loss of
+    /// their keys.
     fn find_intact_holders(&self, epoch: &Epoch) -> ServerSet {
         let lost = match epoch.number == self.epoch.number {
             true => self.get_lost_key_members(),

@@ -10,6 +10,7 @@ use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use super::incarnations::IncarnationRecord;
 use super::state::LedgerState;
 use super::transactions::{ANNOUNCEMENT_ROUNDS, require_condition};
 
@@ -20,6 +21,7 @@ const DEPARTURE_COMMITS: u32 = 5;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Member {
     pub admission: Arc<ServerAdmission>,
+    pub incarnation_record: IncarnationRecord,
     /// The key that the next epoch will use.
     pub epoch_key: ExchangeKey,
     /// The round of the latest key announcement.
@@ -37,6 +39,7 @@ impl Member {
         Self {
             epoch_key: admission.keys.value.first_epoch_key,
             admission: Arc::new(admission),
+            incarnation_record: IncarnationRecord::default(),
             announcement_round: None,
             departure_round: None,
             is_current_key_lost: false,

@@ -15,6 +15,7 @@ mod directory;
 mod epochs;
 mod exclusions;
 mod holders;
+mod incarnations;
 mod members;
 mod proposals;
 mod reencoding;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_protocol::chain::EpochCertificate;
 use qpost_protocol::codec::decode;
+use qpost_protocol::incarnation::Incarnation;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
@@ -96,6 +98,11 @@ impl Ledger {
 
     pub fn is_caught_up(&self) -> bool {
         self.consensus.watch_status().borrow().is_caught_up
+    }
+
+    /// Returns the incarnation of this server's consensus log.
+    pub fn get_own_incarnation(&self) -> Incarnation {
+        self.consensus.watch_status().borrow().incarnation
     }
 
     pub async fn wait_until_caught_up(&self) {

@@ -24,6 +24,7 @@ enum TransactionKey {
     LeaveServer(ServerId),
     ReportRows(ServerId),
     JoinServer(ServerId),
+    ChangeIncarnation(ServerId),
     AnnounceKey(ServerId),
     AnnounceChainKey(ServerId),
     JoinClient(ClientId),
@@ -38,7 +39,10 @@ impl TransactionKey {
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::AssignSlot(slot, _) => Self::JoinServer(slot.0.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
-            Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),
+            Transaction::AnnounceKey(announcement) => match announcement.value.incarnation_change {
+                Some(_) => Self::ChangeIncarnation(announcement.value.server),
+                None => Self::AnnounceKey(announcement.value.server),
+            },
             Transaction::AnnounceChainKey(announcement) => Self::AnnounceChainKey(announcement.value.server),
             Transaction::CertifyStatement(_) => Self::CertifyStatement,
             Transaction::Accuse(accusation) => Self::Accuse(accusation.value.accuser),
@@ -104,7 +108,9 @@ impl Proposals {
         self.transactions.len() > MAX_BLOCK_TRANSACTIONS
             || self.iter_transactions().any(|pooled| {
                 let is_routine = match &pooled.transaction {
-                    Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
+                    Transaction::AnnounceKey(announcement) => {
+                        !announcement.value.is_current_key_lost && announcement.value.incarnation_change.is_none()
+                    }
                     Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
                     Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) | Transaction::RecordSlot(_) => true,
                     Transaction::ReportRows(report) => !state.is_stalled(round) || report.value.round >= round,

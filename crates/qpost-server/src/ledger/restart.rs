@@ -145,6 +145,7 @@ impl LedgerState {
         ancestry.row_writers.start_lineage(start.lineage, state.rows.end);
 
         state.remove_omitted_members(&order.founders);
+        state.record_founder_incarnations(order);
         state.apply_parameters(&order.parameters);
         state.threshold = order.parameters.value.min_threshold.max(get_threshold(state.members.len()));
         state.commits.threshold = state.threshold;

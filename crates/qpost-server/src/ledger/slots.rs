@@ -139,7 +139,7 @@ impl LedgerState {
         let (id, is_member) = (server.get_id(), self.find_member(server).is_some());
         if !self.members.contains_key(&id) && self.has_other_identity(server) {
             self.row_holders.repaired_servers.remove(id);
-            self.record_replaced_holder(id);
+            self.record_retained_keys(id, &[]);
         }
         // A join could displace another member, or raise the threshold.
         self.members.entry(id).or_insert_with(|| Member::from_admission(server.clone()));
@@ -166,7 +166,8 @@ impl LedgerState {
         }
         // This follows `add_member`, which must remove the member that `check_join_limits` has selected.
         if is_replacement {
-            self.record_replaced_holder(id);
+            self.defer_first_poll(id);
+            self.record_retained_keys(id, &[]);
         }
         // Clients dial the epoch's endpoint, so the member is of no use to them before the next epoch.
         let holder = self.epoch.find_holder_index(id).map(|index| &self.epoch.holders[index]);

@@ -100,7 +100,9 @@ impl LedgerState {
             Transaction::AnnounceKey(Signed { value: announcement, .. }) => {
                 let member = self.members.get(&announcement.server).ok_or(Refusal::Rejected)?;
                 let is_newer = Some(announcement.round) > member.announcement_round;
-                require_condition(is_newer && is_recent(announcement.round), Refusal::Rejected)
+                let change = announcement.incarnation_change.as_ref();
+                let is_allowed = change.is_none_or(|change| member.incarnation_record.allows_change(change, round));
+                require_condition(is_newer && is_allowed && is_recent(announcement.round), Refusal::Rejected)
             }
             Transaction::LeaveServer(Signed { value: departure, .. }) => {
                 require_condition(is_recent(departure.round) && self.is_departure_allowed(departure), Refusal::Rejected)
@@ -357,6 +359,7 @@ impl LedgerState {
         if announcement.is_current_key_lost {
             self.record_disk_loss(announcement.server);
         }
+        self.record_incarnation(announcement);
     }
 
     pub(super) fn apply_order(&mut self, order: &Signed<Order>) {

@@ -60,6 +60,7 @@ impl LedgerState {
         let mut state = Self { height: self.height + 1, round: block.round, ..self.clone() };
         state.exclusions.remove_expired(block.round);
         state.restarts.rejected_end_round = state.restarts.rejected_end_round.min(block.round.saturating_add(1));
+        state.set_first_poll_rounds();
         if let Some(action) = &block.action {
             if action.stage != state.stage {
                 return Err(InvalidBlock::WrongStage);

@@ -154,6 +154,11 @@ impl EpochKeys {
         self.keys.lock().get(public_key).is_some_and(|key| key.secret.is_some())
     }
 
+    /// Returns the public halves of all keys, including the restricted ones.
+    pub fn list_public_keys(&self) -> Vec<ExchangeKey> {
+        self.keys.lock().keys().copied().collect()
+    }
+
     pub fn find_key(&self, public_key: &ExchangeKey) -> Option<Arc<EpochKey>> {
         self.keys.lock().get(public_key).cloned()
     }

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
 use qpost_protocol::epoch::ThresholdBound;
+use qpost_protocol::incarnation::{Incarnation, IncarnationChange, MAX_LISTED_EPOCH_KEYS};
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
@@ -23,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::address::adopt_moved_address;
 pub use self::base_view::{BASE_SNAPSHOT_FILE, check_first_start, download_base_view, read_base_view};
-pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
+pub use self::epoch_keys::{EpochKeys, is_epoch_key_stored, store_new_epoch_key};
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use self::later_lineage::{connect_to_current_peer, fetch_later_view};
 use self::leave::announce_departure;
@@ -118,17 +119,29 @@ impl MembershipTask<'_> {
         }
     }
 
-    async fn sign_announcement(&mut self, is_current_key_lost: bool) -> Result<Signed<KeyAnnouncement>, ServerError> {
+    /// The announcement also requests that this server's incarnation replace `predecessor`, if that is given and differs.
+    async fn sign_announcement(
+        &mut self,
+        is_current_key_lost: bool,
+        predecessor: Option<Incarnation>,
+    ) -> Result<Signed<KeyAnnouncement>, ServerError> {
         let membership = self.membership;
         let epoch_key = match self.pending_key {
             Some(key) => key,
             None => *self.pending_key.insert(membership.epoch_keys.create_key().await?),
         };
+        let incarnation = membership.context.ledger.get_own_incarnation();
+        let incarnation_change = predecessor.filter(|&predecessor| predecessor != incarnation).map(|predecessor| {
+            let epoch_keys =
+                Some(membership.epoch_keys.list_public_keys()).filter(|keys| keys.len() <= MAX_LISTED_EPOCH_KEYS);
+            Box::new(IncarnationChange { predecessor, incarnation, epoch_keys })
+        });
         let announcement = KeyAnnouncement {
             server: membership.context.id,
             round: membership.context.get_round(),
             epoch_key,
             is_current_key_lost,
+            incarnation_change,
         };
         Ok(membership
             .context
@@ -150,8 +163,16 @@ impl MembershipTask<'_> {
             + u64::from(membership.context.id.0) % state.get_parameters().epoch_rounds.div_ceil(2);
         let is_rotation_due = current_key == Some(member.epoch_key) && membership.context.get_round() >= rotation_round;
         let is_loss_unreported = is_current_key_lost && !member.is_current_key_lost;
-        if is_rotation_due || is_loss_unreported || !membership.epoch_keys.contains_key(&member.epoch_key) {
-            let announcement = self.sign_announcement(is_current_key_lost).await?;
+        let replaced_incarnation = Some(state.get_recorded_incarnation(membership.context.id)).filter(|&recorded| {
+            recorded != membership.context.ledger.get_own_incarnation()
+                && member.incarnation_record.is_within_rate(membership.context.get_round())
+        });
+        if is_rotation_due
+            || is_loss_unreported
+            || replaced_incarnation.is_some()
+            || !membership.epoch_keys.contains_key(&member.epoch_key)
+        {
+            let announcement = self.sign_announcement(is_current_key_lost, replaced_incarnation).await?;
             // A refusal means that the ledger's round is far from the clock's. The next pass retries.
             _ = membership.context.propose_transaction(&Transaction::AnnounceKey(announcement));
         }
@@ -267,7 +288,8 @@ impl MembershipTask<'_> {
 
     async fn contact_bootstrap_peer(&mut self, view: &LedgerView) -> Result<(), ServerError> {
         let Membership { context, epoch_keys, .. } = self.membership;
-        let announcement = self.sign_announcement(epoch_keys.find_epoch_key(&view.state.epoch).is_none()).await?;
+        let is_current_key_lost = epoch_keys.find_epoch_key(&view.state.epoch).is_none();
+        let announcement = self.sign_announcement(is_current_key_lost, Some(Incarnation::INITIAL)).await?;
         let result = tokio::select! {
             biased;
             // A new block may add peers, which must not wait for a slow bootstrap peer.

@@ -8,6 +8,8 @@ use std::convert::Infallible;
 
 use super::Monitoring;
 use super::run_monitoring;
+use crate::context::Context;
+use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState};
 use crate::transport::Topic;
 use crate::{ByteCounts, REACHABILITY_ACTION, ReencodingStatus, ServerError, ServerStatus};
 
@@ -28,6 +30,21 @@ pub fn report_status(monitoring: &Monitoring) {
     #[cfg(feature = "lab")]
     crate::lab::report_ledger(&monitoring.context, &monitoring.dropbox);
     monitoring.context.observer.observe_status(&build_status(monitoring));
+}
+
+/// Returns the reason why the incarnation of this member stays unrecorded, once the ledger has stalled.
+fn describe_provisional_votes(context: &Context, state: &LedgerState) -> Option<String> {
+    let is_waiting = context.ledger.is_caught_up()
+        && state.members.contains_key(&context.id)
+        && state.get_recorded_incarnation(context.id) != context.ledger.get_own_incarnation()
+        && context.get_round().saturating_sub(state.round) > ANNOUNCEMENT_ROUNDS;
+    is_waiting.then(|| {
+        format!(
+            "this server has lost its consensus log, and the ledger needs {} of {} members that have theirs, or a restart",
+            state.members.len() / 2 + 1,
+            state.members.len()
+        )
+    })
 }
 
 pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
@@ -75,7 +92,11 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     let checkpoint_reason = view
         .is_checkpoint_due()
         .then(|| "the upgrade needs over two thirds of the members to run this release".to_owned());
-    let waiting_reason = restart_reason.or(checkpoint_reason).or(lead_reason).or(waiting_reason);
+    let waiting_reason = restart_reason
+        .or(checkpoint_reason)
+        .or(lead_reason)
+        .or(describe_provisional_votes(&monitoring.context, state))
+        .or(waiting_reason);
     ServerStatus {
         id: monitoring.context.id,
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),

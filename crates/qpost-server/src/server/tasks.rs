@@ -28,7 +28,7 @@ use crate::membership::{
     EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions,
     run_link_key_derivation, run_membership,
 };
-use crate::migration::complete_upgrade;
+use crate::migration::{complete_upgrade, initialize_unused_log};
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
 use crate::pipelines::ResultStore;
 use crate::pipelines::poll::{PollPipeline, Polls, run_gateway};
@@ -58,6 +58,7 @@ pub(super) async fn start_tasks(
     let (identity, bootstrap, mesh) = (process.identity.clone(), process.bootstrap.clone(), process.mesh.clone());
     let (id, traffic, inbound_queue) =
         (identity.admission.get_id(), process.traffic.clone(), process.inbound_queue.clone());
+    initialize_unused_log(&environment, &identity)?;
     let chain_store = Arc::new(ChainStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
     let base_view = match read_base_view(&environment, &identity)? {
         Some(view) => view,
@@ -75,7 +76,7 @@ pub(super) async fn start_tasks(
         fence.raise_fence(*certificate).await?;
     }
     mesh.set_scope(state.get_lineage());
-    let (consensus, consensus_inbox) = qpost_consensus::create_channel();
+    let (consensus, consensus_inbox) = qpost_consensus::create_channel(consensus_store.get_incarnation());
     let (repair_handle, repair_inbox) = create_repair_channel();
     let round_duration = parameters.get_round_duration();
     let timeouts = Timeouts::from_round_duration(round_duration);

@@ -12,7 +12,7 @@ use qpost_server::Observer;
 use crate::cluster::{Cluster, ROUND};
 
 /// The round whose first poll attempt loses its endorsements.
-const FAULTY_ROUND: Round = 3;
+pub const FAULTY_ROUND: Round = 3;
 /// The message kinds of a report and of a manifest.
 const REPORT_KIND: u8 = 1;
 pub const MANIFEST_KIND: u8 = 2;
@@ -44,14 +44,20 @@ impl Observer for EndorsementRecorder {
     }
 }
 
-#[test]
-fn server_endorses_one_transcript_per_pad_set_although_the_membership_changes_before_a_retry() {
-    let (mut cluster, endorsements) =
-        (Cluster::start_network(1, 12, ParameterChanges::default()), Endorsements::default());
+/// Installs an [`EndorsementRecorder`] on every server.
+pub fn record_endorsements(cluster: &Cluster) -> Endorsements {
+    let endorsements = Endorsements::default();
     for (index, server) in cluster.servers.iter().enumerate() {
         let recorder = EndorsementRecorder { server: index, endorsements: endorsements.clone() };
         *server.interceptor.lock() = Some(Box::new(recorder));
     }
+    endorsements
+}
+
+#[test]
+fn server_endorses_one_transcript_per_pad_set_although_the_membership_changes_before_a_retry() {
+    let mut cluster = Cluster::start_network(1, 12, ParameterChanges::default());
+    let endorsements = record_endorsements(&cluster);
     let list_endorsers = |round| {
         Vec::from_iter(endorsements.lock().iter().filter(|entry| entry.0 == round).map(|&(_, server, _)| server))
     };

@@ -20,6 +20,7 @@ mod disk;
 mod endorsement;
 mod expiry;
 mod floods;
+mod incarnations;
 mod lineages;
 mod long_scans;
 mod lost_keys;

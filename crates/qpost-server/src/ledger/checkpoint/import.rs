@@ -165,6 +165,7 @@ fn import_members(old: &V3State) -> impl Iterator<Item = (ServerId, Member)> {
     old.members.iter().map(|(id, member)| {
         let member = Member {
             admission: convert_value(&member.admission),
+            incarnation_record: Default::default(),
             epoch_key: convert_value(&member.epoch_key),
             announcement_round: member.announcement_round,
             departure_round: member.departure_round,

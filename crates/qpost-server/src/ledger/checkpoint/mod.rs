@@ -116,12 +116,13 @@ impl ReplicatedState {
         }
     }
 
-    /// Returns whether `certificate` decides the next block.
+    /// Returns whether `certificate` decides the next block. This release decides the checkpoint, and a locked block before
+    /// it, so their certificates can have provisional votes.
     pub(super) fn has_precommit_quorum(&self, certificate: &Certificate) -> bool {
-        match self {
-            Self::V3(state) => decode(&encode(certificate)).is_ok_and(|old| state.has_precommit_quorum(&old)),
-            Self::Current(state) => state.get_validators().have_decided(state.network, state.height + 1, certificate),
-        }
+        let has_v3_quorum =
+            |state: &V3State| decode(&encode(certificate)).is_ok_and(|old| state.has_precommit_quorum(&old));
+        matches!(self, Self::V3(state) if has_v3_quorum(state))
+            || self.to_current().get_validators().have_decided(self.get_network(), self.get_height() + 1, certificate)
     }
 
     /// Returns the round of the next `block`. The checkpoint has none.

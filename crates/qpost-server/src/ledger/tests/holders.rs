@@ -254,18 +254,21 @@ fn replacement_of_a_departed_key_holder_counts_for_its_own_join() {
     assert_eq!((state.members.len(), state.threshold), (15, 3));
 }
 
-/// An announcement reports only the key of the current epoch, and a restored backup may still have the earlier ones.
 #[test]
-#[should_panic(expected = "the wiped holders still count")]
 fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_wiped() {
     let mut state = create_state_with_open_first_epoch();
     for id in 0..2 {
-        let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(id, state.round).value };
+        let announcement =
+            KeyAnnouncement { is_current_key_lost: true, ..state.announce_change(id, [0, 1], Vec::new()).value };
         state.try_transaction(Transaction::AnnounceKey(sign_value(id, announcement))).unwrap();
     }
     state.run_rounds(3, &create_set(0..14));
     state.epochs.earlier.truncate(1);
-    assert_eq!(state.try_join(14), Ok(()), "the wiped holders still count");
+    assert_eq!(state.clone().try_join(14), Ok(()), "the wiped holders still count");
+
+    let restored_keys = vec![state.epochs.earlier[0].epoch.holders[0].epoch_key];
+    state.try_incarnation_change(0, [1, 0], restored_keys).unwrap();
+    assert_eq!(state.try_join(14), DELAYED, "the key of a restored backup does not count");
 }
 
 #[test]

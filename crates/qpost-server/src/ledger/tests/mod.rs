@@ -8,6 +8,7 @@ mod epochs;
 mod fuzz_targets;
 mod grants;
 mod holders;
+mod incarnations;
 mod orders;
 mod outages;
 mod properties;
@@ -100,7 +101,16 @@ fn create_genesis(server_count: u16, parameters: Parameters) -> Genesis {
 
 fn create_announcement(id: u16, round: Round) -> Signed<KeyAnnouncement> {
     let epoch_key = ExchangeKey(hash_value("test epoch key", &(id, round)));
-    sign_value(id, KeyAnnouncement { server: ServerId(id), round, epoch_key, is_current_key_lost: false })
+    sign_value(
+        id,
+        KeyAnnouncement {
+            server: ServerId(id),
+            round,
+            epoch_key,
+            is_current_key_lost: false,
+            incarnation_change: None,
+        },
+    )
 }
 
 fn create_order(order: Order) -> Transaction {
@@ -155,6 +165,7 @@ impl LedgerState {
             surveyed_state: self.compute_id(),
             stage: self.stage,
             founder_keys: sign_root(position, min_threshold, &founders).value.keys,
+            founder_incarnations: founders.iter().map(|id| self.get_recorded_incarnation(id)).collect(),
             founders,
             returning_servers: Vec::new(),
             is_sealed_round_voided: false,

@@ -1,7 +1,7 @@
 //! Which signatures make a snapshot trustworthy.
 
 use qpost_consensus::Application;
-use qpost_protocol::certificate::{Certificate, VoteKind, encode_vote};
+use qpost_protocol::certificate::{Certificate, VoteKind, VoteStatus, encode_vote};
 use qpost_protocol::chain::ChainError;
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_runtime::{Clock, Environment, MemoryDisk};
@@ -15,7 +15,7 @@ use crate::ledger::{ChainStore, LedgerApplication, LedgerView, ReplicatedState, 
 /// Returns the block `bytes` with the precommits of `signers` for `state`.
 fn sign_block(bytes: Vec<u8>, state: &ReplicatedState, signers: &ServerSet) -> Arc<DecidedBlock> {
     let (height, value_id) = (state.get_height(), state.compute_value_id(&bytes));
-    let vote = encode_vote(get_network(), VoteKind::Precommit, height, 0, Some(value_id));
+    let vote = encode_vote(get_network(), VoteStatus::Recorded, VoteKind::Precommit, height, 0, Some(value_id));
     let signatures = signers.iter().map(|id| (id, get_key(id.0).sign_bytes(&vote))).collect();
     let certificate = Certificate { height, consensus_round: 0, value_id, signatures };
     Arc::new(DecidedBlock { bytes: bytes.into(), certificate })

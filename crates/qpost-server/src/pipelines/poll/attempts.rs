@@ -141,6 +141,9 @@ async fn prepare_scan<'a>(
         return end_attempt(attempt.id.index == 0 && !opened.fetches.is_empty());
     };
 
+    if !attempt.state.may_endorse_polls(polls.context.id, polls.context.ledger.get_own_incarnation(), round) {
+        return end_attempt(false);
+    }
     let (disk, pad_set) = (polls.context.environment.disk.clone(), manifest.inputs.details.pad_set);
     *polls.latest_endorsement.lock() = Some((round, pad_set));
     if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round, pad_set)).await? {

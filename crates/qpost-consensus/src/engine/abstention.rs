@@ -1,10 +1,11 @@
-//! The abstention of a server that has started. Its write-ahead log may be missing, or an old copy, which looks intact.
+//! The abstention of a server that has started. It is a new incarnation, or its log may be an old copy, which looks intact.
 //!
 //! It may have voted where no reachable peer saw it, so it leaves those heights to the others. If they cannot decide,
 //! it votes nevertheless: nothing distinguishes it from a server that has not voted and that the quorum needs.
 
 use std::time::Duration;
 
+use qpost_protocol::certificate::VoteStatus;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::Instant;
 
@@ -14,9 +15,7 @@ use crate::validators::ValidatorSet;
 /// The failed consensus rounds after which a height counts as stalled.
 const STALL_ROUNDS: u32 = 4;
 
-pub struct LostLog {
-    /// Whether the disk had no log, which proves the loss.
-    is_missing: bool,
+pub struct Abstention {
     /// This server, and the peers that have asked for its report. They have started too, and may abstain.
     started_servers: ServerSet,
     stall_timeout: Duration,
@@ -26,10 +25,9 @@ pub struct LostLog {
     stall_deadline: Option<(u64, Instant)>,
 }
 
-impl LostLog {
-    pub fn new(own_id: ServerId, timeouts: &Timeouts, is_missing: bool) -> Self {
+impl Abstention {
+    pub fn new(own_id: ServerId, timeouts: &Timeouts) -> Self {
         Self {
-            is_missing,
             started_servers: ServerSet::from_iter([own_id]),
             stall_timeout: STALL_ROUNDS * (timeouts.propose + timeouts.vote),
             last_height: None,
@@ -42,22 +40,29 @@ impl LostLog {
     }
 
     /// Returns whether a server that has caught up still abstains at the undecided height of `validators`.
-    pub fn update_abstention(&mut self, validators: &ValidatorSet, connected: &ServerSet, has_work: bool) -> bool {
+    pub fn update_abstention(
+        &mut self,
+        validators: &ValidatorSet,
+        status: VoteStatus,
+        connected: &ServerSet,
+        has_work: bool,
+    ) -> bool {
+        let is_provisional = status == VoteStatus::Provisional;
         let (height, voters) = (validators.height, connected.difference(&self.started_servers));
-        if !self.is_missing && !validators.is_quorum(voters.intersection(&validators.ids).len()) {
+        if !is_provisional && !validators.exceeds_two_thirds(voters.intersection(&validators.ids).len()) {
             return false;
         }
-        // The server may have applied a block before its peers. At the first height, every validator lacks a log.
+        // The server may have applied a block before its peers. At the first height, every validator has just started.
         let last_height = *self.last_height.get_or_insert(if height == 1 { 0 } else { height + 1 });
         self.stall_deadline.take_if(|&mut (stalled_height, _)| stalled_height != height);
         if has_work {
             self.stall_deadline.get_or_insert((height, Instant::now() + self.stall_timeout));
         }
         let is_stalled = self.get_deadline().is_some_and(|deadline| deadline <= Instant::now());
-        if is_stalled && self.is_missing {
-            tracing::warn!(height, "voting without a write-ahead log, because the other servers do not decide");
+        if is_stalled && is_provisional {
+            tracing::warn!(height, "casting provisional votes, because the other servers do not decide");
         }
-        height <= last_height && !is_stalled
+        (is_provisional || height <= last_height) && !is_stalled
     }
 
     /// Returns the time at which [`Self::update_abstention`] must run without a further message.
