@@ -53,3 +53,8 @@ fn rounds_continue_after_a_majority_that_has_run_longer_joins_a_restart() {
 fn client_finds_the_network_although_all_servers_of_its_epoch_are_revoked_and_refuse() {
     assert_invariants("revoked_founders");
 }
+
+#[test]
+fn wiped_majority_does_not_fork_the_ledger_from_its_genesis_and_founds_the_next_lineage() {
+    assert_invariants("wiped_majority");
+}

@@ -132,7 +132,8 @@ impl Generator {
             let servers = self.draw_lost_servers(absent);
             self.events.extend((!servers.is_empty()).then_some(Event::Destroy { servers }));
         }
-        let (servers, keeps_genesis) = (self.draw_subset(reached, 4), self.rng.random());
+        let max_wiped_count = if self.rng.random_bool(0.3) { reached.len().max(4) } else { 4 };
+        let (servers, keeps_genesis) = (self.draw_subset(reached, max_wiped_count), self.rng.random());
         self.add_optional_event(wipe, Event::Wipe { servers, keeps_genesis });
         self.add_optional_event(old_disk, Event::RestoreDisk);
         self.add_optional_event(old_disk, Event::CopyDisk { server: self.faulty_server });
