@@ -65,6 +65,8 @@ pub struct BackupStatus {
     pub pending_withdrawal_count: usize,
     /// Whether the client still has the secret of the backup from which it was restored.
     pub has_restored_secret: bool,
+    /// For one to two retention periods: the time at which the client found that its directory was copied or moved.
+    pub copy_unix_millis: Option<u64>,
 }
 
 /// The kept cells of one sender that the client could not decrypt.
@@ -308,6 +310,7 @@ impl Client {
             keys: keys.into_iter().flatten().map(describe_key).collect(),
             pending_withdrawal_count,
             has_restored_secret,
+            copy_unix_millis: self.store.read(|records| records.find_copy_time())?,
         })
     }
 }

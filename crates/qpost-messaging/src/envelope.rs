@@ -263,15 +263,20 @@ mod tests {
         let backup_keys = [Some(BackupSecret::generate(rng).1); 2];
         let (mut sender, mut recipient, announcements) =
             (Ratchet::default(), Ratchet::default(), &mut Announcements::default());
+        let greeting = recipient.encrypt_payload(&[], 0, pair_key, backup_keys, announcements, rng);
+        sender.decrypt_message(&greeting, pair_key).unwrap();
+        // The encoding of a lower identifier is shorter.
+        assert!(greeting.session_id >= 1 << 28);
+        recipient.set_restore_round(0);
         recipient.request_session(rng);
-        sender.answer_request(&recipient.take_request(0, backup_keys).unwrap(), pair_key, announcements, rng);
-        sender.encrypt_payload(&[0; MAX_PAYLOAD_BYTES], pair_key, backup_keys, announcements, rng)
+        sender.answer_request(&recipient.take_request(0, backup_keys, rng).unwrap(), 0, pair_key, announcements, rng);
+        sender.encrypt_payload(&[0; MAX_PAYLOAD_BYTES], u64::MAX, pair_key, backup_keys, announcements, rng)
     }
 
     fn create_largest_frame() -> Frame {
         let message = create_largest_message();
-        // The index in the chain takes up to 9 more bytes.
-        let ciphertext = [&message.ciphertext[..], &[0; 9]].concat();
+        // The index in each of the two chains takes up to 9 more bytes.
+        let ciphertext = [&message.ciphertext[..], &[0; 18]].concat();
         Frame::Message(RatchetMessage {
             order: SendOrder { run_round: u32::MAX, serial: u32::MAX },
             session_id: u32::MAX,
@@ -295,7 +300,7 @@ mod tests {
         let cell = recipient.decrypt_body(&body).unwrap();
         assert_eq!(cell.claimed_sender, sender_contact.id);
         assert_eq!(encode(&recipient.authenticate_cell(cell, &sender_contact).unwrap()), encode(&frame));
-        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 1);
+        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 0);
     }
 
     #[test]

@@ -120,8 +120,18 @@ pub enum Rule {
     RepeatWithdrawal,
     /// A store in other files is treated as restored.
     DetectPlainCopy,
-    /// A restored client does not reply in a session that its original can have answered.
-    AvoidSessionOfOriginal,
-    /// If neither side can send in the session of the other, one requests a new session.
-    ReplaceCrossedSessions,
+    /// A restored client answers no key that its original can have answered.
+    AvoidKeyOfOriginal,
+    /// An Olm message states the first round in which its ratchet key was sent, not its own round.
+    StateFirstUseOfKey,
+    /// A session request states that of its prekey.
+    StateFirstUseOfPrekey,
+    /// A request that names a further session has a new prekey.
+    RenewPrekey,
+    /// A session that a request or a move has stopped sends again once the peer has used a newer key in it.
+    ResumeSession,
+    /// A session that newer ones have replaced still decrypts its answer.
+    KeepReceivingKeys,
+    /// Until a restored requester replies, a message is also sent in the session that the request has displaced.
+    SendInDisplacedSession,
 }

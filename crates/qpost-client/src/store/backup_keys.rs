@@ -83,14 +83,12 @@ impl Store {
         file.write_keys(keys).map(|()| output)
     }
 
-    /// Removes all keys, queues a cell to each contact that can have learned one, and replaces the restore prekeys.
+    /// Removes all keys, and queues a cell to each contact that can have learned one.
     pub fn forget_backup_keys(&self) -> Result<()> {
         self.update_backup_keys(|keys| *keys = OwnBackupKeys::default())?;
         self.update(|records| {
-            for peer in records.load_slot_owners()? {
-                records.insert(WITHDRAWALS, (peer.0.into(), 0, 0), &(peer, Transmission::Queued))?;
-            }
-            records.rotate_restore_prekeys()
+            let mut peers = records.load_slot_owners()?.into_iter();
+            peers.try_for_each(|peer| records.insert(WITHDRAWALS, (peer.0.into(), 0, 0), &(peer, Transmission::Queued)))
         })
     }
 }

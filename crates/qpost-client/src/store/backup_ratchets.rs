@@ -88,7 +88,7 @@ impl Transaction<'_> {
         watermark: Watermark,
         has_lost_rows: bool,
     ) -> Result<()> {
-        self.expire_restore(watermark)?;
+        self.expire_backup_secret(watermark)?;
         let Some(mut expiry) = self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? else { return Ok(()) };
         if expiry.end_row.is_none() && (has_lost_rows || expiry.unread_row < backlog.get_first_row()) {
             expiry.end_row = Some(backlog.get_newest_version());
@@ -103,7 +103,7 @@ impl Transaction<'_> {
             if self.get(BACKUP_RATCHETS, key)?.is_some() {
                 let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, key)?;
                 self.remove(BACKUP_RATCHETS, key)?;
-                self.store_ratchet(peer, &mut self.load_ratchet(peer)?)?;
+                self.store_ratchet(peer, &self.load_ratchet(peer)?)?;
                 if let Some(ratchet) = restored_ratchet {
                     self.insert_erasable(RESTORED_RATCHETS, key, peer, KeyKind::Ratchet, &ratchet)?;
                 }

@@ -14,7 +14,7 @@ use super::ratchets::{
     ANNOUNCEMENTS, FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES,
 };
 use super::receiving::PENDING_INDEX_RAISE;
-use super::restores::{BACKUP_SECRET, FILE_IDENTITY, RESTORE_ROUND};
+use super::restores::{BACKUP_SECRET, FILE_IDENTITY, RESTORE, Restore};
 use super::sealed_messages::{CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
@@ -80,14 +80,10 @@ impl<Raw: Readable> Records<Raw> {
             let (ratchet, key) = (self.load_ratchet(peer)?, FAILED_SESSIONS.to_raw_key((peer.0.into(), 0, 0)));
             let record = encode_value(&(peer, ratchet.get_failed_ids()));
             exported.extend(ratchet.has_request().then_some(ExportedRecord { key, peer: None, record }));
-            // A ratchet without a session matters only for the prekey of its request.
+            // A ratchet without a session matters only for its request.
             let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
-            let current_state = match ratchet.has_session() {
-                true => Some(ratchet),
-                false => restored_ratchet
-                    .or(Some(ratchet).filter(Ratchet::has_request))
-                    .map(|ratchet| ratchet.create_prekey_snapshot()),
-            };
+            let current_state =
+                Some(ratchet).filter(|state| state.has_session() || state.has_request()).or(restored_ratchet);
             for (table, mut ratchets) in
                 [(RATCHET_SNAPSHOTS, self.load_snapshots(peer)?), (BACKUP_RATCHETS, self.load_backup_ratchets(peer)?)]
             {
@@ -121,7 +117,7 @@ impl Transaction<'_> {
         self.import_backup_ratchets()?;
         self.restore_requests()?;
         self.restore_conversations()?;
-        self.insert(RESTORE_ROUND, SINGLE_KEY, &None)?;
+        self.insert(RESTORE, SINGLE_KEY, &Restore::default())?;
         // A script can have any inbox index or outbox identifier of the original, or of an earlier restore of this backup.
         let unix_millis = self.local_unix_millis;
         self.update_counters(|counters| counters.next_outbox_id = counters.next_outbox_id.max(unix_millis))?;

@@ -130,8 +130,7 @@ impl<Raw: Readable> Records<Raw> {
 
 impl Transaction<'_> {
     /// Stores `ratchet`, and erases its previous state and those of the backup ratchets.
-    pub(super) fn store_ratchet(&mut self, peer: ClientId, ratchet: &mut Ratchet) -> Result<()> {
-        ratchet.create_restore_prekey(&mut self.tables.rng);
+    pub(super) fn store_ratchet(&mut self, peer: ClientId, ratchet: &Ratchet) -> Result<()> {
         let backup_ratchets = self.load_backup_ratchets(peer)?;
         // The old key stays readable until the commit.
         self.remove(RESTORED_RATCHETS, (peer.0.into(), 0, 0))?;
@@ -146,7 +145,7 @@ impl Transaction<'_> {
         recipient: &Contact,
         payload: Payload,
     ) -> Result<Frame> {
-        let mut ratchet = self.load_ratchet(recipient.id)?;
+        let mut ratchet = self.load_online_ratchet(recipient.id, payload.round)?;
         let (key, round) = (get_sent_frame_key(recipient.id, &payload.list_part_keys()), payload.round);
         let announcements = self.load_announcements(recipient.id)?;
         let key_lists = is_rule_enabled!(RetryWithCurrentLists).then_some((self.backup_keys, &announcements));
@@ -162,12 +161,13 @@ impl Transaction<'_> {
                 ratchet.record_run(self.run_id, round);
                 let message = ratchet.encrypt_payload(
                     &payload.to_bytes(),
+                    round,
                     &secret.derive_outgoing_key(recipient),
                     self.backup_keys,
                     &announcements,
                     &mut self.tables.rng,
                 );
-                self.store_ratchet(recipient.id, &mut ratchet)?;
+                self.store_ratchet(recipient.id, &ratchet)?;
                 message
             }
         };
@@ -198,42 +198,19 @@ impl Transaction<'_> {
     pub(super) fn restore_requests(&mut self) -> Result<()> {
         for peer in self.list_known_contacts()? {
             let (key, is_accepted) = ((peer.0.into(), 0, 0), self.get_peer(peer)?.is_accepted());
-            let snapshot = self.load_snapshots(peer)?.pop().filter(|_| is_accepted);
-            let ratchet = snapshot.and_then(|state| state.create_restored_ratchet(&mut self.tables.rng));
-            if let Some((_, failed_ids)) = self.get(FAILED_SESSIONS, key)? {
-                let mut ratchet = ratchet.unwrap_or_default();
-                failed_ids.into_iter().for_each(|id| _ = ratchet.record_failure(id, &mut self.tables.rng));
-                self.store_ratchet(peer, &mut ratchet)?;
+            let (needs_session, mut ratchet) =
+                (is_accepted && !self.load_snapshots(peer)?.is_empty(), Ratchet::default());
+            let failed_ids = self.get(FAILED_SESSIONS, key)?.map(|(_, ids)| ids);
+            failed_ids.iter().flatten().for_each(|&id| _ = ratchet.record_failure(id));
+            if needs_session {
+                ratchet.request_session(&mut self.tables.rng);
+            }
+            if failed_ids.is_some() {
+                self.store_ratchet(peer, &ratchet)?;
                 self.schedule_request(peer, 0)?;
                 self.remove(FAILED_SESSIONS, key)?;
-            } else if let Some(ratchet) = ratchet {
+            } else if needs_session {
                 self.insert_erasable(RESTORED_RATCHETS, key, peer, KeyKind::Ratchet, &ratchet)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds a restore prekey to each ratchet that a release up to 0.2.0 has stored.
-    pub(super) fn create_restore_prekeys(&mut self) -> Result<()> {
-        for peer in self.list_known_contacts()? {
-            let mut ratchet = self.load_ratchet(peer)?;
-            if ratchet.has_session() && ratchet.create_restored_ratchet(&mut self.tables.rng).is_none() {
-                self.store_ratchet(peer, &mut ratchet)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Replaces each restore prekey. A snapshot keeps the old one, because a trial run may have requested a session with it.
-    pub(super) fn rotate_restore_prekeys(&mut self) -> Result<()> {
-        for peer in self.list_known_contacts()? {
-            let mut ratchet = self.load_ratchet(peer)?;
-            if ratchet.has_session() {
-                let mut snapshots = self.load_snapshots(peer)?;
-                push_bounded(&mut snapshots, ratchet.clone(), MAX_RATCHET_SNAPSHOTS);
-                self.insert_text(RATCHET_SNAPSHOTS, (peer.0.into(), 0, 0), peer, &snapshots)?;
-                ratchet.erase_restore_prekey();
-                self.store_ratchet(peer, &mut ratchet)?;
             }
         }
         Ok(())
@@ -242,8 +219,8 @@ impl Transaction<'_> {
     /// Schedules the prepared session request for `peer`, unless no restore has left one.
     pub(super) fn schedule_restore_request(&mut self, peer: ClientId) -> Result<()> {
         let key = (peer.0.into(), 0, 0);
-        let Some(mut ratchet) = self.get_unless_damaged(RESTORED_RATCHETS, key)? else { return Ok(()) };
-        self.store_ratchet(peer, &mut ratchet)?;
+        let Some(ratchet) = self.get_unless_damaged(RESTORED_RATCHETS, key)? else { return Ok(()) };
+        self.store_ratchet(peer, &ratchet)?;
         self.schedule_request(peer, 0)
     }
 
@@ -272,9 +249,11 @@ impl Transaction<'_> {
         due_requests
             .into_iter()
             .try_for_each(|(due_round, _)| self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0)))?;
-        let mut ratchet = self.load_ratchet(peer)?;
-        let Some(request) = ratchet.take_request(round, self.backup_keys) else { return Ok(None) };
-        self.store_ratchet(peer, &mut ratchet)?;
+        let mut ratchet = self.load_online_ratchet(peer, round)?;
+        let Some(request) = ratchet.take_request(round, self.backup_keys, &mut self.tables.rng) else {
+            return Ok(None);
+        };
+        self.store_ratchet(peer, &ratchet)?;
         Ok(Some(Frame::SessionRequest(request)))
     }
 
@@ -308,19 +287,16 @@ impl Transaction<'_> {
         &mut self,
         secret: &MessageSecret,
         sender: &Contact,
-        mut request: SessionRequest,
+        request: SessionRequest,
         round: Round,
     ) -> Result<()> {
-        let (mut ratchet, mut announcements) = (self.load_ratchet(sender.id)?, self.load_announcements(sender.id)?);
+        let (mut ratchet, mut announcements) =
+            (self.load_online_ratchet(sender.id, round)?, self.load_announcements(sender.id)?);
         let pair_key = secret.derive_outgoing_key(sender);
-        request.round = request.round.min(round);
-        if !ratchet.answer_request(&request, &pair_key, &mut announcements, &mut self.tables.rng) {
+        if !ratchet.answer_request(&request, round, &pair_key, &mut announcements, &mut self.tables.rng) {
             return Ok(());
         }
-        if self.precedes_restore(request.round, round)? {
-            ratchet.erase_sending_keys();
-        }
-        self.store_ratchet(sender.id, &mut ratchet)?;
+        self.store_ratchet(sender.id, &ratchet)?;
         self.insert(ANNOUNCEMENTS, (sender.id.0.into(), 0, 0), &announcements)?;
         self.update_conversation(sender.id, |conversation| conversation.handle_session_request(round))
     }
@@ -338,7 +314,7 @@ impl Transaction<'_> {
     }
 
     fn decrypt_cells_from(&mut self, secret: &MessageSecret, sender: &Contact, watermark: Watermark) -> Result<()> {
-        let (mut ratchet, mut pair_key) = (self.load_ratchet(sender.id)?, None);
+        let (mut ratchet, mut pair_key) = (self.load_online_ratchet(sender.id, watermark.round)?, None);
         while let Some(cell) = self.find_next_cell(sender.id, &ratchet, watermark)? {
             self.remove(WAITING_CELLS, cell.get_key())?;
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
@@ -351,7 +327,7 @@ impl Transaction<'_> {
                 }
             }
         }
-        pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &mut ratchet))
+        pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &ratchet))
     }
 
     fn record_announcement(&mut self, cell: &WaitingCell, announcement: Announcement, ratchet: &Ratchet) -> Result<()> {
@@ -377,17 +353,12 @@ impl Transaction<'_> {
             self.dismiss_resent_mail(cell)?;
         }
         let mut snapshot = snapshot.filter(|_| plaintext.is_some());
-        let is_new_session = plaintext.as_ref().is_some_and(|plaintext| plaintext.is_new_session);
-        let announcement = plaintext.as_mut().and_then(|plaintext| plaintext.announcement.take());
+        let announcements = plaintext.as_mut().map(|plaintext| std::mem::take(&mut plaintext.announcements));
         let backup_bytes = self.advance_backup_ratchets(cell.sender, message, pair_key)?;
         let secret_bytes = self.load_backup_secret()?.and_then(|secret| secret.decrypt_message(message, pair_key));
         let is_wrapped_for_secret = secret_bytes.is_some();
-        let needs_session = match &plaintext {
-            Some(plaintext) => plaintext.has_crossed_sessions,
-            None => !is_wrapped_for_secret || is_rule_enabled!(RequestSessionDespiteSecret),
-        };
-        if needs_session {
-            let due_round = ratchet.record_failure(message.session_id, &mut self.tables.rng);
+        if plaintext.is_none() && (!is_wrapped_for_secret || is_rule_enabled!(RequestSessionDespiteSecret)) {
+            let due_round = ratchet.record_failure(message.session_id);
             self.schedule_request(cell.sender, due_round)?;
         }
         let bytes = plaintext.map(|plaintext| plaintext.payload).or(backup_bytes).or(secret_bytes);
@@ -395,16 +366,9 @@ impl Transaction<'_> {
         let Some(bytes) = bytes else { return self.keep_undecryptable_cell(cell).map(|()| None) };
         let (payload, mut has_erased_key) = (decode_payload(&bytes), false);
         if let Some(sent_round) = payload.as_ref().map(|payload| payload.get_round().min(cell.arrival.round)) {
-            // Only the first cell of a session states when that began.
-            let start_round =
-                if announcement.as_ref().is_some_and(|entry| entry.chain_index == 0) { sent_round } else { 0 };
-            if let Some(mut announcement) = announcement {
+            for mut announcement in announcements.into_iter().flatten() {
                 announcement.round = sent_round;
                 self.record_announcement(cell, announcement, ratchet)?;
-            }
-            if is_new_session && self.precedes_restore(start_round, cell.arrival.round)? {
-                // The peer may have retired the other sessions.
-                ratchet.erase_sending_keys();
             }
         }
         if let Some(payload) = &payload

@@ -1,24 +1,41 @@
-//! What distinguishes a restored store from its original: the backup's secret, and the sessions in which it must not send.
+//! What distinguishes a restored store from its original: the backup's secret, and the keys that it must not answer.
 
-use qpost_messaging::conversation::BackupSecret;
+use qpost_messaging::conversation::{BackupSecret, Ratchet};
 use qpost_messaging::{Watermark, is_rule_enabled};
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::FileIdentity;
 use qpost_store::{Erasable, KeyKind};
+use serde::{Deserialize, Serialize};
 
 use super::{Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
 
 /// The backup's secret for the time before the restore. It decrypts recorded cells, so it must not outlive any of their texts.
 pub(super) const BACKUP_SECRET: Table<Erasable<BackupSecret>> = Table::new(172);
-/// Present from a restore until [`Transaction::expire_restore`]: the first round in which the client was online since then.
-pub(super) const RESTORE_ROUND: Table<Option<Round>> = Table::with_version(173, 1);
+/// Present in a restored store.
+pub(super) const RESTORE: Table<Restore> = Table::with_version(173, 1);
 /// The identity of the database's file at its latest update.
 pub(super) const FILE_IDENTITY: Table<FileIdentity> = Table::with_version(174, 1);
 /// [`BACKUP_SECRET`] is under the text key of this identifier, which no contact has.
 const SECRET_OWNER: ClientId = ClientId(u32::MAX);
 
+/// The latest restore.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Restore {
+    /// The first round with a reading of a mailbox.
+    reading_round: Option<Round>,
+    /// The first round in which the client could send mail. Its clock showed the servers' round, and no other copy ran.
+    sending_round: Option<Round>,
+    /// The time at which it was detected as a plain copy, until the timeout of the backup secret.
+    copy_unix_millis: Option<u64>,
+}
+
 impl<Raw: Readable> Records<Raw> {
+    /// Returns the time at which the store was found to be a plain copy, if that is recent.
+    pub fn find_copy_time(&self) -> Result<Option<u64>> {
+        Ok(self.get_single(RESTORE)?.copy_unix_millis)
+    }
+
     pub fn load_backup_secret(&self) -> Result<Option<BackupSecret>> {
         self.get_unless_damaged(BACKUP_SECRET, SINGLE_KEY)
     }
@@ -41,31 +58,46 @@ impl Transaction<'_> {
         self.rotate_key(SECRET_OWNER, KeyKind::Text)
     }
 
-    /// Ends a restore after a retention period, or two while cells wait. The original's cells have expired by then.
-    pub(super) fn expire_restore(&mut self, watermark: Watermark) -> Result<()> {
-        let Some(restore_round) = self.record_online_round(watermark.round)? else { return Ok(()) };
+    /// Erases the backup secret after a retention period, or two while cells wait. The original's cells have expired by then.
+    pub(super) fn expire_backup_secret(&mut self, watermark: Watermark) -> Result<()> {
+        let Some(restore_round) =
+            self.update_restore(|restore| *restore.reading_round.get_or_insert(watermark.round))?
+        else {
+            return Ok(());
+        };
         let period_count = if watermark.lowest_pending_row.is_none() { 1 } else { 2 };
         let is_overdue =
             watermark.round.saturating_sub(restore_round) > watermark.retention_rounds.saturating_mul(period_count);
         if !is_overdue || !is_rule_enabled!(EraseSecretAfterTimeout) {
             return Ok(());
         }
-        self.remove(RESTORE_ROUND, SINGLE_KEY)?;
+        self.update_restore(|restore| restore.copy_unix_millis = None)?;
         self.erase_backup_secret()
     }
 
-    /// Records that the client is online in `round`, and returns its [`RESTORE_ROUND`].
-    pub(super) fn record_online_round(&mut self, round: Round) -> Result<Option<Round>> {
-        match self.get(RESTORE_ROUND, SINGLE_KEY)? {
-            Some(None) => self.insert(RESTORE_ROUND, SINGLE_KEY, &Some(round)).map(|()| Some(round)),
-            stored => Ok(stored.flatten()),
+    /// Applies `function` to the [`RESTORE`], if there is one.
+    fn update_restore<T>(&mut self, function: impl FnOnce(&mut Restore) -> T) -> Result<Option<T>> {
+        let Some(old_restore) = self.get(RESTORE, SINGLE_KEY)? else { return Ok(None) };
+        let mut restore = old_restore;
+        let output = function(&mut restore);
+        if restore != old_restore {
+            self.insert(RESTORE, SINGLE_KEY, &restore)?;
         }
+        Ok(Some(output))
     }
 
-    /// Returns whether the original can have answered a session that began in `sent_round`. Its peer decrypts only one answer to each key.
-    pub(super) fn precedes_restore(&mut self, sent_round: Round, current_round: Round) -> Result<bool> {
-        let restore_round = self.record_online_round(current_round)?;
-        Ok(restore_round.is_some_and(|round| sent_round < round) && is_rule_enabled!(AvoidSessionOfOriginal))
+    /// Records that the client may send mail in `round`.
+    pub(super) fn record_sending_round(&mut self, round: Round) -> Result<()> {
+        self.update_restore(|restore| _ = restore.sending_round.get_or_insert(round)).map(drop)
+    }
+
+    /// Returns the ratchet of `peer` for a cell that is sent or fetched in `round`.
+    pub(super) fn load_online_ratchet(&self, peer: ClientId, round: Round) -> Result<Ratchet> {
+        let mut ratchet = self.load_ratchet(peer)?;
+        if let Some(restore) = self.get(RESTORE, SINGLE_KEY)?.filter(|_| is_rule_enabled!(AvoidKeyOfOriginal)) {
+            ratchet.set_restore_round(restore.sending_round.unwrap_or(round));
+        }
+        Ok(ratchet)
     }
 
     /// Treats the store as restored if its file had another `identity` at the previous update.
@@ -88,10 +120,10 @@ impl Transaction<'_> {
                     ratchet.request_session(&mut self.tables.rng);
                     self.schedule_request(peer, 0)?;
                 }
-                self.store_ratchet(peer, &mut ratchet)?;
+                self.store_ratchet(peer, &ratchet)?;
             }
         }
-        self.insert(RESTORE_ROUND, SINGLE_KEY, &None)?;
+        self.insert(RESTORE, SINGLE_KEY, &Restore { copy_unix_millis: Some(self.unix_millis), ..Restore::default() })?;
         self.restore_conversations()
     }
 }

@@ -96,7 +96,7 @@ impl Transaction<'_> {
         slot_owner: Option<ClientId>,
     ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
         let (round, mut recipient) = (submission.round, None);
-        self.record_online_round(round)?;
+        self.record_sending_round(round)?;
         if let Some(peer) = slot_owner.map(|id| self.get_peer(id)).transpose()?
             && peer.can_use_slot(directory)?
         {

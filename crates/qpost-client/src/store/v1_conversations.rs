@@ -172,8 +172,7 @@ impl Transaction<'_> {
                 self.insert(PART_COUNTS, (record.id, 0, 0), &part_count)?;
             }
         }
-        CLEARED_TABLES.into_iter().try_for_each(|number| self.remove_values(Table::<()>::new(number), ALL_KEYS))?;
-        self.create_restore_prekeys()
+        CLEARED_TABLES.into_iter().try_for_each(|number| self.remove_values(Table::<()>::new(number), ALL_KEYS))
     }
 
     fn migrate_conversation(&mut self, id: ClientId) -> Result<()> {

@@ -44,6 +44,7 @@ import { sendRequest } from "./session.js";
  * @property {{id: number, created_unix_millis: number, is_confirmed: boolean}[]} keys
  * @property {number} pending_withdrawal_count
  * @property {boolean} has_restored_secret
+ * @property {number | null} copy_unix_millis
  *
  * @typedef {{recovered_cell_count: number, remaining_cell_count: number, message_count: number}} Recovery
  *

@@ -19,7 +19,8 @@ const fileInput = getTypedElement("backup-file", HTMLInputElement);
 const passphraseInput = getTypedElement("backup-passphrase", HTMLInputElement);
 
 /** @param {import("./api.js").BackupStatus} backups */
-export function renderBackups({ keys, pending_withdrawal_count: pendingCount, has_restored_secret: hasSecret }) {
+export function renderBackups(backups) {
+  const { keys, pending_withdrawal_count: pendingCount, has_restored_secret: hasSecret } = backups;
   setText("show-backups", `Backups that read new mail: ${keys.length}`);
   const items = keys.map(({ id, created_unix_millis: unixMillis, is_confirmed: isConfirmed }) =>
     createElement(
@@ -33,6 +34,10 @@ export function renderBackups({ keys, pending_withdrawal_count: pendingCount, ha
   const pendingText = `Stay online: ${formatCount(pendingCount, "contact")} not told yet to forget earlier backups.`;
   setText("backup-withdrawals", pendingCount > 0 ? pendingText : "");
   getElement("deletion-backup-secret").hidden = !hasSecret;
+  const copyText = backups.copy_unix_millis
+    ? `This client was copied or moved before ${formatFullTime(backups.copy_unix_millis)}. What you then write before a contact's device answers stays readable on that device, even after a deletion.`
+    : "";
+  setText("copy-notice", copyText);
 }
 
 /** @param {import("./api.js").Contact} contact */

@@ -7,8 +7,9 @@ use qpost_protocol::Round;
 use serde::{Deserialize, Serialize};
 
 use super::content_key::BackupKeyList;
+use super::frame::{SendOrder, SessionId};
 use super::olm::PublicKey;
-use super::ratchet::{Ratchet, SendOrder, SessionId};
+use super::ratchet::Ratchet;
 use crate::is_rule_enabled;
 
 /// This side's end of a session, and the peer's latest ratchet key in it. Without one, the sending chain answers a prekey.
@@ -19,7 +20,7 @@ pub(super) type AnsweredKey = (SessionId, Option<PublicKey>);
 pub struct Announcement {
     pub(super) answered_key: AnsweredKey,
     /// The index of the message in its chain.
-    pub chain_index: u64,
+    pub(super) chain_index: u64,
     /// The round of its submission. It is at most that of its arrival, so that no forgery is later than all genuine lists.
     pub round: Round,
     /// The order of the message, or of the one that follows the request.

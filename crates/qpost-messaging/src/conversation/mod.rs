@@ -3,6 +3,8 @@
 mod announcements;
 mod backup_secret;
 mod content_key;
+mod frame;
+mod key_ages;
 mod olm;
 mod own_keys;
 mod ratchet;
@@ -11,7 +13,6 @@ mod receiving_chain;
 pub use announcements::{Announcement, Announcements};
 pub use backup_secret::{BackupPublicKey, BackupSecret};
 pub use content_key::BackupKeyList;
+pub use frame::{Frame, RatchetMessage, SendOrder, SessionId, SessionRequest, V1SessionRequest};
 pub use own_keys::{BackupKey, OwnBackupKeys};
-pub use ratchet::{
-    Frame, Plaintext, Ratchet, RatchetMessage, SendOrder, SessionId, SessionRequest, V1SessionRequest, push_bounded,
-};
+pub use ratchet::{Plaintext, Ratchet, push_bounded};

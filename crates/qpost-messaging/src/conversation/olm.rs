@@ -42,7 +42,7 @@ enum SendingChain {
         root_key: Secret,
         remote_key: PublicKey,
     },
-    /// The session never sends again. Until the peer answers its last ratchet key, it has that key without the chain key.
+    /// The session cannot send until the peer answers its last ratchet key, which it has without the chain key.
     Erased(Option<Pickle>),
 }
 
@@ -164,7 +164,7 @@ impl OlmSession {
         Some(plaintext)
     }
 
-    /// Keeps only the keys that decrypt.
+    /// Keeps only the keys that decrypt. The peer's next ratchet key gives new sending keys.
     pub fn erase_sending_keys(&mut self) {
         let pickle = match &self.sending_chain {
             SendingChain::Erased(_) => return,
@@ -222,10 +222,7 @@ impl OlmSession {
         let plaintext = chain.decrypt_message(message)?;
         self.receiving_chains.push((remote_key, Pickle(chain.to_bytes())));
         self.receiving_chains.drain(..self.receiving_chains.len().saturating_sub(MAX_RECEIVING_CHAINS));
-        self.sending_chain = match self.can_send() {
-            true => SendingChain::Pending { root_key: Secret::from_bytes(keys[0]), remote_key },
-            false => SendingChain::Erased(None),
-        };
+        self.sending_chain = SendingChain::Pending { root_key: Secret::from_bytes(keys[0]), remote_key };
         Some(plaintext)
     }
 

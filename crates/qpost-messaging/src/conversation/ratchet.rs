@@ -2,7 +2,8 @@
 //!
 //! The first session starts from the pair's static key, so that the recipient need not be online. A
 //! recipient that cannot decrypt a cell sends a [`SessionRequest`] with a one-time prekey. The sender
-//! starts a session from that prekey, and resends every message that has no receipt.
+//! starts a session from that prekey, and resends every message that has no receipt. A restored requester may be only a
+//! trial run of a backup, so until it replies, each message is also sent in the session that the request has displaced.
 //!
 //! A recipient sends no request to a peer that it has not accepted. Such a peer never leaves the first chain of a
 //! session, which the recipient can decrypt without any state.
@@ -15,7 +16,9 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::announcements::{Announcement, Announcements, AnsweredKey};
-use super::content_key::{BackupKeyList, Ciphertext, EncryptedPayload, OlmPlaintext, SenderState};
+use super::content_key::{BackupKeyList, Ciphertext, Content, EncryptedContent, OlmPlaintext};
+use super::frame::{RatchetMessage, SendOrder, SessionId, SessionRequest};
+use super::key_ages::KeyAges;
 use super::olm::{MAX_SKIPPED_KEYS, OlmSession, PublicKey, derive_public_key, parse_header};
 use crate::{Rng, is_rule_enabled};
 
@@ -23,101 +26,18 @@ const MAX_SESSIONS: usize = 4;
 /// The sessions without sending keys. A peer can answer in any of them, and each move of the store or session request adds some.
 const MAX_RECEIVING_SESSIONS: usize = 16;
 const MAX_RETIRED_IDS: usize = 8 * MAX_SESSIONS;
+const MAX_EARLIER_PREKEYS: usize = 16;
 /// The least distance between two session requests to one peer.
 const REQUEST_INTERVAL_ROUNDS: u64 = 16;
 /// The messages per session to a peer that has never answered. It bounds the keys that a restored recipient skips.
 const UNANSWERED_SESSION_MESSAGES: u32 = 1024;
 
-/// Names one end of a session. The initiator's is even, and the responder's is the next odd number.
-pub type SessionId = u32;
-
-/// The content of an envelope.
-#[derive(Serialize, Deserialize)]
-pub enum Frame {
-    /// No content.
-    Dummy,
-    /// A payload.
-    Message(RatchetMessage),
-    /// A request of a release up to 0.3.0.
-    V1SessionRequest(V1SessionRequest),
-    /// A request for a new session.
-    SessionRequest(SessionRequest),
-}
-
-/// The order in which a sender's cells are decrypted.
-///
-/// A sender that is restored from a copy repeats serials and message keys. After a deletion, only the first cell with
-/// each key decrypts. That must be the one from before the restore, because the sender can no longer resend it.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct SendOrder {
-    /// The round of the first message to this peer since the sender opened its store, raised where necessary so
-    /// that runs increase whatever the clock does.
-    pub run_round: u32,
-    /// Counts the sender's messages to this peer, across sessions and runs.
-    pub serial: u32,
-}
-
-impl SendOrder {
-    fn get_successor(self) -> Self {
-        Self { serial: self.serial.wrapping_add(1), ..self }
-    }
-
-    /// Returns a key that sorts by run, then by serial.
-    pub fn to_sort_key(self) -> u64 {
-        u64::from(self.run_round) << 32 | u64::from(self.serial)
-    }
-}
-
-/// An encrypted payload.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct RatchetMessage {
-    /// Its position among the sender's messages.
-    pub order: SendOrder,
-    /// The sender's end.
-    pub session_id: SessionId,
-    /// The Olm message, and the payload under its content key.
-    pub ciphertext: Vec<u8>,
-}
-
-/// Asks for a new session, because messages from `failed_ids` could not be decrypted.
-#[derive(Serialize, Deserialize)]
-pub struct SessionRequest {
-    prekey: PublicKey,
-    failed_ids: Vec<SessionId>,
-    backup_keys: BackupKeyList,
-    /// The order of the requester's next message.
-    next_order: SendOrder,
-    /// The round of its submission, or the highest value if that is unknown.
-    pub round: Round,
-}
-
-/// The first two fields of a [`SessionRequest`].
-#[derive(Serialize, Deserialize)]
-pub struct V1SessionRequest(PublicKey, Vec<SessionId>);
-
-impl From<V1SessionRequest> for SessionRequest {
-    fn from(V1SessionRequest(prekey, failed_ids): V1SessionRequest) -> Self {
-        Self {
-            prekey,
-            failed_ids,
-            backup_keys: BackupKeyList::default(),
-            next_order: SendOrder::default(),
-            round: Round::MAX,
-        }
-    }
-}
-
 /// A decrypted [`RatchetMessage`].
 pub struct Plaintext {
     /// Empty if the sender has encrypted it wrongly.
     pub payload: Zeroizing<Vec<u8>>,
-    /// `None` if the session that the message names has not authenticated it. The caller sets its round.
-    pub announcement: Option<Announcement>,
-    /// Whether the ratchet has added that session, and would reply in it.
-    pub is_new_session: bool,
-    /// Whether each side sends in a session in which the other cannot, so that neither ratchet advances. It is set on one
-    /// side only, which then requests a session.
-    pub has_crossed_sessions: bool,
+    /// One for each session whose own keys have authenticated the message. The caller sets their round.
+    pub announcements: Vec<Announcement>,
 }
 
 /// The sessions with one peer.
@@ -125,20 +45,18 @@ pub struct Plaintext {
 pub struct Ratchet {
     /// The session that was created or that decrypted most recently is last.
     sessions: Vec<(SessionId, OlmSession)>,
-    /// The sessions that never send again, and whose messages have been resent.
+    /// The sessions that the peer may have lost. Each sends again once the peer has used a newer key in it.
     retired_ids: Vec<SessionId>,
     /// The random identifier of the run that sent the latest message.
     run_id: u64,
     next_order: SendOrder,
     expected_order: SendOrder,
-    /// The private key of the session request, until a session starts from it.
+    /// The private key of the latest session request, until a session starts from it.
     prekey: Option<Secret>,
     failed_ids: Vec<SessionId>,
     next_request_round: Round,
-    /// The prekey of the session request that follows a restore. The original has it too, so it can still decrypt if the
-    /// restored client was only a trial.
-    #[serde(deserialize_with = "qpost_protocol::codec::deserialize_appended_field")]
-    restore_prekey: Option<Secret>,
+    #[serde(serialize_with = "KeyAges::serialize_with_version", deserialize_with = "KeyAges::deserialize_any_version")]
+    ages: KeyAges,
 }
 
 /// Appends `value`, and removes the first element if there are more than `max_length`.
@@ -167,37 +85,16 @@ impl Ratchet {
         key_count <= UNANSWERED_SESSION_MESSAGES && skipped_count + key_count as usize <= MAX_SKIPPED_KEYS / 2
     }
 
-    /// Generates the prekey for a restore, unless there is an unused one or no session.
-    pub fn create_restore_prekey(&mut self, rng: &mut Rng) {
-        if self.has_session() {
-            self.restore_prekey.get_or_insert_with(|| Secret::generate(rng));
-        }
+    /// Records the first round in which the client could send after its latest restore. It answers no earlier key of the peer.
+    pub fn set_restore_round(&mut self, round: Round) {
+        self.ages.restore_round = Some(round);
     }
 
-    /// Erases the restore prekey, so that [`Self::create_restore_prekey`] generates one that no existing backup has.
-    pub fn erase_restore_prekey(&mut self) {
-        self.restore_prekey = None;
-    }
-
-    /// Returns the ratchet of a client that is restored with this state. It requests a new session, because the peer may have
-    /// advanced beyond this state, and may not be online to resend an undecryptable message.
-    pub fn create_restored_ratchet(&self, rng: &mut Rng) -> Option<Self> {
-        // The peer answers a request once for each identifier that it has not retired.
-        Some(Self { prekey: Some(self.restore_prekey.clone()?), failed_ids: vec![rng.random()], ..Self::default() })
-    }
-
-    /// Returns a state without sessions, whose restore prekey is the prekey of this ratchet's session request.
-    pub fn create_prekey_snapshot(&self) -> Self {
-        Self { restore_prekey: self.prekey.clone(), ..Self::default() }
-    }
-
-    /// Makes the ratchet of a plain copy of a store request a session, as [`Self::create_restored_ratchet`] does.
+    /// Requests a session after a restore, because the peer may have advanced beyond this state, and may not be online to
+    /// resend an undecryptable message.
     pub fn request_session(&mut self, rng: &mut Rng) {
-        // The peer would answer a further identifier of a pending request too, when the first answer has used the prekey.
-        if !self.has_request() {
-            self.prekey = self.restore_prekey.take();
-            self.record_failure(rng.random(), rng);
-        }
+        // The peer ignores a request whose identifiers it has retired.
+        self.record_failure(rng.random());
     }
 
     /// Erases the keys from which those of sent messages follow. The next message starts a session.
@@ -213,7 +110,7 @@ impl Ratchet {
     /// Returns whether a message of the chain of `message` has been decrypted.
     pub fn has_receiving_chain(&self, message: &RatchetMessage) -> bool {
         let Some(ciphertext) = Ciphertext::from_bytes(&message.ciphertext) else { return false };
-        self.sessions.iter().any(|(_, session)| session.has_receiving_chain(ciphertext.get_olm_message()))
+        self.sessions.iter().any(|(_, session)| session.has_receiving_chain(&ciphertext.olm_message))
     }
 
     /// Iterates over the key that each session answers.
@@ -222,8 +119,8 @@ impl Ratchet {
     }
 
     /// Returns a value that changes whenever a cell of the peer may have changed the sending chain.
-    pub fn get_sending_context(&mut self) -> impl Serialize + use<> {
-        (self.expected_order, self.find_sending_session().map(|(id, _)| *id))
+    pub fn get_sending_context(&self) -> impl Serialize + use<> {
+        (self.expected_order, self.find_sending_session().map(|index| self.sessions[index].0))
     }
 
     /// Records that the message of `round` is sent by the run `run_id`, which is new at each opening of the store.
@@ -234,12 +131,13 @@ impl Ratchet {
         }
     }
 
-    /// Encrypts `payload` in the most recent session. `pair_key` is that of the outgoing direction.
+    /// Encrypts `payload` for `round` in the most recent session. `pair_key` is that of the outgoing direction.
     ///
     /// If both sides have started a session, each thus continues in the other's, and both advance.
     pub fn encrypt_payload(
         &mut self,
         payload: &[u8],
+        round: Round,
         pair_key: &Secret,
         own_keys: BackupKeyList,
         announcements: &Announcements,
@@ -252,84 +150,117 @@ impl Ratchet {
         if is_exhausted || self.find_sending_session().is_none() {
             self.start_session(pair_key, derive_public_key(&derive_static_prekey(pair_key)), rng);
         }
-        let sender_state = SenderState {
-            backup_keys: own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInMessage))),
-            is_reply_impossible: self.find_sending_session().map(|(id, _)| *id)
-                != self.sessions.last().map(|(id, _)| *id),
-        };
-        let plaintext = OlmPlaintext { content_key: Secret::generate(rng), sender_state };
         // A failure must not select the static prekey, which would silently end forward secrecy.
-        let (id, session) = self.find_sending_session().expect("the static prekey starts a session");
-        let olm_message = session
-            .encrypt(&Zeroizing::new(encode(&plaintext)), rng)
-            .expect("the library wrote the authenticated pickle");
-        let recipient_keys = announcements.find_backup_keys((*id, session.get_remote_key()));
-        let payload = EncryptedPayload::encrypt_bytes(payload, &plaintext.content_key, recipient_keys, pair_key, rng);
-        RatchetMessage { order, session_id: *id, ciphertext: Ciphertext::encode_parts(&olm_message, &payload) }
+        let index = self.find_sending_session().expect("the static prekey starts a session");
+        let (session_id, remote_key) = (self.sessions[index].0, self.sessions[index].1.get_remote_key());
+        let displaced_index = self.find_displaced_session().filter(|_| remote_key.is_none());
+        let frame_key = Secret::generate(rng);
+        let mut encrypt_frame_key = |index: usize| {
+            let (id, session) = &mut self.sessions[index];
+            let plaintext =
+                OlmPlaintext { frame_key: frame_key.clone(), key_round: self.ages.record_key_use(*id, round) };
+            let message = session.encrypt(&Zeroizing::new(encode(&plaintext)), rng);
+            (*id, message.expect("the library wrote the authenticated pickle"))
+        };
+        let (olm_message, displaced_message) = (encrypt_frame_key(index).1, displaced_index.map(encrypt_frame_key));
+        let own_keys = own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInMessage)));
+        let recipient_keys = announcements.find_backup_keys((session_id, remote_key));
+        let content = EncryptedContent::encrypt_payload(payload, own_keys, &frame_key, recipient_keys, pair_key, rng);
+        let ciphertext = Ciphertext::encode_parts(&olm_message, &displaced_message, &content);
+        RatchetMessage { order, session_id, ciphertext }
     }
 
-    /// Returns the plaintext of `message`, and erases its key. `pair_key` is that of the incoming direction.
+    /// Returns the plaintext of `message`, and erases its keys. `pair_key` is that of the incoming direction.
     pub fn decrypt_message(&mut self, message: &RatchetMessage, pair_key: &Secret) -> Option<Plaintext> {
         // Only the peer's newest message selects the sending session, because the peer may have dropped an older one.
-        let mut is_newest = message.order.to_sort_key() >= self.expected_order.to_sort_key();
+        let (order, is_newest) = (message.order, message.order.to_sort_key() >= self.expected_order.to_sort_key());
         if is_newest {
-            self.expected_order = message.order.get_successor();
+            self.expected_order = order.get_successor();
         }
-        let (root_key, ciphertext) =
-            (derive_root_key(pair_key, message.session_id), Ciphertext::from_bytes(&message.ciphertext)?);
-        let (remote_key, chain_index) = parse_header(ciphertext.get_olm_message())?;
-        let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, ciphertext.get_olm_message());
-        let own_id = message.session_id ^ 1;
-        let create_plaintext = |olm_plaintext: &[u8], is_new_session, sending_id: Option<SessionId>| {
-            let (payload, SenderState { backup_keys, is_reply_impossible }) =
-                ciphertext.decrypt_payload(olm_plaintext).unwrap_or_default();
-            let announcement = Announcement {
-                answered_key: (own_id, Some(remote_key)),
-                chain_index,
-                round: 0,
-                order: message.order,
-                backup_keys,
+        let (ciphertext, mut payload, mut announcements) =
+            (Ciphertext::from_bytes(&message.ciphertext)?, None, Vec::new());
+        for (peer_id, olm_message) in ciphertext.iter_olm_messages(message.session_id) {
+            let Some((remote_key, chain_index)) = parse_header(olm_message) else { continue };
+            let (own_id, root_key) = (peer_id ^ 1, derive_root_key(pair_key, peer_id));
+            let respond = |prekey: &Secret| {
+                let (session, plaintext) = OlmSession::respond(&root_key, prekey, olm_message)?;
+                Some((session, ciphertext.decrypt_content(&plaintext).unwrap_or_default()))
             };
-            let has_crossed_sessions =
-                is_reply_impossible && sending_id > Some(own_id) && is_rule_enabled!(ReplaceCrossedSessions);
-            Plaintext { payload, announcement: Some(announcement), is_new_session, has_crossed_sessions }
-        };
-        if let Some(index) = self.sessions.iter().position(|(id, _)| *id == own_id) {
-            let Some(plaintext) = self.sessions[index].1.decrypt(ciphertext.get_olm_message()) else {
-                // A restored sender repeats erased keys. Those of the first chain follow from the static prekey.
-                let mut plaintext = create_plaintext(&respond(&derive_static_prekey(pair_key))?.1, false, None);
-                // Whoever has the pair's key can forge such a message for any ratchet key.
-                plaintext.announcement.take_if(|_| is_rule_enabled!(IgnoreListOfStaticPrekey));
-                return Some(plaintext);
+            let respond_to_opening = || respond(&derive_static_prekey(pair_key));
+            let mut is_authentic = true;
+            let content = if let Some(index) = self.sessions.iter().position(|(id, _)| *id == own_id) {
+                if let Some(content) = self.continue_session(index, olm_message, &ciphertext) {
+                    self.sessions[index..].rotate_left(is_newest.into());
+                    content
+                } else {
+                    // A disk that is rolled back repeats erased keys. Those of the first chain follow from the static prekey.
+                    let Some((_, content)) = respond_to_opening() else { continue };
+                    // Whoever has the pair's key can forge such a message for any ratchet key.
+                    is_authentic = !is_rule_enabled!(IgnoreListOfStaticPrekey);
+                    content
+                }
+            } else if let Some((session, content)) = self.use_prekey(respond) {
+                // The request stays if a later message has failed, or if this answers only the original's.
+                if is_newest && content.key_round >= self.ages.restore_round {
+                    self.failed_ids.clear();
+                }
+                self.add_peer_session(own_id, session, &content);
+                content
+            } else {
+                let Some((session, content)) = respond_to_opening() else { continue };
+                if is_newest {
+                    self.add_peer_session(own_id, session, &content);
+                }
+                content
             };
-            self.sessions[index..].rotate_left(is_newest.into());
-            return Some(create_plaintext(
-                &plaintext,
-                false,
-                self.find_sending_session().filter(|_| is_newest).map(|(id, _)| *id),
-            ));
+            let (answered_key, backup_keys) = ((own_id, Some(remote_key)), content.backup_keys);
+            let announcement = Announcement { answered_key, chain_index, round: 0, order, backup_keys };
+            announcements.extend(is_authentic.then_some(announcement));
+            payload = Some(content.payload);
         }
-        let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
-            // A later message may have failed, so the request stays. The next prekey does not reveal the used one.
-            Some(output) if !is_newest => {
-                (self.prekey, is_newest) =
-                    (self.prekey.take().map(|used| used.derive_secret("next prekey", &())), true);
-                output
-            }
-            Some(output) => {
-                (self.prekey, self.failed_ids, is_newest) = (None, Vec::new(), true);
-                output
-            }
-            None if let Some(output) = self.restore_prekey.as_ref().and_then(respond) => {
-                (self.restore_prekey, is_newest) = (None, true);
-                output
-            }
-            None => respond(&derive_static_prekey(pair_key))?,
-        };
-        if is_newest {
-            self.add_session(own_id, session);
+        self.limit_sessions();
+        Some(Plaintext { payload: payload?, announcements })
+    }
+
+    /// Decrypts `olm_message` in the session at `index`. If that has stopped sending, a key that may be answered resumes it.
+    fn continue_session(&mut self, index: usize, olm_message: &[u8], ciphertext: &Ciphertext) -> Option<Content> {
+        let (id, session) = &mut self.sessions[index];
+        let (could_send, old_key) = (session.can_send(), session.get_remote_key());
+        let content = ciphertext.decrypt_content(&session.decrypt(olm_message)?).unwrap_or_default();
+        let key_round = content.key_round.filter(|_| is_rule_enabled!(ResumeSession));
+        if session.get_remote_key() != old_key {
+            self.ages.key_rounds.insert(*id, Round::MAX);
         }
-        Some(create_plaintext(&plaintext, is_newest, None))
+        if !could_send && (key_round.is_none() || key_round < self.ages.restore_round) {
+            session.erase_sending_keys();
+        }
+        if session.can_send() && key_round >= Some(self.ages.request_end_round) {
+            self.retired_ids.retain(|retired_id| retired_id != id);
+        }
+        Some(content)
+    }
+
+    /// Returns the result of `respond` for the prekey that has one, and erases that prekey.
+    fn use_prekey<T>(&mut self, respond: impl Fn(&Secret) -> Option<T>) -> Option<T> {
+        if let Some(output) = self.prekey.as_ref().and_then(&respond) {
+            (self.prekey, self.ages.prekey_round) = (None, None);
+            return Some(output);
+        }
+        let mut prekeys = self.ages.earlier_prekeys.iter().enumerate();
+        let (index, output) = prekeys.find_map(|(index, prekey)| Some((index, respond(prekey)?)))?;
+        self.ages.earlier_prekeys.remove(index);
+        Some(output)
+    }
+
+    /// Adds the session that the peer has started, whose first decrypted message has `content`.
+    fn add_peer_session(&mut self, id: SessionId, mut session: OlmSession, content: &Content) {
+        if content.key_round < self.ages.restore_round {
+            session.erase_sending_keys();
+        }
+        if content.key_round.unwrap_or(0) < self.ages.request_end_round {
+            self.retire_session(id);
+        }
+        self.add_session(id, session);
     }
 
     /// Returns the peer's sessions that the request names.
@@ -338,8 +269,11 @@ impl Ratchet {
     }
 
     /// Records that a message of `session_id` could not be decrypted, and returns the round in which the request is due.
-    pub fn record_failure(&mut self, session_id: SessionId, rng: &mut Rng) -> Round {
-        self.prekey.get_or_insert_with(|| Secret::generate(rng));
+    pub fn record_failure(&mut self, session_id: SessionId) -> Round {
+        // The peer answers a further identifier with another session, and its first answer uses up the prekey.
+        if !self.failed_ids.contains(&session_id) && is_rule_enabled!(RenewPrekey) {
+            self.ages.prekey_round = None;
+        }
         self.failed_ids.retain(|&id| id != session_id);
         push_bounded(&mut self.failed_ids, session_id, MAX_SESSIONS);
         self.next_request_round
@@ -347,28 +281,39 @@ impl Ratchet {
 
     /// Returns whether a message has failed, and the peer has not started a new session since.
     pub fn has_request(&self) -> bool {
-        self.prekey.is_some()
+        !self.failed_ids.is_empty()
     }
 
     /// Returns the request to send in `round`, unless the peer has answered it.
-    pub fn take_request(&mut self, round: Round, own_keys: BackupKeyList) -> Option<SessionRequest> {
-        let prekey = derive_public_key(self.prekey.as_ref()?);
+    pub fn take_request(&mut self, round: Round, own_keys: BackupKeyList, rng: &mut Rng) -> Option<SessionRequest> {
+        if !self.has_request() {
+            return None;
+        }
+        if self.ages.prekey_round.is_none()
+            && let Some(earlier_prekey) = self.prekey.replace(Secret::generate(rng))
+        {
+            push_bounded(&mut self.ages.earlier_prekeys, earlier_prekey, MAX_EARLIER_PREKEYS);
+        }
+        let first_round = *self.ages.prekey_round.get_or_insert(round);
         self.next_request_round = round.saturating_add(REQUEST_INTERVAL_ROUNDS);
-        let backup_keys = own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInRequest)));
         Some(SessionRequest {
-            prekey,
+            prekey: derive_public_key(self.prekey.as_ref()?),
             failed_ids: self.failed_ids.clone(),
-            backup_keys,
+            backup_keys: own_keys.map(|key| key.filter(|_| is_rule_enabled!(AnnounceInRequest))),
             next_order: self.next_order,
             round,
+            prekey_round: if is_rule_enabled!(StateFirstUseOfPrekey) { first_round } else { round },
+            is_restored: self.ages.restore_round.is_some()
+                && !self.sessions.iter().any(|(_, session)| session.can_send() && session.get_remote_key().is_some()),
         })
     }
 
-    /// Retires every session and starts a new one, unless the failed sessions are already retired.
-    /// Returns whether the caller must resend. `pair_key` is that of the outgoing direction.
+    /// Retires every session and starts a new one, unless the failed sessions are already retired, or the prekey may have
+    /// been answered. Returns whether the caller must resend. `pair_key` is that of the outgoing direction.
     pub fn answer_request(
         &mut self,
         request: &SessionRequest,
+        arrival_round: Round,
         pair_key: &Secret,
         announcements: &mut Announcements,
         rng: &mut Rng,
@@ -377,17 +322,21 @@ impl Ratchet {
         if failed_ids.clone().all(|id| self.retired_ids.contains(&id)) {
             return false;
         }
-        for id in failed_ids.chain(self.sessions.iter().map(|(id, _)| *id)) {
-            self.retired_ids.retain(|&retired_id| retired_id != id);
-            push_bounded(&mut self.retired_ids, id, MAX_RETIRED_IDS);
+        let prekey_round = request.prekey_round.min(arrival_round);
+        if !self.ages.is_prekey_unanswered(prekey_round, arrival_round) {
+            return true;
         }
-        self.erase_sending_keys();
+        self.ages.request_end_round = prekey_round.saturating_add(1);
+        self.ages.is_requester_restored = request.is_restored && is_rule_enabled!(SendInDisplacedSession);
+        for id in Vec::from_iter(failed_ids.chain(self.sessions.iter().map(|(id, _)| *id))) {
+            self.retire_session(id);
+        }
         self.start_session(pair_key, request.prekey, rng);
-        if let Some(answered_key) = self.find_sending_session().map(|(id, _)| (*id, None)) {
+        if let Some(index) = self.find_sending_session() {
             let announcement = Announcement {
-                answered_key,
+                answered_key: (self.sessions[index].0, None),
                 chain_index: 0,
-                round: request.round,
+                round: request.round.min(arrival_round),
                 order: request.next_order,
                 backup_keys: request.backup_keys,
             };
@@ -396,25 +345,54 @@ impl Ratchet {
         true
     }
 
+    fn retire_session(&mut self, id: SessionId) {
+        self.retired_ids.retain(|&retired_id| retired_id != id);
+        push_bounded(&mut self.retired_ids, id, MAX_RETIRED_IDS);
+    }
+
     fn start_session(&mut self, pair_key: &Secret, prekey: PublicKey, rng: &mut Rng) {
         let id = rng.random::<SessionId>() & !1;
         if let Some(session) = OlmSession::initiate(&derive_root_key(pair_key, id), prekey, rng) {
             self.retired_ids.retain(|&retired_id| retired_id != id);
             self.add_session(id, session);
+            self.limit_sessions();
         }
     }
 
     fn add_session(&mut self, id: SessionId, session: OlmSession) {
         self.sessions.push((id, session));
-        for (can_send, max_count) in [(true, MAX_SESSIONS), (false, MAX_RECEIVING_SESSIONS)] {
-            let count = self.sessions.iter().filter(|(_, session)| session.can_send() == can_send).count();
-            let sessions = self.sessions.extract_if(.., |(_, session)| session.can_send() == can_send);
-            sessions.take(count.saturating_sub(max_count)).for_each(drop);
-        }
+        self.ages.key_rounds.insert(id, Round::MAX);
     }
 
-    fn find_sending_session(&mut self) -> Option<&mut (SessionId, OlmSession)> {
-        self.sessions.iter_mut().rfind(|(id, session)| session.can_send() && !self.retired_ids.contains(id))
+    /// Erases the sending keys of the oldest sessions and of the retired ones, and drops the oldest without any.
+    fn limit_sessions(&mut self) {
+        if !is_rule_enabled!(KeepReceivingKeys) {
+            self.sessions.drain(..self.sessions.len().saturating_sub(MAX_SESSIONS));
+        }
+        let (displaced_index, mut sending_count) = (self.find_displaced_session(), 0);
+        for (index, (id, session)) in self.sessions.iter_mut().enumerate().rev() {
+            let is_current = session.can_send() && !self.retired_ids.contains(id);
+            sending_count += usize::from(is_current);
+            if (!is_current || sending_count > MAX_SESSIONS) && Some(index) != displaced_index {
+                session.erase_sending_keys();
+            }
+        }
+        let receiving_count = self.sessions.iter().filter(|(_, session)| !session.can_send()).count();
+        let sessions = self.sessions.extract_if(.., |(_, session)| !session.can_send());
+        sessions.take(receiving_count.saturating_sub(MAX_RECEIVING_SESSIONS)).for_each(drop);
+        self.ages.key_rounds.retain(|id, _| self.sessions.iter().any(|entry| entry.0 == *id && entry.1.can_send()));
+    }
+
+    /// Returns the index of the most recent session that can send and is not retired.
+    fn find_sending_session(&self) -> Option<usize> {
+        self.sessions.iter().rposition(|(id, session)| session.can_send() && !self.retired_ids.contains(id))
+    }
+
+    /// Returns the index of the session of the peer's newest message, if only the request of a restored peer has retired it.
+    fn find_displaced_session(&self) -> Option<usize> {
+        let index = self.sessions.iter().rposition(|(_, session)| session.get_remote_key().is_some())?;
+        let (id, session) = &self.sessions[index];
+        (self.ages.is_requester_restored && session.can_send() && self.retired_ids.contains(id)).then_some(index)
     }
 }
 
@@ -427,26 +405,26 @@ mod tests {
     /// A plain copy has the prekey of a request that its original has since seen answered.
     #[test]
     fn request_stays_pending_if_an_old_answer_follows_a_newer_failure() {
-        let (pair_key, mut rng) = (Secret::from_bytes([1; 32]), Rng::seed_from_u64(1));
+        let (pair_key, rng) = (&Secret::from_bytes([1; 32]), &mut Rng::seed_from_u64(1));
         let (mut sender, mut original, lists) = (Ratchet::default(), Ratchet::default(), &mut Announcements::default());
-        original
-            .record_failure(sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng).session_id, &mut rng);
-        assert!(sender.answer_request(&original.take_request(0, [None; 2]).unwrap(), &pair_key, lists, &mut rng));
+        let encrypt_message = |ratchet: &mut Ratchet, round, rng: &mut Rng| {
+            ratchet.encrypt_payload(&[], round, pair_key, [None; 2], &Announcements::default(), rng)
+        };
+        original.record_failure(encrypt_message(&mut sender, 0, rng).session_id);
+        assert!(sender.answer_request(&original.take_request(1, [None; 2], rng).unwrap(), 1, pair_key, lists, rng));
         let mut copy = original.clone();
-        let answer = sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng);
-        original.decrypt_message(&answer, &pair_key).unwrap();
+        let answer = encrypt_message(&mut sender, 2, rng);
+        original.decrypt_message(&answer, pair_key).unwrap();
         assert!(!original.has_request());
-        sender
-            .decrypt_message(&original.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng), &pair_key)
-            .unwrap();
+        sender.decrypt_message(&encrypt_message(&mut original, 3, rng), pair_key).unwrap();
 
-        let newer = sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng);
-        assert!(copy.decrypt_message(&newer, &pair_key).is_none());
-        copy.record_failure(newer.session_id, &mut rng);
-        copy.decrypt_message(&answer, &pair_key).unwrap();
-        let request = copy.take_request(1, [None; 2]).expect("the request for the newer message was cleared");
-        assert!(sender.answer_request(&request, &pair_key, lists, &mut rng));
-        copy.decrypt_message(&sender.encrypt_payload(&[], &pair_key, [None; 2], lists, &mut rng), &pair_key).unwrap();
+        let newer = encrypt_message(&mut sender, 4, rng);
+        assert!(copy.decrypt_message(&newer, pair_key).is_none());
+        copy.record_failure(newer.session_id);
+        copy.decrypt_message(&answer, pair_key).unwrap();
+        let request = copy.take_request(5, [None; 2], rng).expect("the request for the newer message was cleared");
+        assert!(sender.answer_request(&request, 5, pair_key, lists, rng));
+        copy.decrypt_message(&encrypt_message(&mut sender, 6, rng), pair_key).unwrap();
         assert!(!copy.has_request());
     }
 }

@@ -8,7 +8,7 @@ use super::id::{IdRange, MessageId};
 use super::sealing::{MAX_SEALED_BYTES, Sealing};
 
 /// The length of each chunk of a sealed message but the last.
-pub const CHUNK_BYTES: usize = 3740;
+pub const CHUNK_BYTES: usize = 3600;
 /// The length of the longest encoded [`Payload`]. It holds a full chunk with its header, and two receipts.
 pub const MAX_PAYLOAD_BYTES: usize = PAYLOAD_OVERHEAD_BYTES + 2 * RECEIPT_BYTES + PART_CAPACITY_BYTES;
 

@@ -123,6 +123,12 @@ pub fn describe_backups(status: &BackupStatus) -> String {
     if status.pending_withdrawal_count > 0 {
         text += &format!("; {} contacts are not told yet to forget earlier ones", status.pending_withdrawal_count);
     }
+    if let Some(time) = status.copy_unix_millis.map(format_time) {
+        text += &format!(
+            "; this directory was copied or moved before {time}, so messages to a contact have no forward secrecy \
+             until its device has answered"
+        );
+    }
     text
 }
 

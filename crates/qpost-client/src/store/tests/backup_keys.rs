@@ -99,9 +99,10 @@ fn forgotten_backup_cannot_decrypt_the_session_of_a_later_restore_or_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the superseded backup decrypts the message")]
 fn superseded_backup_cannot_decrypt_the_session_of_a_later_restore() {
-    assert!(!can_old_backup_decrypt_requested_session(false, false), "the superseded backup decrypts the message");
+    for is_plain_copy in [false, true] {
+        assert!(!can_old_backup_decrypt_requested_session(false, is_plain_copy), "is_plain_copy is {is_plain_copy}");
+    }
 }
 
 #[test]
@@ -114,32 +115,32 @@ fn original_decrypts_the_session_of_a_trial_run_after_it_has_forgotten_that_back
     assert_eq!(bob.list_texts(), ["report"]);
 }
 
-/// Returns the original and its backup. It has received a cell with "report" after a trial run that sent a receipt.
-fn receive_cell_after_trial_receipt() -> (Party, Vec<u8>) {
-    let (alice, bob) = create_answered_pair();
-    let backup = bob.write_backup();
-    let (cell, trial) = (alice.send_message(&bob, "greeting", 1), restore_from_backup(&backup, 7));
-    for (recipient, rounds) in [(&bob, 2..10), (&trial, 10..60)] {
-        recipient.receive_cell(&alice, &cell, None);
-        exchange_cells(&alice, recipient, rounds);
-    }
-    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 60), None);
-    (bob, backup)
-}
-
-#[test]
-#[should_panic(expected = "the original cannot decrypt the message")]
-fn original_decrypts_after_a_trial_run_that_has_sent_a_receipt() {
-    let (bob, _) = receive_cell_after_trial_receipt();
-    assert_eq!(bob.list_texts(), ["greeting", "report"], "the original cannot decrypt the message");
-}
-
+/// After that exchange the original is a copy of the device, which must have lost access.
 #[test]
 fn original_reports_and_recovers_a_message_after_a_trial_run_that_has_sent_a_receipt() {
-    let (bob, backup) = receive_cell_after_trial_receipt();
-    assert_eq!(bob.list_undecryptable_mail(), [(ClientId(0), 1)]);
-    bob.recover_mail(&backup);
-    assert_eq!(bob.list_texts(), ["greeting", "report"]);
+    for (is_confirmed_by_trial, is_recovered) in [(false, true), (true, true), (false, false)] {
+        let (alice, bob) = create_answered_pair();
+        let backup = bob.write_backup();
+        let (cell, trial) = (alice.send_message(&bob, "greeting", 1), restore_from_backup(&backup, 7));
+        for (recipient, rounds) in [(&bob, 2..10), (&trial, 10..60)] {
+            recipient.receive_cell(&alice, &cell, None);
+            exchange_cells(&alice, recipient, rounds);
+        }
+        let cell = alice.send_message(&bob, "report", 60);
+        if is_confirmed_by_trial {
+            trial.receive_cell(&alice, &cell, None);
+            exchange_cells(&alice, &trial, 61..90);
+            assert!(alice.is_everything_read());
+        }
+        bob.receive_cell(&alice, &cell, None);
+        assert_eq!(bob.list_undecryptable_mail(), [(alice.contact.id, 1)]);
+        if is_recovered {
+            bob.recover_mail(&backup);
+        } else {
+            exchange_cells(&alice, &bob, 90..100);
+        }
+        assert_eq!(bob.list_texts(), ["greeting", "report"]);
+    }
 }
 
 #[test]
@@ -188,8 +189,6 @@ fn copy_of_a_device_loses_access_although_neither_side_can_reply_in_the_session_
     for (from, to, cells) in cells {
         cells.iter().for_each(|cell| to.receive_cell(from, cell, None));
     }
-    advance_ratchets(&alice, &bob, 4);
-    exchange_cells(&alice, &bob, 6..60);
     let copy = Party::open(bob.disk.copy_contents(), 9);
     advance_ratchets(&alice, &bob, 60);
     advance_ratchets(&alice, &bob, 62);
@@ -379,7 +378,7 @@ fn removal_of_each_rule_fails_its_test() {
         (Rule::BindListToKey, copy_of_a_device_loses_access_after_the_next_exchange_although_it_plants_a_key),
         (Rule::AnnounceNewGeneration, copy_of_a_restored_device_loses_access_after_the_next_exchange),
         (
-            Rule::ReplaceCrossedSessions,
+            Rule::ResumeSession,
             copy_of_a_device_loses_access_although_neither_side_can_reply_in_the_session_of_the_other,
         ),
         (Rule::IgnoreListOfStaticPrekey, message_that_only_the_static_prekey_decrypts_plants_no_key),
@@ -394,7 +393,18 @@ fn removal_of_each_rule_fails_its_test() {
         (Rule::EraseSecretAfterTimeout, restores::backup_secret_is_erased_after_one_period_or_two_while_cells_wait),
         (Rule::KeepUndecryptableCell, restores::superseded_backup_reports_a_message_that_the_current_one_recovers),
         (Rule::DetectPlainCopy, restores::saved_cell_decrypts_after_a_message_of_a_plain_copy_and_a_deletion),
-        (Rule::AvoidSessionOfOriginal, restores::plain_copy_does_not_repeat_the_first_reply_of_its_original),
+        (
+            Rule::StateFirstUseOfKey,
+            sessions::plain_copy_does_not_answer_a_later_cell_of_a_chain_that_its_original_has_answered,
+        ),
+        (
+            Rule::StateFirstUseOfPrekey,
+            sessions::plain_copy_does_not_answer_a_repeated_request_that_its_original_has_answered,
+        ),
+        (Rule::RenewPrekey, sessions::each_answer_to_a_growing_request_decrypts_after_a_deletion),
+        (Rule::KeepReceivingKeys, sessions::answer_decrypts_after_the_late_cells_of_five_restores_and_a_deletion),
+        (Rule::SendInDisplacedSession, sessions::trial_run_keeps_the_access_of_the_original_and_returns_none_to_a_copy),
+        (Rule::AvoidKeyOfOriginal, restores::plain_copy_does_not_repeat_the_first_reply_of_its_original),
     ];
     for (rule, run_test) in cases {
         REMOVED_RULE.set(Some(rule));

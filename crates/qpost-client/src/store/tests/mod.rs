@@ -17,6 +17,7 @@ mod ratchets;
 mod resends;
 mod restores;
 mod scale;
+mod sessions;
 mod v1_conversations;
 
 use std::sync::Arc;

@@ -15,9 +15,9 @@ fn short_notes_share_cells_as_the_status_predicts() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     let texts = Vec::from_iter((0..100).map(|index| format!("{index:80}")));
     texts.iter().for_each(|text| alice.queue_message(&bob, text));
-    assert_eq!(run_call(alice.client.get_status()).queued_cell_count, 3);
+    assert_eq!(run_call(alice.client.get_status()).queued_cell_count, 4);
     alice.submit_cell(0, CellOutcome::Failed);
-    assert_eq!(exchange_cells(&alice, &bob, 1..50), 3);
+    assert_eq!(exchange_cells(&alice, &bob, 1..50), 4);
     assert_eq!((bob.list_texts(), alice.list_states()), (texts, vec![MessageState::Delivered; 100]));
 }
 

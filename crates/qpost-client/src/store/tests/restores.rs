@@ -186,6 +186,9 @@ pub(super) fn saved_cell_decrypts_after_a_message_of_a_plain_copy_and_a_deletion
     for is_chain_started in [true, false] {
         let (bob, copy, opening_cell) = delete_between_copy_and_original(MemoryDisk::copy_files, is_chain_started);
         assert_eq!(bob.list_texts(), ["first"], "the saved message is lost");
+        let is_reported =
+            [&bob, &copy].map(|party| run_call(party.client.get_status()).backups.copy_unix_millis.is_some());
+        assert_eq!(is_reported, [false, true]);
         // As after any restore, only the cells before the first answer lack forward secrecy.
         assert!(can_decrypt(&bob, &copy, &opening_cell));
         copy.receive_cell(&bob, &bob.send_message(&copy, "reply", 6), None);

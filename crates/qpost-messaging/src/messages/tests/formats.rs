@@ -29,7 +29,7 @@ fn largest_part_fits_with_two_receipts() {
     let payload = Payload { round: u64::MAX, floor: id, receipts: Vec::new(), parts: vec![part] };
     assert_eq!(payload.count_fitting_receipts(), 2);
     let payload = Payload { receipts: vec![Receipt { id, follows_gap: true }; 2], ..payload };
-    assert_eq!((payload.to_bytes().len(), MAX_PAYLOAD_BYTES), (3889, 3890));
+    assert_eq!((payload.to_bytes().len(), MAX_PAYLOAD_BYTES), (3749, 3750));
 }
 
 #[test]

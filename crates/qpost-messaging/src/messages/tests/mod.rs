@@ -365,6 +365,24 @@ fn burst_of_1000_messages_is_confirmed_by_three_cells_and_leaves_a_small_state()
     assert!([sender, recipient].iter().all(|party| qpost_protocol::codec::encode(&party.conversation).len() < 1024));
 }
 
+#[test]
+fn random_text_of_4096_printable_bytes_takes_one_cell() {
+    use rand::RngExt;
+    let rng = &mut crate::Rng::seed_from_u64(1);
+    // The second alphabet is that of the lab.
+    let ranges = [' '..='~', '\u{a1}'..='\u{7ff}', '\u{800}'..='\u{d7ff}', '\u{10000}'..='\u{1faff}'];
+    for range_count in [1, 4].repeat(10) {
+        let mut text = String::new();
+        while text.len() < 4096 {
+            let range = ranges[rng.random_range(0..range_count)].clone();
+            text.push(rng.random_range(range));
+        }
+        let mut sender = Party::default();
+        sender.queue_message(&text);
+        assert_eq!(sender.conversation.outgoing.list_progress()[0].part_count, 1);
+    }
+}
+
 /// Returns the number of one-cell texts that are saved by `cell_count` cells, each of which is delivered `delay_rounds` later.
 fn count_saved_texts(cell_count: u64, delay_rounds: u64) -> usize {
     let (mut sender, text) = (Party::default(), create_random_text("x", 4096));

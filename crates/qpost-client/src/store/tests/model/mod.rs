@@ -28,7 +28,7 @@ const MUTATIONS: &[(Rule, Invariant, u64)] = &[
     (Rule::AssumeOriginalHasSent, Invariant::TrueCancellation, 6),
     (Rule::KeepDeletedMessage, Invariant::NoLoss, 1),
     (Rule::AbandonDeletedMessage, Invariant::NoNeedlessResend, 85),
-    (Rule::ConfirmSingleMessage, Invariant::TrueReceipt, 8),
+    (Rule::ConfirmSingleMessage, Invariant::TrueReceipt, 40),
     (Rule::ConfirmRepeatedMessage, Invariant::AllConfirmed, 324),
     (Rule::RepeatFailedReceipts, Invariant::AllConfirmed, 366),
     (Rule::ResendAfterFailure, Invariant::PromptResend, 0),
@@ -40,18 +40,18 @@ const MUTATIONS: &[(Rule, Invariant, u64)] = &[
     (Rule::DropRepeatedMessage, Invariant::AtMostOnce, 0),
     (Rule::WaitForResend, Invariant::WaitsForResend, 1),
     (Rule::UseFloor, Invariant::NotWithheld, 53),
-    (Rule::WaitForCellsAfterGap, Invariant::SendOrder, 199),
+    (Rule::WaitForCellsAfterGap, Invariant::SendOrder, 63),
     (Rule::WaitForCellsAfterStart, Invariant::SendOrder, 37),
-    (Rule::ShowAfterTimeout, Invariant::NotWithheld, 104),
+    (Rule::ShowAfterTimeout, Invariant::NotWithheld, 161),
     (Rule::ShowEarlierMessagesFirst, Invariant::SendOrder, 76),
     (Rule::OrderBranchesBySubmission, Invariant::SendOrder, 23),
-    (Rule::OmitGapOfLateMessage, Invariant::ExactMissingCount, 28),
+    (Rule::OmitGapOfLateMessage, Invariant::ExactMissingCount, 50),
     (Rule::AnnounceInMessage, Invariant::BackupReadsMail, 6),
-    (Rule::AnnounceInRequest, Invariant::BackupReadsMail, 2),
+    (Rule::AnnounceInRequest, Invariant::BackupReadsMail, 62),
     (Rule::EraseSecretAtDeletion, Invariant::DeletedTextIsErased, 11),
     (Rule::AnnounceNewGeneration, Invariant::CopyLosesAccess, 7),
     (Rule::RestrictLateList, Invariant::WithdrawnKeyIsUnused, 245),
-    (Rule::AvoidSessionOfOriginal, Invariant::CopyRepeatsNoKey, 821),
+    (Rule::AvoidKeyOfOriginal, Invariant::CopyRepeatsNoKey, 821),
     (Rule::DetectPlainCopy, Invariant::CopyRepeatsNoKey, 117),
 ];
 
@@ -100,9 +100,8 @@ fn seeds_violate_no_invariant() {
 }
 
 #[test]
-#[should_panic(expected = "L192")]
 fn recipient_decrypts_every_cell_after_a_move_and_three_restores_of_its_sender() {
-    assert_ne!(find_violation(&Scenario::generate(45900), None), Some(Invariant::CopyRepeatsNoKey), "L192");
+    assert_eq!(find_violation(&Scenario::generate(45900), None), None);
 }
 
 /// If a change has outdated the seed of a mutation, this searches for another and prints it.

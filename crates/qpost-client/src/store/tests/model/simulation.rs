@@ -376,7 +376,7 @@ impl<'a> Simulation<'a> {
             Watermark { round, retention_rounds, lowest_pending_row: lowest_row, lowest_scheduled_row: lowest_row };
         records.decrypt_cells(&self.parties[side].secret, watermark)?;
         self.check_decryption(records, side)?;
-        records.expire_restore(watermark)?;
+        records.expire_backup_secret(watermark)?;
         records.read_messages(&self.parties[side].secret, watermark, |_| Ok(false))?;
         self.check_events(side, take(&mut records.events), false);
         self.check_skipped_texts(side, &old_messages, &self.list_progress(records, side)?);
@@ -468,11 +468,6 @@ impl<'a> Simulation<'a> {
         let (device, peer, round) = (&self.parties[side], &self.parties[1 - side], self.round);
         // Without an answer to the pending session requests, the next cells would not be those of the texts.
         exchange_cells(device, peer, round + 1..round + 20);
-        // Restores of both ends can cross their sessions, which the first exchange detects and a request then replaces.
-        if self.is_restored == [true; 2] {
-            super::super::backup_keys::advance_ratchets(device, peer, round + 20);
-            exchange_cells(device, peer, round + 22..round + 50);
-        }
         let copy = Party::open(device.disk.copy_contents(), 1);
         for (round, text) in (round + 50..).zip(["answer", "secret"]) {
             let question = device.send_message(peer, "question", round);
