@@ -20,6 +20,9 @@ use crate::context::Context;
 use crate::ledger::{ChainStore, LedgerState, LedgerView, Transaction};
 use crate::transport::Topic;
 
+/// The rounds after the issue of a handover from which a server signs it with a key that the next set lists too.
+const KEPT_KEY_DELAY_ROUNDS: u64 = 2;
+
 /// The stored elements, and the signatures of the pending statement.
 pub struct Chain {
     context: Arc<Context>,
@@ -89,7 +92,7 @@ impl Signer {
     }
 
     /// Signs only with a complete chain on the disk. A quorum thus stores each element before the next exists.
-    /// The key is erased before its signature of a handover is sent, so no signer of a handover can keep it.
+    /// The key is erased before its signature of a handover is sent, unless the next set lists it.
     async fn sign_statement(&mut self, chain: &Chain, state: &LedgerState) -> Result<(), ServerError> {
         let (Some(pending), true) = (&state.chain.pending, self.has_elements) else { return Ok(()) };
         let statement = &pending.statement;
@@ -97,7 +100,12 @@ impl Signer {
             let Some(key) = &self.current_key else { return Ok(()) };
             let message = state.chain.get_signers().compute_message(state.network, statement);
             let signature = (statement.height, key.sign_bytes(&message));
-            if statement.successor_digest.is_some() {
+            if state.chain.is_successor_key(&key.get_verifying_key()) {
+                // The next set needs this key, so only a handover that the other signers cannot certify gets its signature.
+                if chain.context.get_round() < statement.round + KEPT_KEY_DELAY_ROUNDS {
+                    return Ok(());
+                }
+            } else if statement.successor_digest.is_some() {
                 // A handover that this server only replays may have carried its key over.
                 if !chain.context.ledger.is_caught_up() {
                     return Ok(());

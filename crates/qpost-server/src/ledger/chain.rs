@@ -48,6 +48,8 @@ pub struct ChainState {
     pub(super) element_round: Round,
     /// The round in which the rate limit allows a full burst of handovers again.
     pub(super) refill_round: Round,
+    /// The signers of the latest handover whose keys the current set lists again, and which have thus erased nothing.
+    pub(super) kept_key_signers: ServerSet,
     /// The members' keys for the next set.
     pub announcements: BTreeMap<ServerId, ChainKeyAnnouncement>,
     /// The statement that awaits its certificate.
@@ -68,6 +70,7 @@ impl ChainState {
             signer_ids,
             element_round: round,
             refill_round: round,
+            kept_key_signers: ServerSet::default(),
             announcements: BTreeMap::new(),
             pending: None,
             successor: None,
@@ -103,6 +106,11 @@ impl ChainState {
             .collect()
     }
 
+    /// Returns whether the pending statement hands over to a set that lists `key`.
+    pub fn is_successor_key(&self, key: &VerifyingKey) -> bool {
+        self.successor.as_ref().is_some_and(|(signers, _)| signers.keys.contains(key))
+    }
+
     pub fn is_awaiting(&self, statement: &EpochStatement) -> bool {
         self.pending.as_ref().is_some_and(|pending| pending.statement == *statement)
     }
@@ -119,6 +127,9 @@ impl ChainState {
         self.certificate = None;
         match self.successor.take() {
             Some((signers, signer_ids)) => {
+                let signed = self.iter_signers().zip(&certificate.signatures).filter(|(_, own)| own.is_some());
+                let kept = signed.filter(|((_, key), _)| signers.keys.contains(key));
+                self.kept_key_signers = kept.map(|((id, _), _)| id).collect();
                 self.element = Arc::new(ChainElement::Handover(signers, certificate.clone()));
                 (self.signer_ids, self.element_round) = (signer_ids, round);
                 self.refill_round = self.refill_round.max(round).saturating_add(HANDOVER_INTERVAL_ROUNDS);
@@ -167,50 +178,61 @@ impl LedgerState {
         absent.map(|(&id, _)| id).collect()
     }
 
-    /// Returns the next signer set if the current one has another threshold, has too few spare signers, or differs from
-    /// the active members by 10%. With a new epoch 5% suffice, since one certificate then serves both.
+    /// Returns the next signer set if the current one has another threshold, has too few spare signers, has a key that
+    /// signed its handover, or differs from it by 10%. With a new epoch 5% suffice, since one certificate then serves both.
     fn build_successor(&self, is_epoch_new: bool) -> Option<(SignerSet, ServerSet)> {
-        let (chain, absent, max_weight) = (&self.chain, self.get_absent_members(), self.chain.get_max_weight());
-        let active: ServerSet =
-            self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id).collect();
-        let candidates = active.intersection(&chain.announcements.keys().copied().collect());
+        let (chain, members, max_weight) = (&self.chain, self.get_member_set(), self.chain.get_max_weight());
         let has_key = |id: &ServerId| chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
-        let usable: ServerSet = chain.signer_ids.intersection(&active).iter().filter(has_key).collect();
-        let half_weight = chain.get_half_weight_signers();
-        let unchanged = usable.difference(&half_weight).union(&half_weight.intersection(&absent));
-        let change_count = (chain.signer_ids.len() - unchanged.len()).max(candidates.difference(&unchanged).len());
+        let usable: ServerSet = chain.signer_ids.intersection(&members).iter().filter(has_key).collect();
+        let ids = usable.union(&chain.announcements.keys().copied().collect());
+        let (half_weight, next_half_weight) = (chain.get_half_weight_signers(), self.select_half_weight_signers(&ids));
+        let unchanged = usable.iter().filter(|&id| half_weight.contains(id) == next_half_weight.contains(id));
+        let change_count = chain.signer_ids.len().max(ids.len()) - unchanged.count();
+        // A certificate must survive the failures that consensus survives, now and after the removal of the absent members.
+        let is_fragile_among = |servers: &ServerSet| {
+            let signers = usable.intersection(servers);
+            max_weight * signers.len() - signers.intersection(&half_weight).len()
+                < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(servers.len())
+        };
+        let active = members.difference(&self.get_absent_members());
+        let is_due = (change_count > 0 && (is_fragile_among(&members) || is_fragile_among(&active)))
+            || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()
+            || chain.kept_key_signers.iter().any(|id| chain.announcements.contains_key(&id));
         let is_within_rate =
             chain.refill_round.saturating_sub(self.round) <= (HANDOVER_BURST - 1) * HANDOVER_INTERVAL_ROUNDS;
-        // A certificate must survive the failures that consensus survives, or no order could end the stall after them.
-        let usable_weight = max_weight * usable.len() - usable.intersection(&half_weight).len();
-        let is_fragile = change_count > 0
-            && usable_weight < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(active.len());
-        let is_outdated = (is_within_rate
-            && (is_fragile || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()))
-            || chain.get_signers().threshold != max_weight * self.threshold;
-        let has_enough_keys = candidates.len() >= get_product_quorum(self.threshold, 1)
-            && (10 * candidates.len() >= 9 * active.len() || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);
-        (is_outdated && has_enough_keys).then(|| self.build_signers(&candidates, &absent))
+        let is_outdated = (is_due && is_within_rate) || chain.get_signers().threshold != max_weight * self.threshold;
+        let announced_count = chain.announcements.len();
+        let has_enough_keys = announced_count >= get_product_quorum(self.threshold, 1)
+            && (10 * announced_count >= 9 * active.len() || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);
+        (is_outdated && has_enough_keys).then(|| (self.build_signers(&ids, &next_half_weight), ids))
     }
 
-    /// Returns the set of the `active` members, which have announced keys, and the `absent` ones. Unless the latter are
-    /// few, they get half the weight: a certificate must survive both their return in place of others, and their loss.
-    fn build_signers(&self, active: &ServerSet, absent: &ServerSet) -> (SignerSet, ServerSet) {
-        // An absent server has not signed this handover, so it still has its current key.
+    /// Returns the signers of a set of `ids` that get half the weight. Those are the absent members unless they are few, so
+    /// that the others without any t remain a quorum. Nobody does if that fails, or if a consensus quorum could not certify.
+    fn select_half_weight_signers(&self, ids: &ServerSet) -> ServerSet {
+        let (absent, threshold) = (ids.intersection(&self.get_absent_members()), self.threshold);
+        let active_count = ids.len() - absent.len();
+        // The quorum is over half of the total weight and of the threshold's.
+        let is_needed = 20 * absent.len() >= ids.len()
+            || 2 * (active_count - count_tolerated_failures(active_count)) <= ids.len() + threshold;
+        let failure_count = count_tolerated_failures(self.members.len());
+        let is_sufficient = ids.len() + active_count > 4 * failure_count + 2 * threshold;
+        let is_useful = ids.len() + active_count > 2 * absent.len() + 6 * threshold;
+        if is_needed && is_sufficient && is_useful { absent } else { ServerSet::default() }
+    }
+
+    /// Returns the set of `ids`. A signer that has announced no next key keeps its current one.
+    fn build_signers(&self, ids: &ServerSet, half_weight: &ServerSet) -> SignerSet {
         let mut keys: BTreeMap<_, _> = self.chain.iter_signers().map(|(id, key)| (id, *key)).collect();
         keys.extend(self.chain.announcements.iter().map(|(&id, announcement)| (id, announcement.key)));
-        // The active members without any t of them remain a quorum.
-        let max_absent_count = 2 * (active.len() - 3 * self.threshold) - 1;
-        let absent: ServerSet = absent.iter().filter(|id| keys.contains_key(id)).take(max_absent_count).collect();
-        let (ids, position) = (active.union(&absent), self.chain.get_position().get_successor());
+        let position = self.chain.get_position().get_successor();
         let mut signers =
             SignerSet { position, threshold: self.threshold, keys: ids.iter().map(|id| keys[&id]).collect() };
-        let is_fragile = active.len() < signers.get_quorum() + count_tolerated_failures(active.len());
-        if !absent.is_empty() && (is_fragile || 20 * absent.len() >= ids.len()) {
-            signers.keys.extend(active.iter().map(|id| keys[&id]));
+        if !half_weight.is_empty() {
+            signers.keys.extend(ids.difference(half_weight).iter().map(|id| keys[&id]));
             signers.threshold *= 2;
         }
-        (signers, ids)
+        signers
     }
 
     /// Issues a statement if none is pending, and the epoch is new, the certificate old, or a handover due.

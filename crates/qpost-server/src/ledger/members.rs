@@ -1,5 +1,6 @@
 //! How servers enter and leave the membership, and how the threshold follows its size.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -14,8 +15,8 @@ use super::incarnations::IncarnationRecord;
 use super::state::LedgerState;
 use super::transactions::{ANNOUNCEMENT_ROUNDS, require_condition};
 
-/// The consecutive commits that a server may miss before it leaves the membership.
-const DEPARTURE_COMMITS: u32 = 5;
+/// The consecutive commits that a server may miss before it leaves the membership, if the floor allows that.
+pub(super) const DEPARTURE_COMMITS: u32 = 5;
 
 /// A server in the membership.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +51,11 @@ impl Member {
     /// Returns whether the server took part in the latest commit, or has joined since.
     pub fn is_active(&self) -> bool {
         self.missed_commit_count == 0
+    }
+
+    /// Returns whether the server has missed [`DEPARTURE_COMMITS`] commits, so that only the floor keeps it a member.
+    pub fn is_silent(&self) -> bool {
+        self.missed_commit_count >= DEPARTURE_COMMITS
     }
 
     pub fn get_endpoint(&self) -> &Endpoint {
@@ -113,6 +119,10 @@ impl LedgerState {
 
     /// Returns the member that leaves when `server` joins.
     fn select_replaced_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+        // Servers that return together would otherwise replace each other.
+        if self.members.len() < self.get_peak_member_count() {
+            return None;
+        }
         // A member that missed the latest commit may have returned during the stall.
         if self.find_unresponsive_members().is_some() {
             return self
@@ -225,19 +235,26 @@ impl LedgerState {
             && 5 * self.get_active_members().len().saturating_sub(1) >= 4 * self.get_departure_floor()
     }
 
-    /// Marks the member as inactive, and removes inactive members while they are over 20%.
+    /// Marks the member as inactive, and removes it if the inactive ones are over 20% and the floor allows that.
     pub(super) fn record_departure(&mut self, departure: &Departure) {
         if let Some(member) = self.members.get_mut(&departure.server) {
             (member.departure_round, member.missed_commit_count) = (Some(departure.round), 1);
         }
-        while 5 * self.get_active_members().len() < 4 * self.members.len()
-            && let Some(removed) = self.find_replaced_member()
-        {
-            self.remove_members(|id, _| id == removed);
+        if 5 * self.get_active_members().len() < 4 * self.members.len() && self.count_members_above_floor() > 0 {
+            self.member_peak.notice_stages.insert(departure.server, self.stage);
+            self.remove_members(|id, _| id == departure.server);
         }
     }
 
-    /// Removes the members that have been silent for too long.
+    /// Removes the silent members down to the floor, those with the longest absence first.
+    fn remove_silent_members(&mut self) {
+        let mut silent = Vec::from_iter(self.members.iter().filter(|(_, member)| member.is_silent()));
+        silent.sort_by_key(|(_, member)| Reverse(member.missed_commit_count));
+        let removed: ServerSet = silent.into_iter().take(self.count_members_above_floor()).map(|(&id, _)| id).collect();
+        self.remove_members(|id, _| removed.contains(id));
+    }
+
+    /// Records the `participants` of a commit, and removes silent members.
     pub(super) fn record_participation(&mut self, participants: &ServerSet) {
         let first_recent_round = self.round.saturating_sub(ANNOUNCEMENT_ROUNDS);
         for (&id, member) in &mut self.members {
@@ -246,7 +263,8 @@ impl LedgerState {
                 member.departure_round.take_if(|round| *round < first_recent_round);
             }
         }
-        self.remove_members(|_, member| member.missed_commit_count >= DEPARTURE_COMMITS);
+        self.record_member_peak();
+        self.remove_silent_members();
         let first_retained_round =
             self.get_retention_round(self.round).saturating_sub(self.get_parameters().retention_rounds);
         let departure_rounds = &mut self.departures.retention_rounds;

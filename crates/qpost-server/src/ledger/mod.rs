@@ -14,6 +14,7 @@ mod confirmations;
 mod directory;
 mod epochs;
 mod exclusions;
+mod floor;
 mod holders;
 mod incarnations;
 mod members;

@@ -174,6 +174,7 @@ impl LedgerState {
         let may_continue = 3 * omitted.len() >= self.members.len();
         self.remove_members(|id, _| omitted.contains(id));
         self.members.values_mut().for_each(|member| member.missed_commit_count = 0);
+        self.member_peak = Default::default();
         if may_continue {
             self.departures.retention_rounds.extend(omitted.iter().map(|id| (id, Round::MAX)));
         }

@@ -108,9 +108,22 @@ impl LedgerState {
         self.find_unresponsive_members().filter(is_dispensable).unwrap_or_default()
     }
 
+    /// Removes the members that an order for the `new` parameters gives up. One that sets `min_threshold` without raising t
+    /// accepts that the network has shrunk, so it resets the floor. A silent member that has signed during the stall stays.
+    pub(super) fn remove_vanished_members(&mut self, new: &Parameters) {
+        if new.threshold_serial <= self.get_parameters().serial || new.min_threshold > self.threshold {
+            return;
+        }
+        let is_vanished = |id| self.members[&id].is_silent() && !self.has_answered(id, self.get_committed_round());
+        let vanished: ServerSet = self.members.keys().copied().filter(|&id| is_vanished(id)).collect();
+        self.remove_members(|id, _| vanished.contains(id));
+        self.remove_unresponsive_members(new);
+        self.member_peak = Default::default();
+    }
+
     /// Removes the unresponsive members if the `new` parameters end a stall only without them. t is at least a fifth of
     /// the members, and at least the members of one operator, so they would keep it from falling.
-    pub(super) fn remove_unresponsive_members(&mut self, new: &Parameters) {
+    fn remove_unresponsive_members(&mut self, new: &Parameters) {
         let Some(unresponsive) = self.find_unresponsive_members() else { return };
         let mut reduced = self.clone();
         reduced.remove_members(|id, _| unresponsive.contains(id));

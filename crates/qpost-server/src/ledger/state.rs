@@ -27,6 +27,7 @@ use super::confirmations::Submissions;
 use super::directory::Directory;
 use super::epochs::{Epochs, build_epoch};
 use super::exclusions::Exclusions;
+use super::floor::MemberPeak;
 use super::holders::RowHolders;
 use super::members::{Departures, Member};
 use super::reencoding::Reencoding;
@@ -54,6 +55,7 @@ pub struct LedgerState {
 
     // Servers and clients
     pub members: BTreeMap<ServerId, Member>,
+    pub member_peak: MemberPeak,
     pub departures: Departures,
     pub slots: Slots,
     pub exclusions: Exclusions,
@@ -111,6 +113,7 @@ impl LedgerState {
                 0,
             ),
             members,
+            member_peak: MemberPeak::default(),
             departures: Departures::default(),
             slots: Slots::default(),
             exclusions: Exclusions::default(),

@@ -377,7 +377,7 @@ impl LedgerState {
             Order::SetParameters(parameters) => {
                 self.parameter_order = Some(Arc::new(order.clone()));
                 self.record_expired_rows(&parameters.value);
-                self.remove_unresponsive_members(&parameters.value);
+                self.remove_vanished_members(&parameters.value);
                 (self.threshold, self.parameters) =
                     (self.derive_order_threshold(&parameters.value), parameters.clone());
             }

@@ -41,7 +41,8 @@ fn strand_saved_message(cluster: &mut Cluster) -> Vec<usize> {
 
 #[test]
 fn saved_message_is_read_when_nine_members_return_after_over_forty_seals() {
-    let mut cluster = Cluster::start_network(1, 30, ParameterChanges::default());
+    // An epoch key is restricted only once no later epoch uses it.
+    let mut cluster = Cluster::start_network(1, 30, ParameterChanges { epoch_rounds: Some(20), ..Default::default() });
     let absent = strand_saved_message(&mut cluster);
     let survivor = (0..30).find(|server| !absent.contains(server)).unwrap();
     let served_count = cluster.get_status(survivor).rounds_served;

@@ -379,6 +379,18 @@ impl Cluster {
         self.simulation.run_task(self.organizer_host, 30 * ROUND, submit).unwrap()
     }
 
+    /// Waits until the absent members are silent, and has the organizer remove them. `server` must then see `member_count`.
+    #[track_caller]
+    pub fn remove_absent_members(&mut self, server: usize, member_count: usize) {
+        let log = self.servers[server].log.clone();
+        let commit_count = log.lock().commits.len() + 6;
+        self.simulation.run_until(10 * ROUND, || log.lock().commits.len() >= commit_count).unwrap();
+        let changes = ParameterChanges { min_threshold: Some(self.get_status(server).threshold), ..Default::default() };
+        let order = self.network.organizer.set_parameters(&changes).unwrap();
+        self.submit_order(order).unwrap();
+        self.wait_for_status(server, 2, |status| status.member_count == member_count);
+    }
+
     /// Queues a new text from client `from` to client `to`.
     pub fn send_text(&mut self, from: usize, to: usize) {
         self.queue_text(from, to, format!("text {}", self.sent_texts[to].len()));

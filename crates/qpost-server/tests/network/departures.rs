@@ -41,18 +41,15 @@ fn mail_is_delivered_after_a_fifth_crashes_between_a_rise_of_the_threshold_and_t
     }
 }
 
-/// The 14 running members are one fewer than the consensus quorum, so no block can record the joins of the nine.
+/// Without the floor 21 members remain, and the 14 of them that run cannot decide the joins of the nine.
 #[test]
-#[should_panic(expected = "H179")]
 fn mail_is_delivered_after_nine_removed_servers_of_thirty_return_during_a_stall() {
     let mut cluster = Cluster::start_network(1, 30, ParameterChanges::default());
     cluster.run_rounds(2);
     cluster.crash_servers(0..9);
-    cluster.wait_for_status(9, 20, |status| status.member_count == 21);
+    cluster.wait_for_status(9, 20, |status| status.member_count < 30);
     cluster.crash_servers(23..30);
     (0..9).for_each(|server| cluster.restart_server(server));
     cluster.send_text(0, 1);
-    let log = cluster.clients[1].1.clone();
-    let result = cluster.simulation.run_until(30 * ROUND, || !log.lock().read_texts.is_empty());
-    assert!(result.is_ok(), "H179: the message is unread although 23 of 30 servers run");
+    cluster.assert_all_read(30);
 }

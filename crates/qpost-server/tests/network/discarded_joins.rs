@@ -13,7 +13,7 @@ fn discard_third_client() -> Cluster {
     let changes = ParameterChanges { client_capacity: Some(4), ..Default::default() };
     let mut cluster = Cluster::start_network(31, 16, changes);
     cluster.crash_servers(0..5);
-    cluster.wait_for_status(15, 12, |status| status.member_count == 11);
+    cluster.remove_absent_members(15, 11);
     let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
     let host = cluster.simulation.add_host("client2");
     qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();

@@ -60,7 +60,7 @@ fn network_resumes_after_all_servers_stop_together() {
 fn more_than_t_departed_servers_return_together() {
     let mut cluster = start_network(5, 10);
     cluster.crash_servers(0..3);
-    cluster.wait_for_status(3, 10, |status| status.member_count == 7);
+    cluster.remove_absent_members(3, 7);
     (0..3).for_each(|server| cluster.restart_server(server));
     cluster.wait_for_status(3, 6, |status| status.member_count == 10);
 }
@@ -69,6 +69,7 @@ fn more_than_t_departed_servers_return_together() {
 fn silent_server_departs_and_returns_but_a_revoked_one_stays_out() {
     let mut cluster = start_network(4, 12);
     cluster.crash_servers(0..1);
+    cluster.wait_for_status(2, 8, |status| status.member_count == 11);
     let order = cluster.network.organizer.revoke_server(ServerId(1)).unwrap();
     cluster.submit_order(order).unwrap();
     cluster.wait_for_status(2, 8, |status| status.member_count == 10);
@@ -158,9 +159,9 @@ fn servers_with_a_closed_port_join_only_once_it_opens() {
 
 #[test]
 fn member_whose_port_closes_withdraws() {
-    let mut cluster = start_network(9, 10);
+    let mut cluster = start_network(9, 11);
     restart_on_port(&mut cluster, 9, 7401);
-    cluster.wait_for_status(0, 28, |status| status.member_count == 9);
+    cluster.wait_for_status(0, 28, |status| status.member_count == 10);
     wait_for_reason(&mut cluster, 9, 1, "cannot connect to server9:7400");
     restart_on_port(&mut cluster, 9, 7400);
     cluster.wait_until_serving(9, 4);
@@ -179,7 +180,7 @@ fn order_lowers_the_threshold_after_quick_departures_have_stopped_the_rounds() {
         cluster.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(2), ..Default::default() });
     cluster.submit_order(order.unwrap()).unwrap();
     cluster.assert_all_read(20);
-    // The order applies to the 4t + 1 = 17 remaining members, and 20% of them exceed its minimum.
+    // The order applies to the 19 members of the floor, and 20% of them exceed its minimum.
     assert_eq!(cluster.get_status(0).threshold, 3);
 }
 

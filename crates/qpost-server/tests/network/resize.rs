@@ -50,7 +50,7 @@ fn waiting_mail_survives_growth_with_a_crash_and_a_wiped_disk_and_then_shrinkage
     leave_mail_waiting(&mut cluster);
     for servers in [12..14, 10..12] {
         cluster.crash_servers(servers.clone());
-        cluster.wait_for_status(0, 8, |status| status.member_count == servers.start);
+        cluster.remove_absent_members(0, servers.start);
     }
     wait_for_code(&mut cluster, 0..10, 1, 10);
     cluster.start_client(1);

@@ -185,7 +185,7 @@ pub fn start_network_with_former_members(seed: u64) -> Cluster {
         options,
     );
     cluster.crash_servers(0..5);
-    cluster.wait_for_status(15, 12, |status| status.member_count == 11);
+    cluster.remove_absent_members(15, 11);
     cluster.run_rounds(10);
     cluster
 }
@@ -735,7 +735,7 @@ fn restart_without_slot_assignment() -> (Cluster, usize) {
     let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
     cluster.run_rounds(3);
     cluster.crash_servers(0..5);
-    cluster.wait_for_status(15, 12, |status| status.member_count == 11);
+    cluster.remove_absent_members(15, 11);
     let server = cluster.add_slot_server(&grant.select_slot(None).unwrap());
     cluster.wait_until_serving(server, 10);
     cluster.crash_servers(5..17);
@@ -1367,7 +1367,7 @@ fn departed_survivors_return_although_their_open_epoch_limits_the_threshold() {
     (5..9).for_each(|server| cluster.restart_server(server));
     cluster.wait_for_status(0, 10, |status| status.member_count == 9);
     cluster.crash_servers(3..5);
-    cluster.wait_for_status(0, 10, |status| status.member_count == 7);
+    cluster.remove_absent_members(0, 7);
     (9..14).for_each(|server| cluster.restart_server(server));
     cluster.stop_client(1);
     cluster.send_text(0, 1);
@@ -1546,7 +1546,8 @@ fn reconnect_parts_after_retention(after_restart: fn(&mut Cluster)) -> Cluster {
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
     (5..16).for_each(|server| cluster.restart_server(server));
-    cluster.wait_for_status(15, 15, |status| status.member_count == 11);
+    // The floor keeps the absent members for one retention period.
+    cluster.wait_for_status(15, 15 + 20, |status| status.member_count == 11);
     cluster.run_rounds(24);
     cluster.simulation.heal_partitions();
     cluster

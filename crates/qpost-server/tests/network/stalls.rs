@@ -13,7 +13,7 @@ fn start_stalled_network(seed: u64, client_count: usize, changes: ParameterChang
     let mut cluster = Cluster::start_with_options(seed, 10, changes, options);
     (1..client_count).for_each(|client| cluster.stop_client(client));
     cluster.crash_servers(7..10);
-    cluster.wait_for_status(0, 10, |status| status.member_count == 7);
+    cluster.remove_absent_members(0, 7);
     cluster.crash_servers(6..7);
     cluster
 }

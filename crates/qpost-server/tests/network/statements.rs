@@ -172,7 +172,7 @@ fn single_revoked_server_offers_an_assignment_and_a_revocation_that_a_restart_ha
     cluster.crash_servers(replaced..replaced + 1);
     cluster.wait_for_status(15, 12, |status| status.member_count == 16);
     cluster.crash_servers(0..5);
-    cluster.wait_for_status(15, 12, |status| status.member_count == 11);
+    cluster.remove_absent_members(15, 11);
     let replacement = cluster.add_slot_server(&grant.select_slot(None).unwrap());
     cluster.wait_until_serving(replacement, 10);
     (0..2).for_each(|client| cluster.stop_client(client));

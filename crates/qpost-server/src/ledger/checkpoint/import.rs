@@ -79,6 +79,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         threshold: old.threshold,
         chain: import_chain(&old.chain),
         members: import_members(old).collect(),
+        member_peak: Default::default(),
         departures: Departures {
             servers: convert_value(&old.departed_servers),
             grants: convert_value(&extension.former_grants),
@@ -153,6 +154,7 @@ fn import_chain(old: &V3Chain) -> ChainState {
         signer_ids: convert_value(&old.signer_ids),
         element_round: old.element_round,
         refill_round: old.refill_round,
+        kept_key_signers: Default::default(),
         announcements: convert_value(&old.announcements),
         pending: convert_value(&old.pending),
         successor: convert_value(&old.successor),

@@ -119,11 +119,11 @@ fn lost_keys_start_a_handover_that_needs_a_quorum() {
     let mut state = create_certified_state(20);
     state.announce_chain_keys(&create_set(0..17), &create_set(0..2));
     assert!(state.chain.pending.is_none(), "under 90% have announced");
-    // Servers that withhold their keys delay the handover, and are left out of it.
+    // Servers that withhold their next keys delay the handover, which lists their current ones again.
     state.run_rounds(3, &create_set(0..20));
     assert!(state.try_certify(12).is_err());
     state.try_certify(13).unwrap();
-    assert_eq!((state.chain.get_position().index, &state.chain.signer_ids), (1, &create_set(0..17)));
+    assert_eq!((state.chain.get_position().index, &state.chain.signer_ids), (1, &create_set(0..20)));
     assert!(state.chain.announcements.is_empty());
 }
 
@@ -208,7 +208,7 @@ fn every_consensus_quorum_of_a_shrinking_network_can_certify() {
         for member_count in (state.get_round_quorum() as u16 - 1..server_count).rev() {
             state.round += 1;
             state.announce_chain_keys(&create_set(0..member_count), &ServerSet::default());
-            state.run_rounds(5, &create_set(0..member_count));
+            state.shrink_membership(&create_set(0..member_count));
             state.hand_over_chain();
             let failed_count = usize::from(member_count - 1) / 3;
             let survivors = state.sort_by_weight(&state.get_member_set()).into_iter().skip(failed_count).collect();
@@ -243,7 +243,7 @@ fn retired_members_raise_no_quorum_and_stop_being_signers_when_they_leave_the_me
     }
     let lightest = state.sort_by_weight(&create_set(0..13)).into_iter().skip(4).collect();
     assert!(state.has_signer_quorum(&lightest), "retired servers raise the quorum of the others");
-    state.run_rounds(2, &create_set(0..13));
+    state.shrink_membership(&create_set(0..13));
     state.hand_over_chain();
     assert_eq!(state.chain.signer_ids, create_set(0..13), "retired servers are still signers");
 }
@@ -301,4 +301,31 @@ fn members_that_return_after_a_notice_of_departure_sign_in_place_of_others() {
     state.run_rounds(1, &create_set(3..10));
     assert_eq!(state.members.len(), 10);
     assert!(state.has_signer_quorum(&create_set(3..10)), "a consensus quorum cannot certify");
+}
+
+#[test]
+fn handover_with_the_signature_of_a_kept_key_is_followed_by_another() {
+    for (signers, is_repeated) in [(0..17, false), (3..20, true)] {
+        let mut state = create_certified_state(20);
+        state.round += 3;
+        state.announce_chain_keys(&create_set(0..17), &create_set(0..2));
+        let certificate = Box::new(state.sign_pending_statement_by(&create_set(signers)));
+        state.try_transaction(Transaction::CertifyStatement(certificate)).unwrap();
+        state.hand_over_chain();
+        assert_eq!(state.chain.get_position().index, 1 + u64::from(is_repeated));
+        assert!(state.chain.kept_key_signers.is_empty());
+    }
+}
+
+#[test]
+fn every_consensus_quorum_can_certify_however_many_members_are_absent() {
+    for (count, absent_count) in [10, 14, 20, 30, 50].into_iter().flat_map(|n| (1..=(n - 1) / 3).map(move |a| (n, a))) {
+        let (mut state, active) = (create_certified_state(count), create_set(0..count - absent_count));
+        for _ in 0..6 {
+            state.run_rounds(1, &active);
+            state.hand_over_chain();
+            let survivors = state.members.keys().skip((state.members.len() - 1) / 3).copied().collect();
+            assert!(state.has_signer_quorum(&survivors), "{absent_count} of {count} are absent");
+        }
+    }
 }

@@ -179,7 +179,7 @@ fn revocation_waits_for_a_commit_if_too_few_holders_of_the_mailboxes_would_remai
 #[test]
 fn departure_does_not_admit_a_much_larger_capacity() {
     let mut state = create_genesis_state(10);
-    state.run_rounds(5, &create_set(0..9));
+    state.shrink_membership(&create_set(0..9));
     let parameters = Parameters { client_capacity: 50_000, ..state.sign_next_parameters(None).value };
     let order = create_order(Order::SetParameters(sign_value(ORGANIZER, parameters)));
     assert_eq!(state.try_transaction(order), Err(Refusal::CapacityTooLarge.into()));

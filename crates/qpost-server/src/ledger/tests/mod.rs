@@ -5,6 +5,7 @@ mod checkpoint;
 mod closing;
 mod confirmations;
 mod epochs;
+mod floor;
 mod fuzz_targets;
 mod grants;
 mod holders;

@@ -23,7 +23,7 @@ fn order_does_not_raise_the_threshold_beyond_the_limit_of_the_capacity() {
 #[should_panic(expected = "the revocation is refused")]
 fn revocation_of_one_of_the_fewest_members_for_a_round_takes_effect() {
     let mut state = create_genesis_state(10);
-    state.run_rounds(5, &create_set(0..7));
+    state.shrink_membership(&create_set(0..7));
     assert_eq!((state.members.len(), state.threshold), (7, 2));
     let result = state.try_transaction(create_order(Order::RevokeServer(ServerId(0))));
     assert!(result.is_ok(), "the revocation is refused: {result:?}");

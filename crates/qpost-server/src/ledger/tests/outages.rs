@@ -63,7 +63,8 @@ fn narrower_code_is_given_up_before_growing_traffic_fills_the_budget() {
     for (count, mut state) in iter_genesis_states().filter(|(count, _)| [15, 30, 60, 100, 500].contains(count)) {
         let (lanes, present) = (state.codes.polled_lanes, create_set(0..count - count / 5));
         state.parameters.value.retention_rounds = 1000;
-        (0..15).for_each(|_| state.commit_rows(1, &present));
+        state.shrink_membership(&present);
+        (0..10).for_each(|_| state.commit_rows(1, &present));
         assert!(state.codes.polled_lanes < lanes && 6 * state.codes.polled_lanes >= lanes, "count is {count}");
         for _ in 0..190 {
             state.commit_rows(BUDGET_ROWS / 200, &present);
@@ -110,7 +111,8 @@ fn assert_outage_of_shrunken_network_expires_no_row(hour_count: usize) {
     let mut state = create_state_with_parameters(14, Parameters { storage_budget_bytes, ..defaults });
     state.commit_rows(BUDGET_ROWS * 6 / 10, &create_set(0..14));
     (0..8 * 24).for_each(|_| state.commit_rows(1, &create_set(0..8)));
-    (0..hour_count).for_each(|_| state.commit_rows(1, &create_set(0..7)));
+    state.shrink_membership(&create_set(0..7));
+    (5..hour_count).for_each(|_| state.commit_rows(1, &create_set(0..7)));
     state.try_join(7).unwrap();
     (0..48).for_each(|_| state.commit_rows(1, &create_set(0..8)));
     assert_eq!((state.rows.start, state.is_storage_full()), (0, false), "the outage has expired rows");
@@ -133,7 +135,8 @@ fn shrink_to_reply_quorum(count: u16, mut state: LedgerState) -> Option<(u16, Le
     let quorum = code.get_reply_quorum(state.threshold, code.get_fetch_lanes());
     (qpost_protocol::parameters::get_round_quorum(quorum - 1, state.threshold) < quorum).then(|| {
         state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..count));
-        (0..6).for_each(|_| state.commit_rows(1, &create_set(0..quorum as u16)));
+        state.shrink_membership(&create_set(0..quorum as u16));
+        state.commit_rows(1, &create_set(0..quorum as u16));
         (quorum as u16, state)
     })
 }
@@ -177,7 +180,8 @@ fn restart_with_a_lower_threshold_counts_only_later_rows_in_the_narrower_code() 
 fn shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth() {
     let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 500).unwrap();
     state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..500));
-    (0..20).for_each(|_| state.commit_rows(1, &create_set(0..400)));
+    state.shrink_membership(&create_set(0..400));
+    (0..15).for_each(|_| state.commit_rows(1, &create_set(0..400)));
     let (code, member_count) = (Code::from_lanes(state.codes.polled_lanes), state.members.len());
     let corrected_count = (member_count - code.get_reply_quorum(state.threshold, code.get_stripe_lanes())) / 2;
     assert!(

@@ -74,13 +74,15 @@ fn forged_repeated_and_outdated_reports_are_invalid() {
 #[test]
 fn lanes_fall_with_hysteresis_and_return_with_the_servers() {
     let mut state = create_genesis_state(60);
-    state.run_rounds(8, &create_set(0..52));
+    state.shrink_membership(&create_set(0..52));
+    state.run_rounds(3, &create_set(0..52));
     assert_eq!((state.members.len(), state.list_lanes()), (52, (6, 3, vec![3, 6])));
     (52..58).for_each(|id| state.try_join(id).unwrap());
     state.run_rounds(1, &create_set(0..58));
     assert_eq!(state.list_lanes(), (6, 6, vec![3, 6]));
     state.report_encoding(0..58);
-    state.run_rounds(10, &create_set(0..53));
+    state.shrink_membership(&create_set(0..53));
+    state.run_rounds(5, &create_set(0..53));
     assert_eq!((state.members.len(), state.list_lanes()), (53, (6, 6, vec![6])));
 }
 

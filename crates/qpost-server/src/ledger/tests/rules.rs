@@ -116,7 +116,7 @@ fn epoch_starts_early_when_a_committee_cannot_save() {
 fn threshold_falls_only_when_the_organizer_sets_it() {
     let mut state = create_genesis_state(10);
     (10..15).for_each(|id| state.try_join(id).unwrap());
-    state.run_rounds(5, &create_set(0..12));
+    state.shrink_membership(&create_set(0..12));
     for (min_threshold, expected) in [(None, 3), (Some(1), 2)] {
         state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(min_threshold)))).unwrap();
         assert_eq!((state.members.len(), state.threshold), (12, expected));

@@ -183,7 +183,7 @@ fn base_state_must_match_its_statement_in_every_field() {
 #[test]
 fn precommits_of_former_servers_do_not_prove_a_decision() {
     let mut replica = Replica::new(25);
-    replica.run_rounds(8, &create_set(5..25));
+    replica.run_rounds(60, &create_set(5..25));
     assert_eq!(replica.view.state.members.len(), 20);
     let result = replica.verify_snapshot(&replica.encode_next_state(0..18));
     assert!(matches!(result, Err(SnapshotError::Undecided { .. })));

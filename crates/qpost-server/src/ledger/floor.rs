@@ -1,0 +1,71 @@
+//! The membership floor: how far absences may shrink the membership.
+//!
+//! Only members vote, so a removed server cannot end a stall by returning. The floor keeps enough absent members that
+//! any 70% of the recent servers include a consensus quorum.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qpost_protocol::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::closing::MIN_ABSENCE_SEALS;
+use super::members::DEPARTURE_COMMITS;
+use super::state::LedgerState;
+
+/// The shortest time for which a peak counts, so that it outlasts a nightly absence whatever the length of a round.
+const MIN_PEAK_MILLIS: u64 = 24 * 3600 * 1000;
+
+/// Returns the fewest members that absences leave of `peak_count`: over 90%.
+pub fn get_member_floor(peak_count: usize) -> usize {
+    9 * peak_count / 10 + 1
+}
+
+/// The sliding maximum of the number of *recent* servers, which took part in one of [`DEPARTURE_COMMITS`] commits.
+///
+/// The active members would not do: groups that alternate are never all active at once.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct MemberPeak {
+    /// The stage and the count of each commit that no later one has reached. The counts decrease strictly, so there are at
+    /// most as many entries as servers.
+    pub(super) samples: VecDeque<(u64, usize)>,
+    /// The stage at which each recent server was removed by its notice of departure.
+    pub(super) notice_stages: BTreeMap<ServerId, u64>,
+}
+
+impl MemberPeak {
+    fn get_max_count(&self) -> usize {
+        self.samples.front().map_or(0, |&(_, count)| count)
+    }
+}
+
+impl LedgerState {
+    /// Returns the commits for which a peak counts. After a retention period, an absent server holds no mail any more.
+    pub(super) fn get_peak_commit_count(&self) -> u64 {
+        let parameters = self.get_parameters();
+        MIN_ABSENCE_SEALS.max(MIN_PEAK_MILLIS / parameters.round_millis).min(parameters.retention_rounds)
+    }
+
+    /// Returns the peak. It is at least the membership, so a commit never removes a tenth of that.
+    pub fn get_peak_member_count(&self) -> usize {
+        self.member_peak.get_max_count().max(self.members.len())
+    }
+
+    /// Returns by how many the members exceed the floor.
+    pub(super) fn count_members_above_floor(&self) -> usize {
+        self.members.len().saturating_sub(get_member_floor(self.get_peak_member_count()))
+    }
+
+    /// Adds the recent servers at the commit of this stage to the sliding maximum.
+    pub(super) fn record_member_peak(&mut self) {
+        let (stage, peak_commit_count, peak) = (self.stage, self.get_peak_commit_count(), &mut self.member_peak);
+        peak.samples.retain(|&(sample_stage, _)| stage - sample_stage < peak_commit_count);
+        peak.notice_stages.retain(|id, notice_stage| {
+            stage - *notice_stage < DEPARTURE_COMMITS.into() && !self.members.contains_key(id)
+        });
+        let member_count = self.members.values().filter(|member| !member.is_silent()).count();
+        // Others may have replaced the servers that gave notice, so these only sustain a peak.
+        let count = member_count.max(peak.get_max_count().min(member_count + peak.notice_stages.len()));
+        peak.samples.retain(|&(_, earlier_count)| earlier_count > count);
+        peak.samples.push_back((stage, count));
+    }
+}
