@@ -61,8 +61,7 @@ fn describe_threshold_order(health: &NetworkHealth, totals: &NetworkTotals, thre
     counts.retain(|_, &mut (_, count)| count > threshold);
     let remaining_count = totals.live_count.saturating_sub(counts.values().map(|(_, count)| count - threshold).sum());
     let min_count = match totals.live_count < totals.quorum {
-        true => get_round_quorum(remaining_count.min(health.servers.len()), threshold)
-            .max(totals.member_count.saturating_mul(2) / 3 + 1),
+        true => get_round_quorum(remaining_count.min(health.servers.len()), threshold).max(totals.ledger_quorum),
         false => totals.quorum,
     };
     let describe_stop =
@@ -76,20 +75,31 @@ fn describe_threshold_order(health: &NetworkHealth, totals: &NetworkTotals, thre
     })
 }
 
+/// Returns whether `live_count` is over a fifth below the size that has set t.
+fn has_lost_a_fifth(health: &NetworkHealth, live_count: usize) -> bool {
+    live_count < health.threshold.saturating_mul(4)
+}
+
 /// t never falls by itself, and a round needs over 3t servers. So a network stops once it has lost 40% of its peak size.
 /// This warns from 10% on, for as long as the servers can still decide the order.
 fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
     let (totals @ &NetworkTotals { live_count, member_count, quorum, .. }, threshold) =
         (health.totals.as_ref()?, health.threshold);
     let is_stalled = live_count < quorum;
-    let has_shrunk = member_count.saturating_mul(2) <= threshold.saturating_mul(9) || is_stalled;
-    let suited_threshold = get_threshold(member_count.max(MIN_SERVERS));
-    let has_consensus = live_count > member_count.saturating_mul(2) / 3;
+    let has_shrunk = member_count.saturating_mul(2) <= threshold.saturating_mul(9)
+        || has_lost_a_fifth(health, live_count)
+        || is_stalled;
+    // The order removes the absent members that the floor has kept.
+    let remaining_count = member_count - health.count_absent_members(totals);
+    let suited_threshold = get_threshold(remaining_count.max(MIN_SERVERS));
+    let has_consensus = live_count >= totals.ledger_quorum;
     if !(has_shrunk && has_consensus && suited_threshold < threshold) {
         return None;
     }
     let action = match (suited_threshold..threshold).find_map(|lower| describe_threshold_order(health, totals, lower)) {
-        Some(steps) => format!("add servers, or let the threshold fall: {steps}"),
+        Some(steps) => {
+            format!("add servers, or, if the absent ones are gone for good, let the threshold fall: {steps}")
+        }
         // The alert of the stall names the remaining actions.
         None if is_stalled => return None,
         None => "add servers of further operators: the present ones run too many each for a lower threshold".into(),
@@ -183,9 +193,13 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
             format!("{live_count} servers are live, but a round needs {quorum}"),
             "ask the volunteers to restart their servers; if they are gone for good, see `qpost network restart`",
         )),
-        Some(spare_count) if spare_count <= member_count / 10 => alerts.push((
+        Some(spare_count) if spare_count <= member_count / 10 || has_lost_a_fifth(health, live_count) => alerts.push((
             Severity::Warning,
-            format!("rounds stop if {} more of the {live_count} live servers fail", spare_count + 1),
+            format!(
+                "rounds stop if {} more of the {live_count} live servers fail, and no order can resume them once {} have",
+                spare_count + 1,
+                health.ledger_spare_count.map_or(0, |count| count + 1)
+            ),
             "ask the volunteers to restart their servers, or invite more",
         )),
         Some(_) => {}
@@ -195,7 +209,7 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
         let condition = format!("no answer came from {unreachable_count} of the {member_count} members");
         alerts.push((Severity::Warning, condition, "ask their operators, listed below, to run `qpost server status`"));
     }
-    let lost_count = count_lost_servers(health, member_count);
+    let lost_count = count_lost_servers(health, member_count).saturating_add(health.count_absent_members(totals));
     if lost_count > member_count / CHURN_DIVISOR {
         let plural = if lost_count == 1 { "" } else { "s" };
         let condition = format!("the network has lost {lost_count} server{plural} within a day");

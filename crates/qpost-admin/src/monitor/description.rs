@@ -27,11 +27,20 @@ impl NetworkHealth {
                 count => format!("; {count} more stopped"),
             };
             let shortage = if self.is_outage() { "too many have failed" } else { "not known yet" };
-            let spare = self.spare_count.map_or(shortage.to_owned(), |count| format!("{count} more"));
+            let describe_margin = |spare_count: Option<usize>, subject: &str, quorum: usize| {
+                let spare = spare_count.map_or(shortage.to_owned(), |count| format!("{count} more"));
+                format!("{spare}; {subject} needs {quorum}")
+            };
+            let reading_margin = match self.reading_spare_count {
+                Some(count) => format!("{count} more; {} must hold all rows", totals.reply_quorum),
+                None => format!("none; fewer than {} hold all rows", totals.reply_quorum),
+            };
             let retention = Duration::from_millis(totals.retention_rounds.saturating_mul(self.round_millis));
             figures.extend([
                 ("live servers", format!("{live_count} of {member_count} members{stopped}")),
-                ("servers that may fail", format!("{spare}; a round needs {quorum}")),
+                ("servers that may fail", describe_margin(self.spare_count, "a round", quorum)),
+                ("before old mail waits", reading_margin),
+                ("before a restart", describe_margin(self.ledger_spare_count, "the ledger", totals.ledger_quorum)),
                 ("round", format!("{} in epoch {}; last committed: {commit}", self.round, self.epoch)),
                 ("storage per server", format!("{used} of {budget}")),
                 ("unread mail is kept for", describe_duration(retention)),

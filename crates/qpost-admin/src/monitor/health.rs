@@ -26,6 +26,10 @@ pub struct NetworkTotals {
     pub live_count: usize,
     /// The fewest servers with which a round can commit.
     pub quorum: usize,
+    /// The fewest members that decide a block, and so an order.
+    pub ledger_quorum: usize,
+    /// The fewest servers with all rows that answer a poll of the whole dropbox.
+    pub reply_quorum: usize,
     /// The latest committed round.
     pub last_committed_round: Option<Round>,
     /// The size of the dropbox on each server.
@@ -114,6 +118,10 @@ pub struct NetworkHealth {
     pub queries: Vec<QueryRecord>,
     /// The further servers that may fail before rounds stop, or `None` if too few are available.
     pub spare_count: Option<usize>,
+    /// The same before too few servers hold all rows to answer a poll of the whole dropbox.
+    pub reading_spare_count: Option<usize>,
+    /// The same before the ledger decides no block, after which only their return or a restart helps.
+    pub ledger_spare_count: Option<usize>,
     /// Whether saved mail is delivered and can be read, or `None` if too few servers answered.
     pub is_delivering: Option<bool>,
     /// Whether a round has begun and committed while fewer servers than it needs answered the monitor. The others then run.
@@ -138,12 +146,15 @@ fn compute_totals(reports: &[&HealthReport], threshold: usize) -> Option<Network
         let incomplete_count = reports.iter().filter(|report| lacks_rows(report)).count();
         incomplete_count > threshold && reports.len() - incomplete_count < reply_quorum
     };
+    let member_count = find_median(reports.iter().map(|report| report.member_count))?;
     Some(NetworkTotals {
         idle_poll_round_count: find_median(reports.iter().map(|report| report.idle_poll_round_count))?,
         lacks_row_holders: lacks_quorum(|report| report.lacks_recent_rows),
         lacks_complete_servers: lacks_quorum(|report| report.missing_row_count > 0),
         is_certified_epoch_refused: find_median(reports.iter().map(|report| report.is_certified_epoch_refused))?,
-        member_count: find_median(reports.iter().map(|report| report.member_count))?,
+        member_count,
+        ledger_quorum: member_count.saturating_mul(2) / 3 + 1,
+        reply_quorum,
         live_count: find_median(reports.iter().map(|report| report.connected_count))?,
         quorum: find_median(reports.iter().map(|report| report.quorum))?,
         last_committed_round: find_median(reports.iter().map(|report| report.last_committed_round))?,
@@ -214,6 +225,8 @@ impl NetworkHealth {
             rounds: list_rounds(&reports, round, threshold),
             queries: Vec::new(),
             spare_count: None,
+            reading_spare_count: None,
+            ledger_spare_count: None,
             is_delivering: None,
             has_unreachable_participants: false,
             servers: list_servers(query, admissions, offset_millis),
@@ -229,7 +242,12 @@ impl NetworkHealth {
             health.has_unreachable_participants = is_delivering
                 && health.report_count < totals.quorum
                 && first_round.is_some_and(|round| totals.last_committed_round > Some(round));
-            health.spare_count = health.count_available_servers(totals).checked_sub(totals.quorum);
+            let available_count = health.count_available_servers(totals);
+            let repairing_count = health.count_servers(|state| matches!(state, ServerState::Repairing(_)));
+            health.spare_count = available_count.checked_sub(totals.quorum);
+            health.reading_spare_count =
+                available_count.saturating_sub(repairing_count).checked_sub(totals.reply_quorum);
+            health.ledger_spare_count = available_count.checked_sub(totals.ledger_quorum);
         }
         history.merge_health(&mut health);
         health.alerts = list_alerts(&health, expiry_unix_millis);
@@ -262,12 +280,19 @@ impl NetworkHealth {
         self.spare_count.is_none() && self.is_delivering != Some(true)
     }
 
+    /// Returns the members that only the floor keeps. They hold no key, and so are not asked.
+    pub(super) fn count_absent_members(&self, totals: &NetworkTotals) -> usize {
+        let inactive_count = self.count_servers(|state| *state == ServerState::Inactive);
+        totals.member_count.saturating_sub(totals.live_count).min(inactive_count)
+    }
+
     /// Returns the members that are connected to their peers, and that have not failed this query. Peers notice a
     /// failure only after a timeout.
     pub(super) fn count_available_servers(&self, totals: &NetworkTotals) -> usize {
         if self.has_unreachable_participants {
             return totals.live_count;
         }
-        totals.live_count.min(totals.member_count.saturating_sub(self.count_servers(ServerState::is_unavailable)))
+        let present_count = totals.member_count - self.count_absent_members(totals);
+        totals.live_count.min(present_count.saturating_sub(self.count_servers(ServerState::is_unavailable)))
     }
 }

@@ -54,6 +54,7 @@ test("500 servers are listed with the failed ones first, and updates keep the re
   const page = await openPage((await startStatusPage("large.txt")).url, VIEWPORT);
   await page.getByText("492 of 500 members; 12 more stopped").waitFor();
   await page.getByText("110 more; a round needs 382").waitFor();
+  await page.getByText("158 more; the ledger needs 334").waitFor();
   assert.equal(await page.locator("tbody tr").count(), 512);
   assert.match(await page.locator("tbody tr").first().innerText(), /operator 492.*unreachable/s);
   await checkView(page, "status-page-500");

@@ -171,3 +171,29 @@ fn commit_during_a_slow_query_is_not_ahead_of_the_clocks() {
         assert_eq!(health.alerts.iter().any(|alert| alert.condition.contains("rounds ahead")), is_ahead);
     }
 }
+
+/// Four of 20 servers are absent, of which the floor keeps three as members, and `failed_count` others have just failed.
+#[tokio::test]
+async fn margins_count_neither_absent_members_nor_repairing_servers() {
+    let cluster = Cluster::create_cluster(20).await;
+    let report =
+        HealthReport { member_count: 19, connected_count: 16, quorum: 14, reply_quorum: 12, ..create_report() };
+    for (failed_count, expected) in [(0, [Some(2), Some(1), Some(3)]), (2, [Some(0), None, Some(1)]), (4, [None; 3])] {
+        let create_answer = |index| match index < 16 - failed_count {
+            true => Answer::Report {
+                report: HealthReport { missing_row_count: u64::from(index < 3), ..report.clone() },
+                clock_offset_millis: 0,
+            },
+            false => Answer::Failure("timeout".into()),
+        };
+        let epoch = Epoch { threshold: 4, ..cluster.create_epoch(0, 0..16) };
+        let query = HealthQuery { epoch, is_certificate_expired: false, answers: (0..16).map(create_answer).collect() };
+        let (admissions, unix_millis) = (list_admissions(&cluster, 19, CURRENT_ROUND), CURRENT_ROUND * ROUND_MILLIS);
+        let health = NetworkHealth::from_query(&query, &admissions, &mut History::default(), unix_millis, u64::MAX);
+        assert_eq!([health.spare_count, health.reading_spare_count, health.ledger_spare_count], expected);
+        let page = render_page(&Ok(health), 0);
+        assert!(page.contains("has lost 4 servers") && page.contains("the ledger needs 13"), "{page}");
+        let warning = "rounds stop if 1 more of the 14 live servers fail, and no order can resume them once 2 have";
+        assert_eq!(page.contains(warning), failed_count == 2);
+    }
+}
