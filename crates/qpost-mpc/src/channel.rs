@@ -97,6 +97,10 @@ define_steps! {
     ProductCheck = "product_check",
     /// Opens the error of those products, and after a failure that of each dealer.
     ProductErrors = "product_errors",
+    /// Deals the keys of a commit's tags, and reshares the tags.
+    Tags = "tags",
+    /// Reshares the results of a commit and their tags from fewer holders than a dealer quorum.
+    Recovery = "recovery",
     /// Sends shares of the new rows of the dropbox, after the commit.
     Rows = "rows",
     /// Deals and opens a public vector of one server: the headers of fetches.

@@ -28,8 +28,8 @@ pub use error::MpcError;
 pub use lanes::{Lanes, get_commit_quorum};
 pub use layer::broadcast_digits;
 pub use publish::{
-    BodyLayout, Destination, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, RowEncoder,
-    RowPart, decode_rows,
+    BodyLayout, Destination, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, RoundTags,
+    RowEncoder, RowPart, authenticate_round, decode_rows, recover_mailboxes, recover_rows,
 };
 pub use session::{Evidence, Session, SessionConfig};
 pub use shuffle::{

@@ -17,7 +17,7 @@ use self::equation::{request_lane_masks, test_equation};
 pub(crate) use self::factors::{Factors, LeftFactor, PowerFamily, evaluate_polynomials};
 use self::location::{Claim, find_wrong_dealers};
 use crate::coin::draw_challenges;
-use crate::layer::{Layer, Request, Shared, run_requests};
+use crate::layer::{Layer, Request, Shared, run_requests, take_array};
 use crate::{Channel, Lanes, Layout, MpcError, Session, Step};
 
 /// A product to transpose, and the lanes of the result.
@@ -48,6 +48,25 @@ fn build_product_equation(products: &[Product], results: &[Shared], stream: &mut
         equation.add_product(factors.as_ref().map(|factors| factors.compress_factors(&weights)), columns);
     }
     equation
+}
+
+/// Returns whether `product` is zero after a reshare, to which dealers can add errors that they know. It reveals nothing
+/// else, and needs the product quorum of `check_lanes`.
+pub(crate) async fn is_product_zero<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    product: Shared,
+    check_lanes: usize,
+) -> Result<bool, MpcError> {
+    let lanes = product.get_layout().lanes;
+    let requests = vec![Request::transpose(product, lanes).defer_value_check(), request_lane_masks(check_lanes)];
+    let Layer { mut results, coin, .. } = run_requests(session, step, requests).await?;
+    let ([values, lane_masks], mut stream) = (take_array(&mut results), coin.create_stream("equation"));
+    let Layout { plane_count, row_count, column_count, .. } = values.get_layout();
+    let weights = [plane_count, row_count, column_count].map(|count| draw_challenges(&mut stream, count));
+    let mut precondition = Equation::default();
+    precondition.add_sum(&values, weights.each_ref());
+    test_equation(session, &Equation::default(), &precondition, lane_masks, check_lanes).await
 }
 
 impl ProductChecks {

@@ -5,6 +5,8 @@ use qpost_protocol::ClientId;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
 use serde::{Deserialize, Serialize};
 
+use crate::Layout;
+
 /// The public layout of [`MailboxShares`], which the ledger records with the commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MailboxLayout {
@@ -29,6 +31,11 @@ impl MailboxLayout {
     /// Returns the number of shares of one mailbox. The layout must be valid.
     pub fn get_row_count(&self) -> usize {
         self.sum_set.get_indices().len().div_ceil(self.lanes)
+    }
+
+    /// Returns `[1, sharing; lane]`.
+    pub(super) fn get_flat_layout(&self) -> Layout {
+        Layout::new([1, self.client_count * self.get_row_count(), self.lanes], self.lanes, self.degree)
     }
 }
 
@@ -77,6 +84,10 @@ impl MailboxShares {
     /// Returns one share for each row of the mailbox of `client`, or none if it has no mailbox.
     pub fn get_share(&self, client: ClientId) -> &[Fp] {
         self.get_share_at(client.0 as usize)
+    }
+
+    pub(super) fn get_elements(&self) -> &[Fp] {
+        &self.shares
     }
 
     pub(super) fn get_share_at(&self, index: usize) -> &[Fp] {

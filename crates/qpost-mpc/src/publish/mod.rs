@@ -1,5 +1,6 @@
 //! The results of a round: the shuffled bodies and the entries, which become rows of the dropbox, and the updated mailboxes.
 
+mod authentication;
 mod deliver;
 mod entries;
 mod mailbox;
@@ -12,6 +13,7 @@ use qpost_protocol::table::CommitLines;
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
+pub use self::authentication::{RoundTags, authenticate_round, recover_mailboxes, recover_rows};
 pub use self::deliver::PreviousMailboxes;
 pub(crate) use self::deliver::{Addresses, Delivery};
 pub(crate) use self::entries::{assemble_bodies, replace_tags};
@@ -79,6 +81,8 @@ pub struct RoundShares {
     pub bodies: Elements,
     /// The updated mailboxes.
     pub mailboxes: MailboxShares,
+    /// The result of [`authenticate_round`], if the commit has few holders.
+    pub tags: Option<RoundTags>,
 }
 
 /// The input of the second stage.
@@ -173,6 +177,7 @@ pub(crate) async fn deliver_cells<C: Channel>(
     let shares = bodies.zip(mailboxes).into_held().map(|(bodies, mailboxes)| RoundShares {
         bodies: bodies.into_elements(),
         mailboxes: delivery.extract_mailboxes(&mailboxes),
+        tags: None,
     });
     Ok(RoundOutput { body_layout, mailbox_layout, holders, row_senders, shares, transcript: session.get_transcript() })
 }

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use super::entries::{build_line_rows, count_entry_planes};
 use crate::coin::{CHALLENGE_COUNT, draw_challenges};
-use crate::{Layout, OpenedTensor, Tensor};
+use crate::layer::{Shared, open_privately};
+use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step, Tensor};
 
 /// The public layout of a round's shuffled bodies, `[w, j; m]`, which the ledger records with the commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +56,12 @@ impl BodyLayout {
 
     fn get_entry_layout(&self) -> Layout {
         Layout { plane_count: count_entry_planes(self.lines), ..self.get_tensor_layout() }
+    }
+
+    /// Returns the layout of the bodies and the entries as `[1, sharing; lane]`.
+    pub(super) fn get_flat_layout(&self) -> Layout {
+        let count = self.get_tensor_layout().get_share_count() + self.get_entry_layout().get_share_count();
+        Layout::new([1, count, self.lanes], self.lanes, self.degree)
     }
 
     /// Returns the number of rows that the round adds to the dropbox.
@@ -183,8 +190,32 @@ pub fn decode_rows(
     if points.len() + matching.count() < quorum {
         return None;
     }
-    let symbols = interpolate_shares(&get_lane_points(layout.lanes));
-    let entry_layout = layout.get_entry_layout();
+    Some(assemble_rows(layout, (code, receiver), &interpolate_shares(&get_lane_points(layout.lanes))))
+}
+
+/// Opens to each participant its rows of `bodies`, which have the flat form of `layout`. Returns those of this server.
+pub(super) async fn open_rows<C: Channel>(
+    session: &mut Session<C>,
+    layout: BodyLayout,
+    bodies: &Shared,
+    code: Code,
+) -> Result<Vec<Vec<Fp>>, MpcError> {
+    let symbol_layout = Layout { row_count: layout.get_message_elements(code), ..layout.get_flat_layout() };
+    let symbols = bodies.clone().map(|bodies| {
+        let encoder = RowEncoder::new(layout, bodies.into_elements(), code).expect("the bodies have the layout");
+        let encode_symbols = |receiver| {
+            let symbols = Tensor::from_shares(symbol_layout, encoder.compute_shares(receiver));
+            (receiver, symbols.expect("a message has the elements of its layout"))
+        };
+        session.config.participants.iter().map(encode_symbols).collect()
+    });
+    let opened = open_privately(session, Step::Rows, symbols).await?.expect("this server is a participant");
+    Ok(assemble_rows(layout, (code, session.config.own_id), &opened.values))
+}
+
+/// Returns the share of `receiver` of each new row. `symbols` has one row per lane of the messages to that server.
+fn assemble_rows(layout: BodyLayout, (code, receiver): (Code, ServerId), symbols: &Matrix) -> Vec<Vec<Fp>> {
+    let (length, entry_layout) = (layout.get_message_elements(code), layout.get_entry_layout());
     let body_length = length - entry_layout.get_share_count();
     let tile_length = body_length / layout.get_tensor_layout().get_tile_count();
     let get_symbols =
@@ -198,5 +229,5 @@ pub fn decode_rows(
         let shares = code.encode_cells(&cells, &[get_party_point(receiver.0)]);
         rows.extend(shares.as_slice().chunks(code.get_row_elements()).map(<[Fp]>::to_vec));
     }
-    Some(rows)
+    rows
 }

@@ -109,7 +109,7 @@ impl ResultStore {
             return self.load_shares(name, RESULT_VERSION).await;
         }
         let (bodies, mailboxes): (_, V1MailboxShares) = self.load_shares(name, V2_RESULT_VERSION).await?;
-        Some(RoundShares { bodies, mailboxes: mailboxes.convert_shares()? })
+        Some(RoundShares { bodies, mailboxes: mailboxes.convert_shares()?, tags: None })
     }
 
     pub async fn load_mailboxes(&self, state: &LedgerState) -> Option<MailboxShares> {

@@ -35,6 +35,7 @@ mod replies;
 mod resize;
 mod restart;
 mod second_attempt;
+mod sleep;
 mod stalls;
 mod statements;
 mod stored_network;

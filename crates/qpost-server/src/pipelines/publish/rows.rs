@@ -48,7 +48,7 @@ type SenderShares = BTreeMap<(u64, Code), RowPart>;
 #[derive(Default)]
 pub struct RowInbox {
     shares: Mutex<BTreeMap<ServerId, SenderShares>>,
-    shares_added: Notify,
+    pub shares_added: Notify,
     /// The stage, code and sender of each unanswered request.
     requests: Mutex<BTreeSet<(u64, Code, ServerId)>>,
     request_quota: RoundQuota<ServerId>,

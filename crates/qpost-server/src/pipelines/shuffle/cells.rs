@@ -8,11 +8,12 @@ use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::Rounds;
-use super::destination::{AttemptResult, build_destination, build_result};
+use super::destination::{AttemptResult, build_destination, build_empty_destination, build_result};
 use super::manifest::{
     Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions, describe_holdings,
     remove_duplicates, select_submissions,
 };
+use super::recovery::{Recovery, RecoveryReport, add_tags, load_tagged_shares};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
 use crate::entry::reconstruct_forwarded_pieces;
@@ -26,6 +27,7 @@ use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 struct ReportDetails {
     preparations: Vec<PreparationId>,
     has_mailboxes: bool,
+    recovery: RecoveryReport,
 }
 
 /// The leader's choice besides the submissions.
@@ -34,6 +36,7 @@ struct ManifestDetails {
     /// Each preparation and its holders.
     preparations: Vec<(PreparationId, ServerSet)>,
     mailbox_holders: ServerSet,
+    recovery: Option<Recovery>,
 }
 
 /// Returns the identifier of each accepted cell, in ascending order of submission.
@@ -52,7 +55,9 @@ fn select_inputs(
     let pools = reports.iter().map(|(&id, report)| (id, &report.details.preparations));
     let preparations = select_preparations(attempt, pools, submission_count);
     let mailbox_holders = reports.iter().filter(|(_, own)| own.details.has_mailboxes).map(|(&id, _)| id).collect();
-    InputManifest { selections, details: ManifestDetails { preparations, mailbox_holders } }
+    let recovery_reports = reports.iter().map(|(&id, report)| (id, report.details.recovery));
+    let recovery = Recovery::from_reports(attempt.state, &mailbox_holders, &recovery_reports.collect());
+    InputManifest { selections, details: ManifestDetails { preparations, mailbox_holders, recovery } }
 }
 
 pub async fn run_shuffle(
@@ -69,15 +74,17 @@ pub async fn run_shuffle(
         rounds.context.observer.intercept_input_share(&mut share.elements);
     }
     let mailboxes = rounds.results.load_mailboxes(state).await;
+    let tagged_shares = load_tagged_shares(rounds, state).await;
     let pool = rounds.preparations.pool.list_unused(state);
     let details = ReportDetails {
         preparations: pool.iter().map(Preparation::get_id).collect(),
         has_mailboxes: mailboxes.is_some(),
+        recovery: RecoveryReport { has_tags: tagged_shares.is_some(), has_rows: rounds.publisher.has_rows(state) },
     };
     let report = InputReport { holdings: describe_holdings(attempt, &rounds.entry, &reconstructed), details };
     let manifest = attempt.agree_on_manifest(&report, |_| true, |reports| Ok(select_inputs(attempt, reports))).await?;
     let (participants, submissions) = (&manifest.participants, &manifest.inputs.selections);
-    let ManifestDetails { preparations, mailbox_holders } = &manifest.inputs.details;
+    let ManifestDetails { preparations, mailbox_holders, recovery } = &manifest.inputs.details;
     check_submissions(attempt, participants, submissions, &report.holdings)
         .map_err(|reason| manifest.describe_refusal(reason))?;
     if preparations.len() > MAX_POOL_SIZE {
@@ -87,7 +94,10 @@ pub async fn run_shuffle(
     let comparisons = compare_submissions(attempt, submissions, &report.holdings);
     let submissions = &remove_duplicates(submissions.clone());
     let mailbox_holders = mailbox_holders.intersection(participants);
-    let destination = build_destination(attempt, mailbox_holders, mailboxes)?;
+    let mut destination = match recovery.as_ref().filter(|recovery| recovery.has_mailboxes) {
+        Some(_) => build_empty_destination(attempt),
+        None => build_destination(attempt, mailbox_holders, mailboxes)?,
+    };
     #[cfg(feature = "lab")]
     rounds
         .context
@@ -105,8 +115,15 @@ pub async fn run_shuffle(
     tracing::debug!(round, preparation_count = preparations.len(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest);
-    let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?) };
-    let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
+    let shuffle = async {
+        if let Some(recovery) = recovery {
+            let shares = tagged_shares.as_ref();
+            Box::pin(recovery.recover_commit((rounds, state), (&mut session, lanes), shares, &mut destination)).await?;
+        }
+        Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?)
+    };
+    let (mut output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
+    Box::pin(add_tags(&mut session, &mut output)).await;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     let cell_ids = list_cell_ids(submissions, &rejections);
     build_result(attempt, manifest.participants, (round, accepted, rejected), cell_ids, serial, output)

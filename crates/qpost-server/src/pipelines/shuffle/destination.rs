@@ -37,13 +37,20 @@ pub fn build_destination(
     let state = attempt.state;
     let layout = state.committed.as_ref().map(|committed| committed.mailbox_layout);
     layout.iter().try_for_each(|layout| check_holders(state, "mailboxes", &holders, layout.degree))?;
-    Ok(Destination {
-        mailboxes: layout.map(|layout| PreviousMailboxes { layout, holders, shares }),
+    let mailboxes = layout.map(|layout| PreviousMailboxes { layout, holders, shares });
+    Ok(Destination { mailboxes, ..build_empty_destination(attempt) })
+}
+
+/// Returns the destination of `attempt` without the previous mailboxes.
+pub fn build_empty_destination(attempt: &Attempt<'_>) -> Destination {
+    let state = attempt.state;
+    Destination {
+        mailboxes: None,
         client_capacity: state.get_parameters().client_capacity,
         first_row: state.rows.end,
         first_line: state.lines.get_lines().end,
         spare_holder_count: if attempt.id.index > 0 || has_recent_failures(attempt) { state.threshold } else { 0 },
-    })
+    }
 }
 
 /// `cell_ids` is parallel to `accepted`, or empty.

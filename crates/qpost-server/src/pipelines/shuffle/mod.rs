@@ -3,6 +3,7 @@
 mod cells;
 mod destination;
 mod manifest;
+mod recovery;
 mod released;
 
 use std::sync::Arc;

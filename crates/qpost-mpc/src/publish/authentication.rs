@@ -1,0 +1,171 @@
+//! Tags with which the results of a commit survive the absence of all but `degree + 1` of their holders.
+//!
+//! Syndromes need `threshold` further holders. Without them, a dealer can add errors that it knows to a reshare. A tag is
+//! the inner product of some values with a random key. Keys and tags stay shared, so no dealer can predict the error
+//! that a tag would need. The keys are tagged too, since an error in one would otherwise test a guess about the mail.
+
+#[cfg(test)]
+mod tests;
+
+use qpost_field::{Elements, Fp};
+use qpost_protocol::ServerSet;
+use qpost_protocol::code::Code;
+use serde::{Deserialize, Serialize};
+
+use super::rows::open_rows;
+use super::{BodyLayout, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
+use crate::coin::CHALLENGE_COUNT;
+use crate::layer::{Request, Shared, run_layer};
+use crate::products::is_product_zero;
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
+
+/// One server's shares of the keys and the tags of one result.
+#[derive(Clone, Serialize, Deserialize)]
+struct TagShares {
+    keys: Elements,
+    tags: Elements,
+}
+
+/// One server's shares of the tags of a commit.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RoundTags {
+    bodies: TagShares,
+    mailboxes: TagShares,
+}
+
+/// Returns the side of the square in which the sharings of `layout` are arranged. That minimizes the keys and tags.
+fn get_side_length(layout: Layout) -> usize {
+    layout.row_count.isqrt() + 1
+}
+
+/// Returns `[key, b; lane]`.
+fn get_key_layout(values: Layout) -> Layout {
+    Layout { plane_count: CHALLENGE_COUNT, row_count: get_side_length(values), ..values }
+}
+
+/// Returns `[1, lane; tag]`.
+fn get_tag_layout(values: Layout) -> Layout {
+    let column_count = CHALLENGE_COUNT * (CHALLENGE_COUNT + get_side_length(values));
+    Layout { row_count: values.lanes, column_count, ..values }
+}
+
+/// Returns the planes of `keys`, followed by the square of `values`, `[1, sharing; lane]`.
+fn arrange_planes(keys: &Tensor, values: &Tensor) -> Tensor {
+    let (count, side) = (values.get_layout().row_count, keys.get_layout().row_count);
+    let get_source = |plane, row| Some((0, (0..count).nth(plane * side + row)?));
+    keys.concatenate_planes(&values.gather_rows(side, side, get_source))
+}
+
+/// Returns the inner product of each of `planes` with each key, as `[1, tag; lane]` with the degree of a product.
+fn multiply_keys(planes: &Tensor) -> Tensor {
+    planes.multiply_columns(&planes.slice_planes(0..CHALLENGE_COUNT).swap_planes_and_rows()).reshape_planes(1)
+}
+
+/// Requests the transposition of `source` with its own lanes, and without a check of the values.
+fn request_unchecked(source: Shared) -> Request {
+    let lanes = source.get_layout().lanes;
+    Request::transpose(source, lanes).defer_value_check()
+}
+
+/// Computes the tags of each of the verified `values`, `[1, sharing; lane]`. An error in a tag only fails a recovery.
+async fn authenticate_values<C: Channel, const N: usize>(
+    session: &mut Session<C>,
+    values: [Shared; N],
+) -> Result<[Option<TagShares>; N], MpcError> {
+    let request_keys = |values: &Shared| {
+        let Layout { plane_count, row_count, lanes, .. } = get_key_layout(values.get_layout());
+        Request::randomize([plane_count, row_count, lanes], lanes)
+    };
+    let keys = run_layer(session, Step::Tags, values.each_ref().map(request_keys)).await?;
+    let request_tags = |index: usize| {
+        let planes =
+            keys[index].as_ref().zip(values[index].as_ref()).map(|(keys, values)| arrange_planes(keys, values));
+        request_unchecked(planes.map(|planes| multiply_keys(&planes)))
+    };
+    let tags: [Shared; N] = run_layer(session, Step::Tags, std::array::from_fn(request_tags)).await?;
+    Ok(std::array::from_fn(|index| {
+        let (keys, tags) = keys[index].clone().zip(tags[index].clone()).into_held()?;
+        Some(TagShares { keys: keys.into_elements(), tags: tags.into_elements() })
+    }))
+}
+
+/// Reshares the values of `layout`, `[1, sharing; lane]`, from `holders` to all participants, and verifies their tags.
+/// It reveals only whether a dealer has added an error.
+async fn recover_values<C: Channel>(
+    session: &mut Session<C>,
+    check_lanes: usize,
+    (layout, holders): (Layout, &ServerSet),
+    shares: Option<(&[Fp], &TagShares)>,
+) -> Result<Shared, MpcError> {
+    let wrap_shares = |layout, shares: Option<&[Fp]>| {
+        Shared::new(layout, holders.clone(), shares.and_then(|shares| Tensor::from_shares(layout, shares.to_vec())))
+    };
+    let values = wrap_shares(layout, shares.map(|(values, _)| values));
+    let keys = wrap_shares(get_key_layout(layout), shares.map(|(_, own)| &own.keys[..]));
+    let tags = wrap_shares(get_tag_layout(layout), shares.map(|(_, own)| &own.tags[..]));
+    let planes = keys.zip(values).map(|(keys, values)| arrange_planes(&keys, &values).reshape_planes(1));
+    let [planes, tags] = run_layer(session, Step::Recovery, [planes, tags].map(request_unchecked)).await?;
+    let [planes] = run_layer(session, Step::Recovery, [request_unchecked(planes)]).await?;
+
+    let side = get_side_length(layout);
+    let errors = planes.clone().zip(tags).map(|(planes, mut errors)| {
+        errors.get_shares_mut().iter_mut().for_each(|share| *share = -*share);
+        errors.add_tensor(&multiply_keys(&planes.reshape_planes(CHALLENGE_COUNT + side)));
+        errors
+    });
+    if !is_product_zero(session, Step::Recovery, errors, check_lanes).await? {
+        return session.abort_on_error(Err(MpcError::NonzeroSyndrome));
+    }
+    let start = CHALLENGE_COUNT * side;
+    Ok(planes.map(|planes| planes.slice_rows(start..start + layout.row_count)))
+}
+
+/// Computes the tags of `output` in two small layers. Returns `None` if this server lacks a share of either.
+pub async fn authenticate_round<C: Channel>(
+    session: &mut Session<C>,
+    output: &RoundOutput,
+) -> Result<Option<RoundTags>, MpcError> {
+    let wrap_shares = |layout, get_shares: fn(&RoundShares) -> &[Fp]| {
+        let shares = output.shares.as_ref().and_then(|shares| Tensor::from_shares(layout, get_shares(shares).to_vec()));
+        Shared::new(layout, output.holders.clone(), shares)
+    };
+    let values = [
+        wrap_shares(output.body_layout.get_flat_layout(), |shares| &shares.bodies),
+        wrap_shares(output.mailbox_layout.get_flat_layout(), |shares| shares.mailboxes.get_elements()),
+    ];
+    let [bodies, mailboxes] = authenticate_values(session, values).await?;
+    Ok(bodies.zip(mailboxes).map(|(bodies, mailboxes)| RoundTags { bodies, mailboxes }))
+}
+
+/// Moves the mailboxes of the latest commit from `holders`, which have its tags, to all participants.
+pub async fn recover_mailboxes<C: Channel>(
+    session: &mut Session<C>,
+    lanes: Lanes,
+    (layout, holders): (MailboxLayout, &ServerSet),
+    shares: Option<&RoundShares>,
+) -> Result<PreviousMailboxes, MpcError> {
+    let shares = shares.and_then(|own| Some((own.mailboxes.get_elements(), &own.tags.as_ref()?.mailboxes)));
+    let values = recover_values(session, lanes.check, (layout.get_flat_layout(), holders), shares).await?;
+    let (layout, holders) =
+        (MailboxLayout { degree: values.get_layout().degree, ..layout }, values.get_holders().clone());
+    let shares = values.into_held().and_then(|values| MailboxShares::new(layout, values.into_elements()));
+    Ok(PreviousMailboxes { layout, holders, shares })
+}
+
+/// Publishes the bodies of the latest commit from `holders`, which have its tags. Returns this server's rows in each of
+/// `codes`. The ledger must have recorded that commit.
+pub async fn recover_rows<C: Channel>(
+    session: &mut Session<C>,
+    lanes: Lanes,
+    (layout, holders): (BodyLayout, &ServerSet),
+    shares: Option<&RoundShares>,
+    codes: &[Code],
+) -> Result<Vec<Vec<Fp>>, MpcError> {
+    let shares = shares.and_then(|own| Some((&own.bodies[..], &own.tags.as_ref()?.bodies)));
+    let bodies = recover_values(session, lanes.check, (layout.get_flat_layout(), holders), shares).await?;
+    let (layout, mut rows) = (BodyLayout { degree: bodies.get_layout().degree, ..layout }, Vec::new());
+    for &code in codes {
+        rows.push(open_rows(session, layout, &bodies, code).await?.concat());
+    }
+    Ok(rows)
+}
