@@ -67,3 +67,8 @@ fn clock_steps_keep_the_promises_about_mail() {
 fn client_skips_no_round_after_that_of_a_clock_step() {
     assert_promises(Scenario::ClockSteps, 0..6);
 }
+
+#[test]
+fn sleep_turns_keep_every_promise() {
+    assert_promises(Scenario::SleepTurns, 0..1);
+}

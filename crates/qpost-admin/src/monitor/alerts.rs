@@ -75,9 +75,9 @@ fn describe_threshold_order(health: &NetworkHealth, totals: &NetworkTotals, thre
     })
 }
 
-/// Returns whether `live_count` is over a fifth below the size that has set t.
+/// Returns whether `live_count` is at least a fifth below the size that has set t.
 fn has_lost_a_fifth(health: &NetworkHealth, live_count: usize) -> bool {
-    live_count < health.threshold.saturating_mul(4)
+    live_count <= health.threshold.saturating_mul(4)
 }
 
 /// t never falls by itself, and a round needs over 3t servers. So a network stops once it has lost 40% of its peak size.

@@ -5,6 +5,7 @@ mod generate;
 mod random_scenarios;
 mod resize;
 mod scenario;
+mod sleep;
 mod stall;
 
 use std::collections::BTreeMap;

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::random_scenarios::{FILL_ROUNDS, RandomSchedule};
 use super::resize::add_resize_events;
+use super::sleep::{SLEEP_EPOCH_ROUNDS, add_sleep_events};
 use super::{Action, Corruption, DiskState, Event, GeneratorOptions, Header, Load, Partition, Stall, Workload};
 
 pub(crate) const PHASES: [Phase; 8] = [
@@ -59,6 +60,8 @@ pub enum Scenario {
     Combined,
     /// The cluster grows fourfold and shrinks back, with wiped disks, while mail from round 0 waits for an absent recipient.
     Resize,
+    /// Three groups of 30% of the servers take turns to be off, without overlap, while mail waits for an absent recipient.
+    SleepTurns,
     /// A long run under churn and stalls, with short retention and one client without mail.
     Soak,
     /// Rounds stall for 45 to 65 rounds, over several epochs, while mail is queued.
@@ -80,7 +83,15 @@ pub enum Scenario {
 impl Scenario {
     /// Returns whether mail from round 0 waits for [`TESTED_CLIENT`], which is absent until the faults have ended.
     fn has_waiting_mail(self) -> bool {
-        matches!(self, Self::Turnover | Self::Resize | Self::FastGrowth | Self::LastingLoss | Self::NetworkRestart)
+        matches!(
+            self,
+            Self::Turnover
+                | Self::Resize
+                | Self::SleepTurns
+                | Self::FastGrowth
+                | Self::LastingLoss
+                | Self::NetworkRestart
+        )
     }
 }
 
@@ -116,6 +127,9 @@ pub fn generate_scenario(scenario: Scenario, options: &GeneratorOptions) -> Resu
 
     let mut workload = super::generate_workload(&options)?;
     workload.header.name = name;
+    if scenario == Scenario::SleepTurns {
+        workload.header.epoch_rounds = Some(SLEEP_EPOCH_ROUNDS);
+    }
     match scenario {
         Scenario::Soak => {
             workload.header.retention_rounds = Some(SOAK_RETENTION_ROUNDS);
@@ -170,6 +184,10 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
         Scenario::Resize => {
             let end_time = add_resize_events(server_count, client_count, &mut add_event);
             add_event(end_time, Action::ClientOnline { client });
+        }
+        Scenario::SleepTurns => {
+            let return_time = add_sleep_events(&servers, &mut rng, &mut add_event);
+            add_event(return_time, Action::ClientOnline { client });
         }
         Scenario::Turnover => {
             let mut second_generation = Vec::from_iter(server_count..2 * server_count);

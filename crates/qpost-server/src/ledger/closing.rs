@@ -14,6 +14,7 @@ use qpost_protocol::wire::MAX_SNAPSHOT_BYTES;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use super::epochs::EPOCH_OVERLAP_ROUNDS;
 use super::state::LedgerState;
 
 /// The most rounds by which a submission may be ahead of the latest block that its committee member knows. It bounds
@@ -104,6 +105,19 @@ impl LedgerState {
         oldest_round
             .filter(|_| self.commits.recent_rounds.len() == RESEND_COMMITS)
             .map_or(0, |round| round.saturating_add(1))
+    }
+
+    /// Returns the end of the rounds up to `round` in which an epoch was in use whose input quorum is not among `participants`.
+    /// Its pending submissions are *stranded*: they wait until more key holders return.
+    pub(super) fn find_stranded_end_round(&self, round: Round, participants: &ServerSet) -> Round {
+        let earlier = self.epochs.earlier.iter().rev().map(|open| (&open.epoch, open.end_round + EPOCH_OVERLAP_ROUNDS));
+        let mut recent = ([(&self.epoch, round)].into_iter().chain(earlier))
+            .take_while(|&(_, last_round)| last_round >= self.get_overdue_end_round());
+        let lacks_quorum = |(epoch, _): &(&Arc<Epoch>, Round)| {
+            epoch.holders.iter().filter(|holder| participants.contains(holder.id)).count()
+                < self.get_input_quorum(epoch)
+        };
+        recent.find(lacks_quorum).map_or(0, |(_, last_round)| last_round.min(round) + 1)
     }
 
     /// Returns whether `release` is new, and comes from a key holder of a superseded epoch.

@@ -57,6 +57,8 @@ pub struct Commits {
     pub repeated_failure_round: Option<Round>,
     /// The rounds of the latest commits, or seals of 0.1.0, oldest first.
     pub recent_rounds: Vec<Round>,
+    /// The latest commit has found the pending submissions before this round stranded, so their senders resend them.
+    pub stranded_end_round: Round,
 }
 
 impl LedgerState {
@@ -95,6 +97,7 @@ impl LedgerState {
     fn record_commit(&mut self, action: &Action) {
         let result = &action.result;
         self.commits.first_retained_row = self.find_first_pollable_row(result.round + 1);
+        self.commits.stranded_end_round = self.find_stranded_end_round(result.round, &action.participants);
         let commits = &mut self.commits;
         commits.threshold = self.threshold;
         commits.revoked_count = self.revocations.client_orders.len() as u32;

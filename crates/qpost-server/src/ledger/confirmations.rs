@@ -137,7 +137,8 @@ pub struct Confirmations {
 impl Confirmations {
     pub fn from_state(state: &LedgerState) -> Self {
         let rejected_end_round = state.restarts.rejected_end_round.min(state.get_committed_round() + 1);
-        let first_pending_round = state.get_overdue_end_round().max(rejected_end_round);
+        let first_pending_round =
+            state.get_overdue_end_round().max(state.commits.stranded_end_round).max(rejected_end_round);
         let mut rejected = state.submissions.rejected.clone();
         rejected.retain_rounds(|round| round >= first_pending_round);
         let committed_rounds = state.submissions.committed_rounds.clone();

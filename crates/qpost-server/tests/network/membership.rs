@@ -169,8 +169,8 @@ fn member_whose_port_closes_withdraws() {
 
 #[test]
 fn order_lowers_the_threshold_after_quick_departures_have_stopped_the_rounds() {
-    let mut cluster = start_network(10, 20);
-    for servers in [16..20, 12..16] {
+    let mut cluster = Cluster::start_network(10, 18, ParameterChanges { min_threshold: Some(4), ..Default::default() });
+    for servers in [15..18, 12..15] {
         cluster.stop_servers(servers, 2 * ROUND);
     }
     cluster.send_text(0, 1);
@@ -180,7 +180,7 @@ fn order_lowers_the_threshold_after_quick_departures_have_stopped_the_rounds() {
         cluster.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(2), ..Default::default() });
     cluster.submit_order(order.unwrap()).unwrap();
     cluster.assert_all_read(20);
-    // The order applies to the 19 members of the floor, and 20% of them exceed its minimum.
+    // The order applies to the 17 remaining members, and 20% of them exceed its minimum.
     assert_eq!(cluster.get_status(0).threshold, 3);
 }
 

@@ -370,7 +370,7 @@ fn client_and_monitor_find_servers_with_unknown_keys_at_known_addresses() {
     assert_eq!(cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, discover_later).unwrap(), None);
 }
 
-fn query_health(
+pub fn query_health(
     cluster: &mut Cluster,
     credential: MonitorCredential,
     members_path: Option<PathBuf>,

@@ -1,70 +1,179 @@
 //! Groups of 30% of the servers that take turns to be off, and the losses that the membership floor makes dearer.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use qpost_admin::ParameterChanges;
+use qpost_admin::monitor::NetworkHealth;
+use qpost_protocol::ServerId;
+use qpost_protocol::parameters::RESEND_COMMITS;
+use qpost_server::Observer;
 
-use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::cluster::{Cluster, ROUND};
+use crate::restart::sign_restart;
 
-fn env(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+/// The rounds after a change of turn within which rounds commit again.
+const RESUMPTION_ROUNDS: u32 = 6;
+
+/// Fails unless the last server sees `commit_count` further commits within `round_count`.
+#[track_caller]
+fn wait_for_commits(cluster: &mut Cluster, commit_count: usize, round_count: u32) {
+    let log = cluster.servers.last().unwrap().log.clone();
+    let end_count = log.lock().commits.len() + commit_count;
+    let result = cluster.simulation.run_until(round_count * ROUND, || log.lock().commits.len() >= end_count);
+    assert!(result.is_ok(), "abort_reasons is {:#?}", log.lock().abort_reasons);
+}
+
+/// Crashes `next`, starts `sleeping` at the same moment, and waits for a commit that began after that.
+#[track_caller]
+fn change_turn(cluster: &mut Cluster, sleeping: Range<usize>, next: Range<usize>) {
+    cluster.crash_servers(next);
+    sleeping.for_each(|server| cluster.restart_server(server));
+    wait_for_commits(cluster, 2, RESUMPTION_ROUNDS);
+}
+
+/// Each change strands a saved text, since only 2t of its key holders remain. It is read before it would be overdue.
+fn assert_mail_is_read_in_each_turn(server_count: usize, turn_rounds: &[u32]) {
+    let changes = ParameterChanges { epoch_rounds: Some(6), ..Default::default() };
+    let (mut cluster, group_size) = (Cluster::start_network(1, server_count, changes), 3 * server_count / 10);
+    let mut sleeping = 0..0;
+    for (turn, &round_count) in turn_rounds.iter().enumerate() {
+        cluster.send_text(0, 1);
+        let saved_count = cluster.clients[0].1.lock().saved_count;
+        cluster.wait_until_saved(saved_count + 1);
+        let group = turn % 3 * group_size..(turn % 3 + 1) * group_size;
+        change_turn(&mut cluster, std::mem::replace(&mut sleeping, group.clone()), group);
+        cluster.send_text(1, 0);
+        cluster.assert_all_read(RESEND_COMMITS as u32 - 2);
+        cluster.run_rounds(round_count);
+    }
+}
+
+/// The longest turn outlasts the certificate that its group knows.
+#[test]
+fn mail_is_read_in_each_turn_of_3_of_10_servers() {
+    assert_mail_is_read_in_each_turn(10, &[0, 16, 0, 0]);
+}
+
+/// The ledger removes one server of each group, so the others are exactly its quorum.
+#[test]
+fn mail_is_read_in_each_turn_of_6_of_20_servers() {
+    assert_mail_is_read_in_each_turn(20, &[4, 4, 0]);
 }
 
 #[test]
-fn experiment() {
-    let count = env("N", 10);
-    let changes = ParameterChanges { epoch_rounds: Some(env("EPOCH", 8) as u64), ..Default::default() };
-    let options = ClusterOptions { client_count: 2, has_jitter: true, row_count: env("ROWS", 0) as u64 };
-    let mut cluster = Cluster::start_with_options(env("SEED", 1) as u64, count, changes, options);
-    let (mut sleeping, size): (Range<usize>, _) = (0..0, 3 * count / 10);
-    for turn in 0..env("TURNS", 4) {
-        let group = turn % env("GROUPS", 3) * size..turn % env("GROUPS", 3) * size + size;
-        let offset = (env("OFFSET", 7000) + turn * env("STEP", 0)) as u64;
-        let now = cluster.simulation.get_unix_millis() - cluster.start_unix_millis;
-        let end = now / 10000 * 10000 + 20000 + offset;
-        (0..3).for_each(|_| cluster.send_text(0, 1));
-        let now = cluster.simulation.get_unix_millis() - cluster.start_unix_millis;
-        cluster.simulation.run_for(std::time::Duration::from_millis(end - now)).unwrap();
-        let start = cluster.simulation.get_elapsed();
-        println!("CHANGE at {end}");
-        let woken = std::mem::replace(&mut sleeping, group.clone());
-        match env("MODE", 0) {
-            0 => {
-                cluster.crash_servers(group.clone());
-                woken.for_each(|server| cluster.restart_server(server));
-            }
-            1 => {
-                group.for_each(|server| cluster.simulation.pause_host(cluster.servers[server].host));
-                woken.for_each(|server| cluster.simulation.resume_host(cluster.servers[server].host));
-            }
-            _ => {
-                woken.for_each(|server| cluster.restart_server(server));
-                cluster.stop_servers(group, 2 * ROUND);
-            }
-        }
-        let log = cluster.servers[count - 1].log.clone();
-        log.lock().abort_reasons.clear();
-        let mut times = [None; 3];
-        for step in 0..250 {
-            cluster.simulation.run_for(ROUND / 10).unwrap();
-            if step == 10 {
-                cluster.send_text(1, 0);
-            }
-            let done = [
-                log.lock().commits.last().unwrap().0 >= end / 10000,
-                cluster.clients[0].1.lock().read_texts.len() > turn,
-                cluster.clients[1].1.lock().read_texts.len() >= 3 * turn + 3,
-            ];
-            for (time, _) in times.iter_mut().zip(done).filter(|(_, done)| *done) {
-                time.get_or_insert((cluster.simulation.get_elapsed() - start).as_secs());
-            }
-            if done == [true; 3] {
-                break;
-            }
-        }
-        let mut reasons = log.lock().abort_reasons.clone();
-        reasons.truncate(5);
-        println!("RESULT offset {offset}: commit, new, old {times:?} {reasons:?}");
-        cluster.run_rounds(env("LENGTH", 6) as u32);
+fn turns_of_two_commits_lose_no_mail_of_an_absent_recipient() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
+    cluster.stop_client(1);
+    change_turn(&mut cluster, 0..0, 0..3);
+    for (sleeping, next) in [(0..3, 3..6), (3..6, 0..3)].into_iter().cycle().take(6) {
+        cluster.send_text(0, 1);
+        change_turn(&mut cluster, sleeping, next);
     }
+    cluster.start_client(1);
+    cluster.assert_all_read(12);
+}
+
+struct RowSuppressor;
+
+impl Observer for RowSuppressor {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "rows" {
+            payload.clear();
+        }
+    }
+}
+
+#[test]
+fn change_of_turn_between_a_commit_and_its_publication_loses_no_mail() {
+    let mut cluster = Cluster::start_network(3, 10, ParameterChanges::default());
+    change_turn(&mut cluster, 0..0, 0..3);
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.stop_client(0);
+    let elapsed = Duration::from_millis(cluster.simulation.get_unix_millis() - cluster.start_unix_millis);
+    cluster.simulation.run_for(ROUND * elapsed.div_duration_f64(ROUND).ceil() as u32 - elapsed).unwrap();
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(RowSuppressor)));
+    wait_for_commits(&mut cluster, 1, 1);
+    cluster.run_rounds(1);
+    assert!((3..10).all(|server| cluster.get_status(server).missing_row_count > 0));
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+    change_turn(&mut cluster, 0..3, 3..6);
+    cluster.assert_all_read(RESUMPTION_ROUNDS);
+}
+
+fn query_health(cluster: &mut Cluster) -> NetworkHealth {
+    let credential = cluster.network.organizer.authorize_monitor(Duration::MAX);
+    crate::restart::query_health(cluster, credential, None).unwrap()
+}
+
+/// Returns a stalled network of 20 servers, after each of `lost_counts` in turn, `interval_rounds` apart. Before the last
+/// loss, the monitor warns, and a sender that never returns has a text delivered to the absent client 1.
+fn lose_servers(lost_counts: &[usize], interval_rounds: u32, retention_rounds: Option<u64>) -> Cluster {
+    let mut cluster = Cluster::start_network(4, 20, ParameterChanges { retention_rounds, ..Default::default() });
+    cluster.stop_client(1);
+    let (&last_count, earlier_counts) = lost_counts.split_last().unwrap();
+    for &count in earlier_counts {
+        cluster.crash_servers(0..count);
+        cluster.run_rounds(interval_rounds);
+    }
+    cluster.send_text(0, 1);
+    cluster.run_rounds(3);
+    cluster.stop_client(0);
+    let health = query_health(&mut cluster);
+    assert!(health.alerts.iter().any(|alert| alert.condition.starts_with("rounds stop if")), "{:?}", health.alerts);
+    assert_eq!(health.spare_count, Some(last_count - earlier_counts.last().unwrap() - 1));
+    cluster.crash_servers(0..last_count);
+    cluster.run_rounds(7);
+    cluster
+}
+
+fn assert_restart_discards_nothing(mut cluster: Cluster) {
+    let health = query_health(&mut cluster);
+    assert_eq!((health.is_delivering, health.ledger_spare_count), (Some(false), None));
+    let (order, plan) = sign_restart(&mut cluster, Some(2)).unwrap();
+    assert!(!plan.is_sealed_round_voided && !plan.are_mailboxes_reset, "{plan:?}");
+    assert!(plan.discarded_rows.is_empty() && plan.voided_rows.is_empty(), "{plan:?}");
+    cluster.submit_order(order).unwrap();
+    cluster.start_client(1);
+    cluster.assert_all_read(10);
+}
+
+#[test]
+fn restart_after_two_waves_of_a_fifth_discards_nothing() {
+    assert_restart_discards_nothing(lose_servers(&[4, 8], 5, None));
+}
+
+#[test]
+fn restart_after_a_quick_decline_discards_nothing() {
+    assert_restart_discards_nothing(lose_servers(&[2, 4, 5, 6, 7, 8], 2, None));
+}
+
+/// The peak counts for at most a retention period, so 15 rounds stand for a day.
+#[test]
+fn order_ends_the_stall_after_two_waves_of_a_fifth_on_different_days() {
+    let mut cluster = lose_servers(&[4, 8], 20, Some(15));
+    let health = query_health(&mut cluster);
+    assert_eq!((health.is_delivering, health.ledger_spare_count), (Some(false), Some(1)));
+    assert!(health.alerts.iter().any(|alert| alert.action.contains("--min-threshold 3")), "{:?}", health.alerts);
+    let changes = ParameterChanges { min_threshold: Some(3), retention_rounds: Some(100), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.start_client(1);
+    cluster.assert_all_read(10);
+}
+
+/// The sender leaves once its text is saved, and the second wave precedes the shuffle.
+#[test]
+fn restart_after_two_waves_of_a_fifth_keeps_a_saved_submission() {
+    let mut cluster = Cluster::start_network(5, 20, ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(7);
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.stop_client(0);
+    cluster.crash_servers(4..8);
+    cluster.run_rounds(5);
+    assert_restart_discards_nothing(cluster);
 }

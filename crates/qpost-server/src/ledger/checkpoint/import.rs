@@ -262,6 +262,7 @@ fn import_commits(old: &V3State) -> Commits {
         preparation_serial: old.extension.preparation_serial,
         repeated_failure_round: old.extension.repeated_failure_round,
         recent_rounds: old.recent_seal_rounds.clone(),
+        stranded_end_round: 0,
     }
 }
 

@@ -54,6 +54,12 @@ pub async fn load_tagged_shares(rounds: &Rounds, state: &LedgerState) -> Option<
     rounds.results.load_round_shares(state).await.filter(|shares| shares.tags.is_some())
 }
 
+/// Returns whether no row of the latest commit is expired or voided. Servers store zeros in a voided row.
+fn are_latest_rows_kept(state: &LedgerState) -> bool {
+    let first_row = state.rows.end - state.find_committed_bodies().map_or(0, |(_, layout)| layout.get_row_count());
+    state.rows.start <= first_row && state.list_voided_rows().iter().all(|rows| rows.end <= first_row)
+}
+
 impl Recovery {
     /// Returns the recovery of what the `holders` of the latest commit are too few for, if enough of them have its tags.
     pub fn from_reports(
@@ -85,7 +91,9 @@ impl Recovery {
             holder_count = self.holders.len(),
             "recovering the latest commit"
         );
-        if let Some((_, layout)) = state.find_committed_bodies().filter(|_| self.has_rows) {
+        if let Some((_, layout)) =
+            state.find_committed_bodies().filter(|_| self.has_rows && are_latest_rows_kept(state))
+        {
             let (codes, first_row) = (state.codes.list_stored_codes(), state.rows.end - layout.get_row_count());
             let all_rows = recover_rows(session, lanes, (layout, &self.holders), shares, &codes).await?;
             for (code, rows) in codes.into_iter().zip(all_rows) {

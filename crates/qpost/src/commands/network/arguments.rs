@@ -313,7 +313,7 @@ pub struct TargetArgs {
 #[derive(Args)]
 #[group(required = true, multiple = true)]
 pub struct ChangeArgs {
-    /// The lower bound of the privacy threshold
+    /// The lower bound of the privacy threshold; unless it raises that, it also removes absent members, even sleeping ones
     #[arg(long, value_name = "SERVERS")]
     min_threshold: Option<usize>,
     /// The longest lifetime of an epoch and of its keys
