@@ -89,12 +89,11 @@ retention period. Such a resend now holds the floor only if no later message is 
 
 **Cost.** Up to 7 copies instead of 3 in the first 52 periods, and 16 scans of all conversations per period.
 
-## Open
+## Later
 
-Between 7,000 cells and the fixed rate's 60,480, part of a burst expires, and arrives only through resends.
-`standard_profile_reads_a_burst_of_10000` is expected to fail. The search after an overflow during a long absence is as slow as before.
-Mail beyond 6 cells per round for a whole retention period cannot be read at a fixed rate, so it needs a sender that returns. The shared
-case has such a burst, and its sender never returns.
+[Strided windows](strided-windows.md) and [sweeps](sweeps.md) replaced this schedule. Mail beyond 6 cells per round for a whole retention period
+cannot be read at a fixed rate, so it needs a sender that returns
+(`recipient_names_the_sender_of_a_burst_beyond_its_polls_and_resends_deliver_the_rest`).
 
 The lab's seed 1914 is not this bug. A partition, an absence and outages leave its recipient no pass within a retention of 9 rounds, and
 its sender is restored without the message. Seed 1346 lost no message in 12 runs.

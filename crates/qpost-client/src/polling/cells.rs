@@ -25,6 +25,9 @@ const FAILURES_PER_CLASS: u32 = 3;
 /// The senders for which the count of the lowest class grows by 1. A higher class is read last, when its rows are scanned
 /// rarely, so a few cells must not demote one of many senders.
 const SENDERS_PER_MIN_COUNT: u32 = 64;
+/// The classes up to this one become class 0 in rows with sparse scans. One matching then sees all of their cells, and newer
+/// mail does not take the poll of a cell's last scan.
+const MAX_PROMOTED_CLASS: u32 = 5;
 /// The readable cells above which a poll takes the first one without a matching.
 const MAX_MATCHED_CANDIDATES: usize = 64;
 
@@ -173,15 +176,23 @@ impl UnreadCells {
     /// fetches whose reply may still arrive, which are repeated only in place of a dummy.
     ///
     /// Each call matches all cells to the future polls anew, so nothing needs an update after a loss or a wrong forecast.
-    pub fn choose_cells(&self, forecast: &ScanForecast, unanswered: &[CellKey]) -> [Option<ChosenCell>; FETCH_CELLS] {
-        let (classes, columns) = (self.list_classes(forecast.inputs.round), forecast.get_header().get_columns());
+    pub fn choose_cells(
+        &self,
+        forecast: &ScanForecast,
+        classes: &BTreeMap<Option<ClientId>, u32>,
+        unanswered: &[CellKey],
+    ) -> [Option<ChosenCell>; FETCH_CELLS] {
+        let columns = forecast.get_header().get_columns();
         let mut unanswered_counts = BTreeMap::<_, usize>::new();
         unanswered.iter().for_each(|key| *unanswered_counts.entry(key).or_default() += 1);
         let mut cells_by_poll: [Vec<ChosenCell>; FETCH_CELLS] = Default::default();
+        let sparse_end = forecast.find_sparse_end();
         for (key, cell) in self.iter_unblocked(0..u64::MAX).filter(|(key, _)| columns.contains(&key.position.column)) {
+            let class = Some(classes[&key.sender])
+                .filter(|&class| class > MAX_PROMOTED_CLASS || key.position.row >= sparse_end);
             cells_by_poll[key.position.column - columns.start].push(ChosenCell {
                 unanswered_count: unanswered_counts.get(key).copied().unwrap_or(0),
-                class: classes[&key.sender] + cell.failure_count / FAILURES_PER_CLASS,
+                class: class.unwrap_or(0) + cell.failure_count / FAILURES_PER_CLASS,
                 failure_count: self.count_failures(cell),
                 key: *key,
             });

@@ -1,12 +1,13 @@
 //! The choice of each poll among the cells and the pages that a fetch covers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use qpost_protocol::ClientId;
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::poll::PollTarget;
 use qpost_protocol::table::{Page, PageShape};
 use qpost_protocol::window::PageRanges;
+use qpost_protocol::{ClientId, ClientSet, Round};
 use qpost_rounds::schedule::ScanForecast;
 
 use super::Backlog;
@@ -18,6 +19,12 @@ use super::page_readings::{Geometries, PageReadings};
 const MAX_LIKELY_SENDERS: usize = 128;
 /// The contacts, and the other senders, whose pages one choice compares for each gap and column.
 const MAX_COMPARED_SENDERS: usize = 12;
+/// The lowest class of a stranger while a search of everybody may have found only the first cells of its flood.
+const MIN_OPEN_STRANGER_CLASS: u32 = 3;
+/// The pages up to which contacts are searched before everybody, even if they need over a quarter of all pages.
+const MAX_CONTACT_PAGES: u64 = 4096;
+/// The oldest of this many equal parts of the retained lines expires within about one cycle of a sweep.
+const EXPIRING_LINE_DIVISOR: u64 = 20;
 /// The senders by which the first compared one advances in each round. It is prime.
 const TURN_STEP: usize = 100_003;
 
@@ -55,12 +62,17 @@ struct Rank {
     poll_count: u32,
 }
 
+fn has_likely_pages(gap: &Gap) -> bool {
+    gap.count_residual_senders() <= MAX_LIKELY_SENDERS
+}
+
 impl Backlog {
     /// Returns the polls of the fetch of `scans`, by column. `None` is a dummy. `unanswered` has the polls of other
     /// fetches whose reply may still arrive, which are repeated only in place of a dummy.
     pub fn choose_polls(&self, scans: &ScanForecast, unanswered: &[&Poll]) -> [Option<Poll>; FETCH_CELLS] {
         let get_cell = |poll: &&Poll| if let Poll::Cell(cell) = poll { Some(*cell) } else { None };
-        let cells = self.cells.choose_cells(scans, &Vec::from_iter(unanswered.iter().filter_map(get_cell)));
+        let unanswered_cells = Vec::from_iter(unanswered.iter().filter_map(get_cell));
+        let cells = self.cells.choose_cells(scans, &self.list_classes(scans.inputs.round), &unanswered_cells);
         let mut pages = if self.gaps.is_empty() { Default::default() } else { self.choose_pages(scans, unanswered) };
         std::array::from_fn(|index| {
             let cell = cells[index].map(|cell| {
@@ -72,16 +84,28 @@ impl Backlog {
         })
     }
 
+    /// Returns the class of each sender in `round`, unless it is 0.
+    fn list_classes(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
+        let mut classes = self.cells.list_classes(round);
+        for gap in self.gaps.iter().filter(|gap| gap.evidence != Evidence::None && !has_likely_pages(gap)) {
+            let is_open = |sender| gap.get_open_senders().contains(sender) && !self.contacts.contains(sender);
+            let open_classes = classes.iter_mut().filter(|(sender, _)| sender.is_some_and(is_open));
+            open_classes.for_each(|(_, class)| *class = MIN_OPEN_STRANGER_CLASS.max(*class));
+        }
+        classes
+    }
+
     fn choose_pages(&self, scans: &ScanForecast, unanswered: &[&Poll]) -> [Option<(Rank, Poll)>; FETCH_CELLS] {
         let mut choice = PageChoice {
             scans,
             pages: scans.get_header().window.list_pages(&scans.inputs.scheme, scans.inputs.round),
             classes: self.cells.list_classes(scans.inputs.round),
+            geometries: Geometries::new(scans.inputs.scheme.code),
             unanswered,
             best: Default::default(),
         };
         for gap in &self.gaps {
-            let is_likely = gap.count_residual_senders() <= MAX_LIKELY_SENDERS;
+            let is_likely = has_likely_pages(gap);
             // A page that is unlikely to name a cell, or is a stranger's, displaces only the cells of a large sender.
             let [contact_class, other_class] = match gap.evidence {
                 Evidence::None => [2, u32::MAX],
@@ -89,23 +113,20 @@ impl Backlog {
                 _ => [2, 9],
             };
             let senders = gap.get_open_senders().difference(&self.cells.blocked_senders);
-            choice.offer_table_pages(
-                gap,
-                &Vec::from_iter(senders.intersection(&self.contacts).iter()),
-                contact_class,
-                false,
-            );
-            choice.offer_table_pages(
-                gap,
-                &Vec::from_iter(senders.difference(&self.contacts).iter()),
-                other_class,
-                !is_likely,
-            );
+            let contacts = senders.intersection(&self.contacts);
+            if is_likely || choice.has_few_pages(gap, contacts.len()) {
+                choice.offer_sender_pages(gap, &contacts, contact_class);
+            }
+            if is_likely {
+                choice.offer_sender_pages(gap, &senders.difference(&contacts), other_class);
+            } else {
+                choice.offer_short_pages(gap, &senders, other_class);
+            }
             for column in scans.get_header().get_columns() {
                 if let Some((poll_count, index)) =
                     gap.index_search.choose_page(&choice.pages, scans.inputs.scheme.code, column)
                 {
-                    choice.offer_page(Poll::IndexPage { column, index }, None, [other_class, poll_count], 0);
+                    choice.offer_page(Poll::IndexPage { column, index }, None, [other_class, poll_count], (false, 0));
                 }
             }
         }
@@ -113,31 +134,62 @@ impl Backlog {
     }
 }
 
+/// The order of pages of equal rank: whether the other shape needs fewer pages, and [`PageChoice::get_line_order`].
+type PageOrder = (bool, u64);
+
 /// The best page so far for each poll of a fetch.
 struct PageChoice<'a> {
     scans: &'a ScanForecast,
     pages: PageRanges,
     classes: BTreeMap<Option<ClientId>, u32>,
+    geometries: Geometries,
     unanswered: &'a [&'a Poll],
-    best: [Option<(Rank, u64, Poll)>; FETCH_CELLS],
+    best: [Option<(Rank, PageOrder, Poll)>; FETCH_CELLS],
 }
 
 impl PageChoice<'_> {
-    /// Among pages of equal rank, the one with the lowest `order` is preferred.
-    fn offer_page(&mut self, poll: Poll, sender: Option<ClientId>, [min_class, poll_count]: [u32; 2], order: u64) {
+    fn offer_page(
+        &mut self,
+        poll: Poll,
+        sender: Option<ClientId>,
+        [min_class, poll_count]: [u32; 2],
+        order: PageOrder,
+    ) {
         let unanswered_count = self.unanswered.iter().filter(|&&other| *other == poll).count();
         let class = self.classes.get(&sender).map_or(min_class, |&class| class.max(min_class));
         let best = &mut self.best[poll.get_column() % FETCH_CELLS];
         *best = best.take().into_iter().chain([(Rank { unanswered_count, class, poll_count }, order, poll)]).min();
     }
 
-    /// Offers the unconfirmed pages of some of `senders`, which take turns. Long and old pages go first, unless the search
-    /// `is_dense`: a short page then serves all of its senders, and the newest go first.
-    fn offer_table_pages(&mut self, gap: &Gap, senders: &[ClientId], min_class: u32, is_dense: bool) {
+    /// Returns the short pages of all senders in `gap`, and the long pages of `sender_count` of them.
+    fn count_pages(&self, gap: &Gap, sender_count: usize) -> [u64; 2] {
+        let short_count = self.pages.window.count_slices(PageShape::Short) * COLUMN_COUNT as u64;
+        [(PageShape::Short, short_count), (PageShape::Long, sender_count as u64)]
+            .map(|(shape, count)| count * gap.count_blocks(self.geometries.get_geometry(shape)))
+    }
+
+    /// Returns whether a search of `contact_count` senders adds little to that of everybody.
+    fn has_few_pages(&self, gap: &Gap, contact_count: usize) -> bool {
+        let [short_count, long_count] = self.count_pages(gap, contact_count);
+        short_count.min(long_count) <= MAX_CONTACT_PAGES.max(short_count / 4)
+    }
+
+    /// Returns the order of a page that starts with `line`: the oldest first, but those last whose cells would probably expire
+    /// before their next scan.
+    fn get_line_order(&self, line: u64) -> u64 {
+        let Range { start, end } = self.pages.window.get_lines();
+        line.wrapping_sub(start + (end - start) / EXPIRING_LINE_DIVISOR)
+    }
+
+    /// Offers the unconfirmed pages of some of `senders`, which take turns. The shape that needs fewer pages goes first.
+    fn offer_sender_pages(&mut self, gap: &Gap, senders: &ClientSet, min_class: u32) {
         let (code, columns) = (self.scans.inputs.scheme.code, self.scans.get_header().get_columns());
-        let (geometries, no_readings) = (Geometries::new(code), PageReadings::new(code));
+        let (geometries, no_readings, senders) =
+            (self.geometries, PageReadings::new(code), Vec::from_iter(senders.iter()));
         let readings = if gap.readings.code == code { &gap.readings } else { &no_readings };
         let blocks = if senders.is_empty() { Vec::new() } else { gap.list_covered_blocks(&self.pages, &geometries) };
+        let [short_count, long_count] = self.count_pages(gap, senders.len());
+        let preferred_shape = if short_count < long_count { PageShape::Short } else { PageShape::Long };
         let first_index = self.scans.inputs.round as usize * TURN_STEP % senders.len().max(1);
         let (later, earlier) = senders.split_at(first_index);
         let mut compared_counts = [0; COLUMN_COUNT];
@@ -145,15 +197,38 @@ impl PageChoice<'_> {
             let compared_count = &mut compared_counts[sender.0 as usize % COLUMN_COUNT];
             let old_count = *compared_count;
             for &(shape, block, ref lines) in blocks.iter().take_while(|_| old_count < MAX_COMPARED_SENDERS) {
-                let key @ (page, column) = geometries.get_geometry(shape).locate_sender(sender, block);
+                let (page, column) = geometries.get_geometry(shape).locate_sender(sender, block);
                 if columns.contains(&column)
                     && self.pages.find_table_entry(page).is_some()
                     && !readings.has_confirmed_lines(&geometries, sender, lines)
                 {
-                    let order = if is_dense { !lines.start } else { u64::from(shape == PageShape::Short) };
-                    let poll_count = readings.count_polls(key).unwrap_or(u32::MAX);
+                    let order = (shape != preferred_shape, self.get_line_order(lines.start));
+                    let poll_count = readings.count_entry_polls(&geometries, shape, sender, lines.start);
                     self.offer_page(Poll::Page { column, page }, Some(sender), [min_class, poll_count], order);
                     *compared_count = old_count + 1;
+                }
+            }
+        }
+    }
+
+    /// Offers every unconfirmed short page that has one of `senders`. Without evidence, unread cells are likeliest in the newest.
+    fn offer_short_pages(&mut self, gap: &Gap, senders: &ClientSet, class: u32) {
+        let geometry = *self.geometries.get_geometry(PageShape::Short);
+        let has_readings = gap.readings.code == self.scans.inputs.scheme.code;
+        let mut blocks = gap.list_covered_blocks(&self.pages, &self.geometries);
+        blocks.retain(|&(shape, ..)| shape == PageShape::Short);
+        for (shape, block, lines) in blocks {
+            let pages = (0..self.pages.window.count_slices(shape)).map(|slice| Page { shape, block, slice });
+            let order =
+                (false, if gap.evidence == Evidence::None { !lines.start } else { self.get_line_order(lines.start) });
+            for page in Vec::from_iter(pages.filter(|&page| self.pages.find_table_entry(page).is_some())) {
+                for column in self.scans.get_header().get_columns() {
+                    let poll_count = if has_readings { gap.readings.count_polls((page, column)) } else { Some(0) };
+                    if let Some(poll_count) = poll_count
+                        && geometry.iter_senders(page, column).any(|sender| senders.contains(sender))
+                    {
+                        self.offer_page(Poll::Page { column, page }, None, [class, poll_count], order);
+                    }
                 }
             }
         }

@@ -15,7 +15,7 @@ use qpost_protocol::mailbox::{
 };
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::position::Position;
-use qpost_protocol::table::{Entry, Page, PageShape};
+use qpost_protocol::table::{Entry, Page, PageGeometry, PageShape};
 use qpost_protocol::window::{PageKind, PageRanges, intersect_rows};
 use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
@@ -81,7 +81,9 @@ pub struct Gap {
     residual_senders: ClientSet,
     /// Whether the sender sums have named them.
     has_residuals: bool,
-    /// Those of them whose pages are not confirmed.
+    /// Those of them that have a line which no confirmed page has listed.
+    unsearched_senders: ClientSet,
+    /// Those of these that have such a line within retention.
     open_senders: ClientSet,
     /// The cells that the gap has returned, and the submission round of each that is subtracted from `difference`.
     found_cells: BTreeMap<CellKey, Option<Round>>,
@@ -140,6 +142,7 @@ impl Gap {
             rounds: table.first_round..=reading.round,
             evidence,
             difference: None,
+            unsearched_senders: residual_senders.clone(),
             residual_senders,
             has_residuals: false,
             found_cells: BTreeMap::new(),
@@ -175,9 +178,12 @@ impl Gap {
         self.residual_senders.len()
     }
 
+    fn get_sender_sets(&mut self) -> [&mut ClientSet; 3] {
+        [&mut self.residual_senders, &mut self.unsearched_senders, &mut self.open_senders]
+    }
+
     fn retain_senders(&mut self, senders: &ClientSet) {
-        self.residual_senders = self.residual_senders.intersection(senders);
-        self.open_senders = self.open_senders.intersection(senders);
+        self.get_sender_sets().into_iter().for_each(|set| *set = set.intersection(senders));
     }
 
     /// Returns a measure of the pages that [`Self::merge_gap`] would have to read.
@@ -193,8 +199,9 @@ impl Gap {
         (self.rows, self.lines) = (get_hull(&self.rows, &other.rows), get_hull(&self.lines, &other.lines));
         self.rounds = *self.rounds.start().min(other.rounds.start())..=*self.rounds.end().max(other.rounds.end());
         self.evidence = self.evidence.max(other.evidence).min(Evidence::Partial);
-        self.residual_senders = self.residual_senders.union(&std::mem::take(&mut other.residual_senders));
-        self.open_senders = self.open_senders.union(&std::mem::take(&mut other.open_senders));
+        for (set, other_set) in self.get_sender_sets().into_iter().zip(other.get_sender_sets()) {
+            *set = set.union(&std::mem::take(other_set));
+        }
         (self.difference, self.readings) = (None, PageReadings::new(self.readings.code));
         self.found_cells.clear();
     }
@@ -254,7 +261,11 @@ impl Gap {
         let (lines, geometries) = (self.get_retained_lines(), Geometries::new(self.readings.code));
         let senders = senders.filter(|&sender| self.open_senders.contains(sender));
         let finished = senders.filter(|&sender| self.readings.has_confirmed_lines(&geometries, sender, &lines));
-        self.open_senders = self.open_senders.difference(&finished.collect());
+        let finished = ClientSet::from_iter(finished);
+        self.open_senders = self.open_senders.difference(&finished);
+        if lines == self.lines {
+            self.unsearched_senders = self.unsearched_senders.difference(&finished);
+        }
     }
 
     /// Ends the search of the lines that have expired by `reading`, or that a rollback has removed.
@@ -328,7 +339,7 @@ impl Gap {
         let line_count = if is_expired { self.lines.end } else { self.get_retained_lines().start.min(self.lines.end) }
             - self.lines.start;
         let open_count = if is_expired { 0 } else { self.open_senders.difference(blocked).len() };
-        let sender_count = if self.is_decoded() { 0 } else { self.residual_senders.difference(blocked).len() };
+        let sender_count = if self.is_decoded() { 0 } else { self.unsearched_senders.difference(blocked).len() };
         let has_blocked_sender = !self.residual_senders.intersection(blocked).is_empty();
         let min_count = match &self.difference {
             Some(difference) if open_count == 0 && !has_blocked_sender && !difference.has_legacy_cells => {
@@ -348,12 +359,18 @@ impl Gap {
     pub fn iter_expired_senders(&self, first_row: u64) -> impl Iterator<Item = ClientId> {
         let has_named_senders = self.has_residuals && self.evidence == Evidence::Exact;
         let is_expired = has_named_senders && self.count_expired_cells(first_row, &ClientSet::default())[1] > 0;
-        is_expired.then(|| self.residual_senders.iter()).into_iter().flatten()
+        is_expired.then(|| self.unsearched_senders.iter()).into_iter().flatten()
     }
 
     /// Returns the senders whose pages are not confirmed.
     pub fn get_open_senders(&self) -> &ClientSet {
         &self.open_senders
+    }
+
+    /// Returns the blocks of `geometry` that have a retained line of the gap.
+    pub fn count_blocks(&self, geometry: &PageGeometry) -> u64 {
+        let blocks = geometry.get_blocks(&self.get_retained_lines());
+        blocks.end - blocks.start
     }
 
     /// Returns the shape, the index and the gap's lines of each block of which `pages` has a page with all of those lines.

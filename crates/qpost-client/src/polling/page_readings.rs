@@ -61,6 +61,16 @@ impl PageReadings {
         }
     }
 
+    /// Returns how often the page of `shape` with the entry of `sender` in `line` has been read, plus 1 if that of the other
+    /// shape has. A first reading in one shape thus does not precede the confirmation in the other.
+    pub fn count_entry_polls(&self, geometries: &Geometries, shape: PageShape, sender: ClientId, line: u64) -> u32 {
+        let count_polls = |geometry: &PageGeometry| {
+            let key = geometry.locate_sender(sender, geometry.get_blocks(&(line..line + 1)).start);
+            self.count_polls(key).unwrap_or(u32::MAX).min(if key.0.shape == shape { u32::MAX } else { 1 })
+        };
+        geometries.0.iter().map(count_polls).fold(0, u32::saturating_add)
+    }
+
     /// Records a reading, whose `fingerprint` is `None` if it is malformed. Returns whether the page is confirmed.
     pub fn record_reading(&mut self, key: (Page, usize), fingerprint: Option<u32>) -> bool {
         let reading = self.readings.entry(key).or_insert(Reading::Unconfirmed { poll_count: 0, fingerprint: None });

@@ -23,6 +23,10 @@ pub const SELECTOR_ELEMENT_COST: u64 = 90_000;
 const GOLDEN_FRACTION: u16 = 40_503;
 /// The entries in one unit of [`LongRequest::size`].
 const REQUEST_UNIT_ENTRIES: u64 = 128;
+/// The niceness of a fetch that follows all others, and is admitted only within a part of the budget.
+pub const IDLE_NICENESS: u8 = u8::MAX;
+/// The budget divided by that part.
+const IDLE_BUDGET_DIVISOR: u64 = 4;
 
 /// What a header states for admission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,13 +73,14 @@ impl From<PriorityLimit> for [u8; 8] {
 
 impl PriorityLimit {
     /// Returns the limit under which `requests` fit `budget`, less a sixteenth for the fetches that differ from their request.
-    /// It admits at least one.
+    /// It admits at least one. Those of [`IDLE_NICENESS`] only fill what the others leave of a quarter of `budget`.
     pub fn from_requests(requests: impl IntoIterator<Item = Demand>, budget: u64) -> Self {
         let mut used_budget = 0_u64;
         let first_refused = sort_demands(requests).into_iter().find(|(_, demand)| {
             let is_first = used_budget == 0;
             used_budget = used_budget.saturating_add(demand.cost);
-            !is_first && used_budget > budget - budget / 16
+            let is_idle = demand.niceness == IDLE_NICENESS;
+            !is_first && used_budget > if is_idle { budget / IDLE_BUDGET_DIVISOR } else { budget - budget / 16 }
         });
         Self::Below(first_refused.map_or(NonZeroU64::MAX, |(priority, _)| priority))
     }
@@ -107,7 +112,8 @@ impl Demand {
         let offset = ((self.id.round / PASS_ROUNDS) as u16).wrapping_mul(GOLDEN_FRACTION);
         let fraction = u16::from_le_bytes([low_byte, high_byte]).wrapping_add(offset);
         let factor = (1 + u64::from(fraction)) * (1 + u64::from(self.niceness));
-        NonZeroU64::MIN.saturating_add(self.cost.saturating_mul(factor))
+        let idle_offset = u64::from(self.niceness == IDLE_NICENESS) << 63;
+        NonZeroU64::MIN.saturating_add(self.cost.saturating_mul(factor)).saturating_add(idle_offset)
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 pub use self::admission::{
-    Demand, LongRequest, PriorityLimit, SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_fetches,
+    Demand, IDLE_NICENESS, LongRequest, PriorityLimit, SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_fetches,
 };
 pub use self::gateways::list_gateways;
 pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length};

@@ -33,7 +33,7 @@ pub const DISTANCE_BITS: usize = 28;
 /// The number of values of [`Window::phase`].
 pub const PHASE_COUNT: u8 = 12;
 /// The largest value of [`Window::repeat_lag`].
-pub const MAX_REPEAT_LAG: u8 = 7;
+pub const MAX_REPEAT_LAG: u8 = 31;
 /// The largest stride of [`Depth::Recent`].
 pub const MAX_RECENT_STRIDE: u64 = 50;
 /// The largest stride to which a phase applies. Servers have the rows of those levels in their page cache.

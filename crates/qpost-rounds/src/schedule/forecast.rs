@@ -9,7 +9,11 @@ use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::window::{Level, PASS_ROUNDS, StridedRange, get_phase_offset, get_residue_step};
 
 use super::own_ages::{CATCH_UP_SCANS, OwnAges, find_lag};
+use super::sweep::{Sweep, find_sweep_level};
 use super::{PublicInputs, get_phase};
+
+/// The stride from which a row's scans are *sparse*: at least a day apart, with rounds of a minute.
+const MIN_SPARSE_STRIDE: u64 = 720;
 
 /// What one fetch covers, and what the later ones of its half will.
 #[derive(Clone)]
@@ -20,7 +24,11 @@ pub struct ScanForecast {
     ranges: Vec<StridedRange>,
     /// The rows that each pass adds.
     pass_rows: u64,
+    /// The oldest row within retention.
+    first_row: u64,
     own_ages: OwnAges,
+    /// The rows of the sweep, and its remaining passes.
+    sweep: (Range<u64>, u64),
     cycles: Vec<Cycle>,
 }
 
@@ -48,7 +56,13 @@ impl Cycle {
 }
 
 impl ScanForecast {
-    pub(super) fn new(inputs: PublicInputs, header: FetchHeader, pass_rows: u64, own_ages: OwnAges) -> Self {
+    pub(super) fn new(
+        inputs: PublicInputs,
+        header: FetchHeader,
+        [pass_rows, first_row]: [u64; 2],
+        own_ages: OwnAges,
+        sweep: &Sweep,
+    ) -> Self {
         let (levels, mailbox_count) = (&inputs.scheme.levels, inputs.mailbox_count as u64);
         let create_cycle = |level: Level| Cycle {
             unit_pass: invert_value(get_residue_step(level.stride), level.stride),
@@ -58,13 +72,24 @@ impl ScanForecast {
             level,
         };
         let ranges = header.window.iter_ranges(levels, inputs.round).collect();
-        Self { inputs, header, ranges, pass_rows, own_ages, cycles: levels.iter_levels().map(create_cycle).collect() }
+        let swept_rows = sweep.find_swept_rows(levels, &header.window).unwrap_or_default();
+        let sweep = (swept_rows, sweep.count_remaining_fetches(&inputs, &header.window) / PASS_ROUNDS);
+        Self {
+            inputs,
+            header,
+            ranges,
+            pass_rows,
+            first_row,
+            own_ages,
+            sweep,
+            cycles: levels.iter_levels().map(create_cycle).collect(),
+        }
     }
 
     /// Returns the forecast for another `header` than the schedule's.
     #[cfg(feature = "lab")]
     pub fn replace_header(self, header: FetchHeader) -> Self {
-        Self::new(self.inputs, header, self.pass_rows, self.own_ages)
+        Self::new(self.inputs, header, [self.pass_rows, self.first_row], self.own_ages, &Sweep::default())
     }
 
     /// Returns the header of the fetch.
@@ -77,12 +102,23 @@ impl ScanForecast {
         self.ranges.iter().any(|range| range.find_entry(row).is_some())
     }
 
-    /// Returns the first slot after `slot` that covers `row`, if there is one.
+    /// Returns the row before which scans are sparse.
+    pub fn find_sparse_end(&self) -> u64 {
+        let first_sparse = self.cycles.iter().find(|cycle| cycle.level.stride >= MIN_SPARSE_STRIDE);
+        let window = &self.header.window;
+        let end_row = first_sparse.map_or(0, |cycle| window.end.saturating_sub(cycle.level.distances.start));
+        window.iter_lagging_rows().map(|rows| rows.start).fold(end_row, u64::min)
+    }
+
+    /// Returns the first slot after `slot` that covers `row`, if there is one before it expires.
     pub fn find_next_slot(&self, row: u64, slot: u64) -> Option<u64> {
         // The other methods count slots from the first mailbox's in this pass.
         let own_slot = self.inputs.mailbox_index as u64;
-        let slots = [self.find_common_slot(row, own_slot + slot + 1), self.find_lagging_slot(row, own_slot + slot + 1)];
-        slots.into_iter().flatten().min().map(|slot| slot - own_slot)
+        let finders = [Self::find_common_slot, Self::find_lagging_slot, Self::find_sweep_slot];
+        let slot = finders.into_iter().filter_map(|find_slot| find_slot(self, row, own_slot + slot + 1)).min()?;
+        // Once rows expire, they do so as fast as new ones arrive.
+        let first_row = self.first_row + slot / self.inputs.mailbox_count as u64 * self.pass_rows;
+        (self.first_row == 0 || row >= first_row).then_some(slot - own_slot)
     }
 
     fn get_pass(&self) -> u64 {
@@ -95,12 +131,17 @@ impl ScanForecast {
         first_slot.max(start * mailbox_count)..end * mailbox_count
     }
 
+    /// Returns the passes after which `row` has at least `distance`.
+    fn count_passes_until(&self, row: u64, distance: u64) -> u64 {
+        (row + 1).saturating_add(distance).saturating_sub(self.header.window.end).div_ceil(self.pass_rows)
+    }
+
     fn find_common_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
         let (end, mailbox_count) = (self.header.window.end, self.inputs.mailbox_count as u64);
         let first_end = end + first_slot / mailbox_count * self.pass_rows;
         let mut cycles = self.cycles.iter().skip_while(|cycle| row + cycle.level.distances.end < first_end);
         cycles.find_map(|cycle @ Cycle { level: Level { distances, stride }, .. }| {
-            let count_passes = |distance: u64| (row + distance + 1).saturating_sub(end).div_ceil(self.pass_rows);
+            let count_passes = |distance| self.count_passes_until(row, distance);
             let slots = self.get_slots([distances.start, distances.end].map(count_passes), first_slot);
             let (pass, first_index) = (slots.start / mailbox_count, slots.start % mailbox_count);
             let common_wait = cycle.count_waiting_passes(row, self.get_pass() + pass);
@@ -112,6 +153,21 @@ impl ScanForecast {
         })
     }
 
+    /// Returns the first slot from `first_slot` on in the `passes` in which a lagging range of `cycle` has `row`.
+    fn find_range_slot(&self, cycle: &Cycle, passes: [u64; 2], row: u64, first_slot: u64) -> Option<u64> {
+        let (slots, mailbox_count) = (self.get_slots(passes, first_slot), self.inputs.mailbox_count as u64);
+        let pass = slots.start / mailbox_count;
+        let scan_pass = pass + cycle.count_waiting_passes(row, self.get_pass() + pass);
+        Some(slots.start.max(scan_pass * mailbox_count)).filter(|slot| slots.contains(slot))
+    }
+
+    fn find_sweep_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
+        let pass_count = self.sweep.0.contains(&row).then_some(self.sweep.1)?;
+        let (level, distance) = find_sweep_level(&self.inputs.scheme.levels);
+        let first_pass = self.count_passes_until(row, distance).min(pass_count);
+        self.find_range_slot(&self.cycles[level], [first_pass, pass_count], row, first_slot)
+    }
+
     fn find_lagging_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
         let (levels, mailbox_count) = (&self.inputs.scheme.levels, self.inputs.mailbox_count as u64);
         let distance = self.header.window.end.checked_sub(row + 1).filter(|_| self.header.request.size > 0)?;
@@ -120,10 +176,7 @@ impl ScanForecast {
             let count_passes = |distance: u64| {
                 (distance * CATCH_UP_SCANS).div_ceil(levels.get_level_entries()).saturating_sub(own_age)
             };
-            let slots = self.get_slots([distances.start, distances.end].map(count_passes), first_slot);
-            let pass = slots.start / mailbox_count;
-            let scan_pass = pass + cycle.count_waiting_passes(row, self.get_pass() + pass);
-            Some(slots.start.max(scan_pass * mailbox_count)).filter(|slot| slots.contains(slot))
+            self.find_range_slot(cycle, [distances.start, distances.end].map(count_passes), row, first_slot)
         })?;
         let pass = slot / mailbox_count;
         (distance + pass * self.pass_rows >= find_lag(levels, own_age + pass)?.1).then_some(slot)

@@ -6,6 +6,7 @@
 mod backoff;
 mod forecast;
 mod own_ages;
+mod sweep;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -14,15 +15,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::poll::{FetchHeader, FetchScheme, LongRequest, PriorityLimit};
-use qpost_protocol::table::TableExtent;
+use qpost_protocol::poll::{FetchHeader, FetchScheme, IDLE_NICENESS, LongRequest, PriorityLimit};
+use qpost_protocol::table::{MAX_SENDER_SUBMISSIONS, TableExtent};
 use qpost_protocol::window::{Depth, Levels, MAX_REPEAT_LAG, PASS_ROUNDS, PHASE_COUNT, REPEATED_LEVEL_COUNT, Window};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use self::backoff::OldRowBackoff;
 pub use self::forecast::ScanForecast;
-use self::own_ages::OwnAges;
+use self::own_ages::{LaggingRows, OwnAges};
+use self::sweep::Sweep;
 use self::table::KnownTable;
 
 /// The rounds after a fetch in which its reply counts.
@@ -31,7 +33,7 @@ pub const REPLY_ROUNDS: u64 = 2;
 const MAX_VERSION_AGE_ROUNDS: u64 = 8;
 /// The rounds between two replies that have all sums of a mailbox.
 pub const ALL_SUMS_PERIOD: u64 = 4;
-/// The highest niceness of a request. It bounds the advantage of clients that always state 0.
+/// The highest niceness of a request for lagging rows. It bounds the advantage of clients that always state 0.
 const MAX_NICENESS: u32 = 15;
 
 /// What decides a fetch's header, besides the replies that have arrived.
@@ -103,6 +105,7 @@ pub struct Schedule {
     round_rows: u64,
     /// By half of the columns.
     own_ages: [OwnAges; 2],
+    sweep: Sweep,
     table: KnownTable,
     #[serde(skip)]
     recent: RecentFetches,
@@ -139,6 +142,7 @@ impl Schedule {
     pub fn from_unscanned_rows(rows: Range<u64>, version_round: Round) -> Self {
         let mut schedule = Self { first_row: rows.start, version: rows.end, version_round, ..Self::default() };
         schedule.own_ages.iter_mut().for_each(|ages| ages.add_rows(rows.clone()));
+        schedule.sweep.record_absence(rows, u64::MAX);
         schedule
     }
 
@@ -198,11 +202,19 @@ impl Schedule {
         let lagging = self.own_ages[half].list_lagging_rows(&scheme.levels, self.version);
         let next_lagging = next_ages.list_lagging_rows(&scheme.levels, next_window.end);
         let lowest_age = lagging.get_lowest_age().into_iter().chain(next_lagging.get_lowest_age()).min();
-        header.request.niceness = lowest_age.unwrap_or(0).min(MAX_NICENESS) as u8;
+        let is_sweep_due = self.sweep.extend_window(&scheme.levels, next_window).is_long();
+        header.request.niceness = match lowest_age {
+            None if is_sweep_due => IDLE_NICENESS,
+            age => age.unwrap_or(0).min(MAX_NICENESS) as u8,
+        };
+        let extend_window = |lagging: &LaggingRows, window, is_reduced| {
+            let window = lagging.extend_window(&scheme.levels, window, is_reduced);
+            if is_reduced && window.is_long() { window } else { self.sweep.extend_window(&scheme.levels, window) }
+        };
 
         let recent = &mut self.recent;
         if header.window.depth == Depth::Full {
-            let window = lagging.extend_window(&scheme.levels, header.window, recent.is_request_reduced);
+            let window = extend_window(&lagging, header.window, recent.is_request_reduced);
             let demand = scheme.get_demand(SubmissionId { round, client }, &FetchHeader { window, ..*header });
             if recent.priority_limit.admits_demand(demand) {
                 header.window = window;
@@ -211,7 +223,7 @@ impl Schedule {
             }
         }
         recent.is_request_reduced = recent.refusal_round.is_some_and(|other| other.abs_diff(round) < PASS_ROUNDS);
-        let next_window = next_lagging.extend_window(&scheme.levels, next_window, recent.is_request_reduced);
+        let next_window = extend_window(&next_lagging, next_window, recent.is_request_reduced);
         header.request = LongRequest::new(next_window.count_lagging_entries(&scheme.levels), header.request.niceness);
     }
 
@@ -219,7 +231,8 @@ impl Schedule {
     pub fn forecast_scans(&self, inputs: &PublicInputs, header: FetchHeader) -> ScanForecast {
         let pass_rows = Some(PASS_ROUNDS.saturating_mul(self.round_rows)).filter(|&row_count| row_count > 0);
         let own_ages = self.own_ages[usize::from(header.is_upper_half)].clone();
-        ScanForecast::new(*inputs, header, pass_rows.unwrap_or(inputs.scheme.levels.get_level_entries()), own_ages)
+        let pass_rows = pass_rows.unwrap_or(inputs.scheme.levels.get_level_entries());
+        ScanForecast::new(*inputs, header, [pass_rows, self.first_row], own_ages, &self.sweep)
     }
 
     /// Returns the oldest row that is due in every pass.
@@ -242,6 +255,7 @@ impl Schedule {
         }
         (self.first_row, self.version) = (self.first_row.min(row_count), self.version.min(row_count));
         self.own_ages.iter_mut().for_each(|ages| ages.retain_rows(&(0..row_count)));
+        self.sweep.retain_rows(&(0..row_count));
     }
 
     /// Returns the rows within retention.
@@ -251,11 +265,16 @@ impl Schedule {
 
     /// Records that the fetch of `round` got a verified mailbox reply.
     pub fn record_mailbox(&mut self, round: Round, MailboxSummary { rows, table, commit_round }: MailboxSummary) {
+        let round_count = round.saturating_sub(std::mem::replace(&mut self.version_round, round));
         if rows.end >= self.version {
-            self.table.record_extent(self.version, table);
+            if let Some(line_count) = self.table.record_extent(self.version, table) {
+                // After a rollback, all lines count as new.
+                let max_line_count = round_count.saturating_mul(MAX_SENDER_SUBMISSIONS as u64);
+                self.sweep.record_absence(self.version..rows.end, line_count.min(max_line_count));
+            }
+            self.sweep.retain_rows(&rows);
             self.recent.commit_round = Some(commit_round);
         }
-        let round_count = round.saturating_sub(std::mem::replace(&mut self.version_round, round));
         if rows.end <= self.version {
             return;
         }
@@ -282,6 +301,7 @@ impl Schedule {
         recent.are_replies_late = recent.latest_fetch.is_some_and(|(latest_round, _)| latest_round != inputs.round);
         self.own_ages[usize::from(is_upper_half)].record_scan(&inputs.scheme.levels, &window);
         if window.depth == Depth::Full && !reply.is_failure {
+            self.sweep.record_scan(inputs, &window);
             recent.backoff.record_success(reply.has_few_repliers);
             for lag in [0, window.repeat_lag] {
                 let pass = (inputs.round / PASS_ROUNDS).saturating_sub(lag.into());

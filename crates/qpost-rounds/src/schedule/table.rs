@@ -21,14 +21,16 @@ pub(super) struct KnownTable {
 }
 
 impl KnownTable {
-    /// Records the `extent` of a reply that follows one with `old_row_count` rows.
-    pub fn record_extent(&mut self, old_row_count: u64, extent: TableExtent) {
+    /// Records the `extent` of a reply that follows one with `old_row_count` rows. After an absence, it returns the
+    /// number of retained lines between the two.
+    pub fn record_extent(&mut self, old_row_count: u64, extent: TableExtent) -> Option<u64> {
         self.checkpoints.retain(|&(row_count, line_count)| row_count < old_row_count && line_count < extent.line_count);
-        if extent.line_count > self.extent.line_count + MIN_ABSENCE_LINES {
+        let old_line_count = std::mem::replace(&mut self.extent, extent).line_count;
+        (extent.line_count > old_line_count + MIN_ABSENCE_LINES).then(|| {
             self.checkpoints.drain(..self.checkpoints.len().saturating_sub(MAX_CHECKPOINTS - 1));
-            self.checkpoints.push_back((old_row_count, self.extent.line_count));
-        }
-        self.extent = extent;
+            self.checkpoints.push_back((old_row_count, old_line_count));
+            extent.line_count.saturating_sub(old_line_count.max(extent.first_line))
+        })
     }
 
     /// Returns the pages that suit the depth and the lagging rows of `window`. `first_row` is the oldest within retention.

@@ -162,12 +162,39 @@ fn refused_client_sends_short_fetches_whose_lagging_rows_do_not_age() {
             "{header:?}"
         );
     }
-    let headers = mailbox.run_rounds(2000, |_, _| get_reply(u64::MAX));
+    let headers = mailbox.run_rounds(RETENTION_ROUNDS as usize, |_, _| get_reply(u64::MAX));
     let is_dense = |header: &FetchHeader| {
         (0..4).all(|round| header.window.find_row_entry(&levels, round, first_row + 5000).is_some())
     };
     assert_eq!(list_indices(&headers, is_dense), Vec::from_iter(1..29));
-    assert!(!headers[1999].window.is_long());
+    // The sweep ends when the last row of the absence expires.
+    let (swept, later) = headers[1999..].split_at(RETENTION_ROUNDS as usize - 1999 - 299);
+    assert!(swept.iter().all(is_sweep) && later.iter().all(|header| !header.window.is_long()));
+}
+
+fn is_sweep(FetchHeader { window, request, .. }: &FetchHeader) -> bool {
+    let ranges = window.lagging_ranges.iter().map(|range| (range.level, range.row_count / 211 < 9000));
+    ranges.eq([(6, true)]) && request.niceness == IDLE_NICENESS
+}
+
+#[test]
+fn sweep_ends_after_about_three_times_the_absences_and_a_short_absence_has_none() {
+    for (absences, expected_hundreds) in [(&[400][..], None), (&[1000], Some(32)), (&[500, 500], Some(31))] {
+        let (mut mailbox, mut headers) = (Mailbox::new(0, 1), Vec::new());
+        mailbox.run_rounds(40, |_, _| Some(SUCCESS));
+        let first_row = mailbox.schedule.version;
+        for absent_rounds in absences {
+            mailbox.inputs.round += absent_rounds;
+            headers = mailbox.run_rounds(100, |_, _| Some(SUCCESS));
+        }
+        headers.extend(mailbox.run_rounds(4000, |_, _| Some(SUCCESS)));
+        let last_index = list_indices(&headers, is_sweep).pop();
+        assert_eq!(last_index.map(|index| (index + 50) / 100), expected_hundreds, "absences is {absences:?}");
+        assert!(
+            last_index
+                .is_none_or(|index| headers[index].window.iter_lagging_rows().all(|rows| rows.start == first_row))
+        );
+    }
 }
 
 #[test]

@@ -358,7 +358,6 @@ fn restart_of_0_2_0_lets_none_of_520_cells_expire_in_the_reference_network() {
 }
 
 #[test]
-#[should_panic(expected = "cells expired")]
 fn none_of_600_cells_expires_after_3_days_in_the_reference_network() {
     let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
     model.publish_rounds(3 * DAY_ROUNDS, 600, 0);

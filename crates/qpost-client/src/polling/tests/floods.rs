@@ -145,7 +145,6 @@ fn expired_cells_name_their_unblocked_senders_also_after_an_overflow() {
 }
 
 #[test]
-#[should_panic(expected = "false expiry notice with blocked_count 1")]
 fn block_causes_no_expiry_notice_after_a_reset_of_the_mailboxes() {
     for blocked_count in [0, 1] {
         let mut model = Model::new(1, ROWS_PER_ROUND, 1);
@@ -163,4 +162,18 @@ fn block_causes_no_expiry_notice_after_a_reset_of_the_mailboxes() {
             "false expiry notice with blocked_count {blocked_count}"
         );
     }
+}
+
+#[test]
+fn lines_that_expire_unsearched_after_a_reset_of_the_mailboxes_cause_an_expiry_notice() {
+    let mut model = Model::new(1, ROWS_PER_ROUND, 1);
+    model.network.sender_count = 12;
+    model.run_rounds(5);
+    model.publish_rounds(10, 1, 0);
+    model.reset_mailboxes();
+    model.alteration_probability = 1.0;
+    model.run_rounds(300);
+    model.publish_rounds(RETENTION_ROUNDS + 1, 0, 0);
+    model.run_rounds(5);
+    assert!(model.unread.len() == 1 && model.backlog.count_expired_cells()[1] >= 1);
 }

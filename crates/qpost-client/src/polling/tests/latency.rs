@@ -1,8 +1,12 @@
 //! The rounds until mail is read, with 5,000 clients online. `--nocapture` prints the figures of the documentation.
 
+use qpost_protocol::ClientId;
 use qpost_protocol::mailbox::MAX_DECODED_CELLS;
+use qpost_protocol::position::Position;
+use qpost_protocol::window::Window;
 
 use super::model::*;
+use crate::polling::CellKey;
 
 /// About five times the share of fetches whose gateway leaves, at 10% churn an hour.
 const CHURN_LOSS_PROBABILITY: f64 = 0.01;
@@ -88,11 +92,45 @@ fn one_mailbox_reads_5000_cells_through_pages_at_the_full_rate_with_400_clients_
 }
 
 #[test]
-#[should_panic(expected = "cells expired")]
 fn one_mailbox_reads_5000_cells_through_pages() {
     let case = Case { absent_rounds: 35, cell_count: 5000, ..SINGLE_CELL };
     measure_rounds("5000 in 35 rounds", &case, 2);
     measure_rounds("5000 in a day", &Case { absent_rounds: DAY_ROUNDS, ..case }, 1);
+}
+
+#[test]
+fn backlog_that_outlasts_the_lag_of_its_rows_is_read_by_the_sweep() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 0);
+    model.set_contacts((0..100).map(|index| ClientId(7 * index)).collect());
+    model.publish_rounds(3 * DAY_ROUNDS, 8000, 0);
+    let round_count = model.drain_backlog(0);
+    assert!(model.unread.is_empty() && round_count <= 3 * DAY_ROUNDS, "round_count is {round_count}");
+}
+
+#[test]
+#[should_panic(expected = "cells expired")]
+fn one_mailbox_reads_700_cells_of_strangers_after_6_and_a_half_days() {
+    measure_rounds(
+        "700 after 6.5 days",
+        &Case { absent_rounds: 13 * DAY_ROUNDS / 2, cell_count: 700, ..SINGLE_CELL },
+        1,
+    );
+}
+
+#[test]
+fn newer_mail_does_not_take_the_poll_of_a_last_scan() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 0);
+    let (round, levels) = (model.inputs.round.next_multiple_of(2) + 4, model.inputs.scheme.levels);
+    let last_range = Window::from_end(round * ROWS_PER_ROUND).iter_ranges(&levels, round).last().unwrap();
+    let row = last_range.class.get_row(last_range.indices.end - 1);
+    for (column, offset) in [(0, 0), (1, 1)] {
+        let (position, client) = (Position { row, column }, ClientId(1));
+        model.deliveries.submissions.insert((client, row / ROWS_PER_ROUND - offset), (model.inputs.mailbox, position));
+        model.unread.insert(position);
+        model.backlog.add_cells([CellKey { position, sender: Some(client) }]);
+    }
+    (0..8).for_each(|_| _ = model.run_round(15));
+    assert!(model.unread.iter().all(|position| position.row > row));
 }
 
 #[test]

@@ -60,5 +60,15 @@ fn all_mail_of_a_mass_return_is_read_its_late_passes_yield_to_later_returns_and_
         let [median, max] = measure_rounds(&mass_return, delay_rounds, cell_count, trial_count);
         assert!(median <= limits[0] && max <= limits[1]);
     }
-    assert!(mass_return.1.compute_admission(RETURN_ROUND + 3000).demands.is_empty());
+    // Only sweeps remain, until their rows expire. A fetch can differ from its request, so they slightly exceed a quarter.
+    for round in RETURN_ROUND + 3000..RETURN_ROUND + RETENTION_ROUNDS {
+        let admission = mass_return.1.compute_admission(round);
+        let costs = admission.demands.iter().map(|demand| demand.cost);
+        let (max_cost, total_cost) = (costs.clone().max().unwrap_or(0), costs.sum::<u64>());
+        assert!(
+            max_cost < 23_000_000 && total_cost <= mass_return.0.long_budget * 27 / 100,
+            "in round {round}, max_cost is {max_cost} and total_cost is {total_cost}"
+        );
+    }
+    assert!(mass_return.1.compute_admission(RETURN_ROUND + RETENTION_ROUNDS + 1).demands.is_empty());
 }

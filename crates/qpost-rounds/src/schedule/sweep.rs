@@ -1,0 +1,96 @@
+//! The *sweep*: scans of the rows of an absence at one stride, for as long as a client could need to find and read their mail.
+//!
+//! The common window scans an old row only once or twice more, and a row lags for a third of its age. A search of the sender table, or a
+//! large backlog, takes longer than that. Servers must not learn whether a client has either, so every absence is swept.
+
+use std::ops::Range;
+
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::table::{PageGeometry, PageShape};
+use qpost_protocol::window::{DISTANCE_BITS, Levels, MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES, Window, intersect_rows};
+use serde::{Deserialize, Serialize};
+
+use super::PublicInputs;
+
+/// The levels that have a larger stride than a sweep.
+const SPARSER_LEVEL_COUNT: usize = 3;
+/// The last levels, whose rows a sweep covers. A cell that is found earlier has a scan in each of them.
+const SWEPT_LEVEL_COUNT: usize = 2;
+
+/// The sweep of all absences since the previous one ended.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Sweep {
+    /// From the first missed row to the last.
+    rows: Range<u64>,
+    /// An upper bound of the missed lines of the sender table.
+    line_count: u64,
+    /// The answered fetches that have scanned all of `rows` at the sweep's stride or a smaller one.
+    fetch_count: u64,
+}
+
+/// Returns the level whose stride a sweep has, and the least distance of a swept row.
+pub fn find_sweep_level(levels: &Levels) -> (usize, u64) {
+    let level = levels.get_level_count() - SPARSER_LEVEL_COUNT - 1;
+    let mut last_levels = levels.iter_levels().skip(levels.get_level_count() - SWEPT_LEVEL_COUNT);
+    let first_swept = last_levels.find(|other| other.stride > levels.get_stride(level));
+    (level, first_swept.map_or(u64::MAX, |other| other.distances.start))
+}
+
+impl Sweep {
+    /// Adds the `rows` and the lines that a mailbox reply has announced after an absence.
+    pub fn record_absence(&mut self, rows: Range<u64>, line_count: u64) {
+        self.rows = if self.rows.is_empty() { rows } else { self.rows.start..rows.end };
+        // Each line has a row of its own.
+        self.line_count = self.line_count.saturating_add(line_count).min(self.rows.end - self.rows.start);
+    }
+
+    /// Forgets all other rows than `rows`.
+    pub fn retain_rows(&mut self, rows: &Range<u64>) {
+        self.rows = intersect_rows(&self.rows, rows);
+        if self.rows.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    /// Returns the rows that a window before `end` must add to its levels.
+    fn get_due_rows(&self, levels: &Levels, end: u64) -> Range<u64> {
+        let distances = [(1 << DISTANCE_BITS) - 1, find_sweep_level(levels).1];
+        let [first_row, end_row] = distances.map(|distance| end.saturating_sub(distance));
+        intersect_rows(&self.rows, &(first_row..end_row))
+    }
+
+    /// Returns `window` with the sweep as a further lagging range, if that is due and fits.
+    pub fn extend_window(&self, levels: &Levels, window: Window) -> Window {
+        let rows = self.get_due_rows(levels, window.end);
+        if rows.is_empty() || window.lagging_ranges.len() == MAX_LAGGING_RANGES {
+            return window;
+        }
+        let extended = window.with_lagging_rows(rows, find_sweep_level(levels).0);
+        if extended.count_lagging_entries(levels) <= MAX_LAGGING_ENTRIES { extended } else { window }
+    }
+
+    /// Returns the rows of the sweep, unless `window` omits some that are due.
+    pub fn find_swept_rows(&self, levels: &Levels, window: &Window) -> Option<Range<u64>> {
+        let due_rows = self.get_due_rows(levels, window.end);
+        let has_due_rows = window.iter_lagging_rows().any(|rows| intersect_rows(&rows, &due_rows) == due_rows);
+        (due_rows.is_empty() || has_due_rows).then(|| self.rows.clone())
+    }
+
+    /// Returns the further answered fetches after which the sweep ends. In all, they suffice for every short page of the missed
+    /// lines, for mail that has arrived at the rate of the polls, and for a quarter more.
+    pub fn count_remaining_fetches(&self, inputs: &PublicInputs, window: &Window) -> u64 {
+        let line_count = self.line_count.min(window.pages.end_line - window.pages.first_line);
+        let blocks = PageGeometry::new(PageShape::Short, inputs.scheme.code).get_blocks(&(0..line_count));
+        let page_count = blocks.end * window.pages.count_slices(PageShape::Short) * COLUMN_COUNT as u64;
+        let fetch_count = page_count / (FETCH_CELLS * inputs.mailbox_count) as u64 + self.line_count;
+        (fetch_count + fetch_count / 4).saturating_sub(self.fetch_count)
+    }
+
+    /// Counts an answered `window` that has all levels.
+    pub fn record_scan(&mut self, inputs: &PublicInputs, window: &Window) {
+        self.fetch_count += u64::from(self.find_swept_rows(&inputs.scheme.levels, window).is_some());
+        if self.count_remaining_fetches(inputs, window) == 0 {
+            *self = Self::default();
+        }
+    }
+}
