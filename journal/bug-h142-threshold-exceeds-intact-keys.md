@@ -12,3 +12,6 @@ sender resends it.
 `open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist` relied on that rise, so it now records its second loss afterwards.
 
 **Cost.** Joins wait for such an epoch. In 12 simulations of that restart, all 15 servers were members 10 to 12 rounds after their return.
+
+**One absent holder.** The limit counted only active holders, and lapsed once those were too few. One missed commit thus let t rise. It now also
+counts the intact holders that are members. The first test has that case, and failed before.

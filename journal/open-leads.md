@@ -27,11 +27,8 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
   random had undecryptable mail (one run). It looked like L43 and L94, but nobody isolated the cases.
 - Two restarts by 0.2.0 may leave stale rows on a server that missed both (L144).
 - A block that ends before a restored client has been online takes its inbox indices from an uncorrected clock (W139).
-- t may still rise beyond an open epoch's intact keys while one intact holder is briefly down (H142).
 - A restart does not repeat imported revocations of invitees that a restored directory lacks.
 - One random run of restarts ended split 8 to 8 before the fix of H151, and two of its logs lacked that bug's error.
-- The first replacement of a lost key holder can evict a healthy member, which must join again (H153, seen in a run).
-- `check_server_removal` checks neither the signer quorum nor the row holders. Five mass revocations showed no failure, but none followed a commit with one lane.
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
 - After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
 - After a rollback across an upgrade from 0.1.0, `expired_cell_count` was 1 to 4 although all mail arrived (two runs).

@@ -161,6 +161,17 @@ async fn submit_batch(
         for (((confirmation_count, last_refusal), result), order) in progress.iter_mut().zip(results).zip(orders) {
             match result {
                 Ok(()) => *confirmation_count += 1,
+                Err(Refusal::Unavailable)
+                    if matches!(
+                        order.value,
+                        Order::RevokeServer(_) | Order::RevokeServerGrant(_) | Order::RevokeOperatorKey(_)
+                    ) =>
+                {
+                    *last_refusal = Some(format!(
+                        "{address}: the server is unavailable, or the mailboxes, the rows or the next certificate still need the \
+                         revoked one; the servers keep the order, and apply it once they can; if this lasts, restart the network"
+                    ))
+                }
                 Err(refusal @ (Refusal::TooFewServers | Refusal::Unavailable)) if order.value.is_access_order() => {
                     *last_refusal =
                         Some(format!("{address}: {refusal}; the servers keep the order, and apply it once they can"))

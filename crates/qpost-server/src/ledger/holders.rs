@@ -111,6 +111,15 @@ impl LedgerState {
         self.has_complete_members(min_count)
     }
 
+    /// Returns whether the present members with all rows suffice for a repair only with `id`.
+    pub(super) fn is_essential_row_holder(&self, id: ServerId) -> bool {
+        let min_count = self.codes.polled_lanes + self.threshold;
+        self.find_complete_lanes(id) == Some(self.codes.polled_lanes)
+            && self.get_present_members().contains(id)
+            && self.has_complete_members(min_count)
+            && !self.has_complete_members(min_count + 1)
+    }
+
     /// Returns whether `min_count` present members hold all settled rows.
     pub(super) fn has_complete_members(&self, min_count: usize) -> bool {
         let is_complete = |&id: &ServerId| self.find_complete_lanes(id) == Some(self.codes.polled_lanes);
@@ -158,14 +167,17 @@ impl LedgerState {
     }
 
     /// Returns whether the submissions of `epoch` can be reshared under `threshold` without a fifth of its key holders,
-    /// and by those in `present` if these can reshare them now. An epoch that has already lost too many keys sets no limit.
+    /// and by those in `present`, and by those that are members, if these can reshare them now. An epoch that has already lost
+    /// too many keys sets no limit.
     fn has_input_holders(&self, epoch: &Epoch, present: &ServerSet, threshold: usize) -> bool {
         let quorum = get_dealer_quorum(threshold, epoch.get_input_degree());
-        let present_count = self.find_intact_holders(epoch).intersection(present).len();
+        let intact = self.find_intact_holders(epoch);
+        let loses_quorum =
+            |servers: &ServerSet| (self.get_input_quorum(epoch)..quorum).contains(&intact.intersection(servers).len());
         let max_quorum = (epoch.holders.len() - epoch.holders.len() / 5).max(epoch.get_input_quorum() + 1);
         threshold <= epoch.threshold
-            || self.find_intact_holders(epoch).len() < self.get_input_quorum(epoch)
-            || (quorum <= max_quorum && !(self.get_input_quorum(epoch)..quorum).contains(&present_count))
+            || intact.len() < self.get_input_quorum(epoch)
+            || (quorum <= max_quorum && !loses_quorum(present) && !loses_quorum(&self.get_member_set()))
     }
 
     /// Returns the members that the departed `server` may replace, because an epoch that rules out `threshold` stays open

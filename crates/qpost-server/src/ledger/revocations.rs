@@ -56,7 +56,7 @@ pub struct Revocations {
 
 impl LedgerState {
     /// Refuses the revocation of a member without which no round could commit. One that would leave too few
-    /// holders of the mailboxes waits until the next commit has reshared them.
+    /// holders of the mailboxes, holders of the rows or signers waits for the next commit, repair or handover.
     pub(super) fn check_server_removal(&self, id: ServerId) -> Result<(), Refusal> {
         if !self.members.contains_key(&id) {
             return Ok(());
@@ -69,7 +69,27 @@ impl LedgerState {
         present.remove(id);
         let remaining_count = self.count_spare_commit_holders(&present, self.threshold);
         let is_dispensable = remaining_count == spare_count || remaining_count >= Some(self.get_commit_margin());
-        require_condition(is_dispensable, Refusal::Unavailable)
+        require_condition(
+            is_dispensable && !self.is_essential_row_holder(id) && !self.is_essential_signer(id),
+            Refusal::Unavailable,
+        )
+    }
+
+    /// Returns whether the present members are a quorum of the current or the pending signer set only with `id`.
+    fn is_essential_signer(&self, id: ServerId) -> bool {
+        let (chain, present) = (&self.chain, self.get_present_members());
+        let has_key = |id: &ServerId| chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
+        let current = (chain.get_signers(), &chain.signer_ids, present.iter().filter(has_key).collect());
+        let successor = chain.successor.as_ref().map(|(signers, signer_ids)| (signers, signer_ids, present));
+        std::iter::once(current).chain(successor).any(|(signers, signer_ids, usable): (_, _, ServerSet)| {
+            let has_quorum_without = |removed: Option<ServerId>| {
+                let remaining =
+                    signer_ids.iter().zip(&signers.keys).filter(|&(id, _)| usable.contains(id) && Some(id) != removed);
+                let keys = BTreeSet::from_iter(remaining.map(|(_, key)| key));
+                signers.keys.iter().filter(|key| keys.contains(key)).count() >= signers.get_quorum()
+            };
+            !has_quorum_without(Some(id)) && has_quorum_without(None)
+        })
     }
 
     pub(super) fn check_server_revocation(&self, target: &Target<ServerId>) -> Result<(), Refusal> {

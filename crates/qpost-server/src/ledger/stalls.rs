@@ -37,12 +37,12 @@ impl LedgerState {
         self.epoch.first_round.checked_sub(round).filter(|&round_count| round_count > MAX_LEDGER_LEAD_ROUNDS)
     }
 
-    /// Records at a commit whether the signers fail to certify a statement, too few members hold all rows for a repair, or
+    /// Records at a commit whether the signers fail to certify a statement, a repair can spare no holder of all rows, or
     /// the epoch is ahead of the committed round. Rounds continue in these cases, but only a restart may end them.
     pub(super) fn record_client_outage(&mut self) {
         let pending_round = self.chain.pending.as_ref().map(|pending| pending.statement.round);
         let is_outage = pending_round.is_some_and(|round| self.round.saturating_sub(round) > EPOCH_OVERLAP_ROUNDS)
-            || !self.has_complete_members(self.codes.polled_lanes + self.threshold)
+            || !self.has_complete_members(self.codes.polled_lanes + self.threshold + 1)
             || self.commits.recent_rounds.last().is_some_and(|&round| self.find_epoch_lead(round).is_some());
         self.stalls.outage_stage = is_outage.then(|| self.get_first_restart_stage());
     }

@@ -23,6 +23,16 @@ impl LedgerState {
         }
     }
 
+    /// Makes the members the signer set.
+    pub(super) fn complete_handover(&mut self) {
+        let announcements = self.create_chain_announcements(&self.get_member_set(), &ServerSet::default());
+        *self = self.apply_block(&Block { round: self.round, action: None, transactions: announcements }).unwrap();
+        while self.chain.pending.is_some() {
+            self.try_transaction(Transaction::CertifyStatement(Box::new(self.sign_pending_statement(usize::MAX))))
+                .unwrap();
+        }
+    }
+
     fn skip_rounds(&mut self, round_count: Round) {
         *self = self
             .apply_block(&Block { round: self.round + round_count, action: None, transactions: Vec::new() })
@@ -172,8 +182,32 @@ fn revocation_waits_for_a_commit_if_too_few_holders_of_the_mailboxes_would_remai
     (0..3).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
     assert_eq!(state.try_transaction(create_revocation(3)), Err(Refusal::Unavailable.into()));
     state.run_rounds(1, &create_set(3..13));
+    state.complete_handover();
     (3..6).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
     assert_eq!(state.try_transaction(create_revocation(6)), Err(Refusal::TooFewServers.into()));
+}
+
+#[test]
+fn revocation_waits_for_repair_if_too_few_holders_of_the_rows_would_remain() {
+    let mut state = create_full_state();
+    let min_count = (state.codes.polled_lanes + state.threshold) as u16;
+    state.report_rows(0..min_count);
+    let create_revocation = |id| create_order(Order::RevokeServer(ServerId(id)));
+    assert_eq!(state.try_transaction(create_revocation(0)), Err(Refusal::Unavailable.into()));
+    assert_eq!(state.try_transaction(create_revocation(13)), Ok(()));
+    state.report_rows(min_count..min_count + 1);
+    assert_eq!(state.try_transaction(create_revocation(0)), Ok(()));
+}
+
+#[test]
+fn revocation_waits_for_a_handover_if_too_few_signers_would_remain() {
+    let mut state = create_genesis_state(14);
+    let create_revocation = |id| create_order(Order::RevokeServer(ServerId(id)));
+    (0..5).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
+    assert_eq!(state.members.len(), state.chain.get_signers().get_quorum());
+    assert_eq!(state.try_transaction(create_revocation(5)), Err(Refusal::Unavailable.into()));
+    state.complete_handover();
+    assert_eq!(state.try_transaction(create_revocation(5)), Ok(()));
 }
 
 #[test]
@@ -275,6 +309,7 @@ fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_
 fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_revoked() {
     for (revoked_count, expected) in [(1, DELAYED), (2, Ok(()))] {
         let mut state = create_state_with_open_first_epoch();
+        state.complete_handover();
         let end = 14 + revoked_count;
         for id in 0..revoked_count {
             state.try_transaction(create_order(Order::RevokeServer(ServerId(id)))).unwrap();
@@ -301,6 +336,9 @@ fn members_without_their_keys_do_not_let_the_threshold_exceed_what_the_others_ca
     state.run_rounds(3, &create_set(0..9));
     state.report_rows(0..9);
     assert_eq!(state.try_join(9), DELAYED, "the join strands the submissions of epoch 0");
+    state.run_rounds(1, &create_set(0..9).difference(&create_set(2..3)));
+    let order = create_order(Order::SetParameters(state.sign_next_parameters(Some(2))));
+    assert_eq!(state.try_transaction(order), DELAYED, "one absence of an intact holder lifts the limit");
 }
 
 #[test]

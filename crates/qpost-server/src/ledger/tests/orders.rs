@@ -20,11 +20,13 @@ fn order_does_not_raise_the_threshold_beyond_the_limit_of_the_capacity() {
 
 /// Without any of 3t + 1 members no round can commit, and only the organizer lowers t.
 #[test]
-#[should_panic(expected = "the revocation is refused")]
-fn revocation_of_one_of_the_fewest_members_for_a_round_takes_effect() {
+fn revocation_of_one_of_the_fewest_members_for_a_round_waits_for_a_lower_threshold() {
     let mut state = create_genesis_state(10);
     state.shrink_membership(&create_set(0..7));
     assert_eq!((state.members.len(), state.threshold), (7, 2));
-    let result = state.try_transaction(create_order(Order::RevokeServer(ServerId(0))));
-    assert!(result.is_ok(), "the revocation is refused: {result:?}");
+    state.complete_handover();
+    let revocation = create_order(Order::RevokeServer(ServerId(0)));
+    assert_eq!(state.try_transaction(revocation.clone()), Err(Refusal::TooFewServers.into()));
+    state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(1))))).unwrap();
+    assert_eq!((state.try_transaction(revocation), state.members.len()), (Ok(()), 6));
 }
