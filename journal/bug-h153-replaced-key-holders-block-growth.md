@@ -1,4 +1,4 @@
-# H153: replacing lost key holders did not let the network grow (partly open)
+# H153: replacing lost key holders did not let the network grow
 
 **Found by** a model that tested the fix of [H147](bug-h147-revoked-key-holders-block-growth.md) on processes. Two of a restart's five servers were lost and
 replaced, and the network stayed at 14 of 15 members.
@@ -12,6 +12,7 @@ The first replacement can still displace a member, which then joins again. No fo
 **Tests.** `open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_replaced` and
 `replacement_of_a_departed_key_holder_counts_for_its_own_join` fail without the fix.
 
-**Still open.** A holder that keeps its identity, and loses its disk after the epoch is superseded, counts as intact. It reports only the loss of its current key.
-Extending that report to earlier epochs was not built: a restored backup may have those keys, and a higher t would then strand submissions that can be reshared.
-`open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_wiped` is expected to fail.
+**Wiped holders.** Up to 0.3.0, a holder that kept its identity and lost its disk reported only the loss of its current key. Extending that report to
+earlier epochs was rejected, since a restored backup may have those keys. A new [incarnation](incarnations.md) now lists the keys that it has.
+
+The displaced member is one that the stored mail does not need, and it joins again by itself. Without the displacement the replacement itself would wait.

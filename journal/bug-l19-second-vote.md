@@ -36,3 +36,7 @@ guards the exception, to which the argument above applies too.
 
 **Cost.** A restarted server counts as down for two blocks. If the quorum needs it because connected peers do not vote, the ledger waits half a
 round once.
+
+## Fixed in 0.4.0
+
+A repeated vote is now provisional, and cannot fork the ledger without a Byzantine voter. See [incarnations](incarnations.md).
