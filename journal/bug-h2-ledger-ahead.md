@@ -34,7 +34,7 @@ earlier parameters with an old statement, so that a client which looks for a cha
 (`clients_send_at_once_after_a_restart_although_the_ledger_stalled_while_the_clocks_were_ahead`). A model that tested the fix found that. No fix was tried: servers
 would have to store their highest round, and report it to the survey.
 
-The network does not resume without the organizer (`rounds_resume_after_all_clocks_were_ahead`). Servers cannot tell clocks
+The network does not resume without the organizer (`servers_and_the_monitor_report_that_rounds_wait_after_all_clocks_were_ahead`). Servers cannot tell clocks
 that are ahead from an outage, so the ledger must record the time. It would have to move the start by itself afterwards, which was not built.
 Clients would then take the time base of a statement's expiry from the servers instead of the organizer, and whoever can set most clocks back
 could use up the range that the restart needs.

@@ -14,7 +14,7 @@ seized device sending. The restriction of epoch keys and the reports of undelive
 processes.
 
 **Cost.** With 7 Byzantine members of a committee, a revoked device can still get cells delivered that name an unused round of an
-open epoch, up to 2 rounds after its revocation. `seven_members_cannot_bring_in_a_cell_of_a_revoked_client` is expected to fail.
+open epoch, up to 2 rounds after its revocation. The [threat model](../docs/threat-model.md#revocations) lists this limit and its test.
 
 No rule of the key holders closes both. Suppose that 7 members list a submission after the revocation, and 8 deny it. Either it was saved
 just before, 4 members were down and 4 are Byzantine, or the 7 are Byzantine and accepted it afterwards. The holders see the same, so

@@ -56,7 +56,7 @@ in the same way, and send nothing to anyone else. The client sees the same, and 
 
 Eleven of 15 are within a fifth from 55 servers on. Waiting for all 15 moves the bound to 75 servers, and stops saving when one is
 down. Only evidence from over t servers holds at any size, and that is `delivered`.
-`saved_cell_survives_eleven_byzantine_members_that_alone_acknowledge_it` is expected to fail.
+The [threat model](../docs/threat-model.md#loss-of-mail) lists this limit and its test.
 
 Beyond 4 Byzantine members, the tolerance also needs an honest member with a replica to be up for the next commits, while the sender
 is not revoked and storage is not full. Otherwise the sender resends, as before.

@@ -14,7 +14,7 @@ round. `server init` records that a new key has never voted, so new servers do n
 
 **Cost.** If the quorum needs a restored server, the ledger waits half a round once.
 
-**What cannot be fixed.** `server_that_loses_its_disk_within_a_stalled_height_votes_only_once` is expected to fail. Take a height
+**What cannot be fixed.** A second vote cannot be excluded. Take a height
 that the others cannot decide without the restored server. In one run it has never voted there, and in another only unreachable
 servers saw its vote. Its disk and all that it receives are equal in both runs. It thus either votes twice in the second run, or
 stops the ledger for good in the first, which needs only a lost disk while 3 of 10 servers are down. The second vote is harmless

@@ -26,7 +26,7 @@ The command erases it and answers `may_arrive`. `message_that_is_cancelled_befor
 
 **8.** A checked product needs 3t + 1 servers. With that many members, a revocation must stop all rounds, lower t, or be refused. The first strands
 every saved message, and only the organizer may do the second. The ledger refuses, and `submit` says so. After an order that lowers t, or as a part of
-a restart, the revocation takes effect. `revocation_of_one_of_the_fewest_members_for_a_round_takes_effect` is expected to fail.
+a restart, the revocation takes effect. The [threat model](../docs/threat-model.md#revocations) lists this limit and its test.
 
 **9.** A client that enforced its invitation's bound for ever would send nothing after any order or restart that lowers t, against the promise that
 those resume delivery. `client_without_its_epoch_file_accepts_the_lowered_threshold_and_four_key_holders` tests that promise, so

@@ -89,14 +89,16 @@ fn server_that_started_with_its_clock_ahead_erases_old_epoch_keys() {
 
 /// The ledger's round never falls, so rounds wait until the time that a consensus quorum has recorded.
 #[test]
-#[should_panic(expected = "no commit after the correction")]
-fn rounds_resume_after_all_clocks_were_ahead() {
+fn servers_and_the_monitor_report_that_rounds_wait_after_all_clocks_were_ahead() {
     let mut cluster = Cluster::start_network(5, 10, ParameterChanges::default());
     run_with_wrong_clocks(&mut cluster, 0..10, LONG_STEP_MILLIS, 4);
     cluster.run_rounds(2);
     let commit_count = cluster.servers[0].log.lock().commits.len();
     cluster.run_rounds(10);
-    assert!(cluster.servers[0].log.lock().commits.len() > commit_count, "no commit after the correction");
+    assert_eq!(cluster.servers[0].log.lock().commits.len(), commit_count);
+    let reason = cluster.get_status(0).waiting_reason.unwrap();
+    assert!(reason.contains("rounds ahead of this machine's clock"), "{reason}");
+    assert_eq!(query_verdict(&mut cluster), "The network is not delivering mail.");
 }
 
 fn query_verdict(cluster: &mut Cluster) -> &'static str {

@@ -156,8 +156,7 @@ fn submission_with_a_replica_is_saved_in_its_round_although_its_gateway_relays_n
 
 /// No key holder can tell this from a submission that the seven members accept after the revocation.
 #[test]
-#[should_panic(expected = "a revoked client's cell was committed")]
-fn seven_members_cannot_bring_in_a_cell_of_a_revoked_client() {
+fn cell_of_a_revoked_client_that_seven_members_bring_in_is_marked_for_its_recipient() {
     let mut cluster = Cluster::start_network(7, 35, ParameterChanges::default());
     let members = save_single_submission(&mut cluster);
     members.iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
@@ -169,7 +168,12 @@ fn seven_members_cannot_bring_in_a_cell_of_a_revoked_client() {
     let delivered_count = count_delivered(&cluster);
     withhold_steps(&cluster, 0..35, &[]);
     cluster.run_rounds(3);
-    assert_eq!(count_delivered(&cluster), delivered_count, "a revoked client's cell was committed");
+    assert_eq!(count_delivered(&cluster), delivered_count + 1);
+    cluster.start_client(1);
+    cluster.assert_all_read(5);
+    let (host, client) = (cluster.clients[1].0, cluster.clients[1].1.lock().handle.clone().unwrap());
+    let inbox = cluster.simulation.run_task(host, ROUND, |_| async move { client.list_inbox(0).await });
+    assert!(inbox.unwrap().unwrap()[0].is_sender_revoked);
 }
 
 #[test]
@@ -192,13 +196,18 @@ fn cell_that_a_committee_saves_in_a_minority_partition_is_read_after_its_members
 
 /// Eleven of 55 servers are a fifth. Only the sender's return repairs the loss.
 #[test]
-#[should_panic(expected = "the saved message was not read")]
-fn saved_cell_survives_eleven_byzantine_members_that_alone_acknowledge_it() {
+fn saved_cell_that_only_eleven_byzantine_members_have_stays_undelivered_until_its_sender_resends_it() {
     let mut cluster = Cluster::start_network(9, 55, ParameterChanges::default());
     let members = save_single_submission(&mut cluster);
     members[..11].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
     members[11..].iter().for_each(|&server| restart_without_submissions(&mut cluster, server));
     cluster.start_client(1);
     cluster.run_rounds(6);
-    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the saved message was not read");
+    assert_eq!(cluster.clients[1].1.lock().read_texts, [""; 0]);
+    cluster.start_client(0);
+    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+    let status = cluster.simulation.run_task(host, ROUND, |_| async move { client.get_status().await });
+    assert_eq!(status.unwrap().unwrap().undelivered_message_count, 1);
+    cluster.assert_all_read(12);
+    assert_eq!(cluster.clients[0].1.lock().resend_count, 1);
 }
