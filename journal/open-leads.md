@@ -10,8 +10,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - With two clocks 0.3 rounds ahead, reading took up to 8.4 rounds, against 3.5 with two servers killed (one run).
 - Joins raise t whatever the client capacity. By calculation, a server then deals up to 512 MiB per round instead of 256 (65,536 mailboxes,
   14 servers that grow to 16), or 1,408 MiB (8 that grow to 11). Refusing the join would end growth for good, since the capacity cannot fall.
-- With 13 servers, rounds committed without a certificate after 3 had returned from graceful stops and 4 were paused (one run; seven
-  directed attempts did not repeat it). In the same run, 9 live servers committed nothing after 2 had returned as 4 were killed.
 - A survey after a rollback with paused servers counted only 3 of 5 survivors (one run).
 - A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
 - In a stall of 32 rounds with epochs of 12, `revoke-online` and `submit` failed with `has expired`, and a retry worked (one run).
