@@ -154,7 +154,7 @@ impl FrameReceiver {
                     return Ok(());
                 }
                 let (index, plaintext) = (*nonce, decrypt_next(nonce, record)?);
-                recovery.received.lock().accept_socket_record(index, plaintext);
+                recovery.accept_socket_record(index, plaintext);
                 Ok(())
             };
             tokio::select! {

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use qpost_protocol::ServerId;
 
 use super::Shared;
+use super::overload::get_max_queue_delay;
 use super::queue::SendQueue;
 use super::relay::{MAX_RELAYED_BYTES, RELAY_TOPIC};
 use crate::frame::Priority;
@@ -58,7 +59,7 @@ async fn write_frames(
             let (plaintext, later_bytes) = queue.wait_for_plaintext(priority).await;
             shared.pacer.wait_for_turn(peer, priority, plaintext.len(), later_bytes).await;
             shared.relaying.lock().add_written_bytes(plaintext.len());
-            let (record, Route { relay, uses_socket, follows_bypass }) = recovery.add_record(&plaintext)?;
+            let (record, Route { relay, uses_socket, follows_bypass }) = recovery.add_record(plaintext)?;
             if uses_socket {
                 if follows_bypass {
                     writer.lock().push_record(&record.nonce.to_be_bytes())?;
@@ -151,6 +152,7 @@ async fn monitor_progress(
         let (previously_sent, previously_received) = get_progress();
         let timeout_changed = shared.idle_timeout_changed.notified();
         let timeout = shared.get_idle_timeout();
+        recovery.delays.lock().max_delay = get_max_queue_delay(timeout);
         if tokio::time::timeout(timeout / CHECKS_PER_TIMEOUT, timeout_changed).await.is_ok() {
             (checks_without_read, checks_without_write) = (0, 0);
             queue.request_keep_alive();
@@ -158,6 +160,7 @@ async fn monitor_progress(
         }
         recovery.remove_old_records(timeout / CHECKS_PER_TIMEOUT * (CHECKS_BEFORE_PULL + 1));
         recovery.received.lock().expire_pulls();
+        recovery.delays.lock().start_interval();
         let (sent, received) = get_progress();
         let totals = shared.traffic.get_totals();
         let link_bytes = (totals.bytes_sent - previous_totals.bytes_sent)

@@ -60,7 +60,7 @@ pub struct Mesh(Arc<MeshOwner>);
 struct MeshOwner {
     shared: Arc<Shared>,
     local_address: String,
-    _tasks: [AbortOnDrop; 2],
+    _tasks: [AbortOnDrop; 3],
 }
 
 impl Drop for MeshOwner {
@@ -208,6 +208,7 @@ impl Mesh {
         let tasks = [
             tokio::spawn(listener::run_listener(shared.clone(), listener, inbound_sender)).abort_handle(),
             tokio::spawn(shared.pacer.clone().release_waiters(own_id)).abort_handle(),
+            tokio::spawn(overload::run_overload_extension(shared.clone())).abort_handle(),
         ];
         let owner = MeshOwner { shared, local_address, _tasks: tasks.map(AbortOnDrop) };
         Ok((Self(Arc::new(owner)), inbound_queue))
@@ -327,7 +328,7 @@ impl Mesh {
         }
     }
 
-    /// Returns whether recent pulls have shown that the frames of over a third of the peers are late because of queues.
+    /// Returns whether pulls and timestamps show that the frames of over a third of the peers are late because of queues.
     pub fn is_overloaded(&self) -> bool {
         self.0.shared.relaying.lock().overload.is_overloaded()
     }

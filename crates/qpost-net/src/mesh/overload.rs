@@ -1,13 +1,20 @@
 //! Detects that records are late because they are queued, and not because they are lost.
 //!
 //! A pull then adds four messages and further copies to the same queues, which makes more records late. The sign is that
-//! the copies arrive after their originals.
+//! the copies arrive after their originals. Relays can feign that, so it must show on many disjoint paths, unless the sockets'
+//! timestamps show queues too. Such queues also extend an overload, since pulls that test for their end would add to them.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use qpost_protocol::parameters::get_threshold;
+use qpost_protocol::schedule::Timeouts;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::Instant;
+
+use super::Shared;
+use super::peer::Path;
 
 /// An overload lasts for this many idle timeouts. One that recurs sooner after its end multiplies its duration by as much.
 const OVERLOAD_IDLE_TIMEOUTS: u32 = 4;
@@ -15,40 +22,106 @@ const MAX_OVERLOAD_IDLE_TIMEOUTS: u32 = 64;
 /// Pulls are worthwhile if they recover one record for this many peers whose copies were redundant.
 const PEERS_PER_RECOVERED_RECORD: usize = 8;
 
+/// Returns the time in queues beyond which a record is delayed. A step pulls a message that is later than others by as much.
+pub(super) fn get_max_queue_delay(idle_timeout: Duration) -> Duration {
+    Timeouts::from_round_duration(idle_timeout).tick
+}
+
+/// The pulled records of one idle timeout.
+#[derive(Default)]
+struct Sample {
+    start: Option<Instant>,
+    /// The peers of which a pulled copy has followed its original.
+    redundant_peers: ServerSet,
+    /// The members of disjoint pairs of such a peer and the relay of its copy.
+    paired_servers: ServerSet,
+    /// The pulled records that had not arrived before.
+    recovered_count: usize,
+}
+
+/// A record that has arrived through a relay.
+pub(super) struct PulledCopy {
+    pub source: ServerId,
+    pub relay: ServerId,
+    pub is_new: bool,
+}
+
 #[derive(Default)]
 pub(super) struct OverloadDetector {
-    /// The peers of which a pulled copy has followed its original in the current sample.
-    redundant_peers: ServerSet,
-    /// The pulled records of the current sample that had not arrived before.
-    recovered_count: usize,
-    sample_start: Option<Instant>,
+    sample: Sample,
     /// The latest overload.
     overload: Option<Range<Instant>>,
 }
 
 impl OverloadDetector {
-    /// Records a pulled record of `source`. A sample needs over a third of `peer_count` peers within `idle_timeout`, so
-    /// Byzantine sources cannot feign an overload. A relay that delays the answers to as many pulls can.
-    pub(super) fn record_copy(&mut self, source: ServerId, is_new: bool, peer_count: usize, idle_timeout: Duration) {
-        if self.sample_start.is_none_or(|start| start.elapsed() > idle_timeout) {
-            *self = Self { sample_start: Some(Instant::now()), overload: self.overload.take(), ..Self::default() };
+    /// An overload needs redundant copies of over a third of `peer_count` peers within `idle_timeout`. Unless the mesh
+    /// `has_queues`, they must also have more disjoint paths than a fifth of the servers can be on.
+    fn record_copy(&mut self, copy: PulledCopy, has_queues: bool, peer_count: usize, idle_timeout: Duration) {
+        let (sample, now) = (&mut self.sample, Instant::now());
+        if sample.start.is_none_or(|start| now - start > idle_timeout) {
+            *sample = Sample { start: Some(now), ..Sample::default() };
         }
-        if is_new {
-            self.recovered_count += 1;
-        } else if self.redundant_peers.insert(source) && 3 * self.redundant_peers.len() > peer_count {
-            if PEERS_PER_RECOVERED_RECORD * self.recovered_count < self.redundant_peers.len() && !self.is_overloaded() {
-                let recent =
-                    self.overload.as_ref().filter(|last| last.end.elapsed() < OVERLOAD_IDLE_TIMEOUTS * idle_timeout);
-                let duration = OVERLOAD_IDLE_TIMEOUTS * recent.map_or(idle_timeout, |last| last.end - last.start);
-                let now = Instant::now();
-                self.overload = Some(now..now + duration.min(MAX_OVERLOAD_IDLE_TIMEOUTS * idle_timeout));
-            }
-            self.sample_start = None;
+        if copy.is_new {
+            sample.recovered_count += 1;
+            return;
+        }
+        sample.redundant_peers.insert(copy.source);
+        if !sample.paired_servers.contains(copy.source) && sample.paired_servers.insert(copy.relay) {
+            sample.paired_servers.insert(copy.source);
+        }
+        let has_honest_path = sample.paired_servers.len() > 2 * get_threshold(peer_count + 1);
+        if 3 * sample.redundant_peers.len() <= peer_count || !(has_queues || has_honest_path) {
+            return;
+        }
+        let Sample { redundant_peers, recovered_count, .. } = std::mem::take(sample);
+        if PEERS_PER_RECOVERED_RECORD * recovered_count < redundant_peers.len() && !self.is_overloaded() {
+            let recent = self.overload.as_ref().filter(|last| now - last.end < OVERLOAD_IDLE_TIMEOUTS * idle_timeout);
+            let duration = OVERLOAD_IDLE_TIMEOUTS * recent.map_or(idle_timeout, |last| last.end - last.start);
+            self.overload = Some(now..now + duration.min(MAX_OVERLOAD_IDLE_TIMEOUTS * idle_timeout));
+        }
+    }
+
+    /// Renews an overload that would end within half of `idle_timeout`, up to the longest duration.
+    fn renew_overload(&mut self, idle_timeout: Duration) {
+        let next_interval = Instant::now()..=Instant::now() + idle_timeout / 2;
+        if let Some(Range { start, end }) = self.overload.as_mut().filter(|last| next_interval.contains(&last.end)) {
+            *end =
+                (*end + OVERLOAD_IDLE_TIMEOUTS * idle_timeout).min(*start + MAX_OVERLOAD_IDLE_TIMEOUTS * idle_timeout);
         }
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
         self.overload.as_ref().is_some_and(|overload| Instant::now() < overload.end)
+    }
+}
+
+impl Shared {
+    fn has_queued_sockets(&self) -> bool {
+        let peers = self.peers.read();
+        // The relay of a tunnel can delay its records.
+        let direct_peers = peers.values().filter(|peer| peer.queue.get_path() == Some(Path::Direct));
+        let connections = direct_peers.filter_map(|peer| peer.queue.get_recovery());
+        3 * connections.filter(|recovery| recovery.delays.lock().is_queued()).count() > peers.len()
+    }
+
+    pub(super) fn record_pulled_copy(&self, copy: PulledCopy) {
+        let (peer_count, idle_timeout) = (self.peers.read().len(), self.get_idle_timeout());
+        // The test visits every connection, so it runs only if this copy can complete the sample.
+        let can_complete = 3 * (self.relaying.lock().overload.sample.redundant_peers.len() + 1) > peer_count;
+        let has_queues = can_complete && self.has_queued_sockets();
+        self.relaying.lock().overload.record_copy(copy, has_queues, peer_count, idle_timeout);
+    }
+}
+
+/// Extends each overload while the sockets show queues. It never returns.
+pub(super) async fn run_overload_extension(shared: Arc<Shared>) {
+    loop {
+        let timeout_changed = shared.idle_timeout_changed.notified();
+        _ = tokio::time::timeout(shared.get_idle_timeout() / 3, timeout_changed).await;
+        if shared.has_queued_sockets() {
+            let idle_timeout = shared.get_idle_timeout();
+            shared.relaying.lock().overload.renew_overload(idle_timeout);
+        }
     }
 }
 
@@ -58,14 +131,31 @@ mod tests {
 
     const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+    fn create_copy(source: u16, relay: u16, is_new: bool) -> PulledCopy {
+        PulledCopy { source: ServerId(source), relay: ServerId(relay), is_new }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn copies_without_queues_are_an_overload_only_if_a_fifth_of_the_servers_cannot_cause_them() {
+        for (relay_count, expected) in [(20, false), (21, true)] {
+            let mut detector = OverloadDetector::default();
+            for server in relay_count..99 {
+                for (source, relay) in [(server, server % relay_count), (server % relay_count, server)] {
+                    detector.record_copy(create_copy(source, relay, false), false, 99, IDLE_TIMEOUT);
+                }
+            }
+            assert_eq!(detector.is_overloaded(), expected, "relay_count is {relay_count}");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn only_redundant_copies_of_over_a_third_of_the_peers_are_an_overload_and_it_ends() {
         for (redundant_count, recovered_count, expected) in [(33, 0, false), (34, 4, true), (34, 5, false)] {
             let mut detector = OverloadDetector::default();
-            (0..recovered_count).for_each(|_| detector.record_copy(ServerId(0), true, 99, IDLE_TIMEOUT));
+            (0..recovered_count).for_each(|_| detector.record_copy(create_copy(0, 1, true), true, 99, IDLE_TIMEOUT));
             (0..1000).for_each(|index: u16| {
-                let source = ServerId((index / 20).min(redundant_count - 1));
-                detector.record_copy(source, false, 99, IDLE_TIMEOUT);
+                let source = (index / 20).min(redundant_count - 1);
+                detector.record_copy(create_copy(source, 98, false), true, 99, IDLE_TIMEOUT);
             });
             assert_eq!(detector.is_overloaded(), expected, "{redundant_count} peers, {recovered_count} records");
             tokio::time::advance(OVERLOAD_IDLE_TIMEOUTS * IDLE_TIMEOUT).await;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Shared;
-use super::overload::OverloadDetector;
+use super::overload::{OverloadDetector, PulledCopy};
 use super::tunnel::{TunnelKey, accept_tunnel};
 use crate::Topic;
 use crate::frame::Priority;
@@ -180,8 +180,7 @@ impl Shared {
     fn accept_ciphertext(&self, relay: ServerId, source: ServerId, ciphertext: &Ciphertext) -> Option<()> {
         let queue = self.peers.read().get(&source)?.queue.clone();
         if let Some(is_new) = queue.get_recovery()?.is_new_record(ciphertext) {
-            let (peer_count, idle_timeout) = (self.peers.read().len(), self.get_idle_timeout());
-            self.relaying.lock().overload.record_copy(source, is_new, peer_count, idle_timeout);
+            self.record_pulled_copy(PulledCopy { source, relay, is_new });
         }
         let records = {
             let (recovery, relaying) = (queue.get_recovery()?, &mut *self.relaying.lock());

@@ -5,6 +5,7 @@
 //! *detour*: it also sends its further records through that relay until the socket advances. Records keep their encryption and
 //! their index, so no path needs trust, and each record is accepted once, in order.
 
+mod delays;
 mod received;
 mod sent;
 
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 use snow::StatelessTransportState;
 use tokio::sync::Notify;
 
+use self::delays::QueueDelays;
+pub(crate) use self::delays::Timestamp;
 use self::received::ReceivedRecords;
 pub(crate) use self::sent::Route;
 use self::sent::SentRecords;
@@ -50,6 +53,7 @@ pub(crate) struct Recovery {
     cipher: Arc<StatelessTransportState>,
     sent: Mutex<SentRecords>,
     pub(crate) received: Mutex<ReceivedRecords>,
+    pub(crate) delays: Mutex<QueueDelays>,
     has_relayed_record: Notify,
     has_started_detour: Notify,
 }
@@ -61,15 +65,18 @@ impl Recovery {
             cipher,
             sent: Mutex::new(SentRecords::new(sent_count)),
             received: Mutex::new(ReceivedRecords::new(received_count)),
+            delays: Mutex::new(QueueDelays::new()),
             has_relayed_record: Notify::new(),
             has_started_detour: Notify::new(),
         }
     }
 
-    /// Encrypts and retains the next record, and returns it with its route.
-    pub(crate) fn add_record(&self, plaintext: &[u8]) -> Result<(Ciphertext, Route), NetError> {
+    /// Encrypts the next record with a timestamp, retains it, and returns it with its route.
+    pub(crate) fn add_record(&self, plaintext: impl Into<Vec<u8>>) -> Result<(Ciphertext, Route), NetError> {
+        let mut plaintext = plaintext.into();
+        plaintext.extend(self.delays.lock().create_timestamp());
         let mut sent = self.sent.lock();
-        let record = self.encrypt_bytes(sent.get_count(), plaintext)?;
+        let record = self.encrypt_bytes(sent.get_count(), &plaintext)?;
         let route = sent.add_record(record.bytes.clone());
         Ok((record, route))
     }
@@ -146,6 +153,14 @@ impl Recovery {
             self.has_started_detour.notify_waiters();
         }
         records
+    }
+
+    /// Handles the authenticated `plaintext` of record `index` from the socket.
+    pub(crate) fn accept_socket_record(&self, index: u64, plaintext: Vec<u8>) {
+        if let Some(&timestamp) = plaintext.last_chunk() {
+            self.delays.lock().record_arrival(timestamp);
+        }
+        self.received.lock().accept_socket_record(index, plaintext);
     }
 
     /// Handles a record of a detour. Returns whether the socket has advanced, which a pull must tell the peer.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Pull;
+use super::{Pull, Timestamp};
 
 /// A record is dropped if it is this far ahead of the connection's reader.
 const MAX_UNREAD_RECORDS: u64 = 64;
@@ -76,8 +76,10 @@ impl ReceivedRecords {
         self.pulled_indices[0] = None;
     }
 
+    /// Returns the next record without its timestamp. One that is too short for it counts as a keep-alive.
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
-        let plaintext = self.unread.remove(&self.read_count)?;
+        let mut plaintext = self.unread.remove(&self.read_count)?;
+        plaintext.truncate(plaintext.len().saturating_sub(size_of::<Timestamp>()));
         self.read_count += 1;
         Some(plaintext)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use qpost_net::{Pacing, RELAY_TOPIC};
 use qpost_protocol::ServerId;
-use qpost_simulation::HostId;
+use qpost_simulation::{HostId, ProcessingTime};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, Delivery, SECOND};
@@ -246,7 +246,6 @@ fn random_relay_frames_disturb_no_connection() {
 }
 
 #[test]
-#[should_panic(expected = "one relay has feigned an overload")]
 fn copies_through_one_relay_are_no_overload() {
     let mut cluster = Cluster::start_connected(0, 5);
     for _ in 0..4 {
@@ -260,4 +259,28 @@ fn copies_through_one_relay_are_no_overload() {
         cluster.run_for(SECOND);
     }
     assert!(!cluster.get_mesh(0).is_overloaded(), "one relay has feigned an overload");
+}
+
+#[test]
+fn overload_lasts_without_further_pulls_while_records_queue_and_then_ends() {
+    let mut cluster = Cluster::start_connected(0, 5);
+    (0..5).for_each(|server| cluster.get_mesh(server).set_idle_timeout(SECOND * 10));
+    let run_steps = |cluster: &mut Cluster, message_millis, step_count, is_pulling| {
+        let time = ProcessingTime { per_message: SECOND * message_millis / 1000, ..Default::default() };
+        cluster.simulation.set_host_processing_time(HostId(0), time);
+        for _ in 0..step_count {
+            (1..5).for_each(|source| cluster.get_mesh(source).send(ServerId(0), 0, Bytes::from_static(b"frame")));
+            cluster.run_for(SECOND * 3 / 10);
+            (1..5).filter(|_| is_pulling).for_each(|source| cluster.get_mesh(0).pull_frames(ServerId(source)));
+            cluster.run_for(SECOND * 17 / 10);
+        }
+        // Only the host's tasks read the virtual clock.
+        let mesh = cluster.get_mesh(0);
+        cluster.simulation.run_task(HostId(0), SECOND, |_| async move { mesh.is_overloaded() }).unwrap()
+    };
+    assert!(!run_steps(&mut cluster, 0, 5, true));
+    assert!(!run_steps(&mut cluster, 200, 10, false), "queues without redundant copies are an overload");
+    assert!(run_steps(&mut cluster, 200, 3, true), "the overload was not detected");
+    assert!(run_steps(&mut cluster, 200, 100, false), "the overload ended within 20 idle timeouts of queues");
+    assert!(!run_steps(&mut cluster, 0, 35, false), "the overload outlasts its queues by 7 idle timeouts");
 }

@@ -73,6 +73,8 @@ pub struct AttemptHistory {
     pub answered_poll_round: Mutex<Option<Round>>,
     /// The latest consecutive rounds whose polls this server answered promptly.
     pub(super) prompt_poll_rounds: watch::Sender<Range<Round>>,
+    /// Whether the steps of the latest shuffle took longer than a round.
+    pub(super) has_long_shuffle: Mutex<bool>,
     /// The latest round in which a correction changed a share of each server.
     correction_rounds: Mutex<BTreeMap<ServerId, Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no

@@ -44,6 +44,11 @@ impl Attempt<'_> {
 }
 
 impl AttemptDriver {
+    /// Returns whether an overload leaves no time between two shuffles.
+    pub fn is_saturated(&self) -> bool {
+        self.context.mesh.is_overloaded() && *self.history.has_long_shuffle.lock()
+    }
+
     /// Waits until the pause has expired, or prompt polls show that its overload has ended.
     pub(super) async fn wait_for_pause_end(&self) {
         let Some(pause) = *self.pause.lock() else { return };
@@ -75,6 +80,8 @@ impl AttemptDriver {
         }
         let factor = self.context.mesh.get_timeout_factor() << *self.doubling_count.lock();
         Timeouts {
+            // Each tick with a new dealing sends the leader a further report.
+            tick: self.context.mesh.get_timeout_factor() * timeouts.tick,
             straggler: factor * timeouts.straggler,
             overdue: factor * timeouts.overdue,
             pieces: factor * timeouts.pieces,

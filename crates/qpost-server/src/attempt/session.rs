@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::channel::AttemptChannel;
 use super::overload::Pause;
 use super::{Attempt, Manifest};
+use crate::transport::Topic;
 
 /// After a session of this many rounds, its pipeline pauses for half as long. The next one would otherwise fill the links at once, and
 /// delay rows, mailboxes and polls until its end.
@@ -95,6 +96,9 @@ impl Drop for AttemptSession<'_> {
         let duration = attempt.get_transfer_time().min(trace.iter().map(|wait| wait.duration).sum());
         let running_duration: Duration =
             trace.iter().map(|wait| wait.duration.saturating_sub(wait.paused_duration)).sum();
+        if attempt.driver.topic == Topic::Round {
+            *attempt.driver.history.has_long_shuffle.lock() = running_duration > round_duration;
+        }
         let has_slow_links = duration > LONG_SESSION_ROUNDS * round_duration;
         let long_duration = [
             has_slow_links.then_some(duration),

@@ -224,6 +224,10 @@ impl PollPipeline<'_> {
     /// Waits until the polls of `round` may start. They have about as many bytes as the shuffle and the publication, so
     /// they would delay the commit by as much on a slow link. See journal/round-latency.md.
     async fn wait_for_commit(&self, round: Round) {
+        // A shuffle that has not even started cannot commit in time on saturated servers.
+        if self.polls.driver.is_saturated() && self.polls.context.get_view().state.get_committed_round() + 1 < round {
+            return;
+        }
         let is_committed = |state: &LedgerState| state.committed.as_ref().is_some_and(|commit| commit.round >= round);
         let wait_for_rows = async {
             let row_count = self.polls.context.ledger.wait_for_state(is_committed).await.state.rows.end;

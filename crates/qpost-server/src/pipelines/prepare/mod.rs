@@ -22,6 +22,8 @@ use crate::ledger::{LedgerState, LedgerView};
 
 /// A server asks for a batch once it has fewer suitable preparations, which leaves time for two failed attempts.
 const MIN_POOL_SIZE: u64 = 4;
+/// The rounds for which a saturated server delays a shuffle for a batch.
+const MAX_SHUFFLE_DELAY_ROUNDS: u32 = 3;
 
 /// The state of the preparation pipeline.
 pub struct Preparations {
@@ -33,6 +35,37 @@ pub struct Preparations {
 impl Preparations {
     pub fn new(context: Arc<Context>, driver: AttemptDriver) -> Self {
         Self { context, driver, pool: PreparationPool::default() }
+    }
+
+    /// Lets a needed batch precede an overdue shuffle if this server is saturated. Each running pipeline lengthens every
+    /// step of the polls, which become too late beside both. See journal/preparations-under-overload.md.
+    pub(super) async fn refill_pool_if_saturated(&self) {
+        if self.driver.is_saturated() && self.is_pool_low(&self.context.get_view().state) {
+            let max_duration = MAX_SHUFFLE_DELAY_ROUNDS * self.context.parameters.get_round_duration();
+            _ = tokio::time::timeout(max_duration, self.pool.request_batch()).await;
+        }
+    }
+
+    fn is_pool_low(&self, state: &LedgerState) -> bool {
+        count_suitable_preparations(self, state) < MIN_POOL_SIZE
+    }
+
+    /// A batch follows the previous round's commit. If that is late, it runs beside the shuffle, unless the server is saturated.
+    /// Returns only at the end of `round`, which is too late for an entry, if no batch is due.
+    async fn wait_for_scheduled_start(&self, round: Round) {
+        self.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
+        let is_idle =
+            |state: &LedgerState| state.sealed.is_none() && state.get_last_sealed_round() >= round.checked_sub(1);
+        let has_capacity = tokio::select! {
+            biased;
+            _ = self.context.ledger.wait_for_state(is_idle) => true,
+            () = self.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME),
+                if !self.driver.is_saturated() => true,
+            () = self.context.sleep_until_round_time(round, 1.0) => false,
+        };
+        if !(has_capacity && self.is_pool_low(&self.context.get_view().state)) {
+            self.context.sleep_until_round_time(round, 1.0).await;
+        }
     }
 }
 
@@ -66,7 +99,7 @@ fn count_suitable_preparations(preparations: &Preparations, state: &LedgerState)
 async fn compute_batch(preparations: &Preparations, attempt: &Attempt<'_>) -> Result<Vec<Preparation>, AttemptError> {
     let is_batch_needed =
         |reports: &BTreeMap<ServerId, bool>| Ok(2 * reports.values().filter(|&&is_low| is_low).count() > reports.len());
-    let is_low = count_suitable_preparations(preparations, attempt.state) < MIN_POOL_SIZE;
+    let is_low = preparations.is_pool_low(attempt.state);
     let manifest = attempt.agree_on_manifest(&is_low, |_| true, is_batch_needed).await?;
     let ((mut session, lanes), (last_count, client_count)) =
         (start_session(attempt, &manifest), count_clients(attempt.state));
@@ -84,18 +117,11 @@ impl AttemptPipeline for Preparations {
         AttemptId::from_round(0, round + Round::from(is_late))
     }
 
-    /// A preparation follows the previous round's commit unless that is late.
-    async fn wait_for_start(&self, AttemptId { round, .. }: AttemptId) {
-        self.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
-        let is_idle =
-            |state: &LedgerState| state.sealed.is_none() && state.get_last_sealed_round() >= round.checked_sub(1);
+    async fn wait_for_start(&self, id: AttemptId) {
         tokio::select! {
             biased;
-            _ = self.context.ledger.wait_for_state(is_idle) => {}
-            () = self.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME) => {}
-        }
-        if count_suitable_preparations(self, &self.context.get_view().state) >= MIN_POOL_SIZE {
-            self.context.sleep_until_round_time(round, 1.0).await;
+            () = self.pool.wait_for_request() => {}
+            () = self.wait_for_scheduled_start(id.round) => {}
         }
     }
 

@@ -11,6 +11,8 @@ pub const MAX_POOL_SIZE: usize = 12;
 #[derive(Default)]
 struct PoolState {
     is_batch_running: bool,
+    /// Whether a shuffle waits for the end of the next batch.
+    is_batch_requested: bool,
     /// In ascending order of their serial numbers.
     preparations: Vec<Preparation>,
 }
@@ -23,8 +25,8 @@ impl PreparationPool {
     pub async fn add_batch(&self, batch: impl Future<Output = Vec<Preparation>>) {
         self.0.send_modify(|pool| pool.is_batch_running = true);
         let batch = batch.await;
-        self.0.send_modify(|PoolState { is_batch_running, preparations }| {
-            *is_batch_running = false;
+        self.0.send_modify(|PoolState { is_batch_running, is_batch_requested, preparations }| {
+            (*is_batch_running, *is_batch_requested) = (false, false);
             preparations.extend(batch);
             preparations.drain(..preparations.len().saturating_sub(MAX_POOL_SIZE));
         });
@@ -35,6 +37,16 @@ impl PreparationPool {
         let is_unused = |preparation: &Preparation| preparation.get_id().serial > state.commits.preparation_serial;
         self.0.send_modify(|pool| pool.preparations.retain(is_unused));
         self.0.borrow().preparations.clone()
+    }
+
+    /// Requests a batch unless one is running, and waits until it has succeeded or failed.
+    pub async fn request_batch(&self) {
+        self.0.send_modify(|pool| pool.is_batch_requested = true);
+        _ = self.0.subscribe().wait_for(|pool| !pool.is_batch_requested).await;
+    }
+
+    pub async fn wait_for_request(&self) {
+        _ = self.0.subscribe().wait_for(|pool| pool.is_batch_requested).await;
     }
 
     /// Waits for a running batch if the pool is empty.

@@ -8,6 +8,7 @@ mod released;
 
 use std::sync::Arc;
 
+use qpost_protocol::schedule::LATEST_PREPARATION_ENTRY_TIME;
 use tokio::time::{sleep, timeout};
 
 use self::destination::AttemptResult;
@@ -99,6 +100,9 @@ impl AttemptPipeline for Rounds {
     }
 
     async fn wait_for_start(&self, id: AttemptId) {
+        if id.index == 0 && self.context.has_round_time_passed(id.round, LATEST_PREPARATION_ENTRY_TIME) {
+            self.preparations.refill_pool_if_saturated().await;
+        }
         self.context.sleep_until_round_time(id.round, 1.0).await;
         let state = &self.context.get_view().state;
         if id.index == 0 && state.sealed.is_none() {
