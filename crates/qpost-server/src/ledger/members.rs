@@ -1,6 +1,5 @@
 //! How servers enter and leave the membership, and how the threshold follows its size.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -119,9 +118,11 @@ impl LedgerState {
 
     /// Returns the member that leaves when `server` joins.
     fn select_replaced_member(&self, server: &ServerAdmission) -> Option<ServerId> {
-        // Servers that return together would otherwise replace each other.
+        // Silent members may have just returned, and servers that return together must not replace each other.
         if self.members.len() < self.get_peak_member_count() {
-            return None;
+            let is_new = !self.departures.servers.contains_key(&server.get_id());
+            let failed = self.members.iter().find(|(_, member)| is_new && !member.is_active() && !member.is_silent());
+            return failed.map(|(&id, _)| id);
         }
         // A member that missed the latest commit may have returned during the stall.
         if self.find_unresponsive_members().is_some() {
@@ -246,10 +247,11 @@ impl LedgerState {
         }
     }
 
-    /// Removes the silent members down to the floor, those with the longest absence first.
+    /// Removes the silent members down to the floor, those with the shortest absence first. Churn would otherwise fill
+    /// the floor with servers that never return, in place of a sleeping group.
     fn remove_silent_members(&mut self) {
         let mut silent = Vec::from_iter(self.members.iter().filter(|(_, member)| member.is_silent()));
-        silent.sort_by_key(|(_, member)| Reverse(member.missed_commit_count));
+        silent.sort_by_key(|(_, member)| member.missed_commit_count);
         let removed: ServerSet = silent.into_iter().take(self.count_members_above_floor()).map(|(&id, _)| id).collect();
         self.remove_members(|id, _| removed.contains(id));
     }

@@ -167,3 +167,18 @@ fn steady_churn_leaves_no_absent_member() {
         assert_eq!((state.get_member_set(), state.threshold), (create_set(first_id..first_id + 49), 9));
     }
 }
+
+#[test]
+fn churn_during_a_turn_removes_no_further_member_of_the_sleeping_group() {
+    for delay_commits in [1, 6] {
+        let mut state = create_minute_state(50);
+        state.run_rounds(6, &create_set(15..50));
+        let sleeping_members = state.get_member_set().intersection(&create_set(0..15));
+        for failed_id in 15..35 {
+            state.run_rounds(delay_commits, &create_set(failed_id + 1..failed_id + 35));
+            state.try_join(failed_id + 35).unwrap();
+        }
+        state.run_rounds(1, &create_set(35..70));
+        assert_eq!(state.get_member_set(), sleeping_members.union(&create_set(35..70)));
+    }
+}

@@ -1,0 +1,67 @@
+# Sleeping servers and the membership floor
+
+A model did this work, and another model reviewed it. Counts are for 500 servers with t = 100, and are calculated unless they say otherwise.
+
+## The problem
+
+A member that missed 5 commits was removed. If 9 of 30 were removed and 7 others then failed, the return of the 9 did not help: the 14
+running members could not decide their joins (H179). Two groups that alternate without overlap stopped the network in the same way.
+
+The first guess was that the consensus quorum is the only obstacle. There were five. Let A be the 150 servers that return, B the 150
+that stop at that moment, and C the other 200.
+
+## 1. The consensus quorum
+
+| option | result |
+|---|---|
+| Remove nobody | Every lasting loss counts forever, so a slow decline needs a restart. |
+| A floor of 4t + 1 = 401 | C and 51 of A are 251 of the required 268. |
+| **A floor of over 90% of the peak, 451** | C and 101 of A are exactly the required 301. A test checks the sizes from 5 to 1,000. |
+
+The cost is that the loss of 40% within a day needs a restart instead of an order.
+
+| first rule | what was wrong | rule now |
+|---|---|---|
+| The peak counts active members. | Alternating groups never have over 350, so the floor fell to 316 after a day. | It counts the servers of 5 consecutive commits. |
+| Every join replaces an inactive member. | The 49 removed servers of A replaced the 101 that had just returned. | Below the peak, no join replaces a silent member. |
+| The longest absence is removed first. | Churn during one night filled the floor with dead servers, in place of A. | The shortest is removed first. |
+
+## 2. The chain
+
+Absent signers had half the weight, and at most 99 stayed in the set. C and those had 499 of the required 500.
+
+Equal weights fixed that, but failed an existing test, in which 2 of 10 servers are absent and 2 others are wiped. Half weights now apply
+only where every consensus quorum can still certify.
+
+A returning signer also erased a key that the pending set listed again. It now keeps that key, and another handover follows.
+
+## 3. The mailboxes and the latest bodies
+
+Only C holds them. 2t shares determine them, but t Byzantine holders can add a codeword that is zero at the other t, so no number of lanes
+lets syndromes verify them. With the floor alone, 14 simulated servers stopped with "only 6 live servers hold the mailboxes, and 7 are needed".
+
+| option | result |
+|---|---|
+| Wait for a commit with both groups | Helps only with graceful stops. |
+| Fewer surplus dealers | About 50 Byzantine holders could alter mailboxes undetected. |
+| Reset the mailboxes | Every absent client would search the sender table after each change, and mail could expire. |
+| Give absent members seeded shares | No check covers those shares, so one dealer controls the errors of 100 honest holders. |
+| **Shared keys and tags** | Every error is detected with D + 1 holders. Built. |
+
+Opening the key for the check would be cheaper, but leaves no tag for a retry. One tag per mailbox would need a second scheme for the
+bodies. A square needs about 8 times the root of the number of sharings, and serves both.
+
+## 4. Saved submissions
+
+Those of the last epoch have only C as key holders, and wait for B. They are not lost, but each held up its sender's later mail until
+the resend after 10 commits. A commit without an epoch's input quorum now has them resent at once. Tags would need the clients' help,
+and larger uploads in every round.
+
+## 5. The monitor
+
+It counted the absent members as available while their peers still reported newly failed ones, and it saw a loss only in the size of the membership.
+
+## Measurements
+
+With 10 simulated servers and rounds of 10 s, 14 changes at steps of 0.2 s through the shuffle were each followed by a commit within 1.8
+rounds. A text that was queued one round after the change was read 4.1 to 6.3 rounds after the change.
