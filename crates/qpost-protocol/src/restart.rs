@@ -83,6 +83,8 @@ pub struct LedgerSummary {
     pub sealed_degree: Option<usize>,
     /// The highest degree of the latest commit's shares of mailboxes and bodies.
     pub mailbox_degree: Option<usize>,
+    /// The threshold of those shares.
+    pub commit_threshold: usize,
     /// The digest of the latest commit.
     pub commit_digest: Option<Digest>,
     /// The writers of the rows.
@@ -98,6 +100,8 @@ pub struct Holdings {
     pub has_sealed_shares: bool,
     /// Whether it holds its shares of the mailboxes.
     pub has_mailbox_shares: bool,
+    /// Whether it also holds their tags, with which `degree + 1` holders suffice.
+    pub has_tags: bool,
     /// The retained rows that it lacks in every code, in ascending order. The first range may cover held rows too.
     pub missing_rows: Vec<Range<u64>>,
     /// The same for each single code of [`LedgerSummary::reencoding_lanes`].

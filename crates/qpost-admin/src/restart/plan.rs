@@ -42,6 +42,8 @@ pub struct RestartPlan {
     pub is_sealed_round_voided: bool,
     /// Whether the mailboxes are reset.
     pub are_mailboxes_reset: bool,
+    /// Whether only their tags keep the mailboxes. One Byzantine holder can then keep rounds from resuming.
+    pub are_tags_needed: bool,
     /// The oldest dropbox rows, which leave retention.
     pub discarded_rows: Range<u64>,
     /// The later rows that become zeros, apart from those of the latest round.
@@ -161,7 +163,13 @@ impl Survey {
         };
         let find_lost_rows = |rows| list_unrepairable_rows(ledger, &holdings, threshold, rows);
         let first_latest_row = ledger.rows.end.saturating_sub(ledger.latest_row_count).max(ledger.rows.start);
-        let are_mailboxes_reset = is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares);
+        // The check of the tags multiplies two sharings that have the stored lanes and the new threshold.
+        let is_recoverable = ledger.mailbox_degree.is_some_and(|degree| {
+            holdings.iter().filter(|holding| holding.has_tags).count() > degree
+                && 2 * (degree.saturating_sub(ledger.commit_threshold) + threshold) < survivor_count
+        });
+        let lacks_dealers = is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares);
+        let are_mailboxes_reset = lacks_dealers && (options.is_discarding_shares || !is_recoverable);
         let are_latest_rows_lost = are_mailboxes_reset && !find_lost_rows(first_latest_row..ledger.rows.end).is_empty();
         // The first range leaves retention.
         let mut lost_rows = find_lost_rows(ledger.rows.start..first_latest_row);
@@ -175,6 +183,7 @@ impl Survey {
             is_sealed_round_voided: are_latest_rows_lost
                 || is_lost(ledger.sealed_degree, |holding| holding.has_sealed_shares),
             are_mailboxes_reset,
+            are_tags_needed: lacks_dealers && !are_mailboxes_reset,
             discarded_rows: voided_rows.remove(0),
             voided_rows,
             is_reencoding_needed: !Code::from_lanes(ledger.code_lanes).is_usable(survivor_count, threshold),

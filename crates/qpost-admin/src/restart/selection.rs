@@ -74,6 +74,7 @@ pub(super) fn convert_holdings(ServerReport { ledger, holdings, .. }: &ServerRep
         incarnation: holdings.incarnation,
         has_sealed_shares: holdings.has_sealed_shares && has_commit,
         has_mailbox_shares: holdings.has_mailbox_shares && has_commit,
+        has_tags: holdings.has_tags && has_commit,
         missing_rows: list_missing_rows(base.code_lanes),
         missing_rows_by_code: base.reencoding_lanes.iter().copied().map(list_missing_rows).collect(),
         chain_key: holdings.chain_key,

@@ -37,6 +37,7 @@ fn create_survey(answer_count: u16, holder_count: u16) -> Survey {
         latest_row_count: 0,
         sealed_degree: Some(174),
         mailbox_degree: Some(150),
+        commit_threshold: 100,
         commit_digest: Some([0; 32]),
         row_writers: Default::default(),
         signer_ids: ServerSet::default(),

@@ -89,6 +89,7 @@ async fn build_report(inbound: &Inbound) -> ServerReport {
         incarnation: inbound.context.ledger.get_own_incarnation(),
         has_sealed_shares: inbound.results.load_shuffled_shares(state).await.is_some(),
         has_mailbox_shares: inbound.results.load_mailboxes(state).await.is_some(),
+        has_tags: inbound.results.load_round_shares(state).await.is_some_and(|shares| shares.tags.is_some()),
         missing_rows: limit_ranges(
             inbound.dropbox.find_absent_rows(&state.build_repair_view().list_encodings(), state.rows.clone()),
         ),

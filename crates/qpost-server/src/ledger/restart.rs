@@ -89,6 +89,7 @@ impl LedgerState {
                 .as_ref()
                 .map(|committed| committed.mailbox_layout.degree)
                 .max(body_layout.map(|layout| layout.degree)),
+            commit_threshold: body_layout.map_or(0, |layout| (layout.degree + 1).saturating_sub(layout.lanes)),
             commit_digest: self.committed.as_ref().map(|committed| committed.digest),
             row_writers: self.restarts.ancestry.row_writers.clone(),
             signer_ids: self.chain.signer_ids.clone(),

@@ -7,6 +7,7 @@ use qpost_admin::ParameterChanges;
 use qpost_admin::monitor::NetworkHealth;
 use qpost_protocol::ServerId;
 use qpost_protocol::parameters::RESEND_COMMITS;
+use qpost_runtime::Disk;
 use qpost_server::Observer;
 
 use crate::cluster::{Cluster, ROUND};
@@ -72,6 +73,30 @@ fn turns_of_two_commits_lose_no_mail_of_an_absent_recipient() {
     }
     cluster.start_client(1);
     cluster.assert_all_read(12);
+}
+
+/// The first three handovers use up the announced keys of servers 0 to 2. The fourth needs their signatures, and so do the
+/// statements after it.
+#[test]
+fn returning_servers_complete_a_handover_that_lists_their_keys_again() {
+    let mut cluster = Cluster::start_network(8, 10, ParameterChanges { epoch_rounds: Some(4), ..Default::default() });
+    for server in 0..3 {
+        cluster.crash_servers(server..server + 1);
+        cluster.run_rounds(2);
+    }
+    let epoch = cluster.get_status(8).epoch;
+    cluster.wait_for_status(8, 5, |status| status.epoch > epoch);
+    cluster.simulation.run_for(ROUND / 4).unwrap();
+    cluster.crash_servers(9..10);
+    let disk = cluster.simulation.get_disk(cluster.servers[9].host);
+    cluster.list_files(9, "chain-keys/").iter().for_each(|name| disk.remove_file(name).unwrap());
+    cluster.restart_server(9);
+    cluster.run_rounds(2);
+    assert!(cluster.list_files(8, "chain-keys/").iter().any(|name| name.ends_with("-handover")));
+    change_turn(&mut cluster, 0..3, 3..5);
+    cluster.run_rounds(14);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(5);
 }
 
 struct RowSuppressor;
@@ -176,4 +201,45 @@ fn restart_after_two_waves_of_a_fifth_keeps_a_saved_submission() {
     cluster.crash_servers(4..8);
     cluster.run_rounds(5);
     assert_restart_discards_nothing(cluster);
+}
+
+/// With the new threshold of 1, a dealer quorum has 4 holders.
+#[test]
+fn restart_keeps_the_mailboxes_of_three_surviving_holders() {
+    let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.crash_servers(0..3);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(6);
+    cluster.stop_client(0);
+    cluster.crash_servers(3..7);
+    (0..3).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
+    assert!(plan.are_tags_needed && !plan.is_sealed_round_voided && !plan.are_mailboxes_reset, "{plan:?}");
+    cluster.submit_order(order).unwrap();
+    cluster.start_client(1);
+    cluster.assert_all_read(10);
+}
+
+/// In a smaller network, rounds need no more servers than the ledger.
+#[test]
+#[ignore = "takes minutes"]
+fn order_ends_the_stall_after_waves_of_12_and_10_of_60_servers() {
+    let mut cluster = Cluster::start_network(7, 60, ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    for servers in [0..12, 12..22] {
+        cluster.crash_servers(servers);
+        cluster.run_rounds(8);
+    }
+    cluster.stop_client(0);
+    let health = query_health(&mut cluster);
+    assert_eq!((health.is_delivering, health.ledger_spare_count), (Some(false), Some(1)));
+    assert!(health.alerts.iter().any(|alert| alert.action.contains("--min-threshold 9")), "{:?}", health.alerts);
+    let changes = ParameterChanges { min_threshold: Some(9), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.start_client(1);
+    cluster.assert_all_read(10);
 }

@@ -120,6 +120,10 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     if plan.survivors.len() > staying_count {
         lines.insert(1, format!("Former members that return: {}", plan.survivors.len() - staying_count));
     }
+    if plan.are_tags_needed {
+        lines
+            .push("Few survivors hold the mailboxes. If no round commits, restart again with --discard-shares.".into());
+    }
     for AbandonedLineage { id, round, lost_row_count, .. } in &survey.abandoned_lineages {
         lines.push(format!(
             "warning: another part of the network ran until round {round}. Its {lost_row_count} rows are discarded, and \
