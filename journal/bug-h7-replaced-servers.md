@@ -9,11 +9,11 @@ epoch, and their transport key signed with their current chain key. A client, th
 only after that proof.
 
 **Alternatives and limits.** Sending the server's admission instead was rejected: a revoked operator can sign one for any address,
-and would learn a client's name. If no known address has a server, the client has nobody to ask, and still needs `client
-add-server`.
+and would learn a client's name. If no known address has a server, the client needs a
+[rendezvous name](rendezvous-names.md) or `client add-server`.
 
 **Tests.** `monitor_finds_replaced_servers_before_its_membership_expires`,
-`client_and_monitor_find_servers_with_unknown_keys_at_known_addresses`, and the expected failure
+`client_and_monitor_find_servers_with_unknown_keys_at_known_addresses`, and
 `client_finds_the_network_although_no_known_address_has_a_server`.
 
 **Cost.** A handshake with a wrong key costs the server a second key exchange. Whoever knows the network's key and an address can

@@ -101,6 +101,7 @@ pub fn describe_order(order: &Order) -> String {
         Order::RevokeOperatorKey(_) => "the revocation of an operator grant".into(),
         Order::RevokeInvitation(_) => "the revocation of a replaced invitation".into(),
         Order::RegisterOnlineKey(..) => "the registration of the revocation key".into(),
+        Order::SetRendezvous(_) => "the rendezvous names".into(),
         _ => "the order".into(),
     }
 }
@@ -175,6 +176,10 @@ async fn submit_batch(
                 Err(refusal @ (Refusal::TooFewServers | Refusal::Unavailable)) if order.value.is_access_order() => {
                     *last_refusal =
                         Some(format!("{address}: {refusal}; the servers keep the order, and apply it once they can"))
+                }
+                Err(Refusal::Rejected) if matches!(order.value, Order::SetRendezvous(_)) => {
+                    let advice = "run `qpost network import-members`, and sign the names again";
+                    *last_refusal = Some(format!("{address}: the network has later names; {advice}"))
                 }
                 Err(refusal) => *last_refusal = Some(format!("{address}: {refusal}")),
             }

@@ -36,6 +36,9 @@ pub enum NetError {
         /// The server's address.
         address: String,
     },
+    /// The endpoint has no key, so it was not dialed.
+    #[error("no current server was found at the rendezvous name {0}")]
+    UndiscoveredName(String),
     /// The peer, or someone on the path, sent invalid data.
     #[error(transparent)]
     PeerMisbehaved(#[from] PeerFault),
@@ -62,6 +65,13 @@ pub enum NetError {
     /// The local Noise state failed.
     #[error("local encryption failure: {0}")]
     Encryption(#[from] snow::Error),
+}
+
+impl NetError {
+    /// Returns whether [`discover_endpoint`](crate::discover_endpoint) may find a server at the same address.
+    pub fn needs_discovery(&self) -> bool {
+        matches!(self, Self::HandshakeRefused { .. } | Self::UndiscoveredName(_))
+    }
 }
 
 /// The invalid data of [`NetError::PeerMisbehaved`].

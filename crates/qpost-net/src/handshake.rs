@@ -148,6 +148,9 @@ impl Initiator {
         endpoint: &Endpoint,
         traffic: &Traffic,
     ) -> Result<Self, NetError> {
+        if endpoint.is_rendezvous_name() {
+            return Err(NetError::UndiscoveredName(endpoint.address.clone()));
+        }
         let stream = environment.sockets.connect(&endpoint.address).await?;
         limit_duration(Self::start_handshake(environment, credentials, endpoint, stream, traffic)).await
     }

@@ -10,6 +10,7 @@ use crate::chain::{Checkpoint, SignerSet};
 use crate::incarnation::IncarnationChange;
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
+use crate::rendezvous::Rendezvous;
 use crate::revocation::{RevocationPermit, Target};
 use crate::{ClientId, Round, ServerId};
 
@@ -59,7 +60,7 @@ pub struct Invitation<Id> {
     pub min_threshold: usize,
     /// The latest element of the chain of signer sets that the organizer has verified.
     pub checkpoint: Option<Checkpoint>,
-    /// Servers to contact first. It is empty before the network is founded.
+    /// Servers to contact first, and then the rendezvous names. It is empty before the network is founded.
     pub bootstrap: Vec<Endpoint>,
     /// The grants of a client's further mailboxes. They follow `grant` in identifier, and have its name and one-time key.
     /// A token carries them after the other fields.
@@ -223,6 +224,8 @@ pub enum Order {
     ReinstateClient(Target<ClientId>, u64),
     /// States that the grants with this invitation key are slots. An unused one then admits a server without its assignment.
     RegisterOperatorKey(VerifyingKey),
+    /// Replaces the rendezvous names, unless the ledger has later ones.
+    SetRendezvous(Box<Signed<Rendezvous>>),
 }
 
 /// The content of an [`Order`] that no longer decodes.

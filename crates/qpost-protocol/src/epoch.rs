@@ -12,6 +12,7 @@ use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
 use crate::lineage::Ancestry;
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
+use crate::rendezvous::Rendezvous;
 use crate::{ClientId, ClientSet, Digest, Round, ServerId};
 
 /// The entry committees that a client may use in one epoch. It tries them cyclically.
@@ -66,6 +67,8 @@ pub struct Epoch {
     pub committee_coin: Digest,
     /// The lineage that has started the epoch.
     pub ancestry: Ancestry,
+    /// The rendezvous names, once the organizer has set any.
+    pub rendezvous: Option<Box<Signed<Rendezvous>>>,
     /// Whether a release up to 0.3.0 started the epoch. It then has that release's encoding and hash, and its pending
     /// submissions have that release's format. Servers accept no new request for it.
     #[serde(skip)]

@@ -46,6 +46,7 @@ impl Fixture {
             holders: (0..holder_count as u16).map(create_holder).collect(),
             committee_coin: [1; 32],
             ancestry: Default::default(),
+            rendezvous: None,
             is_v3: false,
         };
         Self { epoch, keys: (0..holder_count).map(|_| LinkKey(Secret::generate(&mut rng))).collect(), rng }

@@ -23,6 +23,7 @@ pub mod parameters;
 pub mod poll;
 pub mod position;
 pub mod query;
+pub mod rendezvous;
 pub mod reply;
 pub mod restart;
 pub mod revocation;

@@ -71,6 +71,9 @@ pub enum Query {
         /// The first element that the initiator lacks.
         next_position: ChainPosition,
     },
+    /// From anyone, with any static key. The server answers a [`GetFence`](crate::wire::Request::GetFence) and a
+    /// [`RaiseFence`](crate::wire::Request::RaiseFence).
+    ExchangeFences,
 }
 
 /// A server's transport key, which it signs with its key of the current signer set.

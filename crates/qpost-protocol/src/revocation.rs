@@ -106,6 +106,9 @@ impl Signed<Order> {
             Order::SetParameters(parameters) => {
                 parameters.is_signed_by(network, &network) && self.is_signed_by(network, &network)
             }
+            Order::SetRendezvous(rendezvous) => {
+                rendezvous.is_signed_by(network, &network) && self.is_signed_by(network, &network)
+            }
             _ => self.is_signed_by(network, &network),
         }
     }

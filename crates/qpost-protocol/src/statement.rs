@@ -102,7 +102,8 @@ impl Order {
         hash_value("order identifier", self)
     }
 
-    /// Returns whether only the organizer can sign the order, and it changes only which parties and keys are accepted.
+    /// Returns whether only the organizer can sign the order, and it changes only which parties and keys are accepted, or
+    /// where they find the network.
     pub fn is_access_order(&self) -> bool {
         matches!(
             self,
@@ -118,6 +119,7 @@ impl Order {
                 | Self::SuspendClient(..)
                 | Self::ReinstateClient(..)
                 | Self::RegisterOperatorKey(_)
+                | Self::SetRendezvous(_)
         )
     }
 }

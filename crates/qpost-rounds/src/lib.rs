@@ -4,6 +4,7 @@
 
 mod acknowledgements;
 pub mod advice;
+mod bootstrap;
 mod builder;
 mod clock;
 mod connection;

@@ -56,8 +56,8 @@ pub struct ServerQuery<'a> {
     candidates: Vec<Endpoint>,
     hedge_delay: Duration,
     running: FuturesUnordered<BoxFuture<'a, Result<Exchange, Failure>>>,
-    /// The addresses at which a server has another key than the known one.
-    pub changed_addresses: BTreeSet<String>,
+    /// The rendezvous names, and the addresses at which a server has another key than the known one.
+    pub undiscovered_addresses: BTreeSet<String>,
     pub refusals: Vec<Refusal>,
     max_refusal_count: usize,
     /// A refusal that does not count towards `max_refusal_count`.
@@ -79,7 +79,7 @@ impl<'a> ServerQuery<'a> {
             candidates,
             hedge_delay: hedge_delay.min(MAX_HEDGE_DELAY),
             running,
-            changed_addresses: BTreeSet::new(),
+            undiscovered_addresses: BTreeSet::new(),
             refusals,
             max_refusal_count: MAX_REFUSALS,
             uncounted_refusal: None,
@@ -140,8 +140,8 @@ impl<'a> ServerQuery<'a> {
                 }
                 Err((address, error)) => {
                     self.last_error = Some(format!("server {address}: {error}"));
-                    if let Some(NetError::HandshakeRefused { .. }) = error.downcast_ref() {
-                        self.changed_addresses.insert(address);
+                    if error.downcast_ref().is_some_and(NetError::needs_discovery) {
+                        self.undiscovered_addresses.insert(address);
                     }
                 }
             }

@@ -17,13 +17,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::Rounds;
 use crate::acknowledgements::{find_clock_error, find_majority_offset, get_clock_quorum};
+use crate::bootstrap::{read_bootstrap, store_rendezvous_names};
 use crate::connection::Backoff;
 use crate::directory::Directory;
 use crate::error::{Result, RoundsError};
 use crate::fence::{offer_fence, store_fence};
-use crate::public_files::{BOOTSTRAP_FILE, EPOCH_FILE, PublicFiles, read_record_file, write_record_file};
+use crate::public_files::{EPOCH_FILE, PublicFiles, read_record_file, write_record_file};
 use crate::query::{MAX_CANDIDATES, ServerQuery};
 use crate::reinstatements::{read_void_order_count, write_void_order_count};
 use crate::restarted_directory::RestartedDirectory;
@@ -64,6 +64,8 @@ struct EpochRecord {
 struct Synchronizer<'a> {
     session: &'a Session,
     verifier: ChainVerifier,
+    /// The progress of a discovery that has not found a server yet.
+    discovery_verifier: ChainVerifier,
     views: watch::Sender<Option<Arc<View>>>,
     /// The admissions and the revocations in the directory after its latest refresh.
     directory_counts: (usize, usize),
@@ -121,6 +123,7 @@ async fn follow_statuses(
     let mut synchronizer = Synchronizer {
         session,
         verifier,
+        discovery_verifier: ChainVerifier::default(),
         views,
         directory_counts: (0, 0),
         void_order_count: 0,
@@ -208,7 +211,7 @@ impl Synchronizer<'_> {
         let (mut backoff, mut page_source) = (Backoff::new(self.session), None);
         let mut tried_addresses = BTreeSet::new();
         'pages: loop {
-            let bootstrap = self.session.rounds.run_blocking(read_bootstrap).await?;
+            let bootstrap = read_bootstrap(self.session, self.get_view().as_deref()).await?;
             let next_position = self.verifier.get_next_position();
             let request = Request::GetEpoch { next_position };
             let mut query = ServerQuery::new(self.session, self.get_view().as_deref(), &bootstrap, &request);
@@ -252,13 +255,10 @@ impl Synchronizer<'_> {
                 self.session.is_admitted.store(false, Ordering::Relaxed);
             }
             while (!query.has_response || self.is_view_expired())
-                && let Some(address) = query.changed_addresses.pop_first()
+                && let Some(address) = query.undiscovered_addresses.pop_first()
             {
-                let Session { environment, credentials, traffic, .. } = self.session;
                 if tried_addresses.insert(address.clone())
-                    && let Some(endpoint) =
-                        discover_endpoint(environment, credentials.network, address, self.verifier.clone(), traffic)
-                            .await
+                    && let Some(endpoint) = self.discover_server(address).await
                 {
                     page_source = Some(endpoint);
                     continue 'pages;
@@ -284,6 +284,15 @@ impl Synchronizer<'_> {
             tried_addresses.clear();
             backoff.sleep(if query.refusals.is_empty() { MAX_UNREACHABLE_DELAY } else { MAX_REFUSED_DELAY }).await;
         }
+    }
+
+    /// Returns the current server at `address`, to which the client stays anonymous. A proxy resolves the address.
+    async fn discover_server(&mut self, address: String) -> Option<Endpoint> {
+        let Session { environment, credentials, traffic, .. } = self.session;
+        if self.discovery_verifier.get_next_position() <= self.verifier.get_next_position() {
+            self.discovery_verifier = self.verifier.clone();
+        }
+        discover_endpoint(environment, credentials.network, address, &mut self.discovery_verifier, traffic).await
     }
 
     /// Stores what is new in `proof`, and publishes its epoch. The inner error is the server's fault.
@@ -316,6 +325,7 @@ impl Synchronizer<'_> {
             {
                 write_record_file(environment, THRESHOLD_FILE, &Epoch { holders: Vec::new(), ..epoch.clone() })?;
             }
+            view.iter().try_for_each(|view| store_rendezvous_names(files, &view.epoch))?;
             let record = EpochRecord { verifier, epoch, unused_generation: None };
             if view.is_some() || record.verifier != known_verifier {
                 write_record_file(environment, EPOCH_FILE, &record)?;
@@ -500,10 +510,4 @@ pub fn read_replaceable_record<T: DeserializeOwned>(
         Err(RoundsError::Damaged { .. }) => Ok(None),
         result => result,
     }
-}
-
-fn read_bootstrap(rounds: &Rounds) -> Result<Vec<Endpoint>> {
-    let mut endpoints: Vec<Endpoint> = read_record_file(&rounds.environment, BOOTSTRAP_FILE)?.unwrap_or_default();
-    endpoints.extend_from_slice(&rounds.identity.bootstrap);
-    Ok(endpoints)
 }

@@ -50,6 +50,11 @@ pub trait Sockets: Send + Sync {
     /// Connects to `address`. Each stage has its own timeout, so the caller needs none.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
 
+    /// Returns one address for each host behind `address`. By default it resolves nothing, and returns `address`.
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move { Ok(vec![address.to_owned()]) })
+    }
+
     /// Listens on `address`.
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
 }
@@ -106,13 +111,17 @@ async fn race_attempts<T>(attempts: impl Iterator<Item = impl Future<Output = io
     }
 }
 
+async fn look_up_address(address: &str) -> io::Result<impl Iterator<Item = SocketAddr>> {
+    limit_duration("name resolution", RESOLUTION_TIMEOUT, lookup_host(address)).await
+}
+
 /// Resolves `address`, and returns the first success of `open` on a new socket for each result.
 async fn open_socket<T, F: Future<Output = io::Result<T>>>(
     address: &str,
     open: impl Fn(TcpSocket, SocketAddr) -> F,
 ) -> io::Result<T> {
     let (open, mut attempts) = (&open, Vec::new());
-    for resolved in limit_duration("name resolution", RESOLUTION_TIMEOUT, lookup_host(address)).await? {
+    for resolved in look_up_address(address).await? {
         attempts.push(async move {
             let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             // Also set on outbound sockets: otherwise their ephemeral ports block a restarting listener.
@@ -133,6 +142,14 @@ fn split_stream(stream: TcpStream) -> io::Result<Stream> {
 }
 
 impl Sockets for TcpSockets {
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move {
+            let resolved = look_up_address(address).await;
+            let resolved = resolved.map_err(|error| add_context(error, format_args!("cannot resolve {address}")))?;
+            Ok(resolved.map(|resolved| resolved.to_string()).collect())
+        })
+    }
+
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
             let stream = open_socket(address, TcpSocket::connect).await.and_then(split_stream);
@@ -232,6 +249,7 @@ mod tests {
             assert_eq!(&request, b"\x05\x01\x00\x03\x09a.invalid\x00\x07");
             stream.writer.write_all(b"\x05\x00\x00\x01\0\0\0\0\0\0payload").await.unwrap();
         };
+        assert_eq!(sockets.resolve_address("localhost:7").await.unwrap(), ["localhost:7"]);
         let (stream, ()) = tokio::join!(sockets.connect("a.invalid:7"), mock_proxy);
         let mut received = Vec::new();
         stream.unwrap().reader.read_to_end(&mut received).await.unwrap();

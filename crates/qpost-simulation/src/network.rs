@@ -35,6 +35,7 @@ pub(crate) struct Network {
     /// Has a fixed length, so that a lookup needs no lock.
     interfaces: Box<[OnceLock<Box<Interface>>]>,
     hosts_by_name: RwLock<BTreeMap<String, HostId>>,
+    pub(crate) hosts_by_alias: RwLock<BTreeMap<String, Vec<HostId>>>,
     latency: RangeInclusive<u64>,
     sampler: Mutex<Sampler>,
     is_parallel: bool,
@@ -51,6 +52,7 @@ impl Network {
             now: now.into(),
             interfaces: (0..MAX_HOST_COUNT).map(|_| OnceLock::new()).collect(),
             hosts_by_name: RwLock::default(),
+            hosts_by_alias: RwLock::default(),
             latency,
             sampler: create_sampler(rng),
             is_parallel,

@@ -133,6 +133,11 @@ impl Simulation {
         host
     }
 
+    /// Makes [`Sockets::resolve_address`](qpost_runtime::Sockets::resolve_address) return `hosts` for the host name `alias`.
+    pub fn set_host_alias(&mut self, alias: &str, hosts: &[HostId]) {
+        self.network.hosts_by_alias.write().insert(alias.to_owned(), hosts.to_vec());
+    }
+
     /// Returns the host's environment until its next crash. Disk, clock and entropy also work outside the host's tasks.
     /// Panics if the host is down.
     pub fn get_environment(&self, host: HostId) -> Environment {

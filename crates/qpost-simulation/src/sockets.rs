@@ -67,6 +67,15 @@ fn parse_address(address: &str) -> io::Result<(&str, u16)> {
 }
 
 impl Sockets for SimulatedSockets {
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move {
+            let (name, port) = parse_address(address)?;
+            let format_address = |&host: &HostId| format!("{}:{port}", self.network.get_interface(host).name);
+            let aliases = self.network.hosts_by_alias.read();
+            Ok(aliases.get(name).map_or(vec![address.to_owned()], |hosts| hosts.iter().map(format_address).collect()))
+        })
+    }
+
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
             let stream = tokio::time::timeout(qpost_runtime::CONNECT_TIMEOUT, self.open_stream(address)).await;

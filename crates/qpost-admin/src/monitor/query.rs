@@ -130,7 +130,9 @@ impl Answers {
             }
             let Some(((mut answer, proof), endpoint, key)) = queries.next().await else { return };
             let refusal = NetError::HandshakeRefused { address: endpoint.address.clone() };
-            if matches!(&answer, Answer::Failure(cause) if *cause == refusal.to_string()) {
+            if endpoint.is_rendezvous_name()
+                || matches!(&answer, Answer::Failure(cause) if *cause == refusal.to_string())
+            {
                 self.1.insert(endpoint.address.clone());
             }
             if let Some(proof) = proof {
@@ -223,10 +225,14 @@ pub(crate) async fn run_health_query(
             || credential.membership.get_epoch().is_none_or(|epoch| report_count / 2 <= epoch.threshold)
     };
     if needs_other_servers(&answers, credential) {
-        answers.query_servers(environment, credential, credential.bootstrap.clone()).await;
+        let rendezvous = credential.membership.get_epoch().and_then(|epoch| epoch.rendezvous.as_deref());
+        // The token can be newer than its epoch, so the names of both are tried.
+        let names = rendezvous.into_iter().flat_map(|rendezvous| rendezvous.value.iter_endpoints());
+        let endpoints = credential.bootstrap.iter().cloned().chain(names).collect();
+        answers.query_servers(environment, credential, endpoints).await;
     }
+    let verifier = &mut credential.membership.get_verifier().clone();
     for address in std::mem::take(&mut answers.1) {
-        let verifier = credential.membership.get_verifier().clone();
         if needs_other_servers(&answers, credential)
             && let Some(endpoint) =
                 discover_endpoint(environment, credential.network, address, verifier, &Traffic::default()).await

@@ -93,6 +93,7 @@ impl Cluster {
             holders: self.servers.range(holders).map(create_holder).collect(),
             committee_coin: [0; 32],
             ancestry: Default::default(),
+            rendezvous: None,
             is_v3: false,
         }
     }

@@ -4,6 +4,7 @@ mod monitoring;
 mod name;
 mod operators;
 mod registry;
+mod rendezvous;
 mod restart;
 mod revocations;
 mod roster;
@@ -392,7 +393,7 @@ impl Organizer {
                 invitation_seed,
                 min_threshold,
                 checkpoint: self.registry.membership.get_checkpoint(),
-                bootstrap: sample_bootstrap(&endpoints, &mut rng),
+                bootstrap: self.append_rendezvous_names(sample_bootstrap(&endpoints, &mut rng)),
                 extra_grants: Vec::new(),
             }
         };

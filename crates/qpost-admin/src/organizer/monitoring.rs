@@ -31,7 +31,7 @@ impl Organizer {
             registration: Some(Box::new(self.signing_key.sign_value(network, registration))),
             permit: self.signing_key.sign_value(network, permit),
             secret,
-            bootstrap: self.registry.list_known_endpoints(),
+            bootstrap: self.append_rendezvous_names(self.registry.list_known_endpoints()),
             membership: self.registry.membership.clone_without_proof(),
             anchor: Some(self.signing_key.sign_value(network, self.registry.membership.clone_without_proof())),
         }
@@ -56,6 +56,9 @@ impl Organizer {
                 AdminError::InvalidInput("the members file is older than one that was imported before".into())
             })?;
             let void_names = import_admissions(registry, network, &seed, &file.admissions, unix_millis)?;
+            if let Some(rendezvous) = epoch.rendezvous.filter(|rendezvous| rendezvous.value > registry.rendezvous) {
+                registry.rendezvous = rendezvous.value;
+            }
             // The ledger refuses every order with a later start than its own.
             if let Some(signed) = &mut registry.parameters {
                 signed.start_unix_millis = signed.start_unix_millis.min(epoch.parameters.value.start_unix_millis);

@@ -25,7 +25,7 @@ pub struct OperatorGrant {
     slots: Vec<Signed<Grant<ServerId>>>,
     min_threshold: usize,
     checkpoint: Option<Checkpoint>,
-    /// Servers to contact first. It is empty before the network is founded.
+    /// Servers to contact first, and then the rendezvous names. It is empty before the network is founded.
     pub bootstrap: Vec<Endpoint>,
 }
 
@@ -106,7 +106,7 @@ impl Organizer {
             let grant = Grant { id, name: name.to_owned(), invitation_key: operator_key, expiry_unix_millis };
             self.signing_key.sign_value(network, grant)
         };
-        let mut rng = self.environment.entropy.create_rng();
+        let (endpoints, mut rng) = (self.registry.list_endpoints(), self.environment.entropy.create_rng());
         OperatorGrant {
             network,
             permit: self.signing_key.sign_value(network, OperatorPermit { operator_key }),
@@ -118,7 +118,8 @@ impl Organizer {
                 .collect(),
             min_threshold: self.get_min_threshold(),
             checkpoint: self.registry.membership.get_checkpoint(),
-            bootstrap: self.registry.list_endpoints().sample(&mut rng, GRANT_BOOTSTRAP_SERVERS).cloned().collect(),
+            bootstrap: self
+                .append_rendezvous_names(endpoints.sample(&mut rng, GRANT_BOOTSTRAP_SERVERS).cloned().collect()),
         }
     }
 }

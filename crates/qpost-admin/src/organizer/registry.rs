@@ -9,6 +9,7 @@ use qpost_protocol::epoch::Epoch;
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::parameters::{Parameters, get_threshold};
+use qpost_protocol::rendezvous::Rendezvous;
 use qpost_protocol::revocation::{OnlineRevocation, Target};
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -133,6 +134,9 @@ pub struct Registry {
     /// The names of the revocations in imported files, each with the index of its identifier. The invitees lack those that
     /// another copy of the directory has invited, and that never joined.
     pub revoked_names: BTreeSet<(SheetKind, String, usize)>,
+    /// The latest rendezvous names that were signed or imported. The file has them after the other fields.
+    #[serde(skip)]
+    pub rendezvous: Rendezvous,
 }
 
 impl Registry {

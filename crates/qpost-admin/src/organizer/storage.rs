@@ -23,7 +23,7 @@ pub(super) const GENESIS_FILE: &str = "genesis.bin";
 const RELEASED_VERSION: u8 = 2;
 const KEY_VERSION: u8 = 3;
 const REGISTRY_VERSION: u8 = 5;
-/// The version of the registry in 0.3.0, which lacks [`Revocation::Online`].
+/// The version of the registry in 0.3.0, which lacks [`Revocation::Online`] and the rendezvous names.
 const V3_REGISTRY_VERSION: u8 = 4;
 /// The version of the registry in 0.2.0.
 const PREVIOUS_REGISTRY_VERSION: u8 = 3;
@@ -152,7 +152,7 @@ pub(super) fn read_key(
 }
 
 pub(super) fn write_registry(environment: &Environment, registry: &Registry) -> Result<(), AdminError> {
-    write_record(environment, REGISTRY_FILE, REGISTRY_VERSION, registry)
+    write_record(environment, REGISTRY_FILE, REGISTRY_VERSION, &(registry, &registry.rendezvous))
 }
 
 pub(super) fn read_registry(environment: &Environment) -> Result<Registry, AdminError> {
@@ -167,7 +167,9 @@ pub(super) fn read_registry(environment: &Environment) -> Result<Registry, Admin
     {
         return Ok(registry);
     }
-    read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_registry)
+    let migrate_record = |released| (migrate_registry(released), Default::default());
+    let (registry, rendezvous) = read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_record)?;
+    Ok(Registry { rendezvous, ..registry })
 }
 
 pub(super) fn write_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), AdminError> {

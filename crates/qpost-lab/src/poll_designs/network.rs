@@ -74,6 +74,7 @@ impl Network {
             threshold,
             committee_coin: [0; 32],
             ancestry: Default::default(),
+            rendezvous: None,
             is_v3: false,
             input_lanes: get_input_lanes(count, threshold),
             code_lanes: Code::from_membership(count, threshold).get_lanes(),

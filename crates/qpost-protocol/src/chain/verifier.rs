@@ -40,8 +40,8 @@ pub enum ChainError {
     /// The certified hash belongs to other data.
     #[error("the data does not match the latest certified digest")]
     DigestMismatch,
-    /// The parameters lack the organizer's signature.
-    #[error("the parameters are not signed by the organizer")]
+    /// The parameters or the rendezvous names lack the organizer's signature.
+    #[error("the parameters or the rendezvous names are not signed by the organizer")]
     UnsignedParameters,
     /// The epoch would weaken privacy.
     #[error("privacy threshold is {threshold}, below the required {required}")]
@@ -183,9 +183,11 @@ impl ChainVerifier {
 }
 
 impl ThresholdBound {
-    /// Verifies that the organizer signed the parameters of `epoch`, and that its threshold is high enough.
+    /// Verifies that the organizer signed the parameters and names of `epoch`, and that its threshold is high enough.
     pub fn verify_epoch(self, network: NetworkId, epoch: &Epoch) -> Result<(), ChainError> {
-        if !epoch.parameters.is_signed_by(network, &network) {
+        if !epoch.parameters.is_signed_by(network, &network)
+            || !epoch.rendezvous.iter().all(|rendezvous| rendezvous.is_signed_by(network, &network))
+        {
             return Err(ChainError::UnsignedParameters);
         }
         let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);

@@ -49,6 +49,7 @@ impl V3Fields {
             holders,
             committee_coin,
             ancestry: Default::default(),
+            rendezvous: None,
             is_v3: true,
         }
     }

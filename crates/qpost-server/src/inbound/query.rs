@@ -11,6 +11,7 @@ use qpost_protocol::query::{
 use qpost_protocol::wire::Refusal;
 
 use super::Inbound;
+use super::fence::serve_fence_exchange;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, send_payload};
 use crate::epochs::{read_chain_key, read_proof};
@@ -124,6 +125,7 @@ pub async fn serve_query(
             let Some(proof) = build_signer_proof(inbound, next_position).await else { return Ok(()) };
             encode(&proof)
         }
+        Query::ExchangeFences => return serve_fence_exchange(inbound, quotas, connection).await,
         _ => return Err(InboundError::Unauthorized),
     };
     send_payload(&*inbound.context.observer, &mut connection.split().0, "answer", answer).await

@@ -29,6 +29,7 @@ pub enum Resource {
     StatementOffer(ServerId),
     /// Counted over all initiators, since they are anonymous.
     SignerProof,
+    FenceExchange,
     Monitor(ExchangeKey),
 }
 

@@ -49,6 +49,7 @@ pub fn build_epoch<'a>(
         holders,
         committee_coin,
         ancestry: Default::default(),
+        rendezvous: None,
         is_v3: false,
     }
 }
@@ -107,6 +108,7 @@ impl LedgerState {
             || self.epochs.is_current_stale
             || epoch.threshold != self.threshold
             || epoch.parameters != self.parameters
+            || epoch.rendezvous != self.rendezvous
             || epoch.holders.iter().any(|holder| self.revocations.servers.contains(holder.id))
             || (is_unusable && self.is_epoch_outdated())
     }
@@ -175,7 +177,7 @@ impl LedgerState {
         let holders = holders.into_iter().filter_map(|id| self.members.get(&id));
         let (number, sharing) = (number.max(min_number), (self.threshold, self.codes.polled_lanes));
         let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.commits.coin);
-        let epoch = Epoch { ancestry: self.restarts.ancestry.clone(), ..epoch };
+        let epoch = Epoch { ancestry: self.restarts.ancestry.clone(), rendezvous: self.rendezvous.clone(), ..epoch };
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         let lost = self.get_lost_key_members();
         if !lost.is_empty() {

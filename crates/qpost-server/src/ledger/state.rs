@@ -14,6 +14,7 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::rendezvous::Rendezvous;
 use qpost_protocol::table::LineIndex;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round, ServerId, ServerSet, SubmissionId};
@@ -49,6 +50,7 @@ pub struct LedgerState {
     pub parameters: Signed<Parameters>,
     /// The latest order for parameters.
     pub parameter_order: Option<Arc<Signed<Order>>>,
+    pub rendezvous: Option<Box<Signed<Rendezvous>>>,
     /// t, the privacy threshold.
     pub threshold: usize,
     pub chain: ChainState,
@@ -106,6 +108,7 @@ impl LedgerState {
             stage: 0,
             parameters: genesis.parameters.clone(),
             parameter_order: None,
+            rendezvous: None,
             threshold,
             chain: ChainState::from_root(
                 ChainElement::Root(genesis.signers.clone()),

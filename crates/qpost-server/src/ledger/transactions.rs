@@ -227,6 +227,7 @@ impl LedgerState {
             Order::RevokeServer(id) => self.revocations.servers.contains(*id),
             Order::RevokeClient(id) => self.revocations.clients.contains(*id),
             Order::SetParameters(parameters) => parameters.value == self.parameters.value,
+            Order::SetRendezvous(rendezvous) => self.rendezvous.as_ref() == Some(rendezvous),
             Order::RevokeOnlineKeysBefore(unix_millis) => {
                 *unix_millis <= self.revocations.online_key_cutoff_unix_millis
             }
@@ -250,6 +251,7 @@ impl LedgerState {
             Order::RevokeServer(id) => return self.check_server_removal(*id),
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
             Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
+            Order::SetRendezvous(new) => self.rendezvous.as_ref().is_none_or(|old| old.value < new.value),
             Order::V2Restart(retired) | Order::V3Restart(retired) => match *retired {},
             Order::RevokeOnlineKeysBefore(_)
             | Order::RegisterOnlineKey(..)
@@ -385,6 +387,7 @@ impl LedgerState {
             Order::RevokeOnlineKeysBefore(unix_millis) => self.revocations.online_key_cutoff_unix_millis = *unix_millis,
             Order::RegisterOnlineKey(key, time) => _ = self.revocations.online_key_times.insert(*key, *time),
             Order::RevokeOperatorKey(key) => self.revoke_operator(key),
+            Order::SetRendezvous(rendezvous) => self.rendezvous = Some(rendezvous.clone()),
             Order::RevokeInvitation(key) => _ = self.revocations.invitation_keys.insert(*key),
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qpost_net::{NetError, Traffic, discover_endpoint};
+use qpost_net::{Traffic, discover_endpoint};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::ChainVerifier;
 use qpost_protocol::codec::DecodeError;
@@ -68,6 +68,7 @@ pub async fn download_base_view(
     traffic: &Traffic,
 ) -> Result<LedgerView, ServerError> {
     let (mut backoff, mut discovered) = (Backoff::new(RETRY_DELAYS.0), None);
+    let mut verifier = ChainVerifier::new(identity.checkpoint);
     loop {
         let mut remaining = bootstrap.to_vec();
         remaining.shuffle(&mut environment.entropy.create_rng());
@@ -104,9 +105,9 @@ pub async fn download_base_view(
             {
                 return Err(ServerError::Refused(refusal));
             }
-            if discovered.is_none() && matches!(error, JoinError::Connection(NetError::HandshakeRefused { .. })) {
-                let (address, verifier) = (endpoint.address.clone(), ChainVerifier::new(identity.checkpoint));
-                discovered = discover_endpoint(environment, identity.network, address, verifier, traffic).await;
+            if discovered.is_none() && matches!(error, JoinError::Connection(error) if error.needs_discovery()) {
+                let address = endpoint.address.clone();
+                discovered = discover_endpoint(environment, identity.network, address, &mut verifier, traffic).await;
             }
         }
         if let Some((endpoint, error)) = failures.last() {

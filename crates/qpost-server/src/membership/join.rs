@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use qpost_consensus::DownloadPacer;
-use qpost_net::{FrameReceiver, FrameSender, NetError, Traffic, connect};
+use qpost_net::{Connection, FrameReceiver, FrameSender, NetError, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
 use qpost_protocol::chain::{ChainError, ChainPosition, EpochProof};
 use qpost_protocol::codec::{DecodeError, decode, encode};
@@ -106,9 +106,12 @@ impl BootstrapPeer {
         traffic: &Traffic,
     ) -> Result<Self, JoinError> {
         let hello = encode(&Hello::JoiningServer(identity.build_credential()));
-        let (sender, receiver) =
-            connect(environment, &identity.get_credentials(), endpoint, &hello, traffic).await?.split();
-        Ok(Self(sender, receiver))
+        Ok(Self::from_connection(connect(environment, &identity.get_credentials(), endpoint, &hello, traffic).await?))
+    }
+
+    pub fn from_connection(connection: Connection) -> Self {
+        let (sender, receiver) = connection.split();
+        Self(sender, receiver)
     }
 
     async fn send_request(&mut self, request: &Request) -> Result<Response, JoinError> {

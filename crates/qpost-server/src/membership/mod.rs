@@ -9,6 +9,7 @@ mod leave;
 mod link_keys;
 mod presence;
 mod reachability;
+mod rendezvous;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -32,6 +33,7 @@ pub use self::leave::{get_leave_timeout, leave_network};
 pub use self::link_keys::run_link_key_derivation;
 pub use self::presence::{Presence, run_introductions, send_introduction};
 use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachability};
+pub use self::rendezvous::run_rendezvous;
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, ChainStore, LedgerState, LedgerView, Transaction};
@@ -64,7 +66,8 @@ fn list_peers(membership: &Membership, state: &LedgerState) -> Vec<(ServerId, En
 /// Returns up to [`MAX_BOOTSTRAP_CANDIDATES`] distinct servers of `endpoints` other than this one, in random order.
 fn sample_endpoints<'a>(context: &Context, endpoints: impl Iterator<Item = &'a Endpoint>) -> Vec<Endpoint> {
     let mut keys = BTreeSet::from([context.identity.admission.keys.value.endpoint.transport_key]);
-    let mut endpoints: Vec<_> = endpoints.filter(|endpoint| keys.insert(endpoint.transport_key)).collect();
+    let mut endpoints: Vec<_> =
+        endpoints.filter(|endpoint| !endpoint.is_rendezvous_name() && keys.insert(endpoint.transport_key)).collect();
     endpoints.shuffle(&mut context.environment.entropy.create_rng());
     endpoints.into_iter().take(MAX_BOOTSTRAP_CANDIDATES).cloned().collect()
 }

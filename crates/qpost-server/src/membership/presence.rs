@@ -34,8 +34,8 @@ pub(super) const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub struct Presence {
     is_leaving: AtomicBool,
-    /// Oldest first, and at most one per server.
-    introductions: Mutex<VecDeque<(ServerId, Endpoint)>>,
+    /// Oldest first, and at most one per server. The server behind a rendezvous name has no identifier.
+    introductions: Mutex<VecDeque<(Option<ServerId>, Endpoint)>>,
     /// The senders of the latest introductions, and the lineages that they claim.
     recent_introducers: Mutex<BTreeMap<ServerId, (Endpoint, Lineage)>>,
     introduction_added: Notify,
@@ -73,12 +73,16 @@ impl Presence {
     pub fn add_introduction(&self, member: &ServerAdmission, lineage: Lineage) {
         let endpoint = &member.keys.value.endpoint;
         self.recent_introducers.lock().insert(member.get_id(), (endpoint.clone(), lineage));
+        self.queue_introduction(Some(member.get_id()), endpoint.clone());
+    }
+
+    pub(super) fn queue_introduction(&self, server: Option<ServerId>, endpoint: Endpoint) {
         let mut introductions = self.introductions.lock();
-        if introductions.iter().all(|(id, _)| *id != member.get_id()) {
+        if introductions.iter().all(|(id, _)| *id != server) {
             if introductions.len() == MAX_INTRODUCTIONS {
                 introductions.pop_front();
             }
-            introductions.push_back((member.get_id(), endpoint.clone()));
+            introductions.push_back((server, endpoint));
             self.introduction_added.notify_one();
         }
     }

@@ -136,7 +136,12 @@ async fn probe_server(
 /// Probes the servers of the invitation and of `bootstrap`, for a server that has no state of the ledger yet.
 pub async fn probe_bootstrap(environment: &Environment, bootstrap: &[Endpoint]) -> Result<ContactSummary, ServerError> {
     let (identity, traffic) = (Identity::read_identity(environment)?, Traffic::default());
-    let endpoints = bootstrap.iter().chain(&identity.bootstrap).take(SAMPLE_COUNT).cloned();
+    let endpoints = bootstrap
+        .iter()
+        .chain(&identity.bootstrap)
+        .filter(|endpoint| !endpoint.is_rendezvous_name())
+        .take(SAMPLE_COUNT)
+        .cloned();
     let mut contacts = Contacts::default();
     for (endpoint, result) in join_all(endpoints.map(|peer| probe_server(environment, &identity, peer, &traffic))).await
     {

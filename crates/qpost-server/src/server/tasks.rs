@@ -26,7 +26,7 @@ use crate::lineage::{
 };
 use crate::membership::{
     EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions,
-    run_link_key_derivation, run_membership,
+    run_link_key_derivation, run_membership, run_rendezvous,
 };
 use crate::migration::{complete_upgrade, initialize_unused_log};
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
@@ -205,6 +205,7 @@ pub(super) async fn start_tasks(
         Ok(repair.await?)
     });
     spawn_task!(|context| context.watch_clock());
+    spawn_task!(|membership, bootstrap| run_rendezvous(&membership, &bootstrap));
     spawn_task!(|membership| run_membership(&membership, bootstrap));
     spawn_task!(|membership| run_link_key_derivation(&membership));
     spawn_task!(|membership| run_introductions(&membership));

@@ -31,6 +31,7 @@ mod migration;
 mod organizer;
 mod outages;
 mod publication;
+mod rendezvous;
 mod replies;
 mod resize;
 mod restart;

@@ -362,7 +362,7 @@ fn client_and_monitor_find_servers_with_unknown_keys_at_known_addresses() {
             &Environment { clock, ..environment },
             network,
             address,
-            Default::default(),
+            &mut Default::default(),
             &Default::default(),
         )
         .await
@@ -629,21 +629,6 @@ fn monitoring_credential_can_be_revoked() {
     query_health(&mut cluster, credential, None).unwrap();
     revoke_online(&mut cluster, key, "client1").unwrap();
     cluster.submit_order(order).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the client is stranded")]
-fn client_finds_the_network_although_no_known_address_has_a_server() {
-    let mut cluster =
-        Cluster::start_network(19, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
-    let mut invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
-    invitation.bootstrap.iter_mut().for_each(|endpoint| endpoint.address = endpoint.address.replace(":7400", ":7399"));
-    let host = cluster.simulation.add_host("client2");
-    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
-    cluster.install_client(host);
-    cluster.run_rounds(5);
-    let delivered = cluster.servers[0].log.lock().delivered.clone();
-    assert!(delivered.iter().any(|id| id.client == ClientId(2)), "the client is stranded");
 }
 
 fn read_organizer_key(cluster: &Cluster) -> SigningKey {

@@ -97,7 +97,11 @@ impl Deployment {
     fn submit_order(&mut self, pattern: &str) {
         // Short epochs make a new server a key holder within the test.
         let replacements = [("--retention-rounds", "--epoch-rounds 5 --retention-rounds")];
-        self.run_command("office", pattern, if pattern == "set-parameters" { &replacements } else { &[] });
+        self.submit_order_with(pattern, if pattern == "set-parameters" { &replacements } else { &[] });
+    }
+
+    fn submit_order_with(&mut self, pattern: &str, replacements: &[(&str, &str)]) {
+        self.run_command("office", pattern, replacements);
         self.move_file("office/order.txt", "online", "order.txt");
         self.run_command("online", "network submit", &[]);
     }
@@ -134,6 +138,8 @@ fn found_network(deployment: &mut Deployment) {
         deployment.start_daemon(host, "server run");
     }
     deployment.wait_for_help("volunteer0");
+    let names = format!("localhost:{}", deployment.base_port);
+    deployment.submit_order_with("set-rendezvous", &[("meet.example.org:7400 meet.example.net:7400", &names)]);
 }
 
 fn add_clients(deployment: &mut Deployment) {

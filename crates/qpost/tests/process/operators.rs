@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use crate::operations::{start_daemon, wait_for_output};
+use crate::protection::start_proxy;
 use crate::support::{KillOnDrop, assert_failure, list_strings, lock_network, query_json, run_qpost, wait_until};
 
 const SLOT_COUNT: u16 = 10;
@@ -25,6 +26,14 @@ fn start_server(root: &Path, index: u16) -> KillOnDrop {
 
 fn query_endpoint(root: &Path, index: u16) -> String {
     query_json(root, &format!("server status --dir {index}"))["endpoint"].as_str().expect("a token").to_owned()
+}
+
+fn wait_until_serving(root: &Path, index: u16) {
+    wait_until(&format!("server {index} holds an epoch key and the dropbox"), || {
+        let diagnosis = query_json(root, &format!("server status --dir {index}"));
+        let status = &diagnosis["status"];
+        diagnosis["is_helping"] == true && status["is_key_holder"] == true && status["missing_row_count"] == 0
+    });
 }
 
 fn found_network(root: &Path) -> Vec<KillOnDrop> {
@@ -77,11 +86,7 @@ fn all_servers_are_replaced_twice_without_the_organizer() {
         // Every other predecessor keeps running, as a seized server would.
         let predecessor = std::mem::replace(&mut servers[usize::from(index % SLOT_COUNT)], start_server(root, index));
         let predecessor = (index % 2 == 0).then_some(predecessor);
-        wait_until(&format!("server {index} holds an epoch key and the dropbox"), || {
-            let diagnosis = query_json(root, &format!("server status --dir {index}"));
-            let status = &diagnosis["status"];
-            diagnosis["is_helping"] == true && status["is_key_holder"] == true && status["missing_row_count"] == 0
-        });
+        wait_until_serving(root, index);
         if predecessor.is_some() {
             wait_for_output(
                 root,
@@ -99,6 +104,41 @@ fn all_servers_are_replaced_twice_without_the_organizer() {
     run_qpost(root, "send --dir ana ben last");
     let inbox = query_json(root, "inbox --dir ben --wait-count 5 --timeout 60");
     assert_eq!(list_strings(&inbox, "text"), ["text10", "text15", "text20", "text25", "last"]);
+}
+
+#[test]
+fn clients_find_the_network_by_a_rendezvous_name_after_all_servers_are_replaced() {
+    let (_lock, directory) = (lock_network(), tempfile::tempdir().unwrap());
+    let root = directory.path();
+    let mut servers = found_network(root);
+    let clients =
+        ["ana", "ben"].map(|name| start_daemon(root, &format!("client run --dir {name}"), &format!("{name}.log")));
+    wait_until("the sender knows the recipient", || {
+        query_json(root, "client status --dir ana")["directory_length"] == 2
+    });
+    let base_port = qpost_admin::find_free_ports(SLOT_COUNT.into()).unwrap();
+    assert_failure(root, "network set-rendezvous --dir organizer localhost", "needs a port");
+    run_qpost(root, &format!("network set-rendezvous --dir organizer LOCALHOST:{base_port} --output names.txt"));
+    run_qpost(root, "network submit names.txt");
+    assert_eq!(
+        query_json(root, "network list --dir organizer")["rendezvous_names"][0],
+        format!("localhost:{base_port}")
+    );
+    wait_until("both clients have the name", || {
+        ["ana", "ben"].iter().all(|name| root.join(name).join("rendezvous.bin").exists())
+    });
+    drop(clients);
+
+    for (slot, index) in (0..SLOT_COUNT).zip(SLOT_COUNT..) {
+        init_server(root, index, base_port + slot, &format!(" --bootstrap {}", query_endpoint(root, index - 1)));
+        servers[usize::from(slot)] = start_server(root, index);
+        wait_until_serving(root, index);
+    }
+    let (proxy_port, _) = start_proxy().unwrap();
+    let _sender = start_daemon(root, "client run --dir ana", "ana.log");
+    let _recipient = start_daemon(root, &format!("client run --dir ben --socks5 127.0.0.1:{proxy_port}"), "ben.log");
+    run_qpost(root, "send --dir ana ben report");
+    assert_eq!(list_strings(&query_json(root, "inbox --dir ben --wait-count 1 --timeout 60"), "text"), ["report"]);
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn relay_connection(mut client: TcpStream, byte_count: &AtomicU64) -> io::Result
 }
 
 /// Returns the port of a SOCKS5 proxy, and the count of the bytes that clients have sent through it.
-fn start_proxy() -> io::Result<(u16, Arc<AtomicU64>)> {
+pub fn start_proxy() -> io::Result<(u16, Arc<AtomicU64>)> {
     let (listener, byte_count) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, Arc::new(AtomicU64::new(0)));
     let output = (listener.local_addr()?.port(), byte_count.clone());
     thread::spawn(move || {

@@ -182,6 +182,7 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
         holders: (0..SERVER_COUNT).map(create_holder).collect(),
         committee_coin: [number as u8; 32],
         ancestry: Default::default(),
+        rendezvous: None,
         is_v3: false,
     }
 }

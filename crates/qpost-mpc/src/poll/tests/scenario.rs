@@ -141,6 +141,7 @@ impl Scenario {
             first_round: 0,
             committee_coin: [0; 32],
             ancestry: Default::default(),
+            rendezvous: None,
             is_v3: false,
         };
         let mut network = MemoryNetwork::new(1);

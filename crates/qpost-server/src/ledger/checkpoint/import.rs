@@ -76,6 +76,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         stage: old.stage,
         parameters: convert_value(&old.parameters),
         parameter_order: convert_value(&activation.parameter_order),
+        rendezvous: None,
         threshold: old.threshold,
         chain: import_chain(&old.chain),
         members: import_members(old).collect(),

@@ -144,6 +144,19 @@ pub enum NetworkCommand {
         #[command(flatten)]
         changes: ChangeArgs,
     },
+    /// Sign an order that replaces the rendezvous names, by which a client finds the network once its servers have left
+    ///
+    /// Keep each name's DNS records pointing to current servers that listen on its port. `network list` shows the names.
+    SetRendezvous {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// All names, at most 8
+        #[arg(value_name = "HOST:PORT", required_unless_present = "clear", conflicts_with = "clear")]
+        names: Vec<String>,
+        /// Remove all names
+        #[arg(long)]
+        clear: bool,
+    },
     /// Restart a network that has lost too many servers or shares
     #[command(subcommand)]
     Restart(super::restart::RestartCommand),
@@ -189,7 +202,7 @@ pub enum NetworkCommand {
         /// The members file of `network status`, or - for standard input
         members: String,
     },
-    /// Show the parameters and all invitations
+    /// Show the parameters, the rendezvous names and all invitations
     List {
         #[command(flatten)]
         directory: DirectoryArgs,

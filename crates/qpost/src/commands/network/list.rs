@@ -6,6 +6,7 @@ use qpost_protocol::revocation::OnlineRevocation;
 use serde::Serialize;
 use serde_json::json;
 
+use super::orders::describe_rendezvous_names;
 use crate::output::{print_fields, print_json, print_line};
 
 #[derive(Serialize)]
@@ -53,9 +54,13 @@ pub fn print_registry(organizer: &Organizer, json: bool) -> Result<()> {
     let network: String = organizer.get_network().0.iter().map(|byte| format!("{byte:02x}")).collect();
     let (servers, clients) = (list_rows(&registry.servers), list_rows(&registry.clients));
     if json {
-        return print_json(
-            &json!({ "network": network, "parameters": registry.parameters, "servers": servers, "clients": clients }),
-        );
+        return print_json(&json!({
+            "network": network,
+            "parameters": registry.parameters,
+            "rendezvous_names": registry.rendezvous.names,
+            "servers": servers,
+            "clients": clients,
+        }));
     }
     print_line(format!("Network {network}"))?;
     match &registry.parameters {
@@ -67,6 +72,7 @@ pub fn print_registry(organizer: &Organizer, json: bool) -> Result<()> {
             ("epoch_rounds", parameters.epoch_rounds.to_string()),
             ("retention_rounds", parameters.retention_rounds.to_string()),
             ("storage_budget_bytes", parameters.storage_budget_bytes.to_string()),
+            ("rendezvous names", describe_rendezvous_names(organizer)),
         ])?,
     }
     for (title, rows) in [("Servers", servers), ("Clients", clients)] {

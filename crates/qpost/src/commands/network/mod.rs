@@ -99,6 +99,9 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
         NetworkCommand::SetParameters { signing, changes } => {
             write_signed(&signing, |organizer| orders::sign_parameters(organizer, &changes.into()))
         }
+        NetworkCommand::SetRendezvous { signing, names, .. } => {
+            write_signed(&signing, |organizer| orders::sign_rendezvous_names(organizer, &names))
+        }
         NetworkCommand::Restart(command) => restart::run_restart(command),
         NetworkCommand::Submit { order, members } => orders::run_submit(&order, members),
         NetworkCommand::AuthorizeMonitor { signing, valid_days } => write_signed(&signing, |organizer| {
@@ -244,7 +247,9 @@ fn found_network(organizer: &mut Organizer, args: &FoundArgs) -> Result<(String,
     let (server_count, threshold) = (genesis.value.servers.len(), genesis.value.parameters.value.min_threshold);
     let remark = format!(
         "Founded a network of {server_count} servers, with privacy threshold {threshold} and {client_capacity} mailboxes. \
-         Send the genesis to each founder."
+         Send the genesis to each founder.\n\
+         Recommended before you invite clients: `qpost network set-rendezvous`, with host names that you keep pointing to \
+         current servers. Without them, a client whose servers have all left needs `qpost client add-server`."
     );
     Ok((encode_token(&genesis), remark))
 }

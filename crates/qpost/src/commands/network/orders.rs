@@ -1,4 +1,4 @@
-//! `qpost network revoke`, `reinstate`, `revoke-online` and `submit`.
+//! `qpost network revoke`, `reinstate`, `revoke-online`, `set-parameters`, `set-rendezvous` and `submit`.
 
 use std::path::PathBuf;
 
@@ -59,6 +59,19 @@ pub fn sign_parameters(organizer: &mut Organizer, changes: &ParameterChanges) ->
     let file = organizer.set_parameters(changes)?;
     let parameters = describe_parameters(organizer.get_registry().get_parameters()?);
     Ok((encode_token(&file), format!("Signed {parameters}.\n{ORDER_REMARK}")))
+}
+
+/// Returns the order and its remark.
+pub fn sign_rendezvous_names(organizer: &mut Organizer, names: &[String]) -> Result<(String, String)> {
+    let old_names = describe_rendezvous_names(organizer);
+    let file = organizer.set_rendezvous_names(names)?;
+    let names = describe_rendezvous_names(organizer);
+    Ok((encode_token(&file), format!("Signed the rendezvous names: {names} (before: {old_names}).\n{ORDER_REMARK}")))
+}
+
+pub fn describe_rendezvous_names(organizer: &Organizer) -> String {
+    let names = &organizer.get_registry().rendezvous.names;
+    if names.is_empty() { "none".into() } else { names.join(" ") }
 }
 
 /// Returns the options of `set-parameters` that give `parameters`.
