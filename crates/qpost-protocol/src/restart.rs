@@ -231,8 +231,8 @@ pub enum RestartResponse {
     Paused(PauseReport),
     /// Its state.
     State(StateProof),
-    /// Its signature of the start.
-    Signature(Signature),
+    /// Its signature of the start, and its report at that time, which stays true for a whole pause.
+    Signature(Signature, PauseReport),
     /// Answers the other requests.
     Accepted,
 }
@@ -255,4 +255,7 @@ pub enum RestartRefusal {
     /// The pause has ended, the base is not prepared, or the disk has failed.
     #[error("the server is unavailable")]
     Unavailable,
+    /// The start keeps the pending submissions, although the order or the founder's fence shows abandoned commits.
+    #[error("the server knows of commits that may have published the pending submissions")]
+    SubmissionsKept,
 }

@@ -114,12 +114,14 @@ impl Context {
     }
 
     /// Waits until this server has caught up with the ledger, is in its membership, and has a current certificate.
-    /// Without one, the ledger may be a fork to which former servers have led this server.
+    /// Without one, the ledger may be a fork to which former servers have led this server. A fenced server waits forever.
     pub async fn wait_for_membership(&self) -> Arc<LedgerView> {
         self.ledger.wait_until_caught_up().await;
         self.ledger
             .wait_for_state(|state| {
-                state.find_member(&self.identity.admission).is_some() && state.has_current_certificate(self.get_round())
+                !self.is_fenced()
+                    && state.find_member(&self.identity.admission).is_some()
+                    && state.has_current_certificate(self.get_round())
             })
             .await
     }

@@ -72,6 +72,8 @@ struct Submission<'a> {
     unproven_founders: BTreeSet<ServerId>,
     /// The base that each founder has accepted.
     prepared_bases: BTreeMap<ServerId, StateId>,
+    /// Whether the signers of an earlier pass were too few to exclude a block after the base.
+    is_rejection_required: bool,
     /// The latest refusal, which explains more than the latest failed connection.
     last_refusal: Option<String>,
     last_failure: String,
@@ -227,15 +229,21 @@ impl Submission<'_> {
                 "the servers have signed a later order, or this one too often: repeat the restart".into(),
             )
         })?;
-        let are_submissions_rejected =
-            order.has_abandoned_commits || fence_lineage > base.id.lineage || may_have_later_block(&base, &reports);
+        let are_submissions_rejected = self.is_rejection_required
+            || order.has_abandoned_commits
+            || fence_lineage > base.id.lineage
+            || may_have_later_block(&base, &reports);
         let start = Start { lineage, base: base.id, are_submissions_rejected };
 
         let prepared = self.prepare_founders(&reports, base.id).await;
         let (message, signing_start) = (start.compute_message(self.network, &permit.value), Instant::now());
         let responses = self.ask_founders(prepared, |_, _| RestartRequest::Sign(start)).await;
-        let signatures = Vec::from_iter(self.keys.iter().map(|(id, key)| match responses.get(id) {
-            Some(&RestartResponse::Signature(signature)) if key.verify_bytes(&message, &signature) => Some(signature),
+        let mut signer_reports = BTreeMap::new();
+        let signatures = Vec::from_iter(self.keys.iter().map(|(&id, key)| match responses.get(&id) {
+            Some(RestartResponse::Signature(signature, report)) if key.verify_bytes(&message, signature) => {
+                signer_reports.insert(id, report.clone());
+                Some(*signature)
+            }
             _ => None,
         }));
         // A signature extends its founder's pause, of which enough must remain for the distribution.
@@ -243,6 +251,11 @@ impl Submission<'_> {
         let signature_count = if is_timely { signatures.iter().flatten().count() } else { 0 };
         tracing::debug!(lineage, signature_count, elapsed = ?pause_start.elapsed(), "collected the signatures of a start");
         self.require_quorum(signature_count, "signed the restart in time", CONSEQUENCE)?;
+        // A founder that has not signed may have crashed or outlasted its pause, and voted since its report.
+        if !are_submissions_rejected && may_have_later_block(&base, &signer_reports) {
+            self.is_rejection_required = true;
+            return Err(AdminError::Unavailable(format!("too many servers failed before they signed; {CONSEQUENCE}")));
+        }
         let activation = (permit, &activation_seed.get_signing_key());
         Ok(StartCertificate::activate_start(self.network, activation, start, &order.founder_keys, signatures))
     }
@@ -295,6 +308,7 @@ pub(crate) async fn submit_restart(
         proof: None,
         unproven_founders: BTreeSet::new(),
         prepared_bases: BTreeMap::new(),
+        is_rejection_required: false,
         last_refusal: None,
         last_failure: "the others sent invalid answers".into(),
     };

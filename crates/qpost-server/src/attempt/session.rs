@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use qpost_mpc::layer::{SessionKeys, get_spare_count};
 use qpost_mpc::{Session, SessionConfig, Step};
+use qpost_protocol::Digest;
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::keys::NetworkId;
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::schedule::Timeouts;
 use serde::Serialize;
 use tokio::time::Instant;
 
 use super::channel::AttemptChannel;
+use super::inbox::AttemptId;
 use super::overload::Pause;
 use super::{Attempt, Manifest};
 use crate::transport::Topic;
@@ -56,7 +60,7 @@ impl Attempt<'_> {
                 || self.driver.history.has_recent_failure(self.id.round),
             is_robust: manifest.is_robust,
             keys: Arc::new(SessionKeys { signing_key: self.context.identity.seed.get_signing_key(), verifying_keys }),
-            label: hash_value("attempt", &(state.network, self.driver.topic as u8, self.id, manifest)),
+            label: compute_session_label(state.network, self.context.lineage, (self.driver.topic, self.id), manifest),
             timeouts: qpost_mpc::Timeouts { tick, straggler, overdue, step: exchange },
             min_bytes_per_second: links.get_min_awaited_rate(&manifest.light_servers),
         };
@@ -65,6 +69,16 @@ impl Attempt<'_> {
         _ = self.transfer_millis.set(session.get_transfer_counter());
         AttemptSession { attempt: self, session }
     }
+}
+
+/// Returns the start of an attempt's transcript. Polls and preparations have stage 0 in every lineage, so `id` does not imply `lineage`.
+fn compute_session_label(
+    network: NetworkId,
+    lineage: Lineage,
+    (topic, id): (Topic, AttemptId),
+    manifest: &impl Serialize,
+) -> Digest {
+    hash_value("attempt", &(network, lineage, topic as u8, id, manifest))
 }
 
 impl<'a> Deref for AttemptSession<'a> {
@@ -119,5 +133,19 @@ impl Drop for AttemptSession<'_> {
         if has_paused || (late_count > 1 && 2 * late_count >= layer_count) {
             attempt.driver.history.record_lag(attempt.id.round);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::keys::VerifyingKey;
+
+    use super::*;
+
+    #[test]
+    fn equal_poll_attempts_of_two_lineages_have_different_transcripts() {
+        let attempt = (Topic::Poll, AttemptId::from_round(0, 5));
+        let compute_label = |lineage| compute_session_label(VerifyingKey([1; 32]), lineage, attempt, &());
+        assert_ne!(compute_label(0), compute_label(1 << 40));
     }
 }

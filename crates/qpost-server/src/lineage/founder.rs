@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::keys::{Signature, SigningKey, VerifyingKey};
@@ -29,6 +30,8 @@ struct SignedStart {
     base: ReplicatedState,
     /// The lineage and the stage of this server's ledger at that time.
     own_stage: (Lineage, u64),
+    /// The Unix time of the signature.
+    unix_millis: u64,
 }
 
 impl From<ServerError> for RestartRefusal {
@@ -52,8 +55,14 @@ pub struct Founder {
 }
 
 impl Founder {
-    pub fn new(context: Arc<Context>, chain_store: Arc<ChainStore>) -> Self {
-        Self { context, chain_store, pause: Pause::default(), prepared: Mutex::default() }
+    /// Continues the pause of a signature that precedes a crash.
+    pub async fn open(context: Arc<Context>, chain_store: Arc<ChainStore>) -> Result<Self, ServerError> {
+        let signed = read_signed_start(&context).await?.filter(|signed| signed.start.lineage > context.lineage);
+        let remaining_duration = signed.and_then(|signed| {
+            let elapsed_millis = context.environment.clock.get_unix_millis().abs_diff(signed.unix_millis);
+            get_pause_duration(&context.parameters).checked_sub(Duration::from_millis(elapsed_millis))
+        });
+        Ok(Self { context, chain_store, pause: Pause::new(remaining_duration), prepared: Mutex::default() })
     }
 
     /// Answers the holder of the activation key of the authentic `permit`.
@@ -73,7 +82,9 @@ impl Founder {
             RestartRequest::Prepare(order, proof) => {
                 self.prepare_base(permit, *order, proof).await.map(|()| RestartResponse::Accepted)?
             }
-            RestartRequest::Sign(start) => RestartResponse::Signature(self.sign_start(permit, start).await?),
+            RestartRequest::Sign(start) => {
+                RestartResponse::Signature(self.sign_start(permit, start).await?, self.build_report().await?)
+            }
             RestartRequest::Activate(certificate) => {
                 fence.raise_fence(*certificate).await.map(|()| RestartResponse::Accepted)?
             }
@@ -87,9 +98,13 @@ impl Founder {
     }
 
     async fn pause_ledger(&self, key: VerifyingKey) -> Result<PauseReport, RestartRefusal> {
-        let context = &self.context;
         self.read_key(key).await?;
-        self.pause.start_pause(get_pause_duration(&context.parameters)).await;
+        self.pause.start_pause(get_pause_duration(&self.context.parameters)).await;
+        self.build_report().await
+    }
+
+    async fn build_report(&self) -> Result<PauseReport, RestartRefusal> {
+        let context = &self.context;
         let (state, status) =
             (context.get_view().state.build_outline(), *context.ledger.consensus.watch_status().borrow());
         Ok(PauseReport {
@@ -135,8 +150,6 @@ impl Founder {
         Ok(())
     }
 
-    /// A restart of the process ends the pause, and also forgets the prepared base. Concurrent submissions of one order can
-    /// thus at worst use a report from before an interruption of the pause.
     async fn sign_start(&self, permit: &RestartPermit, start: Start) -> Result<Signature, RestartRefusal> {
         let (context, prepared) = (&self.context, self.prepared.lock().await);
         let (order, base) = prepared.clone().ok_or(RestartRefusal::Unavailable)?;
@@ -155,8 +168,14 @@ impl Founder {
         {
             return Err(RestartRefusal::Superseded);
         }
+        if !start.are_submissions_rejected
+            && (order.has_abandoned_commits || context.fence.get_lineage() > start.base.lineage)
+        {
+            return Err(RestartRefusal::SubmissionsKept);
+        }
+        let unix_millis = context.environment.clock.get_unix_millis();
         let (base, disk) = (ReplicatedState::Current(base), context.environment.disk.clone());
-        let signed = SignedStart { start, order, base, own_stage: (context.lineage, state.stage) };
+        let signed = SignedStart { start, order, base, own_stage: (context.lineage, state.stage), unix_millis };
         context.environment.run_blocking(move || write_record(&*disk, START_FILE, START_VERSION, &signed)).await?;
         Ok(key.sign_bytes(&start.compute_message(state.network, permit)))
     }
@@ -169,7 +188,7 @@ pub async fn run_installation(context: &Context) -> Result<Infallible, ServerErr
     loop {
         let certificate = context.fence.wait_for_higher_certificate(known_lineage).await;
         known_lineage = certificate.start.lineage;
-        if let Some(SignedStart { start, order, base, own_stage }) = read_signed_start(context).await?
+        if let Some(SignedStart { start, order, base, own_stage, .. }) = read_signed_start(context).await?
             && start == certificate.start
             && own_stage == (context.lineage, context.get_view().state.stage)
             && let Ok(view) =

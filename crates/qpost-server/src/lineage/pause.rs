@@ -9,13 +9,18 @@ use tokio::time::{Instant, sleep_until};
 use crate::ServerError;
 use crate::context::Context;
 
-#[derive(Default)]
 pub struct Pause {
     end_time: watch::Sender<Option<Instant>>,
     is_engine_stopped: watch::Sender<bool>,
 }
 
 impl Pause {
+    /// With a `duration`, the engine starts only after it.
+    pub(super) fn new(duration: Option<Duration>) -> Self {
+        let end_time = watch::Sender::new(duration.map(|duration| Instant::now() + duration));
+        Self { end_time, is_engine_stopped: watch::Sender::default() }
+    }
+
     /// Returns once the engine has stopped. It stays stopped for `duration`.
     pub(super) async fn start_pause(&self, duration: Duration) {
         self.end_time.send_replace(Some(Instant::now() + duration));

@@ -247,7 +247,9 @@ impl Process {
                 }
             };
             self.run_in_standby(outage.as_ref().map(Outage::get_view), recover).await?;
-            if let ServerError::AddressChanged(_) = error {
+            if error.is_disk_failure() {
+                tracing::info!("the disk accepts writes again");
+            } else if let ServerError::AddressChanged(_) = error {
                 return Err(error);
             }
         }

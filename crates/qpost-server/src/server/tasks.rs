@@ -106,7 +106,7 @@ pub(super) async fn start_tasks(
     let dropbox = Dropbox::open(&environment, context.parameters.founding_column_count)?;
     let statements = Arc::new(Statements::open(context.clone())?);
     remove_replaced_rows(&*environment.disk, &dropbox, &state.restarts.ancestry.row_writers)?;
-    let founder = Arc::new(Founder::new(context.clone(), chain_store.clone()));
+    let founder = Arc::new(Founder::open(context.clone(), chain_store.clone()).await?);
     let results = Arc::new(ResultStore::new(&environment));
     let (evidence, history): (Arc<EvidenceStore>, Arc<AttemptHistory>) = Default::default();
     let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), history.clone());

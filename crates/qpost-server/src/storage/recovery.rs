@@ -103,7 +103,6 @@ pub async fn wait_for_disk(
         sleep(PROBE_INTERVAL).await;
     }
     backoff.start_time = Instant::now();
-    tracing::info!("the disk accepts writes again");
 }
 
 #[cfg(test)]

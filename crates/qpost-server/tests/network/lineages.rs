@@ -7,11 +7,11 @@ use qpost_protocol::ServerId;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::keys::{IdentitySeed, Secret};
 use qpost_protocol::lineage::{Lineage, Start};
-use qpost_protocol::restart::{RestartRefusal, RestartRequest, RestartResponse};
+use qpost_protocol::restart::{RestartRefusal, RestartRequest, RestartResponse, StateId};
 use qpost_protocol::wire::{Hello, MAX_RESTART_FRAME_BYTES};
 
 use crate::cluster::{Cluster, ROUND};
-use crate::restart::sign_restart;
+use crate::restart::{read_organizer_key, sign_restart};
 
 const FOUNDER: usize = 9;
 
@@ -82,14 +82,71 @@ fn founder_signs_one_start_of_its_latest_state_and_only_while_its_ledger_is_paus
     assert_eq!(sign_start(cluster, old_base, Some(old_proof), false), Err(RestartRefusal::Unavailable));
 }
 
-/// Five absent members and t = 2 are a consensus quorum.
+/// Pauses [`FOUNDER`], and asks it to sign the start of its own state.
+fn sign_own_state(
+    cluster: &mut Cluster,
+    file: &RestartFile,
+    are_submissions_rejected: bool,
+) -> Result<StateId, RestartRefusal> {
+    let response = ask_founder(cluster, file, RestartRequest::Pause(*file.order.founder_keys.last().unwrap()));
+    let Some(Ok(RestartResponse::Paused(report))) = response else { panic!("response is {response:?}") };
+    ask_founder(cluster, file, RestartRequest::Prepare(Box::new(file.order.clone()), None)).unwrap().unwrap();
+    let start = Start { lineage: file.permit.value.first_lineage, base: report.state.id, are_submissions_rejected };
+    ask_founder(cluster, file, RestartRequest::Sign(start)).unwrap().map(|_| start.base)
+}
+
+#[test]
+fn pause_of_a_signer_outlasts_a_crash_and_then_ends() {
+    let cluster = &mut Cluster::start_network(6, 10, ParameterChanges::default());
+    let file = &sign_restart(cluster, None).unwrap().0.get_restart().unwrap().clone();
+    let base = sign_own_state(cluster, file, false).unwrap();
+    cluster.restart_server(FOUNDER);
+    cluster.run_rounds(5);
+    assert!(cluster.get_status(1).ledger_height > base.height, "the other servers have decided no block");
+    assert_eq!(cluster.get_status(FOUNDER).ledger_height, base.height);
+    cluster.wait_until_serving(FOUNDER, 6);
+}
+
+#[test]
+fn founder_keeps_no_submissions_if_the_order_names_abandoned_commits() {
+    let cluster = &mut Cluster::start_network(7, 10, ParameterChanges::default());
+    cluster.crash_servers(0..4);
+    let file = &mut sign_restart(cluster, Some(1)).unwrap().0.get_restart().unwrap().clone();
+    file.order.has_abandoned_commits = true;
+    file.permit.value.order_digest = file.order.compute_digest();
+    let key = read_organizer_key(cluster);
+    file.permit = key.sign_value(key.get_verifying_key(), file.permit.value.clone());
+    assert_eq!(sign_own_state(cluster, file, false), Err(RestartRefusal::SubmissionsKept));
+    sign_own_state(cluster, file, true).unwrap();
+}
+
+#[test]
+fn fenced_server_starts_no_further_attempt() {
+    let cluster = &mut Cluster::start_network(8, 10, ParameterChanges::default());
+    cluster.crash_servers(0..4);
+    cluster.network.organizer.revoke_server(ServerId(0)).unwrap();
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.restart_server(0);
+    cluster.wait_for_status(0, 8, |status| !status.is_member);
+    cluster.run_rounds(4);
+    cluster.servers[0].log.lock().abort_reasons.clear();
+    cluster.run_rounds(6);
+    assert_eq!(cluster.servers[0].log.lock().abort_reasons, [""; 0]);
+}
+
+/// Five absent members and t = 2 are a consensus quorum. A founder that reports but does not sign counts as absent.
 #[test]
 fn start_rejects_pending_submissions_if_the_absent_members_may_have_decided_a_block() {
-    for (absent_count, expected) in [(4, false), (5, true)] {
+    for (absent_count, has_failing_founder, expected) in [(4, false, false), (5, false, true), (4, true, true)] {
         let cluster = &mut Cluster::start_network(2, 10, ParameterChanges::default());
         cluster.crash_servers(0..absent_count);
         cluster.run_rounds(2);
         let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+        if has_failing_founder {
+            let disk = cluster.simulation.get_disk(cluster.servers[4].host);
+            disk.set_capacity(Some(disk.get_used_bytes() + 1000));
+        }
         cluster.submit_order(order.clone()).unwrap();
         let response = ask_founder(cluster, order.get_restart().unwrap(), RestartRequest::GetStatus);
         let Some(Ok(RestartResponse::Status(_, Some(fence)))) = response else { panic!("response is {response:?}") };

@@ -631,7 +631,7 @@ fn monitoring_credential_can_be_revoked() {
     cluster.submit_order(order).unwrap();
 }
 
-fn read_organizer_key(cluster: &Cluster) -> SigningKey {
+pub fn read_organizer_key(cluster: &Cluster) -> SigningKey {
     let record = cluster.simulation.get_disk(cluster.organizer_host).read_file("organizer.key").unwrap().unwrap();
     let Protected::Plain(seed) = decode_record(record[0], &record).unwrap() else { panic!("expected a plain key") };
     SigningKey::from_seed(&decode(&seed).unwrap())
