@@ -17,13 +17,14 @@ use super::nodes::{ClientSlot, SharedChecker, run_observed_client, run_observed_
 use super::organizer::{OrganizerMachines, RestartOrder};
 use super::plan::{CLIENT_COUNT, Event, Header, RestartChoices, SEIZED_CLIENT, STOLEN_KEY_TARGET};
 use crate::disk::wipe_disk;
-use crate::simulate::add_server_host;
+use crate::simulate::{SERVER_PORT, add_server_host};
 
 const MIN_LATENCY: Duration = Duration::from_millis(50);
 /// The time after which the organizer interrupts a survey, or the submission of a restart order.
 const RESTART_TIMEOUT: Duration = ROUND.saturating_mul(8);
 /// The same for its other commands, which a stalled ledger never answers.
 const COMMAND_TIMEOUT: Duration = ROUND.saturating_mul(3);
+const RENDEZVOUS_HOST: &str = "rendezvous";
 const SKIPPED_MILLIS: i64 = 8 * 24 * 3600 * 1000;
 
 pub(super) struct Cluster {
@@ -143,6 +144,11 @@ impl Cluster {
                 let client = if self.key_revocation.is_some() { STOLEN_KEY_TARGET } else { SEIZED_CLIENT };
                 self.run_command(COMMAND_TIMEOUT, self.organizer.clone().revoke_online(client))?;
             }
+            Event::SetRendezvous { ref servers } => {
+                self.point_rendezvous_name(servers);
+                let name = format!("{RENDEZVOUS_HOST}:{SERVER_PORT}");
+                self.run_command(COMMAND_TIMEOUT, self.organizer.clone().set_rendezvous_name(name))?;
+            }
             Event::RevokeOnlineKey => {
                 let targets = RevocationTargets { has_online_keys: true, ..Default::default() };
                 self.key_revocation = Some(self.revoke_targets(&targets)?);
@@ -157,6 +163,11 @@ impl Cluster {
         (0..self.server_hosts.len()).for_each(|server| self.set_clock_error(server, 0));
         self.set_partition(&[], &[]);
         self.set_stopped_nodes(&[], &[]);
+    }
+
+    pub fn point_rendezvous_name(&mut self, servers: &[usize]) {
+        let hosts = Vec::from_iter(servers.iter().map(|&server| self.server_hosts[server]));
+        self.simulation.set_host_alias(RENDEZVOUS_HOST, &hosts);
     }
 
     fn list_hosts(&self) -> Vec<HostId> {

@@ -15,6 +15,9 @@ const LARGE_NETWORK_SERVERS: usize = 16;
 /// A part that runs this long forgets the addresses of departed servers.
 const SHORT_RETENTION_ROUNDS: u64 = 16;
 
+/// The correspondent that is stopped from before the late servers join until the healing.
+const ABSENT_CLIENT: usize = CORRESPONDENTS[1];
+
 /// The probability of each optional event in one phase. It is 0 for the kinds that a seed disables.
 struct Probabilities {
     partition: f64,
@@ -101,12 +104,29 @@ impl Generator {
         }
     }
 
+    /// The late servers join once [`ABSENT_CLIENT`] has the name and has left, so that it knows none of their addresses.
+    fn add_rendezvous_name(&mut self) {
+        let servers = self.draw_subset(&self.list_other_servers(&[]), 2);
+        if self.header.late_server_count == 0 {
+            return self.add_optional_event(0.3, Event::SetRendezvous { servers });
+        }
+        self.events.push(Event::Stop { servers: self.splits[0].clone(), clients: Vec::new() });
+        self.events.push(Event::SetRendezvous { servers });
+        self.add_run(4, 5);
+        self.events.push(Event::Stop { servers: Vec::new(), clients: vec![ABSENT_CLIENT] });
+        self.add_run(2, 4);
+    }
+
     fn add_separation(&mut self, absent: &[usize]) {
         let is_partition = self.rng.random_bool(self.probabilities.partition);
         let are_all_stopped = self.rng.random_bool(self.probabilities.absent_clients);
         let (mut separated, mut stopped) = (Vec::new(), Vec::new());
         for client in 0..CLIENT_COUNT {
-            if are_all_stopped || self.rng.random_bool(if CORRESPONDENTS.contains(&client) { 0.2 } else { 0.8 }) {
+            let is_absent = client == ABSENT_CLIENT && self.header.late_server_count > 0;
+            if are_all_stopped
+                || is_absent
+                || self.rng.random_bool(if CORRESPONDENTS.contains(&client) { 0.2 } else { 0.8 })
+            {
                 stopped.push(client);
             } else if is_partition && self.rng.random_bool(0.5) {
                 separated.push(client);
@@ -238,15 +258,19 @@ pub fn generate_plan(seed: u64) -> Plan {
     let server_count = if is_large { LARGE_NETWORK_SERVERS } else { 2 * MIN_RESTART_SERVERS };
     let header = Header {
         servers: server_count,
+        late_server_count: if is_large && rng.random_bool(0.2) { MIN_RESTART_SERVERS } else { 0 },
         min_threshold: None,
         epoch_rounds: rng.random_bool(0.3).then_some(5),
         retention_rounds: (is_large && rng.random_bool(0.2)).then_some(SHORT_RETENTION_ROUNDS),
     };
-    let splits = [MIN_RESTART_SERVERS, rng.random_range(0..=MIN_RESTART_SERVERS)].map(|count| {
+    let mut splits = [MIN_RESTART_SERVERS, rng.random_range(0..=MIN_RESTART_SERVERS)].map(|count| {
         let mut group = index::sample(&mut rng, server_count, count).into_vec();
         group.sort_unstable();
         group
     });
+    if header.late_server_count > 0 {
+        splits[0] = (server_count - header.late_server_count..server_count).collect();
+    }
     let mut generator = Generator {
         probabilities: Probabilities::draw_subset(&mut rng),
         faulty_server: rng.random_range(0..server_count),
@@ -256,6 +280,7 @@ pub fn generate_plan(seed: u64) -> Plan {
         has_lost_group: false,
         events: Vec::new(),
     };
+    generator.add_rendezvous_name();
     generator.add_mail();
     generator.add_run(1, 3);
     let mut parts = [generator.splits[0].clone(), generator.list_other_servers(&generator.splits[0])];
@@ -274,7 +299,11 @@ pub fn generate_plan(seed: u64) -> Plan {
     }
     generator.add_merge_without_clients();
     // The large part then decides blocks, but commits no round. If it is to be revoked, it must be able to continue.
-    if is_large && generator.probabilities.server_revocation == 0.0 && generator.rng.random_bool(0.5) {
+    if is_large
+        && generator.header.late_server_count == 0
+        && generator.probabilities.server_revocation == 0.0
+        && generator.rng.random_bool(0.5)
+    {
         generator.header.min_threshold = Some(get_threshold(server_count) + 1);
     }
     Plan { header: generator.header, events: generator.events }

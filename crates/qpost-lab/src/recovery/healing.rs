@@ -175,6 +175,7 @@ pub(super) fn check_recovery(cluster: &mut Cluster) -> Check {
         |server: &usize| cluster.destroyed_servers.contains(server) || checker.revoked_servers.contains(server);
     let servers = Vec::from_iter((0..checker.disks.len()).filter(|server| !is_lost(server)));
     drop(checker);
+    cluster.point_rendezvous_name(&servers);
     let mut healing = Healing { cluster, servers, start_time: 0.0 };
     match healing.wait_for_recovery() {
         Err((Invariant::OneRestartSuffices, _)) => {}

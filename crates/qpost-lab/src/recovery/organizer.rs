@@ -40,7 +40,7 @@ impl OrganizerMachines {
     pub fn found_network(
         online: Environment,
         (servers, clients): (&[ServerHost], &[Environment]),
-        &Header { min_threshold, epoch_rounds, retention_rounds, .. }: &Header,
+        &Header { late_server_count, min_threshold, epoch_rounds, retention_rounds, .. }: &Header,
         seed: u64,
     ) -> Result<Self> {
         let options = ProvisionOptions {
@@ -53,8 +53,10 @@ impl OrganizerMachines {
         };
         let directory = MemoryDisk::new();
         let offline = Environment { disk: Arc::new(directory.clone()), ..online.clone() };
-        let mut organizer = provision_network(&offline, servers, clients, &options)?.organizer;
-        let online_key = organizer.authorize_revoker(clients.len() as u32, KEY_LIFETIME)?;
+        let (founders, late_servers) = servers.split_at(servers.len().saturating_sub(late_server_count));
+        let mut network = provision_network(&offline, founders, clients, &options)?;
+        late_servers.iter().try_for_each(|server| network.add_server(server).map(drop))?;
+        let online_key = network.organizer.authorize_revoker(clients.len() as u32, KEY_LIFETIME)?;
         Ok(Self { online, directory, online_key })
     }
 
@@ -81,6 +83,12 @@ impl OrganizerMachines {
     /// `submit`.
     pub async fn submit_order(self, file: OrderFile) -> Result<()> {
         Ok(submit_order(&self.online, &file).await?)
+    }
+
+    /// `set-rendezvous` and `submit`.
+    pub async fn set_rendezvous_name(self, name: String) -> Result<()> {
+        let file = self.open_directory(0)?.set_rendezvous_names(&[name])?;
+        self.submit_order(file).await
     }
 
     /// `revoke`.

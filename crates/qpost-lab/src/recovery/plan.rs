@@ -25,6 +25,9 @@ const MAX_RUN_ROUNDS: f64 = 1000.0;
 #[serde(tag = "type", rename = "header")]
 pub(super) struct Header {
     pub servers: usize,
+    /// The last servers are no founders, and join when they first run.
+    #[serde(default)]
+    pub late_server_count: usize,
     pub min_threshold: Option<usize>,
     pub epoch_rounds: Option<u64>,
     pub retention_rounds: Option<u64>,
@@ -104,6 +107,10 @@ pub(super) enum Event {
     /// Revokes [`SEIZED_CLIENT`] with the online key, or [`STOLEN_KEY_TARGET`] after `RevokeOnlineKey`.
     RevokeOnline,
     RevokeOnlineKey,
+    /// Submits an order for one rendezvous name, which points to these servers until the healing.
+    SetRendezvous {
+        servers: Vec<usize>,
+    },
 }
 
 impl Event {
@@ -124,9 +131,10 @@ impl Event {
             Self::Partition { servers, clients } | Self::Stop { servers, clients } => {
                 check_indices("servers", servers, server_count).and(check_indices("clients", clients, CLIENT_COUNT))
             }
-            Self::Destroy { servers } | Self::Wipe { servers, .. } | Self::RevokeServers { servers } => {
-                check_indices("servers", servers, server_count)
-            }
+            Self::Destroy { servers }
+            | Self::Wipe { servers, .. }
+            | Self::RevokeServers { servers }
+            | Self::SetRendezvous { servers } => check_indices("servers", servers, server_count),
             Self::CopyDisk { server } | Self::SetClock { server, .. } => {
                 check_indices("server", &[*server], server_count)
             }

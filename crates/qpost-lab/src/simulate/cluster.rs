@@ -32,7 +32,7 @@ use crate::node::server::{FaultPlan, LabObserver};
 use crate::record::{Observation, TimedObservation, Timeline};
 use crate::workload::{Action, Header, Partition, Stall};
 
-const SERVER_PORT: u16 = 7400;
+pub(crate) const SERVER_PORT: u16 = 7400;
 const MAX_SERVER_SKEW_ROUNDS: f64 = 0.02;
 const MAX_CLIENT_SKEW_MILLIS: i64 = 180_000;
 const SKEWED_CLIENT_PROBABILITY: f64 = 0.25;

@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::cluster::SimulatedCluster;
-pub(crate) use self::cluster::add_server_host;
+pub(crate) use self::cluster::{SERVER_PORT, add_server_host};
 pub use self::faults::Fault;
 pub use self::links::LinkOptions;
 pub use self::logging::init_logging;
