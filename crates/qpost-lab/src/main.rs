@@ -26,7 +26,8 @@ use tracing_subscriber::EnvFilter;
 use zeroizing_alloc::ZeroAlloc;
 
 /// As in `qpost`, so that measurements include its cost.
-#[global_allocator]
+#[cfg_attr(not(fast_simulation), global_allocator)]
+#[cfg_attr(fast_simulation, expect(dead_code))]
 static ALLOCATOR: ZeroAlloc<System> = ZeroAlloc(System);
 
 /// Workloads, fault injection and promise checks for qpost

@@ -67,6 +67,10 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        #[cfg(fast_simulation)]
+        if *choice == DHChoice::Curve25519 {
+            return Some(Box::<crate::cached_exchange::CachedExchange>::default());
+        }
         DefaultResolver.resolve_dh(choice)
     }
 

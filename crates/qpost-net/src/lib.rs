@@ -1,5 +1,7 @@
 #![doc = include_str!("../README.md")]
 
+#[cfg(fast_simulation)]
+mod cached_exchange;
 mod connection;
 mod discovery;
 mod error;

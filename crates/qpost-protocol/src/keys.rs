@@ -1,11 +1,20 @@
 //! Signing keys, key agreement keys and signed values.
 
+#[cfg(any(test, fast_simulation))]
+mod cached_curve;
+mod curve;
+
 pub use ed25519_dalek::Signature;
-use ed25519_dalek::Signer;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
+#[cfg(fast_simulation)]
+use self::cached_curve as operations;
+#[cfg(fast_simulation)]
+pub use self::cached_curve::compute_shared_secret;
+#[cfg(not(fast_simulation))]
+use self::curve as operations;
 use crate::codec::{encode, hash_value};
 use crate::{ClientId, ServerId};
 
@@ -51,7 +60,7 @@ pub type NetworkId = VerifyingKey;
 impl SigningKey {
     /// Derives the signing key of `seed`.
     pub fn from_seed(seed: &Secret) -> Self {
-        Self(ed25519_dalek::SigningKey::from_bytes(seed.derive_secret("signing key", &()).expose_bytes()))
+        Self(operations::derive_signing_key(seed.derive_secret("signing key", &()).expose_bytes()))
     }
 
     /// Returns the public key.
@@ -61,7 +70,7 @@ impl SigningKey {
 
     /// Signs `message`, which must start with its own domain separator.
     pub fn sign_bytes(&self, message: &[u8]) -> Signature {
-        self.0.sign(message)
+        operations::sign_message(&self.0, message)
     }
 
     /// Signs `value` for use in `network`.
@@ -74,7 +83,7 @@ impl SigningKey {
 impl VerifyingKey {
     /// Returns whether `signature` is this key's signature of `message`.
     pub fn verify_bytes(&self, message: &[u8], signature: &Signature) -> bool {
-        ed25519_dalek::VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, signature).is_ok())
+        operations::verify_signature(&self.0, message, signature)
     }
 }
 
@@ -109,18 +118,14 @@ pub struct ExchangeKey(pub [u8; 32]);
 pub struct ExchangeSecret(pub Secret);
 
 impl ExchangeSecret {
-    fn to_scalar(&self) -> x25519_dalek::StaticSecret {
-        (*self.0.expose_bytes()).into()
-    }
-
     /// Returns the public key.
     pub fn get_public_key(&self) -> ExchangeKey {
-        ExchangeKey(x25519_dalek::PublicKey::from(&self.to_scalar()).to_bytes())
+        ExchangeKey(operations::derive_exchange_key(self.0.expose_bytes()))
     }
 
     /// Computes the Diffie-Hellman secret with `peer`, and binds it to `domain` and `label`.
     pub fn agree_secret<T: Serialize + ?Sized>(&self, peer: &ExchangeKey, domain: &str, label: &T) -> Secret {
-        Secret(self.to_scalar().diffie_hellman(&peer.0.into()).to_bytes()).derive_secret(domain, label)
+        Secret(operations::compute_shared_secret(self.0.expose_bytes(), &peer.0)).derive_secret(domain, label)
     }
 }
 

@@ -15,6 +15,9 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches};
 use zeroizing_alloc::ZeroAlloc;
 
+#[cfg(fast_simulation)]
+compile_error!("`--cfg fast_simulation` caches private keys, so it is only for qpost-lab");
+
 /// Wipes all freed heap memory. That covers shares, and the copies of keys that libraries make and do not wipe.
 #[global_allocator]
 static ALLOCATOR: ZeroAlloc<System> = ZeroAlloc(System);
