@@ -37,6 +37,20 @@ their content is not on disk. Precommits are in the write-ahead log, and without
 **No server abstains for a served round.** One wrong clock would stop it for as long. The stored round counts only under a current
 certificate, which is also the limit of what clients use.
 
+## Doubts that were settled later
+
+| doubt | finding |
+|---|---|
+| A crash ends a founder's pause. | Real, and wider: the denial of a founder that never signed counted too. Only signers count now, with a report from after the signature, and their pause is stored. |
+| A founder signs any value of the rejection flag. | Real. It now checks the order and its own fence. The other founders' reports remain the submitter's duty, who can already discard anything. |
+| The poll transcript lacks the lineage. | Real, because polls and preparations have stage 0. No pad was at risk, since a fetch binds its epoch, but a signed dealing was valid in two lineages. |
+| Fenced servers abort an attempt in every round. | Real. They start none now. |
+| `restart sign` warns of a voided order with identical parameters. | Real. It compared serials too. |
+| Two restarts by 0.2.0 leave stale rows. | By the code, no: such a restart counts as the writer of every row. |
+| A restart omits imported revocations of unknown invitees. | Intended. That part of a members file is unsigned, and the servers keep the orders themselves. |
+
+Five further leads came from single runs on code that lineages have replaced, and were dropped without a reproduction.
+
 ## Tests
 
 Of the scenario's first 123 seeds, 3 failed. In two, a client's epoch had only revoked servers, whose refusals ended its search. In one,

@@ -10,23 +10,17 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - With two clocks 0.3 rounds ahead, reading took up to 8.4 rounds, against 3.5 with two servers killed (one run).
 - Joins raise t whatever the client capacity. By calculation, a server then deals up to 512 MiB per round instead of 256 (65,536 mailboxes,
   14 servers that grow to 16), or 1,408 MiB (8 that grow to 11). Refusing the join would end growth for good, since the capacity cannot fall.
-- A survey after a rollback with paused servers counted only 3 of 5 survivors (one run).
 - A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
 - In a stall of 32 rounds with epochs of 12, `revoke-online` and `submit` failed with `has expired`, and a retry worked (one run).
-- `invite-client` refused a name 47 rounds after a `revoke-online` that followed a restart (one run).
 - A network whose polls take over a quarter of a round without load keeps the whole pause of 4 rounds after an overload.
 - If an outdated mirror can be neither truncated nor removed, its database stays writable without it.
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
-- Rounds stalled for 8 rounds after 11 servers had returned to a restarted network of 5 (one run, on starved processors).
 - A stored draft of over about 460 KB may be impossible to shorten on the page, because the request also has the earlier text.
 - After both ends were restored from backups of a release, the recipient counted one undecryptable cell although it had read all mail (may be L43).
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
 - A second restore inherits the expiry of the first backup's ratchets. With a retention of 60 rounds, 6 of 16 pairs that restored and deleted at
   random had undecryptable mail (one run). It looked like L43 and L94, but nobody isolated the cases.
-- Two restarts by 0.2.0 may leave stale rows on a server that missed both (L144).
 - A block that ends before a restored client has been online takes its inbox indices from an uncorrected clock (W139).
-- A restart does not repeat imported revocations of invitees that a restored directory lacks.
-- One random run of restarts ended split 8 to 8 before the fix of H151, and two of its logs lacked that bug's error.
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
 - After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
 - After a rollback across an upgrade from 0.1.0, `expired_cell_count` was 1 to 4 although all mail arrived (two runs).
@@ -35,10 +29,7 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
   the next upgrade for the 30 observed rounds (two runs).
 - After a restart from old copies with `--discard-shares`, one or two clients counted an expired cell although all mail was read (6 of 9 runs). A known cell in a
   rolled-back row counts by design, but nobody confirmed that cause.
-- In L60's split, a third restart did not merge the parts once a sixth server had joined the first (seen in a run).
 - A block may leave `undelivered_message_count` stuck behind a held predecessor, and `--block --cancel-held` may skip messages in flight.
 - `forget-backups` after the store's removal may tell no contact.
-- After an upgrade of a restarted, stalled 0.3.0 network, `restart sign` warned that it voids an earlier order, with identical parameters (one run).
 - `expired_cell_count` counts cells that a later lineage restores.
-- Fenced servers log aborted attempts in every round, and a change of lineage logs that the disk accepts writes again (seen in runs).
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.

@@ -42,7 +42,7 @@ pub struct Interceptor {
     /// If `Some`, it has the provisional votes instead of `votes`, and those and proposals may conflict with earlier ones.
     pub provisional_votes: Option<VoteValues>,
     /// The value of each proposal, by height and round. Checked only without exempt servers.
-    proposals: BTreeMap<(u64, u32), Digest>,
+    pub proposals: BTreeMap<(u64, u32), Digest>,
 }
 
 impl Interceptor {

@@ -202,6 +202,25 @@ fn server_on_an_old_copy_of_its_disk_votes_only_once() {
     cluster.wait_for_height(3);
 }
 
+/// The limit: to the server, this run equals a restart on its latest disk, after which it must vote.
+#[test]
+fn server_on_an_old_copy_of_its_disk_repeats_a_vote_that_the_quorum_needs() {
+    let mut cluster = Cluster::new(0, 5);
+    cluster.decide_blocks(2);
+    cluster.run_for(1000);
+    let old_disk = cluster.simulation.get_disk(get_host(cluster.get_next_proposer())).copy_contents();
+    // The seed repeats that run.
+    let (mut cluster, id) = start_unseen_height();
+    cluster.simulation.crash_host(get_host((id + 2) % 5));
+    cluster.simulation.restart_host_with_disk(get_host(id), old_disk);
+    cluster.interceptor.lock().proposals.clear();
+    let first_votes = std::mem::take(&mut cluster.interceptor.lock().votes);
+    cluster.interceptor.lock().is_dropped = |_, _| false;
+    cluster.wait_for_height(3);
+    let key = (ServerId(id), 3, 0, VoteKind::Prevote);
+    assert_ne!(cluster.interceptor.lock().votes[&key], first_votes[&key]);
+}
+
 /// The stall timeout is 4 s.
 #[test]
 fn restarted_servers_vote_without_a_delay_if_the_quorum_needs_them() {

@@ -280,9 +280,9 @@ pub fn generate_plan(seed: u64) -> Plan {
         has_lost_group: false,
         events: Vec::new(),
     };
-    generator.add_rendezvous_name();
     generator.add_mail();
     generator.add_run(1, 3);
+    generator.add_rendezvous_name();
     let mut parts = [generator.splits[0].clone(), generator.list_other_servers(&generator.splits[0])];
     parts.rotate_left(generator.rng.random_bool(0.7).into());
     let phase_count = [2, 2, 2, 3, 3, 4][generator.rng.random_range(0..6)];

@@ -4,11 +4,12 @@ use qpost_admin::ParameterChanges;
 use qpost_admin::restart::{RestartFile, RestartOptions, Survey, survey_lineage};
 use qpost_net::{Credentials, connect};
 use qpost_protocol::ServerId;
-use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::codec::{decode, decode_record, encode};
 use qpost_protocol::keys::{IdentitySeed, Secret};
-use qpost_protocol::lineage::{Lineage, Start};
+use qpost_protocol::lineage::{Lineage, Start, StartCertificate};
 use qpost_protocol::restart::{RestartRefusal, RestartRequest, RestartResponse, StateId};
 use qpost_protocol::wire::{Hello, MAX_RESTART_FRAME_BYTES};
+use qpost_runtime::Disk;
 
 use crate::cluster::{Cluster, ROUND};
 use crate::restart::{read_organizer_key, sign_restart};
@@ -105,6 +106,48 @@ fn pause_of_a_signer_outlasts_a_crash_and_then_ends() {
     assert!(cluster.get_status(1).ledger_height > base.height, "the other servers have decided no block");
     assert_eq!(cluster.get_status(FOUNDER).ledger_height, base.height);
     cluster.wait_until_serving(FOUNDER, 6);
+}
+
+#[test]
+fn signer_that_has_crashed_installs_the_lineage_within_its_pause() {
+    let cluster = &mut Cluster::start_network(9, 10, ParameterChanges::default());
+    cluster.crash_servers(0..5);
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    sign_own_state(cluster, order.get_restart().unwrap(), true).unwrap();
+    cluster.restart_server(FOUNDER);
+    cluster.run_rounds(1);
+    let lineage = order.get_restart().unwrap().permit.value.first_lineage;
+    cluster.submit_order(order).unwrap();
+    cluster.wait_for_status(FOUNDER, 2, |status| status.is_member && status.ledger_height >= lineage);
+}
+
+/// With t = 2, seven absent members of 14 are no consensus quorum.
+#[test]
+fn disconnected_restarts_both_keep_pending_submissions_and_mail_of_the_earlier_needs_its_sender() {
+    let cluster = &mut Cluster::start_network(10, 14, ParameterChanges::default());
+    let restart_half = |cluster: &mut Cluster, first_server: usize| {
+        cluster.crash_servers(0..14);
+        (first_server..first_server + 7).for_each(|server| cluster.restart_server(server));
+        cluster.run_rounds(2);
+        let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+        cluster.submit_order(order).unwrap();
+        let record =
+            cluster.simulation.get_disk(cluster.servers[first_server].host).read_file("fence.bin").unwrap().unwrap();
+        assert!(!decode_record::<StartCertificate>(record[0], &record).unwrap().start.are_submissions_rejected);
+    };
+    cluster.stop_client(1);
+    restart_half(cluster, 0);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(8);
+    assert_eq!(cluster.clients[0].1.lock().delivered_count, 1);
+    cluster.stop_client(0);
+    restart_half(cluster, 7);
+    (0..7).for_each(|server| cluster.restart_server(server));
+    cluster.start_client(1);
+    cluster.run_rounds(10);
+    assert_eq!(cluster.clients[1].1.lock().read_texts, [""; 0]);
+    cluster.start_client(0);
+    cluster.assert_all_read(15);
 }
 
 #[test]

@@ -14,14 +14,17 @@ use crate::support::{
     wait_until,
 };
 
-/// Serves one CONNECT request for a loopback address, and counts the bytes to the server.
+/// Serves one CONNECT request for 127.0.0.1 or localhost, and counts the bytes to the server.
 fn relay_connection(mut client: TcpStream, byte_count: &AtomicU64) -> io::Result<()> {
-    let (mut greeting, mut request) = ([0; 3], [0; 10]);
+    let (mut greeting, mut request) = ([0; 3], [0; 4]);
     client.read_exact(&mut greeting)?;
     client.write_all(&[5, 0])?;
     client.read_exact(&mut request)?;
-    assert_eq!((greeting, &request[..8]), ([5, 1, 0], &[5, 1, 0, 1, 127, 0, 0, 1][..]));
-    let mut server = TcpStream::connect((Ipv4Addr::LOCALHOST, u16::from_be_bytes([request[8], request[9]])))?;
+    let expected_host: &[u8] = if request == [5, 1, 0, 3] { b"\x03\x09localhost" } else { &[1, 127, 0, 0, 1] };
+    let (mut host, mut port) = (vec![request[3]; expected_host.len()], [0; 2]);
+    client.read_exact(&mut host[1..]).and_then(|()| client.read_exact(&mut port))?;
+    assert_eq!((greeting, &request[..3], &host[..]), ([5, 1, 0], &[5, 1, 0][..], expected_host));
+    let mut server = TcpStream::connect((Ipv4Addr::LOCALHOST, u16::from_be_bytes(port)))?;
     client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
     let (mut server_reader, mut client_writer) = (server.try_clone()?, client.try_clone()?);
     thread::spawn(move || io::copy(&mut server_reader, &mut client_writer));

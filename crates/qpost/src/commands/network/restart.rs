@@ -7,6 +7,7 @@ use clap::Subcommand;
 use qpost_admin::restart::{AbandonedLineage, RestartOptions, RestartPlan, Survey, SurveyRequest, survey_lineage};
 use qpost_admin::{OrderFile, Organizer, OutputFile, describe_order, encode_token, load_token, open_environment};
 use qpost_protocol::admission::Order;
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::parameters::get_round_quorum;
 
 use super::arguments::SigningArgs;
@@ -137,14 +138,8 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
         if let round_count @ 1.. = old.start_unix_millis.saturating_sub(new.start_unix_millis) / old.round_millis {
             lines.push(format!("Round numbers: advanced by {round_count}, because the servers' clocks were ahead"));
         }
-        if let Some(signed) =
-            organizer.get_registry().parameters.as_ref().filter(|&signed| *signed != restart.parameters.value)
-        {
-            lines.push(format!(
-                "warning: the restart voids an earlier order; to apply it, sign it again: {}",
-                describe_parameters(signed)
-            ));
-        }
+        lines
+            .extend(organizer.get_registry().parameters.as_ref().and_then(|signed| describe_voided_order(signed, new)));
     }
     if !plan.has_consensus_quorum {
         lines.push(match later_epoch {
@@ -185,4 +180,26 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     }
     lines.push(ORDER_REMARK.into());
     Ok(lines.join("\n"))
+}
+
+/// Returns a warning if the `signed` parameters have a setting that the `restart` lacks. Their serials may differ anyway.
+fn describe_voided_order(signed: &Parameters, restart: &Parameters) -> Option<String> {
+    let options = describe_parameters(signed);
+    (options != describe_parameters(restart))
+        .then(|| format!("warning: the restart voids an earlier order; to apply it, sign it again: {options}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn only_an_order_with_other_settings_counts_as_voided() {
+        let restart = Parameters::derive_defaults(10, 8, Duration::from_secs(1), 0);
+        assert_eq!(describe_voided_order(&Parameters { threshold_serial: 1, ..restart.clone() }, &restart), None);
+        let warning = describe_voided_order(&Parameters { epoch_rounds: 7, ..restart.clone() }, &restart).unwrap();
+        assert!(warning.contains("--epoch-rounds 7"), "{warning}");
+    }
 }
