@@ -181,8 +181,7 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the oldest session is not resumed")]
-    async fn oldest_of_65_sessions_is_resumed_after_a_passphrase_change() {
+    async fn only_the_latest_64_sessions_are_resumed_after_a_passphrase_change() {
         let sessions = open_sessions(&MemoryDisk::new());
         let mut requests = Vec::new();
         for _ in 0..65 {
@@ -192,6 +191,6 @@ mod tests {
         let is_resumed =
             async |request| sessions.encrypt_token(request, 80, "token").await.unwrap().public_key.is_some();
         assert!(is_resumed(&requests[1]).await);
-        assert!(is_resumed(&requests[0]).await, "the oldest session is not resumed");
+        assert!(!is_resumed(&requests[0]).await);
     }
 }

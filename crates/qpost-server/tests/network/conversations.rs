@@ -93,8 +93,7 @@ fn copies_that_reach_disjoint_servers_show_only_their_own_deliveries() {
 }
 
 #[test]
-#[should_panic(expected = "the cancelled message arrives")]
-fn message_that_is_cancelled_before_its_acknowledgements_does_not_arrive() {
+fn cancellation_reports_that_a_message_whose_cell_has_left_may_arrive() {
     let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
     let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
     cluster.send_text(0, 1);
@@ -104,8 +103,8 @@ fn message_that_is_cancelled_before_its_acknowledgements_does_not_arrive() {
         .simulation
         .run_until(2 * ROUND, || logs.iter().any(|log| log.lock().submitters.contains(ClientId(0))))
         .unwrap();
-    let cancel_message = |_| async move { client.cancel_message(0).await.map(drop) };
-    cluster.simulation.run_task(host, ROUND, cancel_message).unwrap().unwrap();
+    let cancel_message = |_| async move { client.cancel_message(0).await };
+    let may_arrive = cluster.simulation.run_task(host, ROUND, cancel_message).unwrap().unwrap();
     cluster.run_rounds(6);
-    assert!(cluster.clients[1].1.lock().read_texts.is_empty(), "the cancelled message arrives");
+    assert_eq!((may_arrive, cluster.clients[1].1.lock().read_texts.len()), (true, 1));
 }

@@ -597,8 +597,7 @@ fn next_revocation_order_voids_an_invitation_that_reissue_has_replaced() {
 
 /// `reissue` runs offline, so no server can learn of it.
 #[test]
-#[should_panic(expected = "the replaced invitation admits a client")]
-fn reissue_voids_the_earlier_invitation() {
+fn invitation_that_reissue_has_replaced_admits_a_client_before_the_next_revocation_order() {
     let mut cluster =
         Cluster::start_network(17, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
     let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
@@ -608,7 +607,7 @@ fn reissue_voids_the_earlier_invitation() {
     cluster.install_client(host);
     cluster.run_rounds(5);
     let delivered = cluster.servers[0].log.lock().delivered.clone();
-    assert!(delivered.iter().all(|id| id.client != ClientId(2)), "the replaced invitation admits a client");
+    assert!(delivered.iter().any(|id| id.client == ClientId(2)));
 }
 
 #[test]

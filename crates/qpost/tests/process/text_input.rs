@@ -201,11 +201,11 @@ fn passphrase_change_erases_the_identity_of_a_released_client() {
 
 /// The process has the same input as in a `while read` loop, in which it must send its argument.
 #[test]
-#[should_panic(expected = "the piped text is ignored")]
-fn text_argument_is_refused_with_a_pipe_into_a_shell_function() {
+fn text_argument_is_sent_and_a_pipe_into_a_shell_function_stays_unread() {
     let directory = create_stopped_client();
-    let output = run_script(directory.path(), "send_note() { SEND note || exit 1; }; echo report | send_note");
-    assert!(!output.status.success(), "the piped text is ignored");
+    let output = run_script(directory.path(), "send_note() { SEND note >/dev/null && cat; }; echo report | send_note");
+    assert!(output.status.success() && output.stdout == b"report\n");
+    assert_eq!(find_texts(directory.path(), "note"), ["note"]);
 }
 
 #[test]

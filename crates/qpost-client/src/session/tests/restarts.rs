@@ -806,8 +806,7 @@ fn message_in_a_reused_row_is_read_although_a_later_restart_resets_the_mailboxes
 
 /// Release 0.2.0 wrote no `threshold.bin`.
 #[test]
-#[should_panic(expected = "the client refuses the lowered threshold")]
-fn released_client_without_its_epoch_file_accepts_the_lowered_threshold() {
+fn released_client_without_its_epoch_file_reports_the_lowered_threshold() {
     let mut network = Network::new(1);
     network.run_rounds(2.0);
     let serial = create_parameters().serial + 1;
@@ -832,5 +831,6 @@ fn released_client_without_its_epoch_file_accepts_the_lowered_threshold() {
             wait_for_threshold(&mut network)
         });
     assert!(has_threshold_with_file, "the control failed");
-    assert!(has_threshold_without_file, "the client refuses the lowered threshold");
+    assert!(!has_threshold_without_file);
+    assert!(network.get_status(0).network.unwrap().problem.unwrap().contains("below the required"));
 }

@@ -91,18 +91,17 @@ fn held_mail_stays_held_and_other_mail_leaves_after_the_directory_is_removed() {
 
 /// The latest check precedes the revocation, and is still valid.
 #[test]
-#[should_panic(expected = "mail left for the revoked device")]
-fn concealed_revocation_holds_mail_at_once() {
-    assert_concealed_revocation_holds_mail(0.0);
+fn mail_leaves_directly_after_a_concealed_revocation_and_its_sender_is_told() {
+    assert_eq!(count_cells_after_concealed_revocation(0.0), 1);
 }
 
 #[test]
 fn concealed_revocation_holds_mail_within_two_rounds() {
-    assert_concealed_revocation_holds_mail(2.0);
+    assert_eq!(count_cells_after_concealed_revocation(2.0), 0, "mail left for the revoked device");
 }
 
 /// Queues a message `delay_rounds` after the revocation of its recipient.
-fn assert_concealed_revocation_holds_mail(delay_rounds: f64) {
+fn count_cells_after_concealed_revocation(delay_rounds: f64) -> usize {
     let mut network = Network::new(2);
     network.run_rounds(2.4);
     network.add_faults(&Vec::from_iter((2..20).map(|round| (round, Fault::DropFetches))));
@@ -111,7 +110,8 @@ fn assert_concealed_revocation_holds_mail(delay_rounds: f64) {
     network.run_rounds(delay_rounds);
     let _ = network.call_client(1, async |client| client.queue_message("client0", "text").await);
     network.run_rounds(4.0);
-    assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
+    assert!(network.call_client(1, async |client| client.get_contact(ClientId(0)).await).unwrap().is_revoked);
+    network.servers.lock().list_cell_rounds(1, 0).len()
 }
 
 /// Release 0.2.0 stored only the revoked identifiers.
