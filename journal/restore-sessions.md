@@ -29,6 +29,9 @@ the flag, the repair, and the guess of a session's age from its first cell. A se
 Repeating the backup keys in both Olm messages would have left about 3,530 bytes, so they have a key of their own now. The review noted that a
 second message after an *ordinary* request would prolong a copy's access by one reply. A request therefore states whether its sender can reply in any session.
 
+Of 6,000 further seeds, 55277 failed: a copy from before the store's first change was not detected, because that change records the file's identity.
+Its creation does now. A copy from before the store exists, and the replacement of a removed store, could repeat an answer in the same way, and count as restored.
+
 ## What cannot be fixed
 
 **L183.** In one run, device D stops, a trial run R exchanges cells with a contact, the contact sends m, and D resumes. In another, R is a real restore,

@@ -4,6 +4,7 @@ use qpost_keystore::{IDENTITY_FILE, Identity, KeystoreError, Passphrase};
 use qpost_messaging::envelope::MessageSecret;
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, ClientKeys, Invitation};
+use qpost_protocol::codec::encode;
 use qpost_protocol::keys::{IdentitySeed, Secret};
 use qpost_rounds::mailboxes::derive_mailbox_keys;
 use qpost_runtime::{Environment, has_file};
@@ -11,7 +12,7 @@ use qpost_store::DATABASE_FILE;
 
 use crate::error::{ClientError, Result};
 
-/// An empty file that exists from the creation of an identity until that of its first database.
+/// Exists from the creation of an identity until that of its first database, and contains its own file identity.
 pub const NEW_CLIENT_FILE: &str = "new-client";
 /// An empty file that marks the store beside it as the incomplete output of a restore.
 pub const RESTORE_MARKER_FILE: &str = "incomplete-restore";
@@ -19,6 +20,13 @@ pub const RESTORE_MARKER_FILE: &str = "incomplete-restore";
 /// Returns the private key of end-to-end encryption of `identity`.
 pub fn derive_message_secret(identity: &Identity) -> MessageSecret {
     MessageSecret::derive(&identity.seed, identity.network, identity.get_id())
+}
+
+/// Returns whether the directory has never had a store, and is no copy of one that may have got one since.
+pub fn is_original_new_client(environment: &Environment) -> Result<bool> {
+    let Some(content) = environment.disk.read_file(NEW_CLIENT_FILE)? else { return Ok(false) };
+    // The file of release 0.3.0 is empty.
+    Ok(content.is_empty() || content == encode(&environment.disk.open_file(NEW_CLIENT_FILE)?.get_identity()?))
 }
 
 /// Calls [`init_protected_client`] without a passphrase. Whoever can read the files can read everything.
@@ -64,6 +72,8 @@ pub fn init_protected_client(
     let identity = Identity::new(invitation, seed, Secret::generate(&mut rng), admission, extra_admissions);
     let passphrase = choose_passphrase()?;
     environment.disk.replace_file(NEW_CLIENT_FILE, &[])?;
+    let marker = environment.disk.open_file(NEW_CLIENT_FILE)?;
+    marker.write_at(0, &encode(&marker.get_identity()?)).and_then(|()| marker.sync())?;
     identity.write(environment, passphrase.as_ref())?;
     Ok(identity.admission)
 }

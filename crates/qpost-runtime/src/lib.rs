@@ -8,11 +8,11 @@ mod entropy;
 mod rate_limiter;
 mod sockets;
 
-use std::cell::Cell;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+#[cfg(feature = "test-util")]
+use std::{cell::Cell, time::Duration};
 
 use rustix::io::Errno;
 
@@ -52,9 +52,12 @@ impl Environment {
     /// Runs `function` on a thread that may block, or inline if the clock is virtual. A panic propagates.
     pub async fn run_blocking<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
         if self.clock.is_virtual() {
-            let (output, delay) = (function(), BLOCKING_DELAY.take());
+            let output = function();
+            #[cfg(feature = "test-util")]
+            let delay = BLOCKING_DELAY.take();
             // Other tasks run during a real blocking call, so they must be able to interleave here too.
             tokio::task::yield_now().await;
+            #[cfg(feature = "test-util")]
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
@@ -78,11 +81,13 @@ impl Environment {
     }
 }
 
+#[cfg(feature = "test-util")]
 thread_local! {
     static BLOCKING_DELAY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Adds `delay` to the virtual time that the current [`Environment::run_blocking`] takes. It models a slow device.
+#[cfg(feature = "test-util")]
 pub fn add_blocking_delay(delay: Duration) {
     BLOCKING_DELAY.set(BLOCKING_DELAY.get() + delay);
 }

@@ -96,6 +96,7 @@ pub fn mutate_json(rng: &mut Rng, text: &[u8]) -> Vec<u8> {
 
 thread_local! {
     static MAX_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) };
+    static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) };
     static LIVE_BYTES: Cell<isize> = const { Cell::new(0) };
 }
 
@@ -114,12 +115,18 @@ impl TrackingAllocator {
         LIVE_BYTES.get()
     }
 
+    /// Returns the bytes of all allocations of the current thread. It measures work without a clock.
+    pub fn get_allocated_bytes(&self) -> usize {
+        ALLOCATED_BYTES.get()
+    }
+
     fn record_release(byte_count: usize) {
         LIVE_BYTES.set(LIVE_BYTES.get().wrapping_sub_unsigned(byte_count));
     }
 
     fn record_allocation(byte_count: usize) {
         LIVE_BYTES.set(LIVE_BYTES.get().wrapping_add_unsigned(byte_count));
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get().wrapping_add(byte_count));
         MAX_ALLOCATION_BYTES.set(MAX_ALLOCATION_BYTES.get().max(byte_count));
     }
 }

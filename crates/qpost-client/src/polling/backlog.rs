@@ -67,6 +67,11 @@ impl Backlog {
         self.snapshots.entry(mailbox).or_default();
     }
 
+    /// Iterates over the sums of each mailbox but the first, which are stored separately.
+    pub fn iter_sums_mut(&mut self) -> impl Iterator<Item = (ClientId, &mut qpost_field::Elements)> {
+        self.snapshots.iter_mut().skip(1).map(|(&mailbox, snapshot)| (mailbox, &mut snapshot.sums))
+    }
+
     /// Returns whether a known mailbox has had no reply, or none since a rollback.
     pub fn has_unread_mailbox(&self) -> bool {
         self.snapshots.values().any(Snapshot::is_unread)

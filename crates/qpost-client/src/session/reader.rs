@@ -27,7 +27,7 @@ use crate::error::Result;
 use crate::polling::{Backlog, CellKey, Extent, MailboxReading, Poll, PolledPage, REPLY_ROUNDS, get_page_rows};
 use crate::report::ReadingForecast;
 use crate::store::{
-    ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, ROW_WRITERS, SINGLE_KEY, Store, Transaction,
+    ALL_KEYS, DEFERRED_CELLS, DeferredCell, FORECAST, ROW_WRITERS, SINGLE_KEY, Store, StoredSums, Transaction,
 };
 
 /// The rounds after which a complete directory must name the sender of a deferred cell.
@@ -49,6 +49,7 @@ pub struct Reader {
     /// The latest status of this process on which the entry committee agreed.
     status: Option<PublicStatus>,
     backlog: Backlog,
+    stored_sums: StoredSums,
     /// The writers of the rows of `backlog`.
     row_writers: RowWriters,
     /// The polls of each recent fetch without a reply.
@@ -61,7 +62,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn load(identity: Arc<Identity>, files: Arc<PublicFiles>, store: &Store) -> Result<Self> {
-        let backlog = store.read(|records| records.get_single(BACKLOG))?;
+        let backlog = store.read(|records| records.load_backlog())?;
         let row_writers = store.read(|records| records.load_row_writers())?;
         let (secret, entry_keys) = (derive_message_secret(&identity), EntryKeys::default());
         Ok(Self {
@@ -70,6 +71,7 @@ impl Reader {
             secret,
             status: None,
             backlog,
+            stored_sums: StoredSums::new(),
             row_writers,
             unanswered: BTreeMap::new(),
             forecast: None,
@@ -88,7 +90,7 @@ impl Reader {
             records.insert(FORECAST, SINGLE_KEY, &forecast)?;
             records.report_expired_cells(&self.backlog)?;
         }
-        records.insert(BACKLOG, SINGLE_KEY, &self.backlog)
+        records.store_backlog(&mut self.backlog, &mut self.stored_sums)
     }
 
     /// Returns the length of the ledger's directory, or 0 before the first status.
@@ -109,7 +111,7 @@ impl Reader {
     /// Converts the backlogs of an earlier release, unless that has been done.
     fn migrate_rows(&mut self, records: &mut Transaction, view: &View) -> Result<()> {
         if records.migrate_backlogs()? {
-            self.backlog = records.get_single(BACKLOG)?;
+            self.backlog = records.load_backlog()?;
         }
         if let Some(backlog) =
             records.migrate_rows(self.secret.get_id(), view.get_parameters().founding_column_count)?
@@ -260,7 +262,7 @@ impl Reader {
         let first_row = self.backlog.get_first_row();
         self.row_writers.list_voided_rows(first_row).into_iter().for_each(|rows| self.backlog.remove_rows(rows));
         if is_changed || changes.is_some() {
-            records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
+            records.store_backlog(&mut self.backlog, &mut self.stored_sums)?;
         }
         self.read_messages(records, view, id.round)?;
         if has_reading {
@@ -304,7 +306,7 @@ impl Reader {
         if !pages.is_empty() {
             self.search_pages(fetch, pages)?;
         }
-        records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
+        records.store_backlog(&mut self.backlog, &mut self.stored_sums)?;
         self.read_messages(records, view, id.round)
     }
 

@@ -90,6 +90,8 @@ type CellResponse = (Arc<CellRequest>, Option<Mail>);
 #[derive(Default)]
 struct Submissions {
     pending: PendingSubmissions,
+    /// Whether the store has `pending`.
+    is_stored: bool,
     /// The round of the mail between its `TakeCell` and its `FinishCell`. No confirmation counts for it yet.
     taken_round: Option<Round>,
     /// Whether the latest submission of this session was saved, real or dummy.
@@ -131,14 +133,19 @@ impl Worker {
                 let mailbox = self.get_mailbox(id);
                 mailbox.taken_round = mail.is_some().then_some(id.round);
                 mailbox.pending.cell_ids.extend(mail.is_some().then_some((id.round, cell_id)));
-                self.store_state(records)?;
+                self.store_submissions(records)?;
+                // A reply that changes the unread cells stores the backlog itself.
+                if id.client == self.secret.get_id() {
+                    self.store_state(records)?;
+                }
                 // The directory can name a mailbox before the client has the epoch whose capacity admits it.
                 let is_addressable = |mailbox: ClientId| (mailbox.0 as usize) < view.get_parameters().client_capacity;
                 return Ok(Some((request, mail.filter(|mail| mail.cell.mailbox.is_none_or(is_addressable)))));
             }
             Job::FinishCell { id, is_submitted } => {
                 if self.get_mailbox(id).taken_round.take() == Some(id.round) && !is_submitted {
-                    self.resolve_submission(records, id, CellOutcome::Failed)?;
+                    // The cause can be specific to the recipient, whose retries must then not delay other mail.
+                    self.remove_submission(records, id, CellOutcome::Failed)?;
                 }
             }
             Job::RecordSaved { id } => self.record_outcome(records, id, CellOutcome::Saved)?,
@@ -235,7 +242,20 @@ impl Worker {
     }
 
     fn get_mailbox(&mut self, id: SubmissionId) -> &mut Submissions {
-        self.mailboxes.entry(id.client).or_default()
+        let mailbox = self.mailboxes.entry(id.client).or_default();
+        mailbox.is_stored = false;
+        mailbox
+    }
+
+    /// Stores the submissions of the mailboxes that may have changed.
+    fn store_submissions(&mut self, records: &mut Transaction) -> Result<()> {
+        for (index, admission) in (0..).zip(self.identity.iter_admissions()) {
+            if let Some(mailbox) = self.mailboxes.get_mut(&admission.get_id()).filter(|mailbox| !mailbox.is_stored) {
+                records.store_pending_submissions(index, &mailbox.pending)?;
+                mailbox.is_stored = true;
+            }
+        }
+        Ok(())
     }
 
     fn store_state(&mut self, records: &mut Transaction) -> Result<()> {
@@ -243,9 +263,7 @@ impl Worker {
         usage
             .add_bytes(self.rounds.clock.get_corrected_clock().get_unix_millis(), self.rounds.usage_meter.take_bytes());
         records.insert(USAGE, SINGLE_KEY, &usage)?;
-        for (index, admission) in (0..).zip(self.identity.iter_admissions()) {
-            records.store_pending_submissions(index, &self.mailboxes[&admission.get_id()].pending)?;
-        }
+        self.store_submissions(records)?;
         self.reader.store_state(records)
     }
 
@@ -326,8 +344,19 @@ impl Worker {
         self.handle_event(records, MessageEvent::CellResolved { submission: id, payload, outcome })
     }
 
-    /// Records the final `outcome` of `id`.
+    /// Like [`Self::remove_submission`], but the parts of a failed cell are sent next.
     fn resolve_submission(&mut self, records: &mut Transaction, id: SubmissionId, outcome: CellOutcome) -> Result<()> {
+        if let Some(Some(payload)) = self.get_mailbox(id).pending.unresolved.get(&id.round)
+            && outcome == CellOutcome::Failed
+            && !payload.part_keys.is_empty()
+        {
+            records.prioritize_peer(payload.peer)?;
+        }
+        self.remove_submission(records, id, outcome)
+    }
+
+    /// Records the final `outcome` of `id`.
+    fn remove_submission(&mut self, records: &mut Transaction, id: SubmissionId, outcome: CellOutcome) -> Result<()> {
         self.record_outcome(records, id, outcome)?;
         let pending = &mut self.get_mailbox(id).pending;
         pending.unresolved.remove(&id.round);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::ratchets::RESTORED_RATCHETS;
-use super::{BACKLOG, Readable, Records, SINGLE_KEY, Table, Transaction};
+use super::{Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
 use crate::polling::Backlog;
 
@@ -52,7 +52,7 @@ impl Transaction<'_> {
             self.store_backup_ratchets(peer, ratchets)?;
         }
         self.migrate_backlogs()?;
-        let backlog = self.get_single(BACKLOG)?;
+        let backlog = self.load_backlog()?;
         let unread_row = match self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? {
             // The backup is that of a restored client, and has the ratchets of the earlier backup too.
             Some(expiry) => expiry.unread_row,

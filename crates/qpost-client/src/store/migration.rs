@@ -35,9 +35,7 @@ impl<Raw: Readable> Records<Raw> {
     pub fn load_backlog_for_status(&self) -> Result<Backlog> {
         match self.get(V1_MAILBOX, SINGLE_KEY)? {
             Some(v1_mailbox) => Ok(v1_mailbox.into_backlog(ClientId(0), COLUMN_COUNT * MAX_CLIENT_CAPACITY)),
-            None => {
-                self.get(V2_BACKLOG, SINGLE_KEY)?.map_or_else(|| self.get_single(BACKLOG), |backlog| Ok(backlog.into()))
-            }
+            None => self.get(V2_BACKLOG, SINGLE_KEY)?.map_or_else(|| self.load_backlog(), |backlog| Ok(backlog.into())),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The durable state of a client: its tables, and the transactions on them.
 
 mod approvals;
+mod backlog;
 mod backup_keys;
 mod backup_ratchets;
 mod chunks;
@@ -9,6 +10,7 @@ mod deletion;
 mod drafts;
 mod events;
 mod export;
+mod idle_messages;
 mod migration;
 mod outbox;
 mod page_sessions;
@@ -32,6 +34,7 @@ mod v1_conversations;
 
 use std::ops::RangeInclusive;
 
+pub use backlog::StoredSums;
 pub use backup_keys::BACKUP_KEY_FILE;
 pub use export::{ExportedRecord, extract_ratchets};
 pub use page_sessions::StoredSession;
@@ -75,7 +78,7 @@ const HISTORY: Table<HistoryEntry> = Table::with_version(151, 1);
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
 /// By the index of the mailbox.
 pub const PENDING_SUBMISSIONS: Table<PendingSubmissions> = Table::new(11);
-pub const BACKLOG: Table<Backlog> = Table::new(160);
+const BACKLOG: Table<Backlog> = Table::new(160);
 // Table 14 is reserved: stores of earlier releases can have a record in it.
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.

@@ -54,7 +54,7 @@ impl<Raw: Readable> Records<Raw> {
         let (is_held, progress) = match cache.peers.entry(record.to_id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let peer = self.get_peer(record.to_id)?;
+                let peer = self.load_complete_peer(record.to_id)?;
                 let messages = peer.conversation.outgoing.list_progress().into_iter();
                 let messages = messages.filter_map(|message| Some((message.outbox_id?, message)));
                 entry.insert((peer.is_held(cache.directory)?, messages.collect()))
@@ -81,7 +81,7 @@ impl<Raw: Readable> Records<Raw> {
     pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
         let mut size = QueueSize::default();
         for id in [self.list_due_peers(Task::AwaitDelivery, u64::MAX)?, self.list_v1_contacts()?].concat() {
-            let peer = self.get_peer(id)?;
+            let peer = self.load_complete_peer(id)?;
             let (outgoing, is_held) = (&peer.conversation.outgoing, peer.is_held(directory)?);
             size.cell_count += if is_held { 0 } else { outgoing.count_queued_cells() };
             for message in outgoing.list_progress().iter().filter(|message| !message.is_delivered) {

@@ -1,5 +1,7 @@
 //! The stored ratchets, and the cells that wait to be decrypted in their sender's order.
 
+use std::ops::RangeInclusive;
+
 use qpost_messaging::conversation::{
     Announcement, Announcements, Frame, Ratchet, RatchetMessage, SessionId, SessionRequest, push_bounded,
 };
@@ -121,8 +123,17 @@ impl<Raw: Readable> Records<Raw> {
         table: Table<Erasable<Value>>,
         key: Key,
     ) -> Result<Option<Value>> {
-        match self.get_erasable(table, key) {
-            Err(error) if error.is_store_damaged() => Ok(None),
+        Ok(self.list_unless_damaged(table, key..=key)?.pop())
+    }
+
+    /// The same for a range of records under one key.
+    pub(super) fn list_unless_damaged<Value: DeserializeOwned>(
+        &self,
+        table: Table<Erasable<Value>>,
+        keys: RangeInclusive<Key>,
+    ) -> Result<Vec<Value>> {
+        match self.list_erasable(table, keys) {
+            Err(error) if error.is_store_damaged() => Ok(Vec::new()),
             result => result,
         }
     }
@@ -211,6 +222,17 @@ impl Transaction<'_> {
                 self.remove(FAILED_SESSIONS, key)?;
             } else if needs_session {
                 self.insert_erasable(RESTORED_RATCHETS, key, peer, KeyKind::Ratchet, &ratchet)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies [`Ratchet::expire_prekeys`] to each ratchet.
+    pub(super) fn expire_prekeys(&mut self, round: Round, timeout_rounds: u64) -> Result<()> {
+        for peer in self.list_known_contacts()? {
+            let mut ratchet = self.load_ratchet(peer)?;
+            if ratchet.expire_prekeys(round, timeout_rounds) {
+                self.store_ratchet(peer, &ratchet)?;
             }
         }
         Ok(())

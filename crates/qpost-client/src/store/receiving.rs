@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Elements;
 use qpost_messaging::envelope::MessageSecret;
-use qpost_messaging::messages::{Action, History, ReceivedPayload, ShownMessage};
+use qpost_messaging::messages::{Action, History, IdleScope, ReceivedPayload, ShownMessage};
 use qpost_messaging::{Arrival, UnreadCells, Watermark};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::position::Position;
@@ -139,7 +139,8 @@ impl Transaction<'_> {
         for id in payload.iter_named_ids() {
             history.extend(self.get(HISTORY, (sender.0.into(), id.0, 0))?.map(|entry| (id, entry)));
         }
-        self.update_peer(sender, |records, Peer { conversation, state, .. }| {
+        let scope = self.get_peer(sender)?.conversation.outgoing.get_payload_scope(&payload);
+        self.update_peer_in_scope(sender, scope, |records, Peer { conversation, state, .. }| {
             state.has_answered |= payload.is_answer;
             let (transitions, actions) = conversation.handle_payload(payload, arrival, &history);
             records.apply_transitions(transitions)?;
@@ -156,13 +157,17 @@ impl Transaction<'_> {
         is_revoked: impl Fn(ClientId) -> Result<bool>,
     ) -> Result<()> {
         for id in self.list_due_peers(Task::CheckGaps, u64::MAX)? {
-            self.update_peer(id, |records, Peer { contact, conversation, .. }| {
-                let (messages, actions) = conversation.poll_messages(unread_cells.get_watermark(id));
-                for message in messages {
-                    records.append_to_inbox(secret, contact, is_revoked(id)?, message)?;
-                }
-                records.apply_actions(id, actions)
-            })?;
+            self.update_peer_in_scope(
+                id,
+                IdleScope::Neighbors(Vec::new()),
+                |records, Peer { contact, conversation, .. }| {
+                    let (messages, actions) = conversation.poll_messages(unread_cells.get_watermark(id));
+                    for message in messages {
+                        records.append_to_inbox(secret, contact, is_revoked(id)?, message)?;
+                    }
+                    records.apply_actions(id, actions)
+                },
+            )?;
         }
         Ok(())
     }

@@ -43,7 +43,11 @@ impl Transaction<'_> {
         if let Some(last_start_round) = round.checked_sub(ResendTimeouts::get_min_timeout_rounds(retention_rounds)) {
             ids.extend(self.list_due_peers(Task::CheckTimeouts, last_start_round)?);
         }
-        if round.abs_diff(self.get_single(SCAN_ROUND)?) >= retention_rounds / SCANS_PER_RETENTION {
+        let is_scan = round.abs_diff(self.get_single(SCAN_ROUND)?) >= retention_rounds / SCANS_PER_RETENTION;
+        if is_scan {
+            let timeout_rounds = self.compute_timeout_rounds(round, retention_rounds)?.saturating_mul(2);
+            self.expire_kept_cells(round.saturating_sub(timeout_rounds))?;
+            self.expire_prekeys(round, timeout_rounds)?;
             self.insert(SCAN_ROUND, SINGLE_KEY, &round)?;
             ids.extend(self.list_due_peers(Task::ScanOutbox, u64::MAX)?);
         }
@@ -53,6 +57,11 @@ impl Transaction<'_> {
         let directory = files.open_directory()?;
         for id in ids {
             let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
+            // Only a scan marks the messages whose resend must wait.
+            let peer = self.get_peer(id)?;
+            if !is_scan && (!peer.conversation.outgoing.is_timeout_due(round, timeouts) || peer.is_held(&directory)?) {
+                continue;
+            }
             self.update_peer(id, |records, peer| {
                 for outbox_id in peer.conversation.outgoing.list_overdue_messages(round, timeouts) {
                     records.update_resend_record(outbox_id, |record| record.has_timed_out = true)?;

@@ -12,8 +12,8 @@ use crate::error::Result;
 
 /// The backup's secret for the time before the restore. It decrypts recorded cells, so it must not outlive any of their texts.
 pub(super) const BACKUP_SECRET: Table<Erasable<BackupSecret>> = Table::new(172);
-/// Present in a restored store.
-pub(super) const RESTORE: Table<Restore> = Table::with_version(173, 1);
+/// Present unless this is the only store that the client has ever had.
+pub(super) const RESTORE: Table<Restore> = Table::new(173);
 /// The identity of the database's file at its latest update.
 pub(super) const FILE_IDENTITY: Table<FileIdentity> = Table::with_version(174, 1);
 /// [`BACKUP_SECRET`] is under the text key of this identifier, which no contact has.

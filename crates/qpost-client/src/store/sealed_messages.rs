@@ -10,38 +10,36 @@ use qpost_protocol::contact::Contact;
 use qpost_store::Erasable;
 
 use super::task_index::Peer;
-use super::{OUTBOX_TEXTS, Readable, Records, Table, Transaction};
+use super::{OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::{ClientError, Result};
 
 /// By peer and message identifier: the recipient's message key, and the ciphertext.
 pub(super) const CIPHERTEXTS: Table<([u8; 32], Vec<u8>)> = Table::with_version(153, 1);
-/// By peer, under its text key. Erasing an entry erases its ciphertext, which a deletion thus need not encrypt again.
-pub(super) const ENCAPSULATED_KEYS: Table<Erasable<EncapsulatedKeys>> = Table::new(154);
+/// By peer and message identifier, under the peer's text key. Erasing one erases its ciphertext, which a deletion thus need not
+/// encrypt again.
+pub(super) const ENCAPSULATED_KEYS: Table<Erasable<(MessageId, EncapsulatedKey)>> = Table::new(154);
 
 type EncapsulatedKeys = BTreeMap<MessageId, EncapsulatedKey>;
 
 impl<Raw: Readable> Records<Raw> {
     /// Returns message `id`, unless it is missing or damaged, or `recipient` has another key by now.
     pub(super) fn find_sealed_message(&self, recipient: &Contact, id: MessageId) -> Result<Option<SealedMessage>> {
-        let record = self.get(CIPHERTEXTS, (recipient.id.0.into(), id.0, 0))?;
+        let key = (recipient.id.0.into(), id.0, 0);
+        let record = self.get(CIPHERTEXTS, key)?;
         let ciphertext = record.filter(|(message_key, _)| *message_key == recipient.message_key).map(|record| record.1);
-        let fields = self.load_encapsulated_keys(recipient.id)?.remove(&id).zip(ciphertext);
-        Ok(fields.map(|(encapsulated_key, ciphertext)| SealedMessage { encapsulated_key, ciphertext }))
+        let fields = self.get_unless_damaged(ENCAPSULATED_KEYS, key)?.zip(ciphertext);
+        Ok(fields.map(|((_, encapsulated_key), ciphertext)| SealedMessage { encapsulated_key, ciphertext }))
     }
 
     pub(super) fn load_encapsulated_keys(&self, peer: ClientId) -> Result<EncapsulatedKeys> {
-        Ok(self.get_unless_damaged(ENCAPSULATED_KEYS, (peer.0.into(), 0, 0))?.unwrap_or_default())
+        Ok(self.list_unless_damaged(ENCAPSULATED_KEYS, get_peer_keys(peer))?.into_iter().collect())
     }
 }
 
 impl Transaction<'_> {
     pub(super) fn store_encapsulated_keys(&mut self, peer: ClientId, keys: &EncapsulatedKeys) -> Result<()> {
-        let key = (peer.0.into(), 0, 0);
-        if keys.is_empty() {
-            self.remove(ENCAPSULATED_KEYS, key)
-        } else {
-            self.insert_text(ENCAPSULATED_KEYS, key, peer, keys)
-        }
+        keys.iter()
+            .try_for_each(|(&id, &key)| self.insert_text(ENCAPSULATED_KEYS, (peer.0.into(), id.0, 0), peer, &(id, key)))
     }
 
     /// Seals `content` as message `id`, and stores the result.
@@ -57,9 +55,7 @@ impl Transaction<'_> {
             (recipient.id.0.into(), id.0, 0),
             &(recipient.message_key, sealed.ciphertext.clone()),
         )?;
-        let mut keys = self.load_encapsulated_keys(recipient.id)?;
-        keys.insert(id, sealed.encapsulated_key);
-        self.store_encapsulated_keys(recipient.id, &keys).map(|()| sealed)
+        self.store_encapsulated_keys(recipient.id, &[(id, sealed.encapsulated_key)].into()).map(|()| sealed)
     }
 
     /// Returns the messages of the next cell to `peer`. One without a usable sealed form is sealed again from its text, or is
@@ -90,15 +86,13 @@ impl Transaction<'_> {
         let remaining_ids = BTreeSet::from_iter(new.list_progress().iter().map(|message| message.id));
         let mut removed = old.list_progress();
         removed.retain(|message| !remaining_ids.contains(&message.id));
-        if removed.is_empty() {
-            return Ok(());
-        }
-        let (mut keys, mut needs_rotation) = (self.load_encapsulated_keys(peer)?, false);
+        let mut needs_rotation = false;
         for message in removed {
-            self.remove(CIPHERTEXTS, (peer.0.into(), message.id.0, 0))?;
-            needs_rotation |= keys.remove(&message.id).is_some() && message.outbox_id.is_none();
+            let key = (peer.0.into(), message.id.0, 0);
+            needs_rotation |= message.outbox_id.is_none() && self.get_unless_damaged(ENCAPSULATED_KEYS, key)?.is_some();
+            self.remove(CIPHERTEXTS, key)?;
+            self.remove(ENCAPSULATED_KEYS, key)?;
         }
-        self.store_encapsulated_keys(peer, &keys)?;
         if needs_rotation { self.erase_sent_texts(peer) } else { Ok(()) }
     }
 }

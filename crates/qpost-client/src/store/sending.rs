@@ -2,7 +2,7 @@
 
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
-use qpost_messaging::messages::{CompressedContent, Transition, TransitionKind};
+use qpost_messaging::messages::{CompressedContent, IdleScope, Transition, TransitionKind};
 use qpost_messaging::{CellOutcome, SubmittedPayload};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -10,7 +10,7 @@ use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
 
 use super::resends::REQUEUED_MESSAGES;
-use super::task_index::Task;
+use super::task_index::{PeerState, Task};
 use super::timeline::MessageReference;
 use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
@@ -53,7 +53,7 @@ impl Transaction<'_> {
             counters.next_outbox_id - 1
         })?;
         self.add_contact(&to)?;
-        self.update_peer(to.id, |records, peer| {
+        self.update_peer_in_scope(to.id, IdleScope::Neighbors(Vec::new()), |records, peer| {
             let message_id = peer.conversation.outgoing.allocate_id(local_unix_millis, records.run_id as u32);
             let sealed = records.seal_message(&peer.contact, message_id, content)?;
             peer.conversation.outgoing.handle_new_message(message_id, id, unix_millis, &sealed);
@@ -116,7 +116,7 @@ impl Transaction<'_> {
         }
         let Some(id) = recipient else { return Ok(None) };
         self.record_withdrawal_submission(id, submission)?;
-        self.update_peer(id, |records, peer| {
+        self.update_peer_in_scope(id, IdleScope::Neighbors(Vec::new()), |records, peer| {
             let sealed_messages = records.load_next_messages(peer)?;
             let payload = peer.conversation.poll_payload(submission, &sealed_messages);
             let submitted_payload =
@@ -144,6 +144,12 @@ impl Transaction<'_> {
         Ok(None)
     }
 
+    /// Moves `peer` before the others, because the network has refused or lost its cell.
+    pub fn prioritize_peer(&mut self, peer: ClientId) -> Result<()> {
+        let state = PeerState { last_turn: 0, ..self.get_peer_state(peer)? };
+        self.insert(PEER_STATES, (peer.0.into(), 0, 0), &state)
+    }
+
     /// Records what became of `submission`, which carried `payload`.
     pub fn record_outcome(
         &mut self,
@@ -159,7 +165,10 @@ impl Transaction<'_> {
             self.remove_sent_frame(payload.peer, &payload.part_keys)?;
         }
         self.record_withdrawal_outcome(payload.peer, submission, outcome)?;
-        self.update_conversation(payload.peer, |conversation| conversation.handle_outcome(submission, outcome))
+        self.update_peer_in_scope(payload.peer, IdleScope::Neighbors(Vec::new()), |records, peer| {
+            records.apply_transitions(peer.conversation.handle_outcome(submission, outcome))
+        })?;
+        Ok(())
     }
 
     pub(super) fn apply_transitions(&mut self, transitions: Vec<Transition>) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The stored conversations, and an index of their due tasks, so that no round visits all of them.
 
-use qpost_messaging::messages::{Conversation, Transition};
+use qpost_messaging::messages::{Conversation, IdleScope, Transition};
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
 use qpost_rounds::Directory;
@@ -92,6 +92,7 @@ impl<Raw: Readable> Records<Raw> {
         self.list_values(TASK_INDEX, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), usize::MAX)
     }
 
+    /// Returns the peer without its idle messages.
     pub(super) fn find_peer(&self, id: ClientId) -> Result<Option<Peer>> {
         let peer =
             self.get(PEERS, (id.0.into(), 0, 0))?.map_or_else(|| self.find_v1_peer(id), |peer| Ok(Some(peer)))?;
@@ -100,6 +101,12 @@ impl<Raw: Readable> Records<Raw> {
 
     pub(super) fn get_peer(&self, id: ClientId) -> Result<Peer> {
         self.find_peer(id)?.ok_or(ClientError::UnknownContact(id))
+    }
+
+    /// Returns the peer with all of its unconfirmed messages.
+    pub(super) fn load_complete_peer(&self, id: ClientId) -> Result<Peer> {
+        let mut peer = self.get_peer(id)?;
+        self.load_idle_messages(&mut peer, IdleScope::All).map(|_| peer)
     }
 
     /// A store of release 0.1.0 has approvals, but no states.
@@ -129,15 +136,27 @@ impl Transaction<'_> {
         id: ClientId,
         function: impl FnOnce(&mut Self, &mut Peer) -> Result<T>,
     ) -> Result<Option<T>> {
+        self.update_peer_in_scope(id, IdleScope::All, function)
+    }
+
+    /// Like [`Self::update_peer`], but loads only the idle messages of `scope`.
+    pub(super) fn update_peer_in_scope<T>(
+        &mut self,
+        id: ClientId,
+        scope: IdleScope,
+        function: impl FnOnce(&mut Self, &mut Peer) -> Result<T>,
+    ) -> Result<Option<T>> {
         let Some(mut peer) = self.find_peer(id)? else { return Ok(None) };
+        let idle_messages = self.load_idle_messages(&mut peer, scope)?;
         let (old_conversation, old_state) = (peer.conversation.clone(), peer.state);
         let (old_keys, was_accepted) = (peer.list_task_keys(), peer.is_accepted());
         let output = function(self, &mut peer)?;
         self.apply_transitions(peer.conversation.outgoing.poll_transitions())?;
         if peer.conversation != old_conversation || peer.state != old_state {
             old_keys.into_iter().try_for_each(|key| self.remove(TASK_INDEX, key))?;
-            self.store_peer(&peer)?;
             self.erase_sealed_messages(id, &old_conversation.outgoing, &peer.conversation.outgoing)?;
+            self.store_idle_messages(&mut peer, idle_messages)?;
+            self.store_peer(&peer)?;
         }
         if peer.is_accepted() && !was_accepted {
             let mut owners = self.load_slot_owners()?;

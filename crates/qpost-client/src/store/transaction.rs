@@ -16,8 +16,9 @@ use serde::de::DeserializeOwned;
 
 use super::backup_keys::BackupKeyFile;
 use super::receiving::PENDING_INDEX_RAISE;
+use super::restores::{RESTORE, Restore};
 use super::{COUNTERS, Counters, Key, Readable, SINGLE_KEY, Table, UNKNOWN_PROXY};
-use crate::creation::NEW_CLIENT_FILE;
+use crate::creation::{NEW_CLIENT_FILE, is_original_new_client};
 use crate::error::{ClientError, Result};
 use crate::{Event, Observer};
 
@@ -102,11 +103,13 @@ pub struct Store {
 /// Returns the records of a new database. Unless it is the client's first, it replaces one that may have had a proxy, and whose
 /// inbox indices and outbox identifiers a script may have kept.
 fn list_initial_records(environment: &Environment) -> Result<Vec<RawRecord>> {
+    let restore = (RESTORE.to_raw_key(SINGLE_KEY), encode_value(&Restore::default()));
     if has_file(&*environment.disk, NEW_CLIENT_FILE)? {
-        return Ok(Vec::new());
+        return Ok(if is_original_new_client(environment)? { Vec::new() } else { vec![restore] });
     }
     let counters = Counters { next_outbox_id: environment.clock.get_unix_millis(), ..Counters::default() };
     Ok(vec![
+        restore,
         (UNKNOWN_PROXY.to_raw_key(SINGLE_KEY), encode_value(&())),
         (PENDING_INDEX_RAISE.to_raw_key(SINGLE_KEY), encode_value(&())),
         (COUNTERS.to_raw_key(SINGLE_KEY), encode_value(&counters)),
@@ -146,6 +149,10 @@ impl Store {
             Ok(Some(state)) => state.clock_offset_millis,
             _ => store.read(|records| records.load_pending_submissions(0))?.clock_offset_millis,
         });
+        if is_new {
+            // Any update records the file's identity, so a later one repeats this after an error.
+            let _ = store.update(|_| Ok(()));
+        }
         if !store.read(|records| records.list_v1_contacts())?.is_empty()
             && let Err(error) = store.update(|_| Ok(()))
         {

@@ -8,7 +8,7 @@ use qpost_messaging::conversation::{BackupSecret, Ratchet};
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::messages::ReceivedPayload;
 use qpost_messaging::{Watermark, is_rule_enabled};
-use qpost_protocol::ClientId;
+use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::ratchets::WaitingCell;
@@ -84,6 +84,19 @@ impl Transaction<'_> {
         self.update_kept_cell_summary(cell.sender, |summary| {
             summary.mail.cell_count = summary.mail.cell_count.saturating_sub(1)
         })
+    }
+
+    /// Removes the cells that have arrived before `end_round`, unless they have a notice.
+    pub(super) fn expire_kept_cells(&mut self, end_round: Round) -> Result<()> {
+        let summaries = self.list_values(KEPT_CELL_SUMMARIES, ALL_KEYS, usize::MAX)?;
+        for summary in summaries.iter().filter(|summary| summary.first_run_round.is_none()) {
+            let cells = self.list_values(KEPT_CELLS, get_peer_keys(summary.sender), usize::MAX)?;
+            cells
+                .iter()
+                .filter(|cell| cell.arrival.round < end_round)
+                .try_for_each(|cell| self.remove_kept_cell(cell))?;
+        }
+        Ok(())
     }
 
     /// Hides the notice of the kept cells of `sender` until the next one.

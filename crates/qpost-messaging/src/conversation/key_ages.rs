@@ -5,9 +5,11 @@
 //! keys that are in use, the newer one can therefore always be answered, and the ratchet advances.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use qpost_protocol::Round;
 use qpost_protocol::keys::Secret;
+use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::frame::SessionId;
@@ -28,15 +30,33 @@ pub(super) struct KeyAges {
     pub prekey_round: Option<Round>,
     /// The unanswered prekeys of earlier requests, oldest first.
     pub earlier_prekeys: Vec<Secret>,
+    /// The round from which the timeout of the unanswered prekeys counts.
+    pub prekey_timeout_start: Option<Round>,
 }
 
-/// The end of a stored ratchet, by version.
-#[derive(Serialize, Deserialize)]
-enum Stored<Ages> {
-    V0,
-    /// The prekey with which a restore under release 0.3.0 has requested a session.
-    V1(Secret),
-    V2(Ages),
+/// The version of the end of a stored ratchet. Release 0.3.0 wrote 0, or 1 and the prekey of the request that follows a restore.
+const VERSION: u8 = 2;
+
+struct VersionVisitor;
+
+impl<'de> Visitor<'de> for VersionVisitor {
+    type Value = KeyAges;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "a ratchet of version {VERSION} or earlier")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<KeyAges, A::Error> {
+        // Reading one byte fails only at the end of the input, as in a ratchet of a release up to 0.2.0.
+        let version: u8 = fields.next_element().ok().flatten().unwrap_or(0);
+        let ages = match version {
+            0 => Some(KeyAges::default()),
+            1 => fields.next_element()?.map(|prekey| KeyAges { earlier_prekeys: vec![prekey], ..KeyAges::default() }),
+            VERSION => fields.next_element()?,
+            _ => None,
+        };
+        ages.ok_or_else(|| Error::invalid_value(Unexpected::Unsigned(version.into()), &self))
+    }
 }
 
 impl KeyAges {
@@ -57,15 +77,10 @@ impl KeyAges {
     }
 
     pub fn serialize_with_version<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Stored::V2(self).serialize(serializer)
+        (VERSION, self).serialize(serializer)
     }
 
     pub fn deserialize_any_version<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        // A ratchet of a release up to 0.2.0 ends before this field.
-        Ok(match Stored::deserialize(deserializer).unwrap_or(Stored::V0) {
-            Stored::V0 => Self::default(),
-            Stored::V1(prekey) => Self { earlier_prekeys: vec![prekey], ..Self::default() },
-            Stored::V2(ages) => ages,
-        })
+        deserializer.deserialize_tuple(2, VersionVisitor)
     }
 }

@@ -294,6 +294,7 @@ impl Ratchet {
         {
             push_bounded(&mut self.ages.earlier_prekeys, earlier_prekey, MAX_EARLIER_PREKEYS);
         }
+        self.ages.prekey_timeout_start = None;
         let first_round = *self.ages.prekey_round.get_or_insert(round);
         self.next_request_round = round.saturating_add(REQUEST_INTERVAL_ROUNDS);
         Some(SessionRequest {
@@ -306,6 +307,20 @@ impl Ratchet {
             is_restored: self.ages.restore_round.is_some()
                 && !self.sessions.iter().any(|(_, session)| session.can_send() && session.get_remote_key().is_some()),
         })
+    }
+
+    /// Erases the unanswered prekeys `timeout_rounds` after the first call without a request. They would decrypt an answer that
+    /// has expired unread, even after the deletion of its resend. Returns whether the ratchet has changed.
+    pub fn expire_prekeys(&mut self, round: Round, timeout_rounds: u64) -> bool {
+        if self.has_request() || (self.prekey.is_none() && self.ages.earlier_prekeys.is_empty()) {
+            return false;
+        }
+        match self.ages.prekey_timeout_start {
+            None => self.ages.prekey_timeout_start = Some(round),
+            Some(start_round) if round.saturating_sub(start_round) <= timeout_rounds => return false,
+            Some(_) => (self.prekey, self.ages.prekey_round, self.ages.earlier_prekeys) = (None, None, Vec::new()),
+        }
+        true
     }
 
     /// Retires every session and starts a new one, unless the failed sessions are already retired, or the prekey may have

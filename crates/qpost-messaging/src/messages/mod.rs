@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use content::{CompressedContent, Content};
 pub use id::MessageId;
 pub use incoming::{Action, ChunkSet, History, HistoryEntry, Incoming, ShownMessage};
-pub use outgoing::{CancelScope, Cancellation, Outgoing, Progress};
+pub use outgoing::{CancelScope, Cancellation, IdleMessage, IdleScope, Outgoing, Progress};
 pub use payload::{CHUNK_BYTES, MAX_PAYLOAD_BYTES, Payload};
 pub use resend_timeouts::ResendTimeouts;
 pub use sealing::{EncapsulatedKey, SealedMessage, Sealing};

@@ -1,11 +1,17 @@
 //! The independence of a client's traffic from the duration and the failure of its work on mail.
 
+use std::cell::Cell;
 use std::io;
 
 use qpost_runtime::{Disk, File, add_blocking_delay};
 
 use super::servers::Observation;
 use super::*;
+
+thread_local! {
+    /// The bytes that have been written in place to the files of all [`SlowStorage`]s.
+    static WRITTEN_BYTES: Cell<usize> = const { Cell::new(0) };
+}
 
 /// A disk or a file on which each write of file `slow_name` takes `delay`.
 struct SlowStorage<Inner: ?Sized> {
@@ -55,6 +61,7 @@ impl File for SlowStorage<dyn File> {
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         add_blocking_delay(*self.delay.lock());
+        WRITTEN_BYTES.set(WRITTEN_BYTES.get() + data.len());
         self.inner.write_at(offset, data)
     }
 
@@ -276,10 +283,23 @@ fn traffic_is_independent_of_any_delay_of_the_files_that_shape_requests() {
     }
 }
 
+/// Asserts that client 1 of `network` has sent more frames than that of `idle`, and sends the same ones from now on.
+fn assert_repeated_download(network: Network, idle: Network) {
+    let [(frame_count, frames), (idle_count, idle_frames)] = [network, idle].map(|mut network| {
+        let old_frames = list_frames(&network);
+        network.run_rounds(3.0);
+        (
+            old_frames.len(),
+            Vec::from_iter(list_frames(&network).into_iter().filter(|frame| !old_frames.contains(frame))),
+        )
+    });
+    assert!(frame_count > idle_count && !frames.is_empty());
+    assert_same_frames(&frames, &idle_frames, "the rounds after the download");
+}
+
 /// No request waits for the disk, so a crash can lose a download whose write mail has delayed.
 #[test]
-#[should_panic(expected = "a delayed write changes the traffic after a crash")]
-fn traffic_after_a_crash_is_independent_of_a_delayed_write() {
+fn crash_after_a_delayed_write_repeats_a_download_and_changes_no_later_round() {
     let [idle, delayed] = [0.0, 1000.0].map(|delay_rounds| {
         let (mut network, delay) = create_network_with_slow_file("epoch.bin");
         *delay.lock() = create_parameters().get_round_duration().mul_f64(delay_rounds);
@@ -289,15 +309,14 @@ fn traffic_after_a_crash_is_independent_of_a_delayed_write() {
         network.run_rounds(3.0);
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(3.0);
-        list_frames(&network)
+        network
     });
-    assert_same_frames(&delayed, &idle, "a delayed write changes the traffic after a crash");
+    assert_repeated_download(delayed, idle);
 }
 
 /// The reserve is for the client capacity at the time at which the disk became full.
 #[test]
-#[should_panic(expected = "a rise of the capacity shows the full disk")]
-fn traffic_on_a_full_disk_is_unchanged_after_a_rise_of_the_client_capacity() {
+fn full_disk_repeats_a_download_after_a_rise_of_the_client_capacity_and_changes_no_later_round() {
     let offline_clients = crate::testing::create_clients(1500).1.split_off(10);
     let [idle, full] = [false, true].map(|is_full| {
         let mut network = create_network().0;
@@ -318,7 +337,31 @@ fn traffic_on_a_full_disk_is_unchanged_after_a_rise_of_the_client_capacity() {
         assert_eq!(network.get_status(1).directory_length, 1492);
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(3.0);
-        list_frames(&network)
+        network
     });
-    assert_same_frames(&full, &idle, "a rise of the capacity shows the full disk");
+    assert_repeated_download(full, idle);
+}
+
+#[test]
+fn writes_per_mailbox_grow_by_under_half_with_five_times_the_mailboxes() {
+    let [small_bytes, large_bytes] = [2, 10].map(|mailbox_count| {
+        let mut network = Network::new(1);
+        network.servers.lock().page_length = 32;
+        let wrap_environment = |environment: Environment| {
+            let (inner, slow_name) = (environment.disk.clone(), qpost_store::DATABASE_FILE);
+            Environment { disk: Arc::new(SlowStorage { inner, slow_name, delay: Arc::default() }), ..environment }
+        };
+        network.start_wrapped_client(
+            |environment| mailboxes::create_mailboxes(environment, mailbox_count),
+            wrap_environment,
+        );
+        network.run_rounds(3.0);
+        network.queue_message(0, 1, "text");
+        WRITTEN_BYTES.set(0);
+        network.run_rounds(5.0);
+        assert_eq!(network.list_texts(1), ["text"]);
+        WRITTEN_BYTES.get() / 5 / mailbox_count as usize
+    });
+    println!("small_bytes is {small_bytes}, large_bytes is {large_bytes}");
+    assert!(large_bytes < small_bytes * 3 / 2);
 }

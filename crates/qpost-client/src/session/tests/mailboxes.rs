@@ -13,8 +13,13 @@ use crate::testing::{create_invitation, get_network};
 
 /// Creates client 1, whose further mailboxes are 2 to 4, and returns all four admissions.
 pub(super) fn create_editor(environment: &Environment) -> Vec<ClientAdmission> {
-    let [mut invitation, others @ ..] = [1, 2, 3, 4].map(|id| create_invitation(ClientId(id), "client1".to_owned()));
-    invitation.extra_grants = others.map(|other| other.grant).into();
+    create_mailboxes(environment, 4)
+}
+
+pub(super) fn create_mailboxes(environment: &Environment, mailbox_count: u32) -> Vec<ClientAdmission> {
+    let mut invitations = (1..=mailbox_count).map(|id| create_invitation(ClientId(id), "client1".to_owned()));
+    let mut invitation = invitations.next().unwrap();
+    invitation.extra_grants = invitations.map(|other| other.grant).collect();
     init_client(environment, &invitation).unwrap();
     Identity::unlock(environment, crate::Passphrase::refuse_request).unwrap().iter_admissions().cloned().collect()
 }

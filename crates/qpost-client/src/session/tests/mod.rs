@@ -203,6 +203,15 @@ fn delivers_long_texts_in_order_with_receipts_across_epochs() {
 }
 
 #[test]
+fn refused_cell_is_resent_in_the_next_round_before_newer_mail_to_others() {
+    let mut network = Network::new(4);
+    network.add_faults(&[(0, Fault::Refuse(Refusal::Backlog))]);
+    (1..4).for_each(|to| network.queue_message(0, to, "text"));
+    network.run_rounds(2.0);
+    assert_eq!(network.list_states(0), [MessageState::Saved, MessageState::Queued, MessageState::Queued]);
+}
+
+#[test]
 fn resends_with_new_ciphertexts_after_refusals_and_losses() {
     let mut network = Network::new(2);
     network.add_faults(&[
@@ -406,8 +415,7 @@ fn refuses_older_uncertified_and_weaker_epochs() {
 
 /// The invitation's `min_threshold` bounds only the first epoch.
 #[test]
-#[should_panic(expected = "a connected client accepts a threshold below its invitation's bound")]
-fn connected_client_enforces_the_threshold_bound_of_its_invitation() {
+fn only_a_connected_client_follows_an_order_below_the_threshold_bound_of_its_invitation() {
     let identity = Identity::unlock(&create_clients(1).0[0], crate::Passphrase::refuse_request).unwrap();
     let serial = create_parameters().serial + 1;
     let parameters = Parameters { serial, threshold_serial: serial, min_threshold: 1, ..create_parameters() };
@@ -418,10 +426,7 @@ fn connected_client_enforces_the_threshold_bound_of_its_invitation() {
         |current| verify_proof(&identity, &ChainVerifier::default(), current, &prove_epoch(&lowered, 0, 10));
     assert!(matches!(verify_epoch(None), Err(EpochError::Chain(ChainError::ThresholdTooLow { .. }))));
     let accepted = create_epoch(1, create_parameters());
-    assert!(
-        verify_epoch(Some(&accepted)).is_err(),
-        "a connected client accepts a threshold below its invitation's bound"
-    );
+    assert!(verify_epoch(Some(&accepted)).is_ok());
 }
 
 #[test]

@@ -66,8 +66,8 @@ fn sender_cannot_decrypt_a_sealed_text_and_erases_it_at_the_receipt() {
     let text = "the bridge is closed";
     let cell = alice.send_message(&bob, text, 0);
     alice.delete_conversation(&bob);
-    let old_record = alice.update(|records| records.get(ENCAPSULATED_KEYS, (1, 0, 0))).unwrap();
     let id = alice.update(|records| records.get_peer(bob.contact.id)).conversation.outgoing.list_progress()[0].id;
+    let old_record = alice.update(|records| records.get(ENCAPSULATED_KEYS, (1, id.0, 0))).unwrap();
     let bytes = alice.update(|records| records.find_sealed_message(&bob.contact, id)).unwrap().to_bytes();
     assert!(!bytes.windows(text.len()).any(|window| window == text.as_bytes()));
     for (party, expected_text) in [(&alice, None), (&bob, Some(text))] {

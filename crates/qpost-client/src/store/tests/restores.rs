@@ -21,6 +21,15 @@ impl Party {
         notices.iter().filter_map(|card| Some((card.id, card.undecryptable_mail?.cell_count))).collect()
     }
 
+    /// Applies the timeouts of `round` in a network without outages.
+    pub(super) fn apply_period_of_100_rounds(&self, round: Round) {
+        self.update(|records| {
+            records.record_row_count(round, round, round, 100)?;
+            records.record_row_count(round, round, round + 1, 100)?;
+            records.apply_timeouts(&self.client.identity, &self.client.rounds.files, round, 100)
+        });
+    }
+
     fn has_backup_secret(&self) -> bool {
         run_call(self.client.get_status()).backups.has_restored_secret
     }
@@ -97,6 +106,23 @@ pub(super) fn superseded_backup_reports_a_message_that_the_current_one_recovers(
     assert_eq!(bob.list_texts(), ["report"]);
     assert!(!bob.has_backup_secret() && !can_decrypt(&bob, &alice, &cell));
     assert_eq!(run_call(bob.client.get_status()).undecryptable_cell_count, 0);
+}
+
+#[test]
+fn kept_cell_expires_after_two_periods_unless_its_notice_is_shown() {
+    for (is_dismissed, round, expected_count) in [(true, 203, 1), (true, 204, 0), (false, 9000, 1)] {
+        let (alice, bob) = create_answered_pair();
+        let backup = bob.write_backup();
+        advance_ratchets(&alice, &bob, 1);
+        let bob = restore_from_backup(&backup, 7);
+        bob.delete_conversation(&alice);
+        bob.receive_cell(&alice, &alice.send_message(&bob, "report", 3), None);
+        if is_dismissed {
+            run_call(bob.client.dismiss_undecryptable_mail(alice.contact.id));
+        }
+        bob.apply_period_of_100_rounds(round);
+        assert_eq!(bob.recover_mail(&backup).recovered_cell_count, expected_count, "round is {round}");
+    }
 }
 
 #[test]

@@ -1,8 +1,37 @@
 use qpost_messaging::messages::{Conversation, ReceivedPayload, SealedMessage};
+use qpost_simulation::TrackingAllocator;
 
 use super::*;
 use crate::testing::create_invitation;
 use crate::{DIRECTORY_FILE, encode_directory, init_client};
+
+/// Returns the bytes that are allocated to queue a message, send a cell and read a receipt, while half of `message_count`
+/// messages are delivered and the others are queued.
+fn measure_round(message_count: usize) -> usize {
+    let (alice, bob, content) = (Party::create(0), Party::create(1), CompressedContent::from_text("text"));
+    alice.update(|records| {
+        (0..message_count)
+            .try_for_each(|_| records.queue_message(bob.contact.clone(), "text".into(), &content).map(drop))
+    });
+    bob.receive_cell(&alice, &alice.submit_cell(0, DELIVERED).unwrap(), None);
+    let (cell_size, receipt) = (bob.list_texts().len(), bob.send_message(&alice, "reply", 1));
+    (1..message_count / cell_size / 2).for_each(|round| drop(alice.submit_cell(round as Round, DELIVERED)));
+    let old_bytes = TrackingAllocator.get_allocated_bytes();
+    alice.update(|records| records.queue_message(bob.contact.clone(), "text".into(), &content));
+    alice.submit_cell(1000, DELIVERED).unwrap();
+    alice.receive_cell(&bob, &receipt, None);
+    let allocated_bytes = TrackingAllocator.get_allocated_bytes() - old_bytes;
+    assert_eq!(alice.list_states().iter().filter(|&&state| state == MessageState::Read).count(), cell_size);
+    allocated_bytes
+}
+
+/// A larger database has more misses of its page cache.
+#[test]
+fn round_allocates_under_5_mb_more_with_3000_more_unconfirmed_messages() {
+    let [small_bytes, large_bytes] = [1000, 4000].map(measure_round);
+    println!("small_bytes is {small_bytes}, large_bytes is {large_bytes}");
+    assert!(large_bytes < small_bytes + 5_000_000);
+}
 
 /// Creates `client0` in `STORE_DIRECTORY` with `STORE_MESSAGE_COUNT` messages of 200 bytes from 500
 /// peers, and a directory of 5,000 names. The browser tests use it, and commands can be timed on it.

@@ -38,6 +38,24 @@ pub(super) fn plain_copy_does_not_answer_a_later_cell_of_a_chain_that_its_origin
 }
 
 #[test]
+fn copy_of_an_unused_client_and_replacement_of_a_store_repeat_no_answer() {
+    let disk = MemoryDisk::new();
+    create_client(&create_environment(&disk, 0), 0);
+    let (copy_without_store, alice, bob) = (disk.copy_files(), Party::open(disk, 100), Party::create(1));
+    let (copy_of_empty_store, (_, frame)) = (alice.disk.copy_files(), bob.send_message(&alice, "question", 1));
+    alice.receive_cell(&bob, &(2, frame.clone()), None);
+    let (late_cell, disk_without_store) = (alice.send_message(&bob, "first", 3), alice.disk.copy_contents());
+    [DATABASE_FILE, KEY_FILE]
+        .iter()
+        .for_each(|name| qpost_runtime::Disk::remove_file(&disk_without_store, name).unwrap());
+    for disk in [copy_without_store, copy_of_empty_store, disk_without_store] {
+        let (copy, bob) = (Party::open(disk, 7), Party::open(bob.disk.copy_contents(), 8));
+        copy.receive_cell(&bob, &(4, frame.clone()), None);
+        check_late_cell(&copy, &bob, &late_cell, 5);
+    }
+}
+
+#[test]
 pub(super) fn plain_copy_does_not_answer_a_repeated_request_that_its_original_has_answered() {
     let (alice, bob) = create_answered_pair();
     let copy = Party::open(alice.disk.copy_files(), 7);
@@ -59,6 +77,11 @@ pub(super) fn each_answer_to_a_growing_request_decrypts_after_a_deletion() {
     assert_ne!(first_id, second_id);
     bob.receive_cell(&alice, &cells[0], None);
     assert!(can_decrypt(&bob, &alice, &cells[1]));
+    let results = [100, 300, 310].map(|round| {
+        bob.apply_period_of_100_rounds(round);
+        can_decrypt(&bob, &alice, &cells[1])
+    });
+    assert_eq!(results, [true, true, false], "the unanswered prekey must expire after two periods");
 }
 
 #[test]

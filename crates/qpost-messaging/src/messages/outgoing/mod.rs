@@ -1,6 +1,7 @@
 //! The sending half of a conversation: one queue of the messages that have no receipt, deleted or not.
 
 mod cancellation;
+mod idle_messages;
 mod packing;
 mod resends;
 
@@ -10,6 +11,7 @@ use qpost_protocol::{Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 pub use cancellation::{CancelScope, Cancellation};
+pub use idle_messages::{IdleMessage, IdleScope};
 
 use super::id::{IdRange, MessageId};
 use super::payload::{Header, MAX_CANCELLED_RANGES, Receipt};

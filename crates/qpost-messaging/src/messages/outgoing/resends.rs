@@ -73,6 +73,11 @@ impl Outgoing {
         transitions
     }
 
+    /// Returns whether [`Self::handle_timeouts`] would change a message.
+    pub fn is_timeout_due(&self, round: Round, timeouts: ResendTimeouts) -> bool {
+        !self.has_queued_part() && self.messages.values().any(|message| message.has_timed_out(round, timeouts))
+    }
+
     /// Returns the outbox identifiers of the delivered messages whose timeout has ended in `round`.
     pub fn list_overdue_messages(&self, round: Round, timeouts: ResendTimeouts) -> Vec<u64> {
         let is_overdue = |message: &&UnconfirmedMessage| {

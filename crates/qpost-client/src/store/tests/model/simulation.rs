@@ -135,9 +135,14 @@ impl<'a> Simulation<'a> {
     }
 
     fn list_progress(&self, records: &Transaction, side: usize) -> Result<Vec<Progress>> {
-        Ok(records
-            .find_peer(self.get_peer_id(side))?
-            .map_or_else(Vec::new, |peer| peer.conversation.outgoing.list_progress()))
+        let Some(stored) = records.find_peer(self.get_peer_id(side))? else { return Ok(Vec::new()) };
+        let mut outgoing = records.load_complete_peer(stored.contact.id)?.conversation.outgoing;
+        let messages = outgoing.list_progress();
+        outgoing.extract_idle_messages();
+        // Otherwise an event has not loaded an idle message that it has affected.
+        let is_stored = |id| stored.conversation.outgoing.list_progress().iter().any(|message| message.id == id);
+        assert!(outgoing.list_progress().iter().all(|message| is_stored(message.id)));
+        Ok(messages)
     }
 
     /// Runs `function` in a transaction of `side` at the time of the round, and checks the result.
