@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::backup_keys::BackupKeyFile;
 use super::receiving::PENDING_INDEX_RAISE;
-use super::restores::{RESTORE, Restore};
+use super::restores::{FILE_IDENTITY, RESTORE, Restore};
 use super::{COUNTERS, Counters, Key, Readable, SINGLE_KEY, Table, UNKNOWN_PROXY};
 use crate::creation::{NEW_CLIENT_FILE, is_original_new_client};
 use crate::error::{ClientError, Result};
@@ -131,6 +131,14 @@ impl Store {
             list_initial_records(environment)
         })?;
         if is_new {
+            // After an error, the next update records it.
+            let _: Result<()> = encrypted.update(|mut tables| {
+                encrypted
+                    .file_identity
+                    .iter()
+                    .try_for_each(|identity| tables.insert(FILE_IDENTITY, SINGLE_KEY, identity))?;
+                Ok((tables, ()))
+            });
             environment.disk.remove_file(NEW_CLIENT_FILE)?;
         } else if has_file(&*environment.disk, NEW_CLIENT_FILE)? {
             // A crash during the creation has left it. This fails on a read-only disk, where reading must work.
@@ -149,10 +157,6 @@ impl Store {
             Ok(Some(state)) => state.clock_offset_millis,
             _ => store.read(|records| records.load_pending_submissions(0))?.clock_offset_millis,
         });
-        if is_new {
-            // Any update records the file's identity, so a later one repeats this after an error.
-            let _ = store.update(|_| Ok(()));
-        }
         if !store.read(|records| records.list_v1_contacts())?.is_empty()
             && let Err(error) = store.update(|_| Ok(()))
         {

@@ -30,6 +30,8 @@ struct KeptCellSummary {
     mail: UndecryptableMail,
     /// The sender's earliest run among the cells of the notice, or `None` if that is dismissed.
     first_run_round: Option<u32>,
+    /// Whether the user has dismissed it. Otherwise a cell can be the only copy of a message that another device has confirmed.
+    may_expire: bool,
 }
 
 /// The keys of a backup file that decrypt cells. They are never stored.
@@ -59,7 +61,7 @@ impl Transaction<'_> {
         let first_run_round =
             Some(summary.and_then(|summary| summary.first_run_round).unwrap_or(u32::MAX).min(run_round));
         let mail = UndecryptableMail { cell_count, last_unix_millis: self.unix_millis };
-        self.insert(KEPT_CELL_SUMMARIES, key, &KeptCellSummary { sender, mail, first_run_round })?;
+        self.insert(KEPT_CELL_SUMMARIES, key, &KeptCellSummary { sender, mail, first_run_round, may_expire: false })?;
         self.insert(KEPT_CELLS, cell.get_key(), cell)?;
         let evicted_sender =
             if cell_count > MAX_KEPT_CELLS_PER_SENDER { Some(sender) } else { self.select_evicted_sender()? };
@@ -86,10 +88,10 @@ impl Transaction<'_> {
         })
     }
 
-    /// Removes the cells that have arrived before `end_round`, unless they have a notice.
+    /// Removes the cells that have arrived before `end_round`, if the user has dismissed their notice.
     pub(super) fn expire_kept_cells(&mut self, end_round: Round) -> Result<()> {
         let summaries = self.list_values(KEPT_CELL_SUMMARIES, ALL_KEYS, usize::MAX)?;
-        for summary in summaries.iter().filter(|summary| summary.first_run_round.is_none()) {
+        for summary in summaries.iter().filter(|summary| summary.may_expire) {
             let cells = self.list_values(KEPT_CELLS, get_peer_keys(summary.sender), usize::MAX)?;
             cells
                 .iter()
@@ -101,7 +103,7 @@ impl Transaction<'_> {
 
     /// Hides the notice of the kept cells of `sender` until the next one.
     pub fn dismiss_undecryptable_mail(&mut self, sender: ClientId) -> Result<()> {
-        self.update_kept_cell_summary(sender, |summary| summary.first_run_round = None)
+        self.update_kept_cell_summary(sender, |summary| (summary.first_run_round, summary.may_expire) = (None, true))
     }
 
     /// Hides the notice if `answer`, which has answered a session request, is from the run that sent the notice's cells. That

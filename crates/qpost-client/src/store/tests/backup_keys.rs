@@ -134,10 +134,12 @@ fn original_reports_and_recovers_a_message_after_a_trial_run_that_has_sent_a_rec
         }
         bob.receive_cell(&alice, &cell, None);
         assert_eq!(bob.list_undecryptable_mail(), [(alice.contact.id, 1)]);
+        if is_confirmed_by_trial || !is_recovered {
+            exchange_cells(&alice, &bob, 90..100);
+            bob.apply_period_of_100_rounds(1000);
+        }
         if is_recovered {
             bob.recover_mail(&backup);
-        } else {
-            exchange_cells(&alice, &bob, 90..100);
         }
         assert_eq!(bob.list_texts(), ["greeting", "report"]);
     }

@@ -109,7 +109,7 @@ pub(super) fn superseded_backup_reports_a_message_that_the_current_one_recovers(
 }
 
 #[test]
-fn kept_cell_expires_after_two_periods_unless_its_notice_is_shown() {
+fn kept_cell_expires_after_two_periods_if_the_user_has_dismissed_its_notice() {
     for (is_dismissed, round, expected_count) in [(true, 203, 1), (true, 204, 0), (false, 9000, 1)] {
         let (alice, bob) = create_answered_pair();
         let backup = bob.write_backup();
