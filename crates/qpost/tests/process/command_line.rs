@@ -10,7 +10,7 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::keys::ExchangeKey;
 
 use crate::operations::start_daemon;
-use crate::support::{assert_failure, list_strings, query_json, run_qpost, wait_until};
+use crate::support::{assert_failure, create_command, list_strings, query_json, run_qpost, wait_until};
 
 #[test]
 fn plan_and_completions_print_their_results() {
@@ -69,7 +69,9 @@ fn expired_invitation_is_named_and_can_be_reissued() {
         ("client init --dir client --no-passphrase", client_token, "--client ana"),
     ] {
         assert_failure(root, &format!("{init} {token}"), "the invitation has expired");
-        let token = run_qpost(root, &format!("network reissue --dir organizer {target}"));
+        let output = create_command(root, &format!("network reissue --dir organizer {target}")).output().unwrap();
+        let [token, advice] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert!(output.status.success() && advice.contains("To void the earlier invitation"), "{advice}");
         run_qpost(root, &format!("{init} {}", token.trim()));
     }
 }
