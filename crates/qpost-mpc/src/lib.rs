@@ -10,7 +10,6 @@ mod error;
 mod inbox;
 #[cfg(feature = "lab")]
 pub mod lab;
-mod lanes;
 pub mod layer;
 pub mod memory;
 pub mod poll;
@@ -25,16 +24,16 @@ mod wait;
 
 pub use channel::{Channel, Event, Step};
 pub use error::MpcError;
-pub use lanes::{Lanes, get_commit_quorum};
 pub use layer::broadcast_digits;
 pub use publish::{
     BodyLayout, Destination, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, RoundTags,
     RowEncoder, RowPart, authenticate_round, decode_rows, recover_mailboxes, recover_rows,
 };
+pub use qpost_protocol::parameters::{Lanes, balance_lanes, get_commit_quorum};
 pub use session::{Evidence, Session, SessionConfig};
 pub use shuffle::{
     InputGroup, MAX_BATCH_SIZE, Preparation, PreparationId, PreparedShuffle, Rejections, ShuffledLayout,
     ShuffledShares, add_slot_margin, choose_batch_size, complete_sealed_round, prepare_shuffles, shuffle_cells,
 };
-pub use tensor::{Layout, OpenedTensor, Tensor, balance_lanes};
+pub use tensor::{Layout, OpenedTensor, Tensor};
 pub use wait::{Timeouts, WaitRecord};

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use qpost_field::{Fp, PackedDealer, get_party_point};
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::parameters::get_transcript_quorum;
 use qpost_protocol::{Digest, ServerId, ServerSet};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
@@ -61,7 +62,7 @@ pub struct SessionConfig {
 impl SessionConfig {
     /// Returns the number of members such that any two sets of that size have an honest server in common.
     pub fn get_transcript_quorum(&self) -> usize {
-        (self.member_count.max(self.participants.len()) + self.threshold) / 2 + 1
+        get_transcript_quorum(self.member_count.max(self.participants.len()), self.threshold)
     }
 }
 
@@ -154,6 +155,11 @@ impl<C: Channel> Session<C> {
     /// Makes the following layers wait for `count` receivers among `candidates`, in addition to the session's quorum.
     pub fn require_holders(&mut self, candidates: ServerSet, count: usize) {
         self.required_holders = (candidates, count);
+    }
+
+    /// Replaces [`SessionConfig::quorum`], which can depend on the participants.
+    pub fn set_quorum(&mut self, quorum: usize) {
+        self.config.quorum = quorum;
     }
 
     /// Accuses `servers`, and bars them from dealing. All servers with this transcript must pass the same ones.

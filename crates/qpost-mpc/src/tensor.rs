@@ -58,12 +58,6 @@ impl Layout {
     }
 }
 
-/// Returns the fewest lanes that pack `column_count` columns into as few tiles as `max_lanes` does.
-pub fn balance_lanes(column_count: usize, max_lanes: usize) -> usize {
-    let column_count = column_count.max(1);
-    column_count.div_ceil(column_count.div_ceil(max_lanes.max(1)))
-}
-
 /// One server's shares of a tensor, ordered by tile, plane and row.
 ///
 /// Operations panic if the layouts of their operands do not match, which peers cannot cause.

@@ -10,7 +10,7 @@ use std::ops::Range;
 use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points};
 use serde::{Deserialize, Serialize};
 
-use crate::parameters::{BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS};
+use crate::parameters::{BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, get_reply_quorum};
 
 /// The most lanes over which one cell is striped.
 const MAX_STRIPE_LANES: usize = 187;
@@ -101,7 +101,7 @@ impl Code {
 
     /// Returns the shares that determine the reply to a batch that reads `fetch_lanes` lanes: 2t + 2c + k - 2.
     pub fn get_reply_quorum(self, threshold: usize, fetch_lanes: usize) -> usize {
-        2 * (threshold + fetch_lanes) + self.0 - 2
+        get_reply_quorum(threshold, self.0, fetch_lanes)
     }
 
     /// Returns the groups of a row.

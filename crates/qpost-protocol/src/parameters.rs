@@ -1,9 +1,12 @@
 //! The sizes of a network, and the rules that derive them.
 
+mod quorums;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::quorums::*;
 use crate::Round;
 use crate::code::Code;
 use crate::keys::Signable;
@@ -222,16 +225,6 @@ impl CommitteeSizes {
     }
 }
 
-/// Returns t, the largest coalition that learns nothing: 20% of `server_count`.
-pub fn get_threshold(server_count: usize) -> usize {
-    server_count / 5
-}
-
-/// Returns l, the most lanes with which an attempt of `live_count` servers survives the loss of 10%.
-pub fn get_lanes(live_count: usize, threshold: usize) -> usize {
-    ((9 * live_count).saturating_sub(30 * threshold) / 20).max(1)
-}
-
 /// Returns [`derive_capacity_limit`] under the default threshold of `server_count` servers.
 pub fn get_max_client_capacity(server_count: usize) -> usize {
     derive_capacity_limit(server_count, get_threshold(server_count))
@@ -242,7 +235,7 @@ pub fn get_max_client_capacity(server_count: usize) -> usize {
 pub fn derive_capacity_limit(server_count: usize, threshold: usize) -> usize {
     const MAX_DEALT_BYTES: usize = 627 << 20;
     const MAX_SNAPSHOT_CLIENTS: usize = 1 << 16;
-    let lanes = get_lanes(server_count, threshold);
+    let lanes = get_checked_lanes(server_count, threshold);
     let mailbox_bytes = (server_count.max(1) * MAILBOX_ELEMENTS * size_of::<u32>()).div_ceil(lanes * lanes);
     (MAX_DEALT_BYTES / mailbox_bytes).min(MAX_SNAPSHOT_CLIENTS)
 }
@@ -256,54 +249,4 @@ pub fn derive_order_capacity_limit(
 ) -> usize {
     let limit = derive_capacity_limit(server_count, threshold);
     if limit < derive_capacity_limit(server_count, old_threshold) { limit } else { limit.max(old_capacity) }
-}
-
-/// Returns l_in, the lanes of a client's sharing among `holder_count` key holders.
-///
-/// At most two thirds of them reshare it. It survives `threshold` that withhold it, and the departure of 13%, which is
-/// more than the tenth that ends an epoch.
-pub fn get_input_lanes(holder_count: usize, threshold: usize) -> usize {
-    (2 * holder_count / 3).min((13 * holder_count / 15).saturating_sub(threshold)).saturating_sub(2 * threshold).max(1)
-}
-
-/// Returns the degree of a fresh sharing with `lanes` lanes.
-pub fn get_degree(threshold: usize, lanes: usize) -> usize {
-    threshold + lanes - 1
-}
-
-/// Returns the dealers that a checked resharing of a sharing of `degree` needs.
-pub fn get_dealer_quorum(threshold: usize, degree: usize) -> usize {
-    degree + 1 + threshold
-}
-
-/// Returns the dealers that a checked resharing of a product of two `lanes`-lane sharings needs.
-pub fn get_product_quorum(threshold: usize, lanes: usize) -> usize {
-    get_dealer_quorum(threshold, 2 * get_degree(threshold, lanes))
-}
-
-/// Returns the servers that must fsync a sharing with `lanes` lanes before the ledger records it,
-/// so that it can still be reshared after the loss of 20% of `server_count`.
-pub fn get_holder_quorum(server_count: usize, threshold: usize, lanes: usize) -> usize {
-    get_dealer_quorum(threshold, get_degree(threshold, lanes)) + server_count / 5
-}
-
-/// Returns the holders of the mailboxes that may depart before the next commit, while a fifth of the servers withhold them.
-pub fn get_mailbox_margin(server_count: usize) -> usize {
-    server_count / 20
-}
-
-/// Returns the fewest live servers with which a round starts. They can commit it with one lane.
-pub fn get_round_quorum(server_count: usize, threshold: usize) -> usize {
-    let commit_quorum = get_holder_quorum(server_count, threshold, 1) + get_mailbox_margin(server_count);
-    get_computation_quorum(server_count, threshold).max(commit_quorum)
-}
-
-/// Returns the fewest live servers that can compute a round, which was the round quorum of 0.1.0. Bytes grow with the
-/// inverse square of the lanes, so this also refuses a round that would cost over 16 times a healthy one.
-pub fn get_computation_quorum(server_count: usize, threshold: usize) -> usize {
-    let min_lanes = 3 * threshold / 16;
-    let affordable_count = if min_lanes > 1 { (20 * min_lanes + 30 * threshold).div_ceil(9) } else { 0 };
-    let consensus_quorum = 2 * server_count / 3 + 1;
-    let sharing_quorum = get_product_quorum(threshold, 1).max(get_holder_quorum(server_count, threshold, 1));
-    affordable_count.max(consensus_quorum).max(sharing_quorum)
 }

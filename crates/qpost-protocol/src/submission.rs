@@ -382,21 +382,20 @@ mod tests {
     }
 
     #[test]
-    fn reference_upload_is_below_20_kilobytes_and_its_shares_below_42() {
+    fn reference_upload_is_below_23_kilobytes_and_its_shares_below_49() {
         let Submission { upload, shares, .. } = Submission::new(500);
-        assert!(encode(&upload).len() < 20_000);
-        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 42_000);
+        assert!(encode(&upload).len() < 23_000);
+        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 49_000);
     }
 
     #[test]
-    #[should_panic(expected = "H180")]
     fn upload_grows_by_at_most_a_quarter_while_a_fifth_of_the_servers_is_down() {
         let Submission { fixture: Fixture { mut epoch, keys, mut rng }, cell, upload, .. } = Submission::new(100);
         epoch.holders = epoch.holders.iter().take(80).cloned().collect();
         epoch.input_lanes = crate::parameters::get_input_lanes(80, epoch.threshold);
         let healthy_bytes = encode(&upload).len();
         let outage_bytes = encode(&split_submission(&epoch, ID, &keys[..80], &cell, &mut rng)).len();
-        assert!(4 * outage_bytes <= 5 * healthy_bytes, "H180: {healthy_bytes} bytes grow to {outage_bytes}");
+        assert!(4 * outage_bytes <= 5 * healthy_bytes, "{healthy_bytes} bytes grow to {outage_bytes}");
     }
 
     #[test]

@@ -24,7 +24,7 @@ use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use qpost_protocol::parameters::{
-    MIN_SERVERS, Parameters, derive_order_capacity_limit, get_max_client_capacity, get_round_quorum, get_threshold,
+    MIN_SERVERS, Parameters, derive_order_capacity_limit, get_healthy_quorum, get_max_client_capacity, get_threshold,
 };
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
@@ -296,7 +296,7 @@ impl Organizer {
             // The ledger refuses such a rise. `threshold_serial` stays, since clients that have missed a fall need it.
             let server_count = self.registry.list_endpoints().len();
             let is_feasible = |threshold: usize| {
-                get_round_quorum(server_count, threshold.min(server_count)) <= server_count
+                get_healthy_quorum(server_count, threshold.min(server_count)) <= server_count
                     && confirmed.client_capacity <= derive_limits(threshold).1
             };
             if !is_feasible(parameters.min_threshold) {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use qpost_mpc::{Lanes, get_commit_quorum};
 use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
 use qpost_protocol::parameters::{
-    CELL_TEXT_BYTES, COLUMN_COUNT, CommitteeSizes, FETCH_CELLS, MAX_TEXT_BYTES, SEND_CELLS, get_dealer_quorum,
-    get_degree, get_input_lanes, get_round_quorum,
+    CELL_TEXT_BYTES, COLUMN_COUNT, CommitteeSizes, FETCH_CELLS, MAX_TEXT_BYTES, Parameters, SEND_CELLS,
+    get_dealer_quorum, get_degree, get_input_lanes, get_round_quorum,
 };
 use qpost_protocol::poll::{FetchScheme, Window};
 use serde::Serialize;
@@ -128,16 +128,16 @@ pub struct FailureTolerance {
 
 impl Quorums {
     /// Returns the quorums of an attempt with `live_count` servers after a round with all servers.
-    fn compute_quorums(scheme: FetchScheme, live_count: usize) -> Self {
+    fn compute_quorums(parameters: &Parameters, scheme: FetchScheme, live_count: usize) -> Self {
         let FetchScheme { threshold, holder_count: server_count, .. } = scheme;
         let lanes = Lanes::choose(server_count, live_count, threshold);
         let get_reshare_quorum = |lanes| get_dealer_quorum(threshold, get_degree(threshold, lanes));
         Self {
             input: get_reshare_quorum(get_input_lanes(scheme.holder_count, scheme.threshold)),
             product: lanes.get_product_quorum(threshold),
-            holders: get_commit_quorum(server_count, threshold, lanes.body, lanes.mailbox),
+            holders: get_commit_quorum(server_count, live_count, threshold, [lanes.body, lanes.mailbox]),
             mailboxes: get_reshare_quorum(Lanes::choose(server_count, server_count, threshold).mailbox),
-            poll: scheme.get_reply_quorum(false),
+            poll: FetchScheme::new(parameters, threshold, scheme.code, live_count).get_reply_quorum(false),
             round: get_round_quorum(server_count, threshold),
         }
     }
@@ -168,7 +168,7 @@ pub fn compute_plan(
         online_fraction: usage.online_fraction,
     };
     let committee = CommitteeSizes::from_holder_count(server_count);
-    let compute_quorums = |live_count| Quorums::compute_quorums(scheme, live_count);
+    let compute_quorums = |live_count| Quorums::compute_quorums(&parameters, scheme, live_count);
     let quorums = compute_quorums(server_count);
     let live_counts = (1..server_count).rev();
     Ok(Plan {
@@ -217,7 +217,11 @@ mod tests {
             let plan = compute_plan(server_count, 10 * server_count, ROUND_DURATION, Usage::default()).unwrap();
             let live_count = server_count - server_count / 5;
             let parameters = derive_parameters(server_count, plan.clients, ROUND_DURATION, 0).unwrap();
-            let quorums = Quorums::compute_quorums(FetchScheme::from_parameters(&parameters, server_count), live_count);
+            let quorums = Quorums::compute_quorums(
+                &parameters,
+                FetchScheme::from_parameters(&parameters, server_count),
+                live_count,
+            );
             assert_eq!(plan.privacy_threshold, server_count / 5);
             assert!(quorums.get_largest_quorum() <= live_count, "n = {server_count}: {quorums:?}");
             assert!(plan.failures_tolerated.servers >= server_count / 5, "n = {server_count}");
@@ -229,7 +233,7 @@ mod tests {
     #[test]
     fn reference_network_has_the_documented_parameters() {
         let plan = compute_plan(500, 5000, ROUND_DURATION, Usage::default()).unwrap();
-        assert_eq!((plan.privacy_threshold, plan.lanes, plan.degree, plan.input_lanes), (100, 75, 174, 133));
+        assert_eq!((plan.privacy_threshold, plan.lanes, plan.degree, plan.input_lanes), (100, 75, 174, 108));
         assert_eq!((plan.code_lanes, plan.column_count, plan.quorums.holders, plan.quorums.poll), (72, 12, 385, 342));
     }
 

@@ -1,12 +1,13 @@
 //! Predicted traffic of fetches: their selectors, their replies and the mailboxes.
 
 use qpost_mpc::cost::Traffic;
-use qpost_mpc::poll::get_expansion_lanes;
 use qpost_mpc::{Lanes, Layout, Step, balance_lanes};
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
 use qpost_protocol::mailbox::SumSet;
-use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS, Parameters, get_dealer_quorum, get_degree};
+use qpost_protocol::parameters::{
+    BODY_ELEMENTS, FETCH_CELLS, Parameters, get_dealer_quorum, get_degree, get_expansion_lanes,
+};
 use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, get_long_budget};
 use qpost_protocol::reply::PadSet;
 use qpost_protocol::window::{PageWindow, Window};

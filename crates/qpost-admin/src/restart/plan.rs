@@ -8,7 +8,7 @@ use qpost_protocol::ServerSet;
 use qpost_protocol::code::Code;
 use qpost_protocol::lineage::get_start_quorum;
 use qpost_protocol::parameters::{
-    MIN_SERVERS, derive_order_capacity_limit, get_dealer_quorum, get_round_quorum, get_threshold,
+    MIN_SERVERS, derive_order_capacity_limit, get_dealer_quorum, get_healthy_quorum, get_threshold,
 };
 use qpost_protocol::restart::{Holdings, LedgerSummary, MAX_VOIDED_RANGES};
 
@@ -132,7 +132,7 @@ impl Survey {
         let (ledger, min_threshold) = (&self.ledger, get_threshold(survivor_count));
         let old_values @ (_, capacity) = (ledger.threshold.max(min_threshold), ledger.parameters.value.client_capacity);
         let is_feasible = |&threshold: &usize| {
-            get_round_quorum(survivor_count, threshold) <= survivor_count
+            get_healthy_quorum(survivor_count, threshold) <= survivor_count
                 && capacity <= derive_order_capacity_limit(survivor_count, old_values, threshold)
         };
         min_threshold..=(min_threshold..survivor_count).take_while(is_feasible).last().unwrap_or(min_threshold)

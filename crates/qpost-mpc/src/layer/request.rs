@@ -9,7 +9,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::Shared;
 use crate::session::get_server_points;
-use crate::{Layout, Tensor};
+use crate::{Lanes, Layout, Tensor};
 
 /// One tensor to produce in a layer.
 #[derive(Clone)]
@@ -34,6 +34,12 @@ impl Request {
             has_syndromes: true,
             ..Self::randomize([plane_count, column_count, row_count], lanes)
         }
+    }
+
+    /// Requests the transposition of `source` with the lanes of a factor.
+    pub(crate) fn transpose_factor(lanes: Lanes, source: Shared) -> Self {
+        let lanes = lanes.fit_columns(source.get_layout().row_count);
+        Self::transpose(source, lanes)
     }
 
     /// Creates a uniformly random tensor of `[planes, rows, columns]` that no `threshold` servers know.

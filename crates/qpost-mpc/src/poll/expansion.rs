@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use qpost_field::Fp;
-use qpost_protocol::parameters::{FETCH_CELLS, get_lanes};
+use qpost_protocol::parameters::{FETCH_CELLS, get_expansion_lanes};
 use qpost_protocol::poll::LONG_POLL_ELEMENTS;
 use qpost_protocol::selector::multiply_digits;
 
@@ -17,13 +17,6 @@ use crate::{Layout, SessionConfig, Tensor, balance_lanes};
 
 /// The tiles of the products alternate between this many requests, whose disjoint lane points allow merging.
 pub(super) const PRODUCT_REQUEST_COUNT: usize = 2;
-
-/// Returns the most long fetches in one sharing. Their product needs at most 90% of the participants. Of the servers beyond
-/// 3 `threshold` that remain after the loss of a fifth of the members, it needs three quarters.
-pub fn get_expansion_lanes(member_count: usize, participant_count: usize, threshold: usize) -> usize {
-    let surplus_count = (member_count - member_count / 5).saturating_sub(3 * threshold);
-    get_lanes(participant_count, threshold).min(3 * surplus_count / 8).max(1)
-}
 
 /// The long fetches of one input group.
 pub(super) struct Expansion {

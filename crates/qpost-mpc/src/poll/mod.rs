@@ -25,7 +25,6 @@ mod spreads;
 mod tests;
 
 pub use endorsement::{Endorsements, Readiness, endorse_selectors};
-pub use expansion::get_expansion_lanes;
 pub use plan::{PlannedFetch, PollPlan};
 pub use rows::RowSource;
 pub use scan::{has_window_rows, scan_windows};

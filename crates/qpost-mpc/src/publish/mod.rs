@@ -47,13 +47,9 @@ impl Destination {
 
     /// Makes the next layer wait for enough of `candidates` to commit the round. A server stores the round only if it receives
     /// the layers of both the bodies and the mailboxes.
-    fn require_holders<C: Channel>(
-        &self,
-        session: &mut Session<C>,
-        candidates: ServerSet,
-        [body, mailbox]: [usize; 2],
-    ) {
-        let quorum = get_commit_quorum(session.config.member_count, session.config.threshold, body, mailbox);
+    fn require_holders<C: Channel>(&self, session: &mut Session<C>, candidates: ServerSet, lanes: [usize; 2]) {
+        let config = &session.config;
+        let quorum = get_commit_quorum(config.member_count, config.participants.len(), config.threshold, lanes);
         session.require_holders(candidates, quorum + self.spare_holder_count);
     }
 }

@@ -105,7 +105,8 @@ async fn run_shuffle<C: Channel>(
         let slots = malformed.iter().map(|&index| slots[index]);
         slots.clone().for_each(|slot| _ = bypass.submissions.remove(&slot));
         let sources = slot_factors.map(|factor| factor.map(|all| discard_slots(&all, slots.clone(), own_point)));
-        let factors = run_layer(session, Step::Discard, sources.map(|source| lanes.request_factor(source))).await?;
+        let factors =
+            run_layer(session, Step::Discard, sources.map(|source| Request::transpose_factor(lanes, source))).await?;
         (result, _) = run_first_stage(session, lanes, (&cells, &bypass), (factors, &second), Vec::new()).await?;
     }
     drop(cells);
@@ -157,8 +158,11 @@ async fn run_first_stage<C: Channel>(
         let plane_count = part.get_layout().plane_count;
         part.gather_rows(plane_count, stripe_count * block_size, |plane, row| Some((plane, row % block_size)))
     };
-    requests.insert(0, lanes.request_factor(cells.as_ref().map(|cells| bypass.select_other_elements(cells))));
-    requests.extend(second_permutations.iter().map(|part| lanes.request_factor(part.as_ref().map(repeat_blocks))));
+    requests
+        .insert(0, Request::transpose_factor(lanes, cells.as_ref().map(|cells| bypass.select_other_elements(cells))));
+    requests.extend(
+        second_permutations.iter().map(|part| Request::transpose_factor(lanes, part.as_ref().map(repeat_blocks))),
+    );
     let mut checks = ProductChecks::new(lanes);
     let mut results = checks.run_layer(session, Step::FirstStage, &products, requests).await?;
     let permutations = results.split_off(results.len() - second_permutations.len());

@@ -2,7 +2,7 @@
 
 use qpost_field::Fp;
 
-use crate::layer::{Shared, run_requests};
+use crate::layer::{Request, Shared, run_requests};
 use crate::products::{Factors, LeftFactor, Product, ProductChecks};
 use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
 
@@ -22,7 +22,7 @@ async fn factor_positions<C: Channel>(
     lanes: Lanes,
     permutations: &[[Shared; 2]],
 ) -> Result<Vec<Product>, MpcError> {
-    let requests = permutations.iter().map(|[first, _]| lanes.request_factor(first.clone())).collect();
+    let requests = permutations.iter().map(|[first, _]| Request::transpose_factor(lanes, first.clone())).collect();
     let transposed = run_requests(session, Step::Inversion, requests).await?.results;
     let factor_grid = |(first, [_, second]): (Shared, &[Shared; 2])| {
         let block_size = first.get_layout().row_count;
@@ -73,9 +73,12 @@ mod tests {
     ) -> Result<(), MpcError> {
         let (products, [first, second]) =
             (factor_positions(session, LANES, std::slice::from_ref(&stages)).await?, stages);
-        let [expected] =
-            run_layer(session, Step::Inversion, [LANES.request_factor(second.as_ref().map(invert_second_stage))])
-                .await?;
+        let [expected] = run_layer(
+            session,
+            Step::Inversion,
+            [Request::transpose_factor(LANES, second.as_ref().map(invert_second_stage))],
+        )
+        .await?;
         let build_equation = |results: &[Shared], stream: &mut _| {
             let (mut equation, outputs) = (Equation::default(), draw_challenges(stream, GRID.block_size));
             let [planes, blocks, slots] = [1, GRID.block_count, GRID.block_size].map(create_unit_weights);

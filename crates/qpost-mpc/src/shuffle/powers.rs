@@ -162,7 +162,7 @@ pub(super) async fn compute_powers<C: Channel>(
                 Factors::new(LeftFactor::Diagonal(highest), powers.slice_planes(planes))
             });
             products.push((factors, lanes.fit_columns(row_count)));
-            requests.push(lanes.request_factor(tensor.clone()));
+            requests.push(Request::transpose_factor(lanes, tensor.clone()));
             extended.push(tensor);
         }
         let mut higher =

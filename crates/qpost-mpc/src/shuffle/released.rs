@@ -9,7 +9,7 @@ use qpost_protocol::table::CommitLines;
 use serde::{Deserialize, Serialize};
 
 use crate::error::require_argument;
-use crate::layer::{Shared, run_layer};
+use crate::layer::{Request, Shared, run_layer};
 use crate::products::{PowerFamily, ProductChecks};
 use crate::publish::{Addresses, SecondStage, deliver_cells, replace_tags};
 use crate::{Channel, Destination, Lanes, Layout, MpcError, RoundOutput, Session, Step, Tensor};
@@ -72,12 +72,12 @@ pub async fn complete_sealed_round<C: Channel>(
         Shared::new(layout, holders.clone(), tensors.next().and_then(|shares| Tensor::from_shares(layout, shares.0)))
     });
     // The cells pass to the current members, and empty blocks complete the last row of the dropbox.
-    let [cells] = run_layer(session, Step::FirstStage, [lanes.request_factor(cells)]).await?;
+    let [cells] = run_layer(session, Step::FirstStage, [Request::transpose_factor(lanes, cells)]).await?;
     let pad_blocks = |tensor: Tensor| {
         let (plane_count, row_count) = (tensor.get_layout().plane_count, block_count.next_multiple_of(COLUMN_COUNT));
         tensor.gather_rows(plane_count, row_count, |plane, block| (block < block_count).then_some((plane, block)))
     };
-    let requests = [cells, permutations].map(|source| lanes.request_factor(source.map(pad_blocks)));
+    let requests = [cells, permutations].map(|source| Request::transpose_factor(lanes, source.map(pad_blocks)));
     let [cells, permutations] = run_layer(session, Step::FirstStage, requests).await?;
     let mut stage = SecondStage { cells, permutations, stripe_count: 1, checks: ProductChecks::new(lanes) };
     let deliver = async {

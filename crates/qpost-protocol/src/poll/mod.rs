@@ -15,6 +15,7 @@ pub use self::admission::{
     Demand, IDLE_NICENESS, LongRequest, PriorityLimit, SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_fetches,
 };
 pub use self::gateways::list_gateways;
+pub(crate) use self::scheme::MIN_SHORT_SELECTOR_LENGTH;
 pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length};
 use crate::codec::hash_value;
 use crate::epoch::Epoch;

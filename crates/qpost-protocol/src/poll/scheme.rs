@@ -9,7 +9,7 @@ use crate::ClientId;
 use crate::code::Code;
 use crate::epoch::Epoch;
 use crate::input::Packing;
-use crate::parameters::{FETCH_CELLS, Parameters, get_degree};
+use crate::parameters::{FETCH_CELLS, Parameters, get_degree, get_fetch_lanes, get_max_reply_quorum};
 use crate::selector::{DIGIT_LENGTH, get_selector_length};
 use crate::window::{
     Levels, MIN_STRIDED_LEVELS, PLANNED_STRIDED_LEVELS, Window, count_required_entries, derive_level_entries,
@@ -18,7 +18,7 @@ use crate::window::{
 /// The elements of a poll on a long window: one digit for each nonzero element of its selector.
 pub const LONG_POLL_ELEMENTS: usize = 2 * DIGIT_LENGTH;
 /// Selectors of this length, which cover 7,000 rows, fit an upload in every network.
-const MIN_SHORT_SELECTOR_LENGTH: usize = 120;
+pub(crate) const MIN_SHORT_SELECTOR_LENGTH: usize = 120;
 /// The common window of a longer selector would not fit a long one, beside the lagging ranges and their pages.
 const MAX_SHORT_SELECTOR_LENGTH: usize = 460;
 /// One entry of a short window in this many is reserved for pages.
@@ -77,11 +77,6 @@ pub struct PollBatch {
     pub lanes: Range<usize>,
 }
 
-/// Returns the most lanes of a sharing that 70% of the key holders check. A reply needs about as many.
-fn get_max_lanes(threshold: usize, holder_count: usize) -> usize {
-    (7 * holder_count / 10).saturating_sub(2 * threshold).max(1)
-}
-
 /// Returns the entries that a short selector of `length` elements names.
 fn count_short_entries(length: usize) -> u64 {
     let length = length.min(MAX_SHORT_SELECTOR_LENGTH) as u64;
@@ -114,11 +109,11 @@ impl FetchScheme {
     pub fn new(parameters: &Parameters, threshold: usize, code: Code, holder_count: usize) -> Self {
         let (min_length, required_length) =
             (get_required_length(parameters, MIN_STRIDED_LEVELS), derive_selector_length(parameters));
-        let planned_max_lanes = get_max_lanes(threshold, 5 * threshold);
+        let planned_max_lanes = get_fetch_lanes(5 * threshold, threshold);
         let ordinary_length = planned_max_lanes.max(MIN_SHORT_SELECTOR_LENGTH);
         let is_lengthened = required_length > ordinary_length;
         let merged_client_count = if is_lengthened && ordinary_length == planned_max_lanes { 3 } else { 2 };
-        let [planned_lanes, input_lanes] = [planned_max_lanes, get_max_lanes(threshold, holder_count)]
+        let [planned_lanes, input_lanes] = [planned_max_lanes, get_fetch_lanes(holder_count, threshold)]
             .map(|lanes| (2 * lanes / merged_client_count).max(1));
         let planned_tile_count = if is_lengthened { required_length.div_ceil(planned_lanes) } else { 1 };
         let tile_count = planned_tile_count.max(min_length.div_ceil(input_lanes));
@@ -148,7 +143,7 @@ impl FetchScheme {
 
     /// Returns the most lanes of a tile of a long selector.
     pub fn get_long_lanes(&self) -> usize {
-        get_max_lanes(self.threshold, self.holder_count)
+        get_fetch_lanes(self.holder_count, self.threshold)
     }
 
     /// Returns the most rows of a client's sharing. Every upload is padded to them.
@@ -195,10 +190,14 @@ impl FetchScheme {
         self.code.get_reply_quorum(self.threshold, column_count * self.code.get_stripe_lanes())
     }
 
+    /// Returns the columns of a batch. A wide one has fewer than all in an outage, which lowers its quorum.
     fn get_batch_columns(&self, is_narrow: bool) -> usize {
+        let max_quorum = match is_narrow {
+            true => self.holder_count.saturating_sub(2 * self.threshold),
+            false => get_max_reply_quorum(self.holder_count),
+        };
         let is_suitable = |&count: &usize| {
-            let corrects_threshold = self.get_batch_quorum(count) + 2 * self.threshold <= self.holder_count;
-            self.code.get_group_columns().is_multiple_of(count) && (corrects_threshold || !is_narrow)
+            self.code.get_group_columns().is_multiple_of(count) && self.get_batch_quorum(count) <= max_quorum
         };
         (1..=FETCH_CELLS).rev().filter(|&count| FETCH_CELLS.is_multiple_of(count)).find(is_suitable).unwrap_or(1)
     }

@@ -23,6 +23,11 @@ impl Attempt<'_> {
         self.context.mesh.get_connected().difference(&self.context.get_view().state.exclusions.get_excluded())
     }
 
+    /// Returns the candidates that have entered this attempt or a later one.
+    pub fn list_entered_servers(&self) -> ServerSet {
+        self.driver.inbox.state.lock().find_peers(|peer| peer.attempt >= self.id).intersection(&self.get_candidates())
+    }
+
     pub(super) fn find_ready_servers(&self, state: &InboxState) -> ServerSet {
         state.find_peers(|peer| peer.attempt == self.id).intersection(&self.get_candidates())
     }

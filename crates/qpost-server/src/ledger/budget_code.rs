@@ -23,6 +23,10 @@ pub struct Budget {
     pub fallback_lanes: Option<usize>,
     /// The threshold at the latest update of `lanes`.
     pub threshold: usize,
+    /// The lineage, and the serial of the latest order that has set the threshold.
+    pub threshold_order: (u64, u32),
+    /// The most members since `threshold_order` has changed. The code must suit this size.
+    pub peak_member_count: usize,
     /// For each decrease of `lanes`, oldest first: the row count at that time, and the previous lanes.
     pub earlier_lanes: Vec<(u64, usize)>,
 }
@@ -62,7 +66,7 @@ impl LedgerState {
     /// Selects a fallback code while the members cannot answer polls in the budget code. It becomes the budget code of
     /// later rows only when the organizer lowers t, since the absent servers may return until then.
     fn update_budget_code(&mut self, preferred_lanes: usize) {
-        let (member_count, threshold, rows) = (self.members.len(), self.threshold, self.rows.clone());
+        let (member_count, threshold, rows) = (self.budget.peak_member_count, self.threshold, self.rows.clone());
         let replier_count = self.get_round_quorum().min(member_count);
         let is_usable = |lanes: &usize| Code::from_lanes(*lanes).is_usable(member_count, threshold);
         let find_fallback = || Code::find_widest(|code| code.is_usable(replier_count, threshold)).get_lanes();

@@ -106,9 +106,10 @@ impl LedgerState {
 
     fn select_target_lanes(&self) -> usize {
         let DropboxCodes { polled_lanes, target_lanes, .. } = self.codes;
-        if !Code::from_lanes(target_lanes).is_tolerable(self.members.len(), self.threshold) {
-            // After departures t exceeds a fifth of the members, and no code may correct that many replies.
-            let server_count = self.members.len() - self.members.len() / 20;
+        let member_count = self.budget.peak_member_count;
+        if !Code::from_lanes(target_lanes).is_tolerable(member_count, self.threshold) {
+            // An order can set t above a fifth of the members, and no code may correct that many replies.
+            let server_count = member_count - member_count / 20;
             return Code::find_widest(|code| code.is_tolerable(server_count, self.threshold)).get_lanes();
         }
         // Members that are about to be removed do not justify more lanes.
@@ -122,9 +123,20 @@ impl LedgerState {
         }
     }
 
+    /// Only the organizer lowers the size that the code must suit, so no outage re-encodes the dropbox. The exception is a
+    /// code in which the remaining members cannot answer even a single column.
+    fn update_peak_member_count(&mut self) {
+        let (member_count, code) = (self.members.len(), Code::from_lanes(self.codes.polled_lanes));
+        let order = (self.get_lineage(), self.get_parameters().threshold_serial);
+        let is_peak_kept = std::mem::replace(&mut self.budget.threshold_order, order) == order
+            && member_count >= code.get_reply_quorum(self.threshold, code.get_stripe_lanes());
+        self.budget.peak_member_count = member_count.max(if is_peak_kept { self.budget.peak_member_count } else { 0 });
+    }
+
     /// Starts a re-encoding if the target code does not suit the membership. Polls leave a code on which the members
     /// cannot answer them at once, and resume for each window when it is re-encoded.
     pub(super) fn adapt_codes(&mut self) {
+        self.update_peak_member_count();
         let target_lanes = self.select_target_lanes();
         let target_lanes = self.limit_target_lanes(target_lanes);
         if target_lanes != self.codes.target_lanes {
@@ -132,7 +144,7 @@ impl LedgerState {
             self.codes.stored_lanes.insert(target_lanes);
             self.reencoding = Reencoding::from_stage(self.stage);
         }
-        if !Code::from_lanes(self.codes.polled_lanes).is_usable(self.members.len(), self.threshold) {
+        if !Code::from_lanes(self.codes.polled_lanes).is_usable(self.budget.peak_member_count, self.threshold) {
             self.codes.polled_lanes = target_lanes;
         }
     }

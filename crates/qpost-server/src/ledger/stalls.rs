@@ -2,7 +2,7 @@
 //!
 //! A block starts a *probe*, and each member answers it with a [`RowReport`](super::RowReport).
 
-use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, Parameters, get_round_quorum};
+use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, Parameters, get_healthy_quorum};
 use qpost_protocol::restart::RestartOrder;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -128,7 +128,7 @@ impl LedgerState {
         let mut reduced = self.clone();
         reduced.remove_members(|id, _| unresponsive.contains(id));
         let has_quorum = |state: &Self| {
-            get_round_quorum(state.members.len(), state.derive_order_threshold(new)) <= reduced.members.len()
+            get_healthy_quorum(state.members.len(), state.derive_order_threshold(new)) <= reduced.members.len()
         };
         let threshold = reduced.derive_order_threshold(new);
         if threshold < self.threshold && has_quorum(&reduced) && !has_quorum(self) {

@@ -137,7 +137,12 @@ impl LedgerState {
             v1_codes: Vec::new(),
             reencoding: Reencoding::default(),
             retention: Retention::default(),
-            budget: Budget { lanes: code_lanes, threshold, ..Budget::default() },
+            budget: Budget {
+                lanes: code_lanes,
+                threshold,
+                peak_member_count: genesis.servers.len(),
+                ..Budget::default()
+            },
             row_holders: RowHolders::default(),
             stalls: Stalls::default(),
             restarts: Restarts::default(),
@@ -183,8 +188,9 @@ impl LedgerState {
     /// lanes exceed the members.
     pub fn find_commit_quorum(&self, action: &Action) -> Option<usize> {
         let RoundResult { body_layout, mailbox_layout, .. } = &action.result;
-        (body_layout.lanes.max(mailbox_layout.lanes) <= self.members.len())
-            .then(|| get_commit_quorum(self.members.len(), self.threshold, body_layout.lanes, mailbox_layout.lanes))
+        let (member_count, lanes) = (self.members.len(), [body_layout.lanes, mailbox_layout.lanes]);
+        (body_layout.lanes.max(mailbox_layout.lanes) <= member_count)
+            .then(|| get_commit_quorum(member_count, action.participants.len(), self.threshold, lanes))
     }
 
     /// Returns the latest commit and the layout of its bodies, unless it was made by version 0.1.0.

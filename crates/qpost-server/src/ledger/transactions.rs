@@ -7,7 +7,7 @@ use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAM
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::parameters::{
-    MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_round_quorum, get_threshold,
+    MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_healthy_quorum, get_threshold,
 };
 use qpost_protocol::restart::InvitationExtension;
 use qpost_protocol::wire::Refusal;
@@ -311,7 +311,7 @@ impl LedgerState {
             && (old.client_capacity..=MAX_CLIENT_CAPACITY).contains(&new.client_capacity)
             && new.threshold_serial <= new.serial
             && (1..=member_count).contains(&new.min_threshold)
-            && get_round_quorum(member_count, threshold) <= member_count
+            && get_healthy_quorum(member_count, threshold) <= member_count
             && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
             && new.retention_rounds > 0
     }

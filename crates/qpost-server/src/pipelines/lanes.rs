@@ -1,10 +1,12 @@
-//! The lanes of preparations and shuffles.
+//! The lanes and quorums of preparations and shuffles.
 
 use qpost_mpc::Lanes;
-use qpost_protocol::Round;
+use qpost_protocol::parameters::{get_healthy_quorum, get_receiver_quorum, is_outage_refuted};
+use qpost_protocol::{Round, ServerSet};
 use serde::Serialize;
 
 use crate::attempt::{Attempt, AttemptSession, Manifest};
+use crate::inputs::ManifestFault;
 
 /// The rounds for which the attempts after a commit with two failures expect them again.
 const FAILURE_MEMORY_ROUNDS: Round = 8;
@@ -21,10 +23,30 @@ fn choose_lanes(attempt: &Attempt<'_>, participant_count: usize) -> Lanes {
     choose(attempt.state.members.len(), participant_count, attempt.state.threshold)
 }
 
+/// Returns the servers that a step before the manifest can expect, if a few of the connected ones are late.
+pub fn count_awaited_servers(attempt: &Attempt<'_>) -> usize {
+    let members = attempt.state.get_member_set();
+    get_receiver_quorum(members.len(), attempt.get_candidates().intersection(&members).len(), attempt.state.threshold)
+}
+
+/// Refuses `participants` if they are an outage that this server does not observe.
+pub fn check_participants(attempt: &Attempt<'_>, participants: &ServerSet) -> Result<(), ManifestFault> {
+    let (members, threshold) = (attempt.state.get_member_set(), attempt.state.threshold);
+    let ready_count = attempt.list_entered_servers().intersection(&members).union(participants).len();
+    if is_outage_refuted(members.len(), participants.len(), ready_count, threshold) {
+        let quorum = get_healthy_quorum(members.len(), threshold);
+        return Err(ManifestFault::TooFewMembers { member_count: participants.len(), quorum });
+    }
+    Ok(())
+}
+
 /// Returns the session and its lanes.
 pub fn start_session<'a, Inputs: Serialize>(
     attempt: &'a Attempt<'_>,
     manifest: &Manifest<Inputs>,
 ) -> (AttemptSession<'a>, Lanes) {
-    (attempt.start_session(manifest), choose_lanes(attempt, manifest.participants.len()))
+    let (state, participant_count) = (attempt.state, manifest.participants.len());
+    let mut session = attempt.start_session(manifest);
+    session.set_quorum(get_receiver_quorum(state.members.len(), participant_count, state.threshold));
+    (session, choose_lanes(attempt, participant_count))
 }

@@ -336,7 +336,7 @@ mod tests {
 
     #[test]
     fn limits_fall_only_two_stages_after_a_join() {
-        let [mut small, mut large] = [75, 100].map(crate::ledger::tests::create_genesis_state);
+        let [mut small, mut large] = [31, 50].map(crate::ledger::tests::create_genesis_state);
         small.threshold = large.threshold;
         [&mut small, &mut large].into_iter().for_each(|state| state.parameters.value.client_capacity = 5000);
         let mut history = LimitHistory::default();

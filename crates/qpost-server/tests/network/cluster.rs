@@ -120,6 +120,10 @@ impl Observer for LogObserver {
         self.1.lock().iter().for_each(|interceptor| interceptor.intercept_poll_share(key, context, format, share));
     }
 
+    fn intercept_frame(&self, to: ServerId, step: &str, frame: bytes::Bytes) -> bytes::Bytes {
+        self.1.lock().iter().fold(frame, |frame, interceptor| interceptor.intercept_frame(to, step, frame))
+    }
+
     fn get_scan_delay(&self, tier: u32) -> Option<Duration> {
         self.1.lock().as_ref()?.get_scan_delay(tier)
     }

@@ -26,6 +26,7 @@ mod long_scans;
 mod lost_keys;
 mod mailbox_resets;
 mod malformed;
+mod mass_loss;
 mod membership;
 mod migration;
 mod organizer;

@@ -226,15 +226,19 @@ fn join_that_raises_the_threshold_waits_for_repair_and_says_so() {
 
 #[test]
 fn new_servers_replace_the_dead_ones_during_a_stall() {
-    let mut cluster = start_network(13, 56);
+    // Rounds stall before the ledger does only if t exceeds a fifth of the members.
+    let mut cluster =
+        Cluster::start_network(13, 56, ParameterChanges { min_threshold: Some(12), ..Default::default() });
     cluster.crash_servers(38..56);
     cluster.send_text(0, 1);
     cluster.run_rounds(8);
     let status = cluster.get_status(0);
     assert!(status.last_committed_round < status.round.checked_sub(6));
     (38..status.quorum).for_each(|_| _ = cluster.add_server());
-    cluster.assert_all_read(10);
-    assert_eq!(cluster.get_status(0).threshold, 11);
+    cluster.wait_until_serving(0, 5);
+    assert!(cluster.get_status(0).member_count <= 56);
+    cluster.assert_all_read(5);
+    assert_eq!(cluster.get_status(0).threshold, 12);
 }
 
 #[test]

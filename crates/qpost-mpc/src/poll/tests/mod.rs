@@ -131,7 +131,11 @@ async fn both_checks_of_long_selectors_find_an_error_in_one_lane_of_a_layer_with
 fn expansion_keeps_several_lanes_after_the_loss_of_a_fifth() {
     let sizes = [(500, 500), (500, 400), (400, 400)];
     assert_eq!(
-        sizes.map(|(members, participants)| super::get_expansion_lanes(members, participants, 100)),
+        sizes.map(|(members, participants)| qpost_protocol::parameters::get_expansion_lanes(
+            members,
+            participants,
+            100
+        )),
         [37, 30, 7]
     );
 }

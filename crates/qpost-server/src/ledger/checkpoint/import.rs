@@ -138,6 +138,8 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
             lanes: activation.budget_lanes,
             fallback_lanes: activation.fallback_lanes,
             threshold: activation.budget_threshold,
+            threshold_order: Default::default(),
+            peak_member_count: old.members.len(),
             earlier_lanes: activation.earlier_budgets.clone(),
         },
         row_holders: import_row_holders(old),

@@ -350,7 +350,8 @@ fn every_round_quorum_can_commit() {
             let live_count = state.get_round_quorum();
             for choose_lanes in [Lanes::choose, Lanes::choose_after_failures] {
                 let lanes = choose_lanes(member_count, live_count, threshold);
-                let commit_quorum = qpost_mpc::get_commit_quorum(member_count, threshold, lanes.body, lanes.mailbox);
+                let commit_quorum =
+                    qpost_mpc::get_commit_quorum(member_count, live_count, threshold, [lanes.body, lanes.mailbox]);
                 let quorum = commit_quorum.max(lanes.get_product_quorum(threshold));
                 assert!(quorum <= live_count, "{live_count} of {count} with t = {threshold} start but do not commit");
             }
@@ -365,7 +366,7 @@ fn order_that_lowers_the_threshold_to_9_ends_the_stall_of_28_of_40_members() {
     state.run_rounds(1, &create_set(0..40));
     state.run_probe(0..28);
     state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(9))))).unwrap();
-    let commit_quorum = qpost_mpc::get_commit_quorum(state.members.len(), state.threshold, 1, 1);
+    let commit_quorum = qpost_mpc::get_commit_quorum(state.members.len(), 28, state.threshold, [1, 1]);
     assert!(commit_quorum <= 28, "commit_quorum is {commit_quorum}");
 }
 

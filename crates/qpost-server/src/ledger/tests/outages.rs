@@ -1,7 +1,8 @@
 //! Retention and disk use while a fifth of the servers is down.
 
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::get_threshold;
+use qpost_protocol::parameters::{get_crash_tolerance, get_threshold};
+use qpost_protocol::poll::FetchScheme;
 
 use super::*;
 use crate::ledger::members::Member;
@@ -37,6 +38,12 @@ impl LedgerState {
         self.run_rounds(1, participants);
     }
 
+    /// Returns the reply quorum of a wide fetch in an epoch of all members.
+    fn get_reply_quorum(&self) -> usize {
+        let code = Code::from_lanes(self.codes.polled_lanes);
+        FetchScheme::new(self.get_parameters(), self.threshold, code, self.members.len()).get_reply_quorum(false)
+    }
+
     fn get_stored_bytes(&self) -> u64 {
         let row_bytes: u64 = self.codes.list_stored_codes().into_iter().map(Code::get_row_bytes).sum();
         (self.rows.end - self.rows.start) * row_bytes
@@ -59,11 +66,26 @@ fn absent_fifth_expires_no_row_refuses_no_mail_and_overruns_no_budget() {
 }
 
 #[test]
+fn outage_reencodes_no_dropbox_even_after_the_absent_members_are_removed() {
+    for (count, mut state) in iter_genesis_states() {
+        let (lanes, present) =
+            (state.codes.polled_lanes, create_set(0..count - get_crash_tolerance(count.into()) as u16));
+        state.commit_rows(1, &create_set(0..count));
+        state.commit_rows(1, &present);
+        state.remove_members(|id, _| !present.contains(id));
+        state.commit_rows(1, &present);
+        assert_eq!(state.codes.stored_lanes, [lanes].into(), "count is {count}");
+        assert!(state.get_reply_quorum() <= present.len(), "count is {count}");
+    }
+}
+
+#[test]
 fn narrower_code_is_given_up_before_growing_traffic_fills_the_budget() {
     for (count, mut state) in iter_genesis_states().filter(|(count, _)| [15, 30, 60, 100, 500].contains(count)) {
         let (lanes, present) = (state.codes.polled_lanes, create_set(0..count - count / 5));
         state.parameters.value.retention_rounds = 1000;
         state.shrink_membership(&present);
+        state.confirm_threshold();
         (0..10).for_each(|_| state.commit_rows(1, &present));
         assert!(state.codes.polled_lanes < lanes && 6 * state.codes.polled_lanes >= lanes, "count is {count}");
         for _ in 0..190 {
@@ -155,7 +177,7 @@ fn outage_below_the_reply_quorum_expires_no_row_and_refuses_no_mail_with_or_with
                 state.commit_rows(100, &create_set(0..count - 1));
                 let result = (state.find_first_pollable_row(state.round), state.is_storage_full());
                 assert_eq!(result, (0, false), "count is {count}, day is {day}");
-                assert!(Code::from_lanes(state.codes.polled_lanes).is_usable(state.members.len(), state.threshold));
+                assert!(state.get_reply_quorum() <= state.members.len(), "count is {count}, day is {day}");
             }
         }
     }

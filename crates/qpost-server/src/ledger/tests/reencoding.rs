@@ -15,6 +15,11 @@ impl LedgerState {
         ids.for_each(|id| self.try_transaction(Transaction::ReportEncoding(self.create_report(id))).unwrap());
     }
 
+    /// Applies an order that sets the current threshold again, after which the code follows the present members.
+    pub(super) fn confirm_threshold(&mut self) {
+        self.apply_parameters(&self.sign_next_parameters(Some(self.threshold)));
+    }
+
     /// Returns the polled lanes, the target lanes and the stored lanes.
     fn list_lanes(&self) -> (usize, usize, Vec<usize>) {
         (self.codes.polled_lanes, self.codes.target_lanes, self.codes.stored_lanes.iter().copied().collect())
@@ -72,10 +77,13 @@ fn forged_repeated_and_outdated_reports_are_invalid() {
 }
 
 #[test]
-fn lanes_fall_with_hysteresis_and_return_with_the_servers() {
+fn lanes_fall_only_after_an_order_and_return_with_the_servers() {
     let mut state = create_genesis_state(60);
     state.shrink_membership(&create_set(0..52));
     state.run_rounds(3, &create_set(0..52));
+    assert_eq!(state.list_lanes(), (6, 6, vec![6]));
+    state.confirm_threshold();
+    state.run_rounds(1, &create_set(0..52));
     assert_eq!((state.members.len(), state.list_lanes()), (52, (6, 3, vec![3, 6])));
     (52..58).for_each(|id| state.try_join(id).unwrap());
     state.run_rounds(1, &create_set(0..58));

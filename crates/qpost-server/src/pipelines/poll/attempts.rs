@@ -10,6 +10,7 @@ use qpost_mpc::poll::{
 use qpost_mpc::{Channel, Session};
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
+use qpost_protocol::parameters::get_replier_count;
 use qpost_protocol::poll::{FetchScheme, get_long_budget};
 use qpost_protocol::reply::PollFormat;
 use qpost_protocol::schedule::{
@@ -108,7 +109,8 @@ async fn prepare_scan<'a>(
         }
         Ok(inputs)
     };
-    let awaited_holder_count = quorums.replier_count.max(quorums.holder_count);
+    let count_repliers = |holder_count| get_replier_count(holder_count, attempt.state.threshold, quorums.reply_count);
+    let awaited_holder_count = count_repliers(attempt.get_candidates().len()).max(quorums.holder_count);
     let are_sufficient = |reports: &_| !lacks_holders(reports, awaited_holder_count, attempt.state.threshold);
     let manifest = attempt.agree_on_manifest(&report, are_sufficient, select_inputs).await?;
     let selection = manifest.inputs.selections.get(&FETCH_GROUP);
@@ -122,7 +124,7 @@ async fn prepare_scan<'a>(
         }
     })?;
     let mut session = attempt.start_session(&manifest);
-    session.require_holders(selection.holders.clone(), quorums.replier_count);
+    session.require_holders(selection.holders.clone(), count_repliers(selection.holders.len()));
     let selectors = async {
         if fetches.is_empty() {
             return Ok(None);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::parameters::{get_dealer_quorum, get_transcript_quorum};
 use qpost_protocol::poll::FetchScheme;
 use qpost_protocol::reply::PadSet;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
@@ -103,8 +103,8 @@ fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetche
 pub struct Quorums {
     /// The servers that must hold a fetch in order to check and answer it.
     pub holder_count: usize,
-    /// The holders that each layer waits for: the reply quorum of a wide fetch, and spares for those that lack rows.
-    pub replier_count: usize,
+    /// The reply quorum of a wide fetch.
+    pub reply_count: usize,
     /// The servers that must take part, with or without fetches.
     pub participant_count: usize,
 }
@@ -114,9 +114,8 @@ impl Quorums {
         let scheme = FetchScheme::from_epoch(&state.epoch);
         let holder_count =
             get_dealer_quorum(state.threshold, scheme.get_input_degree()).max(scheme.get_reply_quorum(true));
-        let endorser_count = (state.members.len() + state.threshold) / 2 + 1;
-        let replier_count = scheme.get_reply_quorum(false) + state.threshold / 4;
-        Self { holder_count, replier_count, participant_count: holder_count.max(endorser_count) }
+        let participant_count = holder_count.max(get_transcript_quorum(state.members.len(), state.threshold));
+        Self { holder_count, reply_count: scheme.get_reply_quorum(false), participant_count }
     }
 }
 

@@ -19,7 +19,7 @@ use crate::attempt::{Attempt, AttemptError};
 use crate::entry::reconstruct_forwarded_pieces;
 use crate::inputs::{InputManifest, InputReport, ManifestFault};
 use crate::ledger::LedgerView;
-use crate::pipelines::lanes::start_session;
+use crate::pipelines::lanes::{check_participants, count_awaited_servers, start_session};
 use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 
 /// What a server holds besides submissions.
@@ -82,10 +82,13 @@ pub async fn run_shuffle(
         recovery: RecoveryReport { has_tags: tagged_shares.is_some(), has_rows: rounds.publisher.has_rows(state) },
     };
     let report = InputReport { holdings: describe_holdings(attempt, &rounds.entry, &reconstructed), details };
-    let manifest = attempt.agree_on_manifest(&report, |_| true, |reports| Ok(select_inputs(attempt, reports))).await?;
+    let are_sufficient = |reports: &BTreeMap<_, _>| reports.len() >= count_awaited_servers(attempt);
+    let manifest =
+        attempt.agree_on_manifest(&report, are_sufficient, |reports| Ok(select_inputs(attempt, reports))).await?;
     let (participants, submissions) = (&manifest.participants, &manifest.inputs.selections);
     let ManifestDetails { preparations, mailbox_holders, recovery } = &manifest.inputs.details;
-    check_submissions(attempt, participants, submissions, &report.holdings)
+    check_participants(attempt, participants)
+        .and_then(|()| check_submissions(attempt, participants, submissions, &report.holdings))
         .map_err(|reason| manifest.describe_refusal(reason))?;
     if preparations.len() > MAX_POOL_SIZE {
         let fault = ManifestFault::TooManyPreparations { count: preparations.len(), max_count: MAX_POOL_SIZE };
@@ -124,6 +127,8 @@ pub async fn run_shuffle(
     };
     let (mut output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
     Box::pin(add_tags(&mut session, &mut output)).await;
+    // A leader can send its manifest before the omitted servers have entered the attempt.
+    check_participants(attempt, participants).map_err(|reason| manifest.describe_refusal(reason))?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     let cell_ids = list_cell_ids(submissions, &rejections);
     build_result(attempt, manifest.participants, (round, accepted, rejected), cell_ids, serial, output)

@@ -10,6 +10,7 @@ use crate::attempt::Attempt;
 use crate::entry::{Entry, HeldShares, ReconstructedShares};
 use crate::inputs::{Holdings, InputComparison, InputReport, ManifestFault, Selection, iter_holdings, select_inputs};
 use crate::ledger::LedgerState;
+use crate::pipelines::lanes::count_awaited_servers;
 
 /// The submissions that a server holds, by epoch.
 pub type EpochHoldings = BTreeMap<u64, Holdings>;
@@ -22,7 +23,7 @@ fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
 }
 
 pub fn describe_holdings(attempt: &Attempt<'_>, entry: &Entry, reconstructed: &ReconstructedShares) -> EpochHoldings {
-    let is_supplied = entry.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
+    let is_supplied = entry.forwarded_pieces.count_senders(attempt.id.round) >= count_awaited_servers(attempt);
     let describe_shares = |(&epoch, shares): (&u64, &BTreeMap<SubmissionId, CellShare>)| {
         let refuted = reconstructed.refuted.get(&epoch).cloned().unwrap_or_default();
         let nonces = Vec::from_iter(shares.iter().map(|(&id, share)| (id, share.nonce)));
