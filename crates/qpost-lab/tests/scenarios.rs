@@ -50,6 +50,11 @@ fn lasting_loss_keeps_every_promise() {
 }
 
 #[test]
+fn mass_loss_keeps_every_promise() {
+    assert_promises(Scenario::MassLoss, 0..2);
+}
+
+#[test]
 fn network_restart_keeps_every_promise() {
     assert_promises(Scenario::NetworkRestart, 0..3);
 }

@@ -7,6 +7,7 @@ mod reading;
 mod recovery;
 mod resends;
 mod restore;
+mod resumption;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -19,6 +20,7 @@ use serde::Serialize;
 use self::health::Health;
 pub(crate) use self::messages::{Conversations, Message, match_messages};
 pub(crate) use self::presence::Presence;
+pub(crate) use self::resumption::list_resumptions;
 use crate::history::{Entry, History};
 
 /// The most rounds from `saved` to `delivered` in a healthy network.
@@ -27,6 +29,8 @@ pub const MAX_DELIVERY_ROUNDS: u64 = 5;
 pub const MAX_READ_ROUNDS: u64 = 4;
 /// The most deadlines from a failure of up to 20% of the servers to a commit.
 pub const MAX_RECOVERY_ROUNDS: u64 = 3;
+/// The most rounds from a crash of up to 30% of the servers until every online client sends and reads new mail again.
+pub const MAX_RESUMPTION_ROUNDS: u64 = 6;
 const MAX_EXAMPLES_PER_PROMISE: usize = 10;
 
 /// A property that a history must have.
@@ -52,6 +56,8 @@ pub enum Promise {
     Recovery,
     /// Every client sends the same cells and polls in every round that it is online throughout.
     UniformTraffic,
+    /// Sending and reading resume within [`MAX_RESUMPTION_ROUNDS`] of a crash of up to 30% of the servers.
+    Resumption,
 }
 
 /// The violations of one promise.
@@ -163,6 +169,7 @@ pub fn check_history(history: &History) -> Verdict {
     resends::check_resends(history, &conversations, &mut verdict);
     resends::check_saved_resends(history, &health, &presence, &mut verdict);
     recovery::check_recovery(history, &health, &mut verdict);
+    resumption::check_resumption(history, &conversations, &presence, &mut verdict);
     traffic::check_traffic(history, &presence, &health, &mut verdict);
     verdict
 }

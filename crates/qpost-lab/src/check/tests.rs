@@ -532,3 +532,18 @@ fn withdrawal_excuses_only_a_message_that_is_not_saved() {
     history.entries.push(withdraw(false));
     assert_eq!(list_broken_promises(&history), [Promise::Authenticity]);
 }
+
+#[test]
+fn mail_must_flow_within_six_rounds_of_a_crash_of_30_percent() {
+    for (failure_count, delivery_round, read_round, expected) in [
+        (6, 5, 6, vec![]),
+        (6, 6, 7, vec![Promise::Resumption]),
+        (6, 7, 7, vec![Promise::Resumption]),
+        (7, 7, 7, vec![]),
+    ] {
+        let mut history = build_late_history(delivery_round);
+        move_reads(&mut history, read_round);
+        add_events(&mut history, 0.5, kill_servers(0..failure_count));
+        assert_eq!(list_broken_promises(&history), expected, "{failure_count} failures, read in round {read_round}");
+    }
+}

@@ -17,7 +17,7 @@ use self::costs::{ServerCosts, compute_step_bytes, sum_server_costs};
 pub use self::growth::{Growth, MIN_SOAK_ROUNDS};
 pub use self::plot::{Axis, Measurement, draw_cost_plot};
 pub use self::trend::TrendInterval;
-use crate::check::{Presence, Verdict, check_history, match_messages};
+use crate::check::{Presence, Verdict, check_history, list_resumptions, match_messages};
 use crate::history::{Entry, History, Outcome};
 use crate::record::{Observation, Record};
 
@@ -66,6 +66,19 @@ pub struct StepBytes {
     pub mean: f64,
     /// On the server that has the maximum of `server_bytes_per_round`.
     pub busiest: f64,
+}
+
+/// How soon mail flowed again after over 20% of the servers were killed or paused in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Resumption {
+    /// That round.
+    pub round: u64,
+    /// The servers that failed in it.
+    pub failed_servers: usize,
+    /// Over the online senders, the rounds until a message was delivered that was saved after `round`.
+    pub sending_rounds: Percentiles,
+    /// Over the online recipients of those messages, the rounds until each read one that was delivered after `round`.
+    pub reading_rounds: Percentiles,
 }
 
 /// The report of a run.
@@ -117,6 +130,8 @@ pub struct Report {
     pub messages_without_backlog: usize,
     /// The latency of those of them whose recipient had no other message to read.
     pub queued_to_read_rounds_single_cell: Percentiles,
+    /// One entry for each mass failure.
+    pub resumptions: Vec<Resumption>,
     /// Payload bytes sent per server and round.
     pub bytes_per_step: BTreeMap<String, StepBytes>,
     /// The number of servers' reports of an aborted attempt, by phase and cause.
@@ -177,6 +192,14 @@ impl Report {
         let costs = sum_server_costs(record, |_| true);
         let [latencies_without_backlog, single_cell_latencies] = [FETCH_CELLS, 1]
             .map(|max_cells| backlog::list_latencies_without_backlog(&conversations, &presence, max_cells));
+        let summarize_delays =
+            |delays: BTreeMap<usize, u64>| Percentiles::from_samples(delays.into_values().map(|delay| delay as f64));
+        let resumptions = list_resumptions(history, &conversations, &presence).into_iter().map(|each| Resumption {
+            round: each.round,
+            failed_servers: each.failure_count,
+            sending_rounds: summarize_delays(each.sending_delays),
+            reading_rounds: summarize_delays(each.reading_delays),
+        });
         let verdict = check_history(history);
         Self {
             name: record.header.name.clone(),
@@ -214,6 +237,7 @@ impl Report {
             queued_to_read_rounds_without_backlog: Percentiles::from_samples(
                 latencies_without_backlog.into_iter().map(|round_count| round_count as f64),
             ),
+            resumptions: resumptions.collect(),
             bytes_per_step: compute_step_bytes(&costs),
             abort_reasons,
             attempts: list_attempts(record),

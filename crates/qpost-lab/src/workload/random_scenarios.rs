@@ -1,6 +1,6 @@
 //! The scenarios whose sizes, times and targets are drawn from the seed.
 
-use qpost_protocol::parameters::{CELL_TEXT_BYTES, get_threshold};
+use qpost_protocol::parameters::{CELL_TEXT_BYTES, get_crash_tolerance, get_ledger_quorum, get_threshold};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 
@@ -123,6 +123,20 @@ impl<R: Rng, F: FnMut(f64, Action)> RandomSchedule<'_, R, F> {
             (self.add_event)(time, Action::ServerKill { server, phase: None });
         }
         time + 10.0
+    }
+
+    /// Kills 30% of the servers at any time of a round. One more pauses during the recovery, if the ledger can spare it.
+    pub fn add_mass_loss(&mut self) -> f64 {
+        let time = self.rng.random_range(0.95..1.95);
+        let (lost_servers, survivors) = self.servers.split_at(get_crash_tolerance(self.servers.len()));
+        for &server in lost_servers {
+            (self.add_event)(time, Action::ServerKill { server, phase: None });
+        }
+        if survivors.len() > get_ledger_quorum(self.servers.len()) {
+            (self.add_event)(time + self.rng.random_range(1.0..3.0), Action::ServerPause { server: survivors[0] });
+            (self.add_event)(time + 9.0, Action::ServerResume { server: survivors[0] });
+        }
+        time + 5.0
     }
 
     pub fn add_network_restart(&mut self) -> f64 {

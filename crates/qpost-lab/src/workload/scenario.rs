@@ -76,6 +76,8 @@ pub enum Scenario {
     LastingLoss,
     /// 40% of the servers are lost for good and the organizer restarts the network, while mail waits for an absent recipient.
     NetworkRestart,
+    /// 30% of the servers are lost for good at saturated load and one more pauses, while mail waits for an absent recipient.
+    MassLoss,
     /// Parts of the network are restarted, wiped and revoked independently. It has no workload, and needs `simulate`.
     OverlappingRestarts,
 }
@@ -91,6 +93,7 @@ impl Scenario {
                 | Self::FastGrowth
                 | Self::LastingLoss
                 | Self::NetworkRestart
+                | Self::MassLoss
         )
     }
 }
@@ -104,9 +107,11 @@ pub fn generate_scenario(scenario: Scenario, options: &GeneratorOptions) -> Resu
     let min_rounds = events.iter().map(|event| event.round + 1).max().unwrap_or(1);
     let mut options = options.clone();
     match scenario {
-        Scenario::MassKill | Scenario::MassPause | Scenario::FastGrowth | Scenario::LastingLoss => {
-            options.load = Load::Saturated
-        }
+        Scenario::MassKill
+        | Scenario::MassPause
+        | Scenario::FastGrowth
+        | Scenario::LastingLoss
+        | Scenario::MassLoss => options.load = Load::Saturated,
         // An absence of half the run would outlast the retention and every resend.
         Scenario::Soak => options.absent_fraction = 0.0,
         _ => {}
@@ -265,6 +270,7 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
         | Scenario::ClockSteps
         | Scenario::FastGrowth
         | Scenario::LastingLoss
+        | Scenario::MassLoss
         | Scenario::NetworkRestart => {
             ensure!(client_count >= 3, "clients is {client_count}, but this scenario needs 3");
             let mut schedule =
@@ -275,6 +281,7 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
                 Scenario::ClockSteps => schedule.add_clock_steps(),
                 Scenario::FastGrowth => schedule.add_growth(),
                 Scenario::LastingLoss => schedule.add_lasting_loss(FILL_ROUNDS),
+                Scenario::MassLoss => schedule.add_mass_loss(),
                 _ => schedule.add_network_restart(),
             };
             if scenario.has_waiting_mail() {
