@@ -58,3 +58,8 @@ fn client_finds_the_network_although_all_servers_of_its_epoch_are_revoked_and_re
 fn wiped_majority_does_not_fork_the_ledger_from_its_genesis_and_founds_the_next_lineage() {
     assert_invariants("wiped_majority");
 }
+
+#[test]
+fn founder_that_has_missed_its_start_joins_after_a_retention_period() {
+    assert_invariants("forgotten_founder");
+}

@@ -128,6 +128,11 @@ impl AcknowledgementSet {
         find_agreed_value(self.iter_answers().filter_map(|answer| answer.result.err()), self.sizes.reconstruct_count)
     }
 
+    /// Returns whether any member has answered with `refusal`.
+    pub fn has_refusal(&self, refusal: Refusal) -> bool {
+        self.iter_answers().any(|answer| answer.result == Err(refusal))
+    }
+
     /// Returns whether the client should move to its next committee.
     pub fn is_committee_failing(&self) -> bool {
         !self.is_saved()

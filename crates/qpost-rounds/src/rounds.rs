@@ -642,7 +642,16 @@ impl RoundLoop {
         // Former members can know that the epoch has ended without knowing the certificate of a later one.
         let has_epoch_ended = acknowledgements.find_refusal() == Some(Refusal::WrongEpoch);
         let min_epoch = if has_epoch_ended { self.view.epoch.number.saturating_add(1) } else { 0 };
-        self.publish_status(status.map(|status| PublicStatus { epoch: status.epoch.max(min_epoch), ..status }));
+        // Revoked members can also have missed its end, and then agree on an outdated status forever. Without a status,
+        // the synchronizer asks other servers.
+        let may_be_outdated =
+            !has_epoch_ended && !acknowledgements.is_saved() && acknowledgements.has_refusal(Refusal::Unavailable);
+        let previous = *self.statuses.borrow();
+        let is_ahead = |status: &PublicStatus| {
+            previous.is_none_or(|old| old.epoch < status.epoch || old.revoked_count < status.revoked_count)
+        };
+        let current_status = status.filter(|status| !may_be_outdated || is_ahead(status));
+        self.publish_status(current_status.map(|status| PublicStatus { epoch: status.epoch.max(min_epoch), ..status }));
         let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
         if !acknowledgements.is_saved() {
             self.queue_builder_job(BuilderJob::RecordUnsaved(id));

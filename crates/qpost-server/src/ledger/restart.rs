@@ -27,7 +27,8 @@ pub struct Restarts {
     pub ancestry: Ancestry,
     /// The founders of the latest restart.
     pub founders: ServerSet,
-    /// The servers that restarts have left out, oldest first. They may continue a lower lineage even if they are revoked.
+    /// The founders of restarts, which may have missed their start, and then the servers that restarts have left out, oldest
+    /// first. They may continue a lower lineage even if they are revoked.
     pub omitted_endpoints: Arc<Vec<Endpoint>>,
     /// A restart has rejected the submissions before this round. It is `Round::MAX` until the lineage's first block.
     pub rejected_end_round: Round,
@@ -183,6 +184,9 @@ impl LedgerState {
         let departed = Vec::from_iter(self.iter_departed_endpoints().cloned());
         endpoints.retain(|endpoint| !departed.contains(endpoint));
         endpoints.extend(departed);
+        let founder_endpoints = self.members.values().map(Member::get_endpoint);
+        let new_endpoints = Vec::from_iter(founder_endpoints.filter(|endpoint| !endpoints.contains(endpoint)).cloned());
+        endpoints.splice(..0, new_endpoints);
         endpoints.drain(..endpoints.len().saturating_sub(MAX_FORMER_MEMBERS));
         (self.restarts.founders, self.restarts.omitted_endpoints) = (founders.clone(), Arc::new(endpoints));
     }

@@ -121,16 +121,16 @@ fn select_absent_endpoint<'a>(membership: &Membership, state: &'a LedgerState, r
     Some(absent[select_absent_index(member_index, connected.len(), absent.len(), round)?])
 }
 
-/// Selects a server that a restart has left out, and that is neither a member nor a departed one. One founder per round dials
-/// one. It may be revoked, and so must learn no address of a later member.
+/// Selects a server that may have missed a restart, and that is neither a member nor a departed one. One founder per round dials
+/// the next one. It may be revoked, and so must learn no address of a later member.
 fn select_omitted_endpoint<'a>(context: &Context, state: &'a LedgerState, round: Round) -> Option<&'a Endpoint> {
     let founders = state.restarts.founders.intersection(&context.mesh.get_connected());
-    (founders.iter().nth(round.checked_rem(founders.len() as u64)? as usize)? == context.id).then_some(())?;
+    (founders.iter().min_by_key(|id| hash_value("dialing founder", &(round, id)))? == context.id).then_some(())?;
     let known = state.members.values().map(|member| member.get_endpoint()).chain(state.iter_departed_endpoints());
     let known_keys = BTreeSet::from_iter(known.map(|endpoint| endpoint.transport_key));
     let omitted =
         state.restarts.omitted_endpoints.iter().filter(|endpoint| !known_keys.contains(&endpoint.transport_key));
-    omitted.min_by_key(|endpoint| hash_value("omitted server", &(round, endpoint)))
+    omitted.clone().nth(round.checked_rem(omitted.count() as u64)? as usize)
 }
 
 /// Introduces this server to the one at `endpoint`, and returns whether that one completed the handshake.

@@ -185,3 +185,18 @@ fn all_servers_together_can_neither_forge_an_order_nor_reverse_a_permanent_revoc
         assert!(matches!(result, Err(ClientError::RevokedRecipient(_))));
     }
 }
+
+#[test]
+fn client_leaves_a_committee_of_revoked_servers_that_have_missed_the_end_of_its_epoch() {
+    for (refusal, expected_epoch) in [(Refusal::Backlog, 0), (Refusal::Unavailable, 1)] {
+        let mut network = Network::new(1);
+        network.run_rounds(2.0);
+        network.start_epoch();
+        for round in 2..5 {
+            network.add_faults(&[(round, Fault::Refuse(refusal))]);
+            network.forge_server_time(round);
+            network.run_rounds(1.0);
+        }
+        assert_eq!(network.get_status(0).network.unwrap().epoch, Some(expected_epoch), "refusal is {refusal:?}");
+    }
+}

@@ -299,6 +299,10 @@ impl Servers {
         self.start_epoch();
     }
 
+    fn check_injected_refusal(&self, round: Round) -> Result<(), Refusal> {
+        if let Some(&Fault::Refuse(refusal)) = self.faults.get(&round) { Err(refusal) } else { Ok(()) }
+    }
+
     pub fn get_parameters(&self) -> Parameters {
         self.epochs[0].parameters.value.clone()
     }
@@ -377,7 +381,7 @@ impl Servers {
                     }
                 };
                 let (result, status) = match self.forged_status {
-                    Some(status) => (Ok(()), status),
+                    Some(status) => (self.check_injected_refusal(round), status),
                     None => (
                         self.accept_submission(server, SubmissionId { round, client }, epoch, share, unix_millis),
                         status,
@@ -449,9 +453,7 @@ impl Servers {
         share: EntryShare,
         unix_millis: u64,
     ) -> Result<(), Refusal> {
-        if let Some(&Fault::Refuse(refusal)) = self.faults.get(&id.round) {
-            return Err(refusal);
-        }
+        self.check_injected_refusal(id.round)?;
         if id.round.abs_diff(self.get_parameters().get_round_at(unix_millis)) > 1 {
             return Err(Refusal::WrongRound);
         }
