@@ -53,6 +53,9 @@ const MUTATIONS: &[(Rule, Invariant, u64)] = &[
     (Rule::RestrictLateList, Invariant::WithdrawnKeyIsUnused, 245),
     (Rule::AvoidKeyOfOriginal, Invariant::CopyRepeatsNoKey, 821),
     (Rule::DetectPlainCopy, Invariant::CopyRepeatsNoKey, 117),
+    (Rule::PreferHighestIndex, Invariant::WithdrawnKeyIsUnused, 332),
+    (Rule::RetryWithCurrentLists, Invariant::WithdrawnKeyIsUnused, 820),
+    (Rule::ResumeSession, Invariant::CopyLosesAccess, 2291),
 ];
 
 fn find_violation(scenario: &Scenario, removed_rule: Option<Rule>) -> Option<Invariant> {
