@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use qpost_lab::check::{Promise, Verdict, check_history};
+use qpost_lab::record::Record;
+use qpost_lab::report::{Report, Resumption};
 use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
 use qpost_lab::workload::Scenario;
 
@@ -51,7 +53,16 @@ fn lasting_loss_keeps_every_promise() {
 
 #[test]
 fn mass_loss_keeps_every_promise() {
-    assert_promises(Scenario::MassLoss, 0..2);
+    let options = SimulationOptions { scenario: Some(Scenario::MassLoss), clients: 6, ..Default::default() };
+    let create_report = |record: Record| Report::from_run(&record, &record.assemble_history());
+    for (seed, report) in simulate_seeds(0..2, None, &options, |_, _, record| record.map(create_report)) {
+        let Report { verdict, resumptions, .. } = report.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert_all_read(seed, &verdict);
+        assert!(
+            matches!(resumptions[..], [Resumption { sender_count: 3.., recipient_count: 1.., .. }]),
+            "{resumptions:?}"
+        );
+    }
 }
 
 #[test]

@@ -224,7 +224,7 @@ mod tests {
             );
             assert_eq!(plan.privacy_threshold, server_count / 5);
             assert!(quorums.get_largest_quorum() <= live_count, "n = {server_count}: {quorums:?}");
-            assert!(plan.failures_tolerated.servers >= server_count / 5, "n = {server_count}");
+            assert!(plan.failures_tolerated.servers >= 3 * server_count / 10, "n = {server_count}");
             assert!(plan.failures_tolerated.committee_before_save >= plan.entry_committee.member_count / 5);
             assert!(plan.failures_tolerated.committee_after_save >= plan.entry_committee.member_count / 5);
         }
@@ -235,6 +235,7 @@ mod tests {
         let plan = compute_plan(500, 5000, ROUND_DURATION, Usage::default()).unwrap();
         assert_eq!((plan.privacy_threshold, plan.lanes, plan.degree, plan.input_lanes), (100, 75, 174, 108));
         assert_eq!((plan.code_lanes, plan.column_count, plan.quorums.holders, plan.quorums.poll), (72, 12, 385, 342));
+        assert_eq!((plan.quorums.round, plan.failures_tolerated.servers), (334, 166));
     }
 
     #[test]

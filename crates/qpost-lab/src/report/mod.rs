@@ -75,9 +75,13 @@ pub struct Resumption {
     pub round: u64,
     /// The servers that failed in it.
     pub failed_servers: usize,
-    /// Over the online senders, the rounds until a message was delivered that was saved after `round`.
+    /// The online clients that had messages to send, all of one cell.
+    pub sender_count: usize,
+    /// The online recipients of their first messages.
+    pub recipient_count: usize,
+    /// Over the senders, the rounds until a message was delivered that was saved after `round`.
     pub sending_rounds: Percentiles,
-    /// Over the online recipients of those messages, the rounds until each read one that was delivered after `round`.
+    /// Over the recipients, the rounds until each read a message that was delivered after `round`.
     pub reading_rounds: Percentiles,
 }
 
@@ -197,6 +201,8 @@ impl Report {
         let resumptions = list_resumptions(history, &conversations, &presence).into_iter().map(|each| Resumption {
             round: each.round,
             failed_servers: each.failure_count,
+            sender_count: each.sending_delays.len(),
+            recipient_count: each.reading_delays.len(),
             sending_rounds: summarize_delays(each.sending_delays),
             reading_rounds: summarize_delays(each.reading_delays),
         });
