@@ -78,6 +78,8 @@ struct RoundLoop {
     unreported_saved_round: Option<Round>,
     /// The answers to this round's `GetStatus`.
     status_acknowledgements: Option<AcknowledgementSet>,
+    /// Whether the committee has failed to save the latest submission. A later epoch may then have a working one.
+    has_committee_failed: bool,
     /// The latest agreed status in this session, and its round.
     latest_status: Option<(Round, PublicStatus)>,
     /// The servers' time minus the device's according to that status, if it is too large to be corrected.
@@ -129,6 +131,7 @@ pub async fn run_rounds(
         acknowledgements,
         unreported_saved_round: None,
         status_acknowledgements: None,
+        has_committee_failed: false,
         latest_status: None,
         clock_error_millis: None,
         upload_start: Instant::now(),
@@ -227,6 +230,7 @@ impl RoundLoop {
         let last_start_time = ClientTimeline::LAST_SEND_TIME - ClientTimeline::PREPARATION_DURATION;
         let status_deadline = (self.get_round_fraction(round) + ClientTimeline::STATUS_TIMEOUT).min(last_start_time);
         self.process_events(round, status_deadline, |state| state.status_acknowledgements.is_none()).await?;
+        self.close_status_of_later_epoch();
         self.wait_until(round, timeline.send_time - ClientTimeline::PREPARATION_DURATION).await?;
         self.close_status_acknowledgements();
         let attached_submits = self.submit_and_fetch(round, slot).await;
@@ -362,10 +366,10 @@ impl RoundLoop {
         }
     }
 
-    /// Requests the committee's status unless a recent one is known.
+    /// Requests the committee's status, unless a recent one is known and the latest submission has not failed.
     fn request_status(&mut self, round: Round) {
         self.status_acknowledgements = None;
-        if self.find_recent_status(round).is_some() {
+        if !std::mem::take(&mut self.has_committee_failed) && self.find_recent_status(round).is_some() {
             return;
         }
         let frame = encode(&Request::GetStatus { round });
@@ -375,6 +379,14 @@ impl RoundLoop {
         });
         let (sent_unix_millis, sizes) = (self.session.get_local_time(), self.view.epoch.get_committee_sizes());
         self.status_acknowledgements = Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, &recipients));
+    }
+
+    /// Ends the wait for a status that already shows a later epoch, so that the client can still use that in this round.
+    fn close_status_of_later_epoch(&mut self) {
+        let status = self.status_acknowledgements.as_ref().and_then(AcknowledgementSet::find_status);
+        if status.is_some_and(|status| status.epoch > self.view.epoch.number) {
+            self.close_status_acknowledgements();
+        }
     }
 
     /// Passes the status on which the answers to `GetStatus` agree to the worker, and ignores later answers.
@@ -626,7 +638,8 @@ impl RoundLoop {
             }
         }
         self.members.retain(|_, member| member.silent_round_count < MAX_SILENT_ROUNDS);
-        if acknowledgements.is_committee_failing() || self.needs_other_committee {
+        self.has_committee_failed = acknowledgements.is_committee_failing();
+        if self.has_committee_failed || self.needs_other_committee {
             self.committee_index = (self.committee_index + 1) % COMMITTEE_CHOICES;
         }
         let (status, round) = (self.adopt_status(&acknowledgements), acknowledgements.round);

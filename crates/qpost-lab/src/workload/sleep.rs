@@ -1,5 +1,6 @@
 //! The schedule of three groups of servers that take turns to be off.
 
+use qpost_protocol::parameters::get_crash_tolerance;
 use rand::{Rng, RngExt};
 
 use super::{Action, DiskState};
@@ -26,7 +27,7 @@ const TURNS: [(usize, Absence, f64); 5] = [
 /// Passes each event and its time to `add_event`, and returns a time in the last turn. Each group has 30% of `servers`,
 /// and stops at the moment at which the previous one starts.
 pub(super) fn add_sleep_events(servers: &[usize], rng: &mut impl Rng, add_event: &mut impl FnMut(f64, Action)) -> f64 {
-    let (group_size, mut time) = (3 * servers.len() / 10, rng.random_range(0.0..1.0));
+    let (group_size, mut time) = (get_crash_tolerance(servers.len()), rng.random_range(0.0..1.0));
     for (group, absence, round_count) in TURNS {
         let end_time = time + round_count + rng.random_range(0.0..1.0);
         for &server in &servers[group * group_size..][..group_size] {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::{Destination, Lanes, RoundOutput, RoundShares, authenticate_round, recover_mailboxes, recover_rows};
-use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::parameters::{get_crash_tolerance, get_dealer_quorum};
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,8 @@ pub struct Recovery {
 /// Returns whether sharings of `degree` can lose their dealer quorum if 30% of the largest network with `threshold` fail,
 /// and 5% of `participant_count` servers were late.
 fn are_tags_needed(participant_count: usize, threshold: usize, degree: usize) -> bool {
-    participant_count - participant_count / 20 < get_dealer_quorum(threshold, degree) + 3 * (5 * threshold + 4) / 10
+    participant_count - participant_count / 20
+        < get_dealer_quorum(threshold, degree) + get_crash_tolerance(5 * threshold + 4)
 }
 
 /// Adds tags to the shares of `output` if they are needed. The round commits without them if that fails.
