@@ -20,9 +20,6 @@ use crate::context::Context;
 use crate::ledger::{ChainStore, LedgerState, LedgerView, Transaction};
 use crate::transport::Topic;
 
-/// The rounds after the issue of a handover from which a server signs it with a key that the next set lists too.
-const KEPT_KEY_DELAY_ROUNDS: u64 = 2;
-
 /// The stored elements, and the signatures of the pending statement.
 pub struct Chain {
     context: Arc<Context>,
@@ -65,6 +62,8 @@ struct Signer {
     last_signature: Option<(u64, Signature)>,
     /// The time at which `last_signature` is sent again.
     resend_time: Instant,
+    /// When this process first saw a handover that lists `current_key` again.
+    handover_time: Option<Instant>,
 }
 
 impl Signer {
@@ -88,6 +87,7 @@ impl Signer {
             has_elements: false,
             last_signature,
             resend_time: Instant::now(),
+            handover_time: None,
         })
     }
 
@@ -102,7 +102,8 @@ impl Signer {
             let signature = (statement.height, key.sign_bytes(&message));
             if state.chain.is_successor_key(&key.get_verifying_key()) {
                 // The next set needs this key, so only a handover that the other signers cannot certify gets its signature.
-                if chain.context.get_round() < statement.round + KEPT_KEY_DELAY_ROUNDS {
+                let start_time = *self.handover_time.get_or_insert_with(Instant::now);
+                if start_time.elapsed() < chain.context.timeouts.step {
                     return Ok(());
                 }
             } else if statement.successor_digest.is_some() {

@@ -14,7 +14,7 @@ use super::members::Member;
 use super::state::LedgerState;
 
 /// The rounds after the start of an epoch in which the previous epoch still accepts submissions.
-/// It is also the shortest lifetime of an epoch.
+/// It is also the shortest lifetime of an epoch whose active key holders are an input quorum.
 pub const EPOCH_OVERLAP_ROUNDS: Round = 2;
 /// The superseded epochs that may accumulate without a delay.
 const EPOCH_BURST: u64 = 64;
@@ -80,6 +80,15 @@ impl LedgerState {
             && self.epoch.assign_committees().count_most_members(is_gone) > tolerated_count
     }
 
+    /// Returns the members that have joined since the latest commit while others are silent. Those may have returned with
+    /// them, so an epoch before the next commit could have the wrong key holders, and would delay its successor.
+    fn count_early_joins(&self) -> usize {
+        let committed = self.committed.as_ref().filter(|_| self.members.values().any(Member::is_silent));
+        committed.map_or(0, |committed| {
+            self.get_active_members().into_iter().filter(|&id| !committed.participants.contains(id)).count()
+        })
+    }
+
     /// Returns whether the current epoch differs from the active membership by 10%, has an old code, or has a committee
     /// that cannot save. Byzantine servers can cause each of these, so they are subject to the rate limit.
     fn is_epoch_outdated(&self) -> bool {
@@ -90,7 +99,7 @@ impl LedgerState {
             .filter(|member| member.is_active() && !member.is_current_key_lost)
             .count();
         let gone_count = epoch.holders.len() - usable_count;
-        let unused_count = self.get_active_members().len() - usable_count;
+        let unused_count = (self.get_active_members().len() - usable_count).saturating_sub(self.count_early_joins());
         10 * gone_count.max(unused_count) >= epoch.holders.len()
             || epoch.code_lanes != self.codes.polled_lanes
             || self.has_failing_committee()
@@ -146,7 +155,10 @@ impl LedgerState {
 
     /// Returns whether a block of `round` may start an epoch.
     pub(super) fn is_renewal_possible(&self, round: Round) -> bool {
-        round.saturating_sub(self.epoch.first_round) >= EPOCH_OVERLAP_ROUNDS && self.has_enough_key_holders()
+        let is_active = |holder: &&KeyHolder| self.members.get(&holder.id).is_some_and(Member::is_active);
+        let is_stranded = self.epoch.holders.iter().filter(is_active).count() < self.epoch.get_input_quorum();
+        let min_age_rounds = if is_stranded { 1 } else { EPOCH_OVERLAP_ROUNDS };
+        round.saturating_sub(self.epoch.first_round) >= min_age_rounds && self.has_enough_key_holders()
     }
 
     /// Starts a new epoch if that is required, or if the current one is outdated and the rate limit allows it.
