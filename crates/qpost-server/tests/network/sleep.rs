@@ -99,6 +99,23 @@ fn returning_servers_complete_a_handover_that_lists_their_keys_again() {
     cluster.assert_all_read(5);
 }
 
+/// The second change delivers the first submission, and strands its resend. The absent recipient sends no receipt.
+#[test]
+#[should_panic(expected = "H230")]
+fn message_is_not_resent_after_the_late_delivery_of_its_first_submission() {
+    let mut cluster = Cluster::start_network(9, 10, ParameterChanges::default());
+    cluster.stop_client(1);
+    change_turn(&mut cluster, 0..0, 0..3);
+    cluster.run_rounds(3);
+    cluster.send_text(0, 1);
+    for (saved_count, sleeping, next) in [(1, 0..3, 3..6), (2, 3..6, 0..3)] {
+        cluster.wait_until_saved(saved_count);
+        change_turn(&mut cluster, sleeping, next);
+    }
+    cluster.run_rounds(4);
+    assert_eq!(cluster.clients[0].1.lock().resend_count, 1, "H230: a delivered message was resent");
+}
+
 struct RowSuppressor;
 
 impl Observer for RowSuppressor {
