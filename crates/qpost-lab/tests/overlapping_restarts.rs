@@ -63,3 +63,8 @@ fn wiped_majority_does_not_fork_the_ledger_from_its_genesis_and_founds_the_next_
 fn founder_that_has_missed_its_start_joins_after_a_retention_period() {
     assert_invariants("forgotten_founder");
 }
+
+#[test]
+fn wiped_server_that_the_ledger_has_forgotten_joins_with_a_bootstrap_setting() {
+    assert_invariants("forgotten_wiped_server");
+}

@@ -2,6 +2,7 @@
 
 use qpost_dropbox::Dropbox;
 use qpost_field::Fp;
+use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::ChainElement;
 use qpost_protocol::code::Code;
 use qpost_protocol::restart::StateId;
@@ -33,6 +34,8 @@ pub struct LedgerFacts {
     pub digest: Digest,
     /// The members.
     pub members: ServerSet,
+    /// The members, and the other servers that they dial.
+    pub known_endpoints: Vec<Endpoint>,
     /// The privacy threshold.
     pub threshold: usize,
     /// The latest commit, which may precede the lineage.
@@ -83,6 +86,11 @@ impl LedgerProbe<'_> {
             height: state.height,
             digest: state.compute_digest(),
             members: state.get_member_set(),
+            known_endpoints: (state.members.values().map(|member| member.get_endpoint()))
+                .chain(state.iter_departed_endpoints())
+                .chain(state.restarts.omitted_endpoints.iter())
+                .cloned()
+                .collect(),
             threshold: state.threshold,
             commit: (state.committed.as_ref())
                 .map(|commit| CommitFacts { digest: commit.digest, delivered: commit.delivered.clone() }),

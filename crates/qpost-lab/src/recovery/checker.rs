@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
 
 use qpost_field::{Fp, get_party_point, locate_errors};
+use qpost_protocol::admission::Endpoint;
 use qpost_protocol::code::Code;
 use qpost_protocol::{ClientSet, Digest, ServerId, ServerSet, SubmissionId};
 use qpost_server::ServerStatus;
@@ -29,11 +30,19 @@ pub(super) struct ProcessRecord {
 pub(super) struct DiskRecord {
     /// `None` before the first ledger.
     pub threshold: Option<usize>,
+    /// The setting in `server.toml`.
+    pub bootstrap: Vec<Endpoint>,
     pub revoked_servers: ServerSet,
     pub revoked_clients: ClientSet,
     commits: BTreeSet<Digest>,
     /// The latest row count in each lineage.
     row_counts: BTreeMap<LineageId, u64>,
+}
+
+impl DiskRecord {
+    pub fn from_bootstrap(bootstrap: Vec<Endpoint>) -> Self {
+        Self { bootstrap, ..Self::default() }
+    }
 }
 
 #[derive(Default)]

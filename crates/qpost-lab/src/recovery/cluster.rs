@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use qpost_admin::{OrderFile, RevocationTargets, format_client_name};
 use qpost_protocol::ClientId;
+use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Disk, MemoryDisk};
-use qpost_server::GENESIS_FILE;
+use qpost_server::{GENESIS_FILE, read_admission};
 use qpost_simulation::{HostId, Options, Simulation};
 
 use super::ROUND;
@@ -31,6 +32,8 @@ pub(super) struct Cluster {
     pub simulation: Simulation,
     pub checker: SharedChecker,
     pub destroyed_servers: BTreeSet<usize>,
+    /// Whether a ledger can forget a departed server within the run.
+    pub has_short_retention: bool,
     /// The latest order that revokes the online key.
     pub key_revocation: Option<OrderFile>,
     organizer: OrganizerMachines,
@@ -74,6 +77,7 @@ impl Cluster {
             simulation,
             checker,
             destroyed_servers: BTreeSet::new(),
+            has_short_retention: header.retention_rounds.is_some(),
             key_revocation: None,
             directory_copy: organizer.directory.copy_contents(),
             organizer,
@@ -168,6 +172,19 @@ impl Cluster {
     pub fn point_rendezvous_name(&mut self, servers: &[usize]) {
         let hosts = Vec::from_iter(servers.iter().map(|&server| self.server_hosts[server]));
         self.simulation.set_host_alias(RENDEZVOUS_HOST, &hosts);
+    }
+
+    /// Restarts `server` with the endpoint of `peer` in its configuration.
+    pub fn set_bootstrap_server(&mut self, server: usize, peer: usize) -> Result<()> {
+        self.checker.lock().write_trace(format_args!("> server {server} gets the endpoint of server {peer}"));
+        let record = DiskRecord::from_bootstrap(vec![self.read_endpoint(peer)?]);
+        self.replace_disk(server, self.copy_disk(server), record);
+        Ok(())
+    }
+
+    /// Returns the endpoint of the running `server`.
+    pub fn read_endpoint(&self, server: usize) -> Result<Endpoint> {
+        Ok(read_admission(&self.simulation.get_environment(self.server_hosts[server]))?.keys.value.endpoint)
     }
 
     fn list_hosts(&self) -> Vec<HostId> {

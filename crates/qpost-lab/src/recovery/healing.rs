@@ -146,9 +146,32 @@ impl Healing<'_> {
         check_servers(checker, &self.servers, lineage).map(|()| lineage)
     }
 
+    /// A server without a ledger knows no address. If the highest ledger has also forgotten it, only its operator can help.
+    fn configure_forgotten_servers(&mut self) -> Result<()> {
+        for &server in &self.servers {
+            let (endpoint, mut checker) = (self.cluster.read_endpoint(server)?, self.cluster.checker.lock());
+            let states = self.servers.iter().filter_map(|&peer| Some((peer, checker.processes[peer].facts.as_ref()?)));
+            if let Some((peer, facts)) = states.max_by_key(|(_, facts)| facts.height)
+                && checker.disks[server].threshold.is_none()
+                && !facts.known_endpoints.contains(&endpoint)
+            {
+                checker.outcome.coverage.insert("a wiped server that the ledger has forgotten");
+                drop(checker);
+                self.cluster.set_bootstrap_server(server, peer)?;
+            }
+        }
+        Ok(())
+    }
+
     fn wait_for_recovery(&mut self) -> Check {
         self.start_time = self.cluster.checker.lock().time;
-        self.wait_until(MERGE_TIMEOUT_ROUNDS, |healing, checker| healing.check_network(checker).map(drop))?;
+        let check_merge = |healing: &Self, checker: &Checker| healing.check_network(checker).map(drop);
+        // Restarted servers report their ledgers in the first round.
+        self.cluster.simulation.run_for(ROUND).map_err(convert_node_failure)?;
+        if self.cluster.has_short_retention {
+            self.configure_forgotten_servers().map_err(convert_node_failure)?;
+        }
+        self.wait_until(MERGE_TIMEOUT_ROUNDS - 1, check_merge)?;
         CORRESPONDENTS.into_iter().try_for_each(|from| self.apply_event(Event::Send { from }))?;
         if let Some(file) = self.cluster.key_revocation.clone() {
             self.cluster.submit_revocation(file).map_err(convert_node_failure)?;

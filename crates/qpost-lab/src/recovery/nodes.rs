@@ -48,7 +48,8 @@ pub(super) async fn run_observed_server(
     checker: SharedChecker,
 ) -> Result<(), Infallible> {
     let observer = Arc::new(ServerObserver { server, checker: checker.clone() });
-    let options = ServerOptions { observer, ..Default::default() };
+    let options =
+        ServerOptions { observer, bootstrap: checker.lock().disks[server].bootstrap.clone(), ..Default::default() };
     let result = run_server(environment, options, std::future::pending()).await;
     let (mut checker, description) = (checker.lock(), format!("server {server} exits with {result:?}"));
     checker.processes[server] = ProcessRecord::default();

@@ -38,6 +38,7 @@ fn build_facts(height: u8) -> LedgerFacts {
         height: height.into(),
         digest: [height; 32],
         members: [0, 1].map(ServerId).into_iter().collect(),
+        known_endpoints: Vec::new(),
         threshold: 2,
         commit: Some(CommitFacts { digest: [height; 32], delivered }),
         rows: 0..1,

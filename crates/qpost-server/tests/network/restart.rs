@@ -636,7 +636,7 @@ pub fn read_organizer_key(cluster: &Cluster) -> SigningKey {
     SigningKey::from_seed(&decode(&seed).unwrap())
 }
 
-/// Leaves the stopped `servers` only their identities, and the genesis as 0.2.0 would sign it.
+/// Leaves the stopped `servers` only their identities, empty consensus logs, and the genesis as 0.2.0 would sign it.
 fn reset_to_v2_genesis(cluster: &Cluster, servers: std::ops::Range<usize>) {
     let (key, mut genesis) = (read_organizer_key(cluster), read_genesis(cluster));
     genesis.signature = key.sign_bytes(&hash_value("genesis", &(key.get_verifying_key(), &genesis.value)));
@@ -647,6 +647,7 @@ fn reset_to_v2_genesis(cluster: &Cluster, servers: std::ops::Range<usize>) {
         names.retain(|name| name != qpost_server::IDENTITY_FILE);
         names.iter().for_each(|name| disk.remove_file(name).unwrap());
         disk.replace_file(qpost_server::GENESIS_FILE, &encode_record(record[0], &genesis)).unwrap();
+        qpost_consensus::initialize_log(&disk).unwrap();
     }
 }
 
