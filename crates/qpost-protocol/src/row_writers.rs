@@ -46,6 +46,12 @@ impl RowWriters {
         self.0.range(..=row).next_back().map(|(_, &writer)| writer).unwrap_or_default()
     }
 
+    /// Returns the lineage that has written `row`, and whether a restart has voided it.
+    pub fn describe_row(&self, row: u64) -> (Lineage, bool) {
+        let Writer { lineage, is_voided } = self.get_writer(row);
+        (lineage, is_voided)
+    }
+
     /// Returns the lineage that writes the future rows.
     pub fn get_lineage(&self) -> Lineage {
         self.get_writer(u64::MAX).lineage

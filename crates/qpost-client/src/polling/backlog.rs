@@ -2,12 +2,13 @@
 //!
 //! A client has one backlog for all of its mailboxes, and the fetch of any mailbox polls any of its cells.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_field::Fp;
 use qpost_messaging::Watermark;
 use qpost_protocol::legacy::IndexEntry;
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::{ClientId, ClientSet, Round};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,9 @@ pub struct Backlog {
     pub(super) extent: Extent,
     /// The fewest and the most expired cells that have been removed from `cells` and `gaps`.
     pub(super) removed_expired_counts: [u64; 2],
+    /// The unread cells whose rows a restart has replaced or voided, each with the lineage that wrote it. They count as expired,
+    /// but a later restart can restore them while their rows are within retention.
+    pub(super) discarded_cells: BTreeSet<(CellKey, Lineage)>,
     pub(super) forgotten_rows: ForgottenRows,
     pub(super) senders: SenderRecords,
     /// The line count at each of the latest verified row counts. Each of those is the end of a commit.
@@ -112,7 +116,8 @@ impl Backlog {
         let cells = self.cells.iter_unblocked(0..first_row).filter(|(cell, _)| self.forgotten_rows.is_unread(cell));
         let blocked_count = self.senders.count_expired_cells(&self.cells.blocked_senders);
         let removed_counts = self.removed_expired_counts.map(|count| count.saturating_sub(blocked_count));
-        let known_counts = add_counts(removed_counts, [cells.count() as u64; 2]);
+        let discarded = self.discarded_cells.iter().filter(|(cell, _)| !self.cells.is_blocked(cell.sender));
+        let known_counts = add_counts(removed_counts, [(cells.count() + discarded.count()) as u64; 2]);
         self.gaps
             .iter()
             .map(|gap| gap.count_expired_cells(first_row, &self.cells.blocked_senders))
@@ -323,7 +328,13 @@ impl Backlog {
 
     /// Removes the known cells of `rows`, and counts them as expired.
     fn expire_cells(&mut self, rows: Range<u64>) {
-        for cell in self.cells.extract_rows(rows).iter().filter(|cell| self.forgotten_rows.is_unread(cell)) {
+        let mut cells = self.cells.extract_rows(rows);
+        cells.retain(|cell| self.forgotten_rows.is_unread(cell));
+        self.record_expiries(cells);
+    }
+
+    fn record_expiries(&mut self, cells: Vec<CellKey>) {
+        for cell in cells {
             self.removed_expired_counts = add_counts(self.removed_expired_counts, [1; 2]);
             cell.sender.into_iter().for_each(|sender| self.senders.record_expiry(sender, cell.position.row, 1));
         }
@@ -342,6 +353,9 @@ impl Backlog {
     pub fn record_extent(&mut self, extent: Extent) {
         self.extent = extent;
         self.expire_cells(0..extent.first_row);
+        let discarded = self.discarded_cells.extract_if(.., |(cell, _)| cell.position.row < extent.first_row);
+        let cells = discarded.map(|(cell, _)| cell).collect();
+        self.record_expiries(cells);
         if !self.forgotten_rows.has_row(extent.first_row) && !self.has_unread_mailbox() {
             self.forgotten_rows = ForgottenRows::default();
         }

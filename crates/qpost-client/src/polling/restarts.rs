@@ -1,10 +1,12 @@
 //! What a backlog forgets when a restart of the network has lost rows.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use qpost_protocol::ClientId;
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::position::Position;
+use qpost_protocol::row_writers::RowWriters;
 use serde::{Deserialize, Serialize};
 
 use super::Backlog;
@@ -35,6 +37,32 @@ impl ForgottenRows {
 }
 
 impl Backlog {
+    /// Forgets the rows that differ between the `old` and the `new` writers, and all later ones.
+    pub fn change_row_writers(&mut self, old: &RowWriters, new: &RowWriters) {
+        match old.find_changes(new).first_replaced_row {
+            0 if new.has_v3_first_writer() => self.forget_readings(),
+            row_count => {
+                self.discard_cells(row_count..u64::MAX, old);
+                self.truncate_rows(row_count);
+            }
+        }
+        // The next readings name the others again.
+        self.discarded_cells.retain(|&(cell, lineage)| new.describe_row(cell.position.row) != (lineage, false));
+    }
+
+    /// Stops reading the rows that `writers` has voided.
+    pub fn remove_voided_rows(&mut self, writers: &RowWriters) {
+        for rows in writers.list_voided_rows(self.extent.first_row) {
+            self.discard_cells(rows.clone(), writers);
+            self.remove_rows(rows);
+        }
+    }
+
+    fn discard_cells(&mut self, rows: Range<u64>, writers: &RowWriters) {
+        let cells = self.cells.extract_rows(rows).into_iter().filter(|cell| self.forgotten_rows.is_unread(cell));
+        self.discarded_cells.extend(cells.map(|cell| (cell, writers.describe_row(cell.position.row).0)));
+    }
+
     /// Forgets the readings of all retained rows, because some from an unknown row on are rolled back. The next readings name
     /// the kept cells again.
     pub fn forget_readings(&mut self) {
@@ -53,7 +81,7 @@ impl Backlog {
 
     /// Forgets the rows from `row_count` on, and each snapshot that has one of them or follows a reset at one of them.
     pub fn truncate_rows(&mut self, row_count: u64) {
-        let is_outdated = |rows: &std::ops::Range<u64>| rows.end > row_count || rows.start >= row_count.max(1);
+        let is_outdated = |rows: &Range<u64>| rows.end > row_count || rows.start >= row_count.max(1);
         self.versions.retain(|&version, _| version <= row_count);
         let min_line_count = self.versions.last_key_value().map_or(0, |(_, &line_count)| line_count);
         for snapshot in self.snapshots.values_mut().filter(|snapshot| is_outdated(&snapshot.rows)) {

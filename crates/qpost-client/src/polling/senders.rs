@@ -70,6 +70,9 @@ impl Backlog {
         let mut records = SenderRecords { expiries, ..SenderRecords::default() };
         let gap_senders = self.gaps.iter().flat_map(|gap| gap.iter_expired_senders(first_row));
         gap_senders.for_each(|sender| records.record_expiry(sender, first_row, 0));
+        for (cell, _) in &self.discarded_cells {
+            cell.sender.into_iter().for_each(|sender| records.record_expiry(sender, cell.position.row, 1));
+        }
         let mut expiries = Vec::from_iter(records.expiries);
         expiries.retain(|&(sender, _)| !self.cells.blocked_senders.contains(sender));
         expiries.sort_by_key(|&(_, (row, _))| Reverse(row));

@@ -244,10 +244,7 @@ impl Reader {
             (reading.is_some() && *writers != self.row_writers).then(|| self.row_writers.find_changes(writers));
         if let Some(RowChanges { first_replaced_row, first_voided_row }) = changes {
             has_lost_rows = first_replaced_row < self.backlog.get_newest_version() || first_voided_row < u64::MAX;
-            match first_replaced_row {
-                0 if writers.has_v3_first_writer() => self.backlog.forget_readings(),
-                row_count => self.backlog.truncate_rows(row_count),
-            }
+            self.backlog.change_row_writers(&self.row_writers, writers);
             self.row_writers = writers.clone();
             records.insert(ROW_WRITERS, SINGLE_KEY, writers)?;
         }
@@ -259,8 +256,7 @@ impl Reader {
         let has_reading = reading.is_some();
         let is_changed = self.backlog.apply_reading(id.client, reading);
         // A reset, an overflow or a search can name voided rows at any later time.
-        let first_row = self.backlog.get_first_row();
-        self.row_writers.list_voided_rows(first_row).into_iter().for_each(|rows| self.backlog.remove_rows(rows));
+        self.backlog.remove_voided_rows(&self.row_writers);
         if is_changed || changes.is_some() {
             records.store_backlog(&mut self.backlog, &mut self.stored_sums)?;
         }

@@ -5,6 +5,7 @@ use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, MAX_DECODED_CELLS, add_cells};
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::position::Position;
+use qpost_protocol::row_writers::RowWriters;
 use qpost_protocol::table::TableExtent;
 use qpost_protocol::{ClientId, SubmissionId, legacy};
 
@@ -380,4 +381,25 @@ fn search_that_a_release_has_stored_continues_after_the_upgrade() {
     model.upgrade_network();
     model.forget_scans();
     assert!(model.read_mail(&[]) <= 20);
+}
+
+#[test]
+fn cells_of_replaced_or_voided_rows_count_as_expired_only_until_a_restart_restores_them() {
+    for is_voided in [false, true] {
+        let mut model = Model::start_online(1, 1, 1);
+        let rows = model.publish_rounds(3, 3, 0);
+        model.run_round(0);
+        let [original, mut lossy, mut restoring] = [(); 3].map(|()| RowWriters::default());
+        lossy.start_lineage(1 << 40, if is_voided { model.row_count } else { rows.start });
+        lossy.void_rows(if is_voided { rows } else { 0..0 });
+        restoring.start_lineage(2 << 40, model.row_count);
+        for (old, new, expected_count) in [(&original, &lossy, 3), (&lossy, &restoring, 0)] {
+            model.backlog.change_row_writers(old, new);
+            model.backlog.remove_voided_rows(new);
+            let named_count = model.backlog.list_expired_senders().iter().map(|(_, count)| count).sum();
+            assert_eq!((model.backlog.count_expired_cells(), named_count), ([expected_count; 2], expected_count));
+        }
+        model.read_mail(&[]);
+        assert_eq!(model.backlog.count_expired_cells(), [0; 2], "is_voided is {is_voided}");
+    }
 }
