@@ -84,6 +84,13 @@ def measure_return(recipient, flooders, is_blocked):
     run_qpost("localnet", "restart", "--dir", DIRECTORY, "--client", f"client{recipient}")
     round_count = measure_rounds(recipient, 1, start_time)
     print_result(recipient, case="return", flooder_count=len(flooders), is_blocked=is_blocked, rounds=round_count)
+    if is_blocked:
+        time.sleep(5 * ROUND_SECONDS)
+        run_qpost("localnet", "stop", "--dir", DIRECTORY, "--client", f"client{recipient}")
+        for flooder in flooders:
+            run_client(recipient, "contacts", f"client{flooder}", "--unblock")
+        # `pending_poll_count` includes every flooder, or all of its cells, since none has been polled.
+        print_result(recipient, case="unblocked", flooder_count=len(flooders))
 
 
 def measure_floods():
