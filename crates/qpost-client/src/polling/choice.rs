@@ -1,12 +1,12 @@
 //! The choice of each poll among the cells and the pages that a fetch covers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::poll::PollTarget;
 use qpost_protocol::table::{Page, PageShape};
-use qpost_protocol::window::PageRanges;
+use qpost_protocol::window::{PASS_ROUNDS, PageRanges};
 use qpost_protocol::{ClientId, ClientSet, Round};
 use qpost_rounds::schedule::ScanForecast;
 
@@ -23,6 +23,8 @@ const MAX_COMPARED_SENDERS: usize = 12;
 const MIN_OPEN_STRANGER_CLASS: u32 = 3;
 /// The pages up to which contacts are searched before everybody, even if they need over a quarter of all pages.
 const MAX_CONTACT_PAGES: u64 = 4096;
+/// The blocks of short pages up to which a search reads no pages of tags, since most short pages have a cell.
+const MAX_DENSE_BLOCKS: u64 = 3;
 /// The oldest of this many equal parts of the retained lines expires within about one cycle of a sweep.
 const EXPIRING_LINE_DIVISOR: u64 = 20;
 /// The senders by which the first compared one advances in each round. It is prime.
@@ -120,7 +122,7 @@ impl Backlog {
             if is_likely {
                 choice.offer_sender_pages(gap, &senders.difference(&contacts), other_class);
             } else {
-                choice.offer_short_pages(gap, &senders, other_class);
+                choice.offer_all_pages(gap, &senders, other_class);
             }
             for column in scans.get_header().get_columns() {
                 if let Some((poll_count, index)) =
@@ -174,11 +176,14 @@ impl PageChoice<'_> {
         short_count.min(long_count) <= MAX_CONTACT_PAGES.max(short_count / 4)
     }
 
-    /// Returns the order of a page that starts with `line`: the oldest first, but those last whose cells would probably expire
-    /// before their next scan.
+    /// Returns the order of a page that starts with `line`: the oldest first. If lines expire faster than the client can read
+    /// their tags, those are last whose cells would probably expire before their next scan.
     fn get_line_order(&self, line: u64) -> u64 {
         let Range { start, end } = self.pages.window.get_lines();
-        line.wrapping_sub(start + (end - start) / EXPIRING_LINE_DIVISOR)
+        let block_lines = self.geometries.get_geometry(PageShape::Tags).get_lines(0).end;
+        let block_rounds = self.pages.window.count_slices(PageShape::Tags) * PASS_ROUNDS;
+        let is_slower = block_rounds > block_lines * self.scans.inputs.mailbox_count as u64;
+        line.wrapping_sub(start + u64::from(is_slower) * (end - start) / EXPIRING_LINE_DIVISOR)
     }
 
     /// Offers the unconfirmed pages of some of `senders`, which take turns. The shape that needs fewer pages goes first.
@@ -187,7 +192,9 @@ impl PageChoice<'_> {
         let (geometries, no_readings, senders) =
             (self.geometries, PageReadings::new(code), Vec::from_iter(senders.iter()));
         let readings = if gap.readings.code == code { &gap.readings } else { &no_readings };
-        let blocks = if senders.is_empty() { Vec::new() } else { gap.list_covered_blocks(&self.pages, &geometries) };
+        let mut blocks =
+            if senders.is_empty() { Vec::new() } else { gap.list_covered_blocks(&self.pages, &geometries) };
+        blocks.retain(|&(shape, ..)| shape != PageShape::Tags);
         let [short_count, long_count] = self.count_pages(gap, senders.len());
         let preferred_shape = if short_count < long_count { PageShape::Short } else { PageShape::Long };
         let first_index = self.scans.inputs.round as usize * TURN_STEP % senders.len().max(1);
@@ -211,24 +218,71 @@ impl PageChoice<'_> {
         }
     }
 
-    /// Offers every unconfirmed short page that has one of `senders`. Without evidence, unread cells are likeliest in the newest.
-    fn offer_short_pages(&mut self, gap: &Gap, senders: &ClientSet, class: u32) {
-        let geometry = *self.geometries.get_geometry(PageShape::Short);
-        let has_readings = gap.readings.code == self.scans.inputs.scheme.code;
-        let mut blocks = gap.list_covered_blocks(&self.pages, &self.geometries);
-        blocks.retain(|&(shape, ..)| shape == PageShape::Short);
+    /// Offers the pages of a search of everybody: first those to which tags point, then those of tags, and then the short ones.
+    fn offer_all_pages(&mut self, gap: &Gap, senders: &ClientSet, class: u32) {
+        let blocks = gap.list_covered_blocks(&self.pages, &self.geometries);
+        self.offer_matched_pages(gap, senders, &blocks, class - 1);
+        let uses_tags = self.pages.window.count_slices(PageShape::Short) > 1
+            && gap.count_blocks(self.geometries.get_geometry(PageShape::Short)) > MAX_DENSE_BLOCKS;
         for (shape, block, lines) in blocks {
-            let pages = (0..self.pages.window.count_slices(shape)).map(|slice| Page { shape, block, slice });
-            let order =
-                (false, if gap.evidence == Evidence::None { !lines.start } else { self.get_line_order(lines.start) });
-            for page in Vec::from_iter(pages.filter(|&page| self.pages.find_table_entry(page).is_some())) {
-                for column in self.scans.get_header().get_columns() {
-                    let poll_count = if has_readings { gap.readings.count_polls((page, column)) } else { Some(0) };
-                    if let Some(poll_count) = poll_count
-                        && geometry.iter_senders(page, column).any(|sender| senders.contains(sender))
-                    {
-                        self.offer_page(Poll::Page { column, page }, None, [class, poll_count], order);
-                    }
+            // Without evidence, unread cells are likeliest in the newest lines.
+            let order = if gap.evidence == Evidence::None { !lines.start } else { self.get_line_order(lines.start) };
+            match shape {
+                PageShape::Tags if uses_tags => self.offer_block(gap, senders, (shape, block), [class, 0], order),
+                PageShape::Short => self.offer_block(gap, senders, (shape, block), [class, uses_tags.into()], order),
+                _ => {}
+            }
+        }
+    }
+
+    /// Offers the pages in `blocks` that have a matched tag of one of `senders`.
+    fn offer_matched_pages(
+        &mut self,
+        gap: &Gap,
+        senders: &ClientSet,
+        blocks: &[(PageShape, u64, Range<u64>)],
+        class: u32,
+    ) {
+        let blocks = BTreeSet::from_iter(blocks.iter().map(|&(shape, block, _)| (shape, block)));
+        for (sender, line) in gap.tag_matches.iter().filter(|&(sender, _)| senders.contains(sender)) {
+            for shape in [PageShape::Long, PageShape::Short] {
+                let geometry = self.geometries.get_geometry(shape);
+                let (page, column) = geometry.locate_sender(sender, geometry.get_blocks(&(line..line + 1)).start);
+                if self.scans.get_header().get_columns().contains(&column)
+                    && blocks.contains(&(shape, page.block))
+                    && self.pages.find_table_entry(page).is_some()
+                {
+                    let order = (shape == PageShape::Short, line);
+                    self.offer_page(Poll::Page { column, page }, Some(sender), [class, 0], order);
+                }
+            }
+        }
+    }
+
+    /// Offers every unconfirmed page of `block` that has one of `senders`, as if it had been read `added_count` more times.
+    fn offer_block(
+        &mut self,
+        gap: &Gap,
+        senders: &ClientSet,
+        (shape, block): (PageShape, u64),
+        [class, added_count]: [u32; 2],
+        order: u64,
+    ) {
+        let (geometry, order) = (*self.geometries.get_geometry(shape), (shape == PageShape::Short, order));
+        let has_readings = gap.readings.code == self.scans.inputs.scheme.code;
+        let pages = (0..self.pages.window.count_slices(shape)).map(|slice| Page { shape, block, slice });
+        for page in Vec::from_iter(pages.filter(|&page| self.pages.find_table_entry(page).is_some())) {
+            for column in self.scans.get_header().get_columns() {
+                let poll_count = if has_readings { gap.readings.count_polls((page, column)) } else { Some(0) };
+                if let Some(poll_count) = poll_count
+                    && geometry.iter_senders(page, column).any(|sender| senders.contains(sender))
+                {
+                    self.offer_page(
+                        Poll::Page { column, page },
+                        None,
+                        [class, poll_count.saturating_add(added_count)],
+                        order,
+                    );
                 }
             }
         }

@@ -24,6 +24,7 @@ use super::cells::CellKey;
 use super::index_search::IndexSearch;
 use super::page_readings::{Geometries, PageReadings, compute_fingerprint};
 use super::snapshot::MailboxReading;
+use super::tag_matches::TagMatches;
 
 /// The rounds for which a submission is assumed to stay pending at most, when a locator's round is determined.
 const MAX_PENDING_ROUNDS: Round = 4096;
@@ -88,6 +89,7 @@ pub struct Gap {
     /// The cells that the gap has returned, and the submission round of each that is subtracted from `difference`.
     found_cells: BTreeMap<CellKey, Option<Round>>,
     pub readings: PageReadings,
+    pub tag_matches: TagMatches,
     /// The search of the legacy rows among `rows`.
     pub index_search: IndexSearch,
 }
@@ -147,6 +149,7 @@ impl Gap {
             has_residuals: false,
             found_cells: BTreeMap::new(),
             readings: PageReadings::new(Code::from_lanes(1)),
+            tag_matches: TagMatches::default(),
         }
     }
 
@@ -278,6 +281,7 @@ impl Gap {
         if end_line < self.lines.end || table.first_line > self.first_retained_line {
             (self.lines.end, self.first_retained_line) = (end_line, table.first_line.max(self.first_retained_line));
             self.finish_senders(self.open_senders.clone().iter());
+            self.tag_matches.retain_lines(&self.get_retained_lines());
         }
     }
 
@@ -400,6 +404,30 @@ impl Gap {
         blocks
     }
 
+    /// Records the unread pages of `sender` in `lines` if one of its `entries` there has a tag for the mailbox.
+    fn match_tags(
+        &mut self,
+        sender: ClientId,
+        mut entries: Vec<Entry>,
+        lines: &Range<u64>,
+        open_entries: &EntryOpener<'_>,
+    ) {
+        // The tag of a submission of protocol 3 matches every key.
+        entries.retain(|entry| !self.rounds.contains(&entry.tag.value().into()));
+        if !self.open_senders.contains(sender)
+            || open_entries([sender, self.mailbox], &entries, self.rounds.clone()).is_empty()
+        {
+            return;
+        }
+        let geometries = Geometries::new(self.readings.code);
+        let short = geometries.get_geometry(PageShape::Short);
+        for line in short.get_blocks(lines).map(|block| short.get_lines(block).end.min(self.lines.end) - 1) {
+            if self.readings.count_entry_polls(&geometries, PageShape::Short, sender, line) == 0 {
+                self.tag_matches.insert(sender, line);
+            }
+        }
+    }
+
     /// Searches a `polled` page, and returns the new cells.
     pub fn record_page(&mut self, polled: &PolledPage<'_>, open_entries: &EntryOpener<'_>) -> Vec<CellKey> {
         let &PolledPage { page, column, code, cell, .. } = polled;
@@ -426,8 +454,13 @@ impl Gap {
             self.finish_senders(senders);
             return Vec::new();
         }
+        if page.shape == PageShape::Tags {
+            senders.zip(entries).for_each(|(sender, entries)| self.match_tags(sender, entries, &lines, open_entries));
+            return Vec::new();
+        }
         let (mut cells, mut subtracted) = (Vec::new(), Vec::new());
         for (client, entries) in senders.zip(entries) {
+            self.tag_matches.remove_lines(client, &lines);
             if self.open_senders.contains(client) {
                 for (round, value) in open_entries([client, self.mailbox], &entries, self.rounds.clone()) {
                     cells.extend(

@@ -15,6 +15,7 @@ mod page_readings;
 mod restarts;
 mod senders;
 mod snapshot;
+mod tag_matches;
 #[cfg(test)]
 pub mod tests;
 mod v1;

@@ -33,13 +33,13 @@ pub struct PageReadings {
     readings: BTreeMap<(Page, usize), Reading>,
 }
 
-/// Both geometries of one code.
+/// All geometries of one code.
 #[derive(Clone, Copy)]
-pub struct Geometries([PageGeometry; 2]);
+pub struct Geometries([PageGeometry; PageShape::ALL.len()]);
 
 impl Geometries {
     pub fn new(code: Code) -> Self {
-        Self([PageShape::Short, PageShape::Long].map(|shape| PageGeometry::new(shape, code)))
+        Self(PageShape::ALL.map(|shape| PageGeometry::new(shape, code)))
     }
 
     pub fn get_geometry(&self, shape: PageShape) -> &PageGeometry {
@@ -68,7 +68,8 @@ impl PageReadings {
             let key = geometry.locate_sender(sender, geometry.get_blocks(&(line..line + 1)).start);
             self.count_polls(key).unwrap_or(u32::MAX).min(if key.0.shape == shape { u32::MAX } else { 1 })
         };
-        geometries.0.iter().map(count_polls).fold(0, u32::saturating_add)
+        let both = [PageShape::Short, PageShape::Long].map(|shape| geometries.get_geometry(shape));
+        both.into_iter().map(count_polls).fold(0, u32::saturating_add)
     }
 
     /// Records a reading, whose `fingerprint` is `None` if it is malformed. Returns whether the page is confirmed.
@@ -88,7 +89,7 @@ impl PageReadings {
     /// Returns whether confirmed pages have all entries of `sender` in `lines`. `geometries` must be those of `code`.
     pub fn has_confirmed_lines(
         &self,
-        Geometries([short, long]): &Geometries,
+        Geometries([short, long, _]): &Geometries,
         sender: ClientId,
         lines: &Range<u64>,
     ) -> bool {

@@ -33,9 +33,13 @@ const ENTRY_ELEMENTS: usize = 2;
 const GROUP_LINES: u64 = 6;
 /// The elements of a *field*, which holds one sender's entries of a group.
 const FIELD_ELEMENTS: usize = ENTRY_ELEMENTS * GROUP_LINES as usize;
-const CELL_FIELDS: usize = BODY_ELEMENTS / FIELD_ELEMENTS;
+/// The fields of a cell. A copy of the tag of each follows them, without zeros.
+const CELL_FIELDS: usize = 84;
+/// The indices of those copies, in stored order.
+const TAG_COPIES: Range<usize> = CELL_FIELDS * FIELD_ELEMENTS..CELL_FIELDS * (FIELD_ELEMENTS + 1);
+const _: () = assert!(TAG_COPIES.end < BODY_ELEMENTS);
 /// The lines after which each sender moves to the next column, so that one fetch can read several of its pages.
-const ROTATION_LINES: u64 = GROUP_LINES * CELL_FIELDS as u64;
+const ROTATION_LINES: u64 = GROUP_LINES * (BODY_ELEMENTS / FIELD_ELEMENTS) as u64;
 
 /// What the table states about one submission. It is zero if the sender has none in that line.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -66,6 +70,11 @@ fn get_entry_index(sender: ClientId, line: u64) -> usize {
     get_field(sender) % CELL_FIELDS * FIELD_ELEMENTS + (line % GROUP_LINES) as usize * ENTRY_ELEMENTS
 }
 
+/// Returns the index of the copy of the tag of `sender` in a cell, in stored order.
+fn get_copy_index(sender: ClientId) -> usize {
+    TAG_COPIES.start + get_field(sender) % CELL_FIELDS
+}
+
 /// The lines of one commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitLines {
@@ -85,14 +94,16 @@ impl CommitLines {
         u64::from(self.line_count) * count_line_rows(self.sender_count.into())
     }
 
-    /// Returns the indices, in the concatenated bodies of the rows, of the entry of `sender` in the line with `rank`.
-    fn locate_entry(&self, rank: u8, sender: ClientId) -> Option<[usize; ENTRY_ELEMENTS]> {
+    /// Returns the indices, in the concatenated bodies of the rows, of the entry of `sender` in the line with `rank`, and of
+    /// the copy of its tag.
+    fn locate_entry(&self, rank: u8, sender: ClientId) -> Option<[usize; ENTRY_ELEMENTS + 1]> {
         let (line, line_rows) = (self.first_line + u64::from(rank), count_line_rows(self.sender_count.into()));
         let row = usize::from(rank) * line_rows as usize + get_field(sender) / CELL_FIELDS;
         let cell_start = (row * COLUMN_COUNT + get_column(sender, line)) * BODY_ELEMENTS;
         // A stored cell starts with the last element of its body.
-        let get_index = |offset| cell_start + (get_entry_index(sender, line) + offset + TAG_INDEX) % BODY_ELEMENTS;
-        (rank < self.line_count && sender.0 < self.sender_count).then(|| std::array::from_fn(get_index))
+        let get_index = |stored_index| cell_start + (stored_index + TAG_INDEX) % BODY_ELEMENTS;
+        let stored_indices = [get_entry_index(sender, line), get_entry_index(sender, line) + 1, get_copy_index(sender)];
+        (rank < self.line_count && sender.0 < self.sender_count).then(|| stored_indices.map(get_index))
     }
 
     /// Returns the concatenated bodies of their rows. Each of `entries` has the rank of its line, and its sender.
@@ -101,8 +112,8 @@ impl CommitLines {
         // No field has this element. A poll of a cell of zeros would count as unanswered, and never finish.
         cells.chunks_mut(BODY_ELEMENTS).for_each(|cell| cell[TAG_INDEX - 1] = Fp::ONE);
         for (rank, sender, entry) in entries {
-            if let Some([first, second]) = self.locate_entry(rank, sender) {
-                (cells[first], cells[second]) = (entry.tag, entry.masked_position);
+            if let Some([first, second, copy]) = self.locate_entry(rank, sender) {
+                (cells[first], cells[second], cells[copy]) = (entry.tag, entry.masked_position, entry.tag);
             }
         }
         cells
@@ -111,7 +122,7 @@ impl CommitLines {
     /// The inverse of [`Self::build_rows`].
     pub fn read_entries(&self, cells: &[Fp]) -> Vec<(u8, ClientId, Entry)> {
         let read_entry = |(rank, sender)| {
-            let [tag, masked_position] = self.locate_entry(rank, sender)?.map(|index| cells[index]);
+            let [tag, masked_position, _] = self.locate_entry(rank, sender)?.map(|index| cells[index]);
             Some((rank, sender, Entry { tag, masked_position })).filter(|item| item.2 != Entry::default())
         };
         let senders = (0..self.sender_count).map(ClientId);

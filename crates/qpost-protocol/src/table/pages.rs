@@ -10,7 +10,10 @@ use qpost_field::{Fp, add_assign};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use super::{CELL_FIELDS, Entry, FIELD_ELEMENTS, GROUP_LINES, ROTATION_LINES, get_column, get_entry_index, get_field};
+use super::{
+    CELL_FIELDS, Entry, FIELD_ELEMENTS, GROUP_LINES, ROTATION_LINES, TAG_COPIES, get_column, get_copy_index,
+    get_entry_index, get_field,
+};
 use crate::ClientId;
 use crate::code::Code;
 use crate::parameters::COLUMN_COUNT;
@@ -18,10 +21,12 @@ use crate::parameters::COLUMN_COUNT;
 /// The proportions of a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PageShape {
-    /// 31 senders in each column, and up to 18 lines.
+    /// 28 senders in each column, and up to 18 lines.
     Short,
     /// One sender in each column, and up to 558 lines.
     Long,
+    /// 84 senders in each column, and up to 13 lines. It has their tags, but no positions.
+    Tags,
 }
 
 /// The pages of all columns that have one range of lines and one range of fields.
@@ -50,31 +55,47 @@ pub struct PageGeometry {
 }
 
 impl PageShape {
+    /// In the order of their discriminants.
+    pub const ALL: [Self; 3] = [Self::Short, Self::Long, Self::Tags];
+
     /// Returns the fields of a slice.
     pub(crate) const fn get_field_count(self) -> usize {
         match self {
             Self::Short => CELL_FIELDS / 3,
             Self::Long => 1,
+            Self::Tags => CELL_FIELDS,
         }
+    }
+
+    /// Returns the consecutive lines that a page sums.
+    fn get_group_lines(self) -> u64 {
+        if self == Self::Tags { 1 } else { GROUP_LINES }
     }
 }
 
 impl PageGeometry {
     /// Returns the dimensions with the most lines that fit a cell.
     pub fn new(shape: PageShape, code: Code) -> Self {
-        let (field_count, is_short) = (shape.get_field_count(), shape == PageShape::Short);
-        let line_unit = if is_short { GROUP_LINES } else { Self::new(PageShape::Short, code).line_count };
+        let (field_count, is_long) = (shape.get_field_count(), shape == PageShape::Long);
+        let line_unit = if is_long { Self::new(PageShape::Short, code).line_count } else { shape.get_group_lines() };
         let geometry = Self { shape, code, field_count, codeword_count: 0, line_count: 0 };
         let slices = 0..(CELL_FIELDS / field_count) as u64;
         let codeword_count = slices.map(|slice| geometry.get_codewords(slice).len()).max().unwrap_or(1);
-        let max_lines = ((code.get_group_codewords() - 1) / codeword_count) as u64 * GROUP_LINES;
+        let max_lines = ((code.get_group_codewords() - 1) / codeword_count) as u64 * shape.get_group_lines();
         Self { codeword_count, line_count: max_lines - max_lines % line_unit, ..geometry }
     }
 
     /// Returns the codewords of a cell that hold the fields of `slice`.
     fn get_codewords(&self, slice: u64) -> Range<usize> {
         let (first_field, lanes) = (slice as usize * self.field_count % CELL_FIELDS, self.code.get_stripe_lanes());
-        first_field * FIELD_ELEMENTS / lanes..((first_field + self.field_count) * FIELD_ELEMENTS).div_ceil(lanes)
+        let fields = first_field * FIELD_ELEMENTS..(first_field + self.field_count) * FIELD_ELEMENTS;
+        let elements = if self.shape == PageShape::Tags { TAG_COPIES } else { fields };
+        elements.start / lanes..elements.end.div_ceil(lanes)
+    }
+
+    /// Returns the first codeword of the group of `line` in a page of `block`.
+    fn locate_group(&self, block: u64, line: u64) -> usize {
+        ((line - self.get_lines(block).start) / self.shape.get_group_lines()) as usize * self.codeword_count
     }
 
     /// Returns the blocks that have one of `lines`.
@@ -115,10 +136,10 @@ impl PageGeometry {
     /// read, and `shares` has the server's share of the row of `page.slice` for each of those lines, or nothing if the line
     /// has no such row.
     pub fn assemble_share(&self, page: Page, lines: Range<u64>, shares: &[Vec<Fp>]) -> Vec<Fp> {
-        let (first_line, codewords) = (self.get_lines(page.block).start, self.get_codewords(page.slice));
+        let codewords = self.get_codewords(page.slice);
         let (mut page_share, length) = (vec![Fp::ZERO; self.code.get_row_elements()], self.code.get_group_codewords());
         for (line, share) in lines.zip(shares) {
-            let start = ((line - first_line) / GROUP_LINES) as usize * self.codeword_count;
+            let start = self.locate_group(page.block, line);
             for (target, source) in page_share.chunks_mut(length).zip(share.chunks(length)) {
                 add_assign(&mut target[start..][..codewords.len()], &source[codewords.clone()]);
             }
@@ -129,13 +150,15 @@ impl PageGeometry {
     }
 
     /// Returns the nonzero entries of `sender` in `lines`, which must be in `block`. `cell` is its page in stored order.
+    /// The entries of a page of tags have zero as their masked position.
     pub fn read_entries(&self, sender: ClientId, block: u64, cell: &[Fp], lines: Range<u64>) -> Vec<Entry> {
-        let (first_line, lanes) = (self.get_lines(block).start, self.code.get_stripe_lanes());
+        let (lanes, has_positions) = (self.code.get_stripe_lanes(), self.shape != PageShape::Tags);
         let skipped_count = self.get_codewords(self.locate_sender(sender, block).0.slice).start * lanes;
         let read_entry = |line: u64| {
-            let group_start = ((line - first_line) / GROUP_LINES) as usize * self.codeword_count * lanes;
-            let index = group_start + get_entry_index(sender, line) - skipped_count;
-            let &[tag, masked_position] = cell.get(index..)?.first_chunk()?;
+            let stored_index = if has_positions { get_entry_index(sender, line) } else { get_copy_index(sender) };
+            let index = self.locate_group(block, line) * lanes + stored_index - skipped_count;
+            let (tag, masked_position) =
+                (*cell.get(index)?, if has_positions { *cell.get(index + 1)? } else { Fp::ZERO });
             Some(Entry { tag, masked_position }).filter(|&entry| entry != Entry::default())
         };
         lines.filter_map(read_entry).collect()
@@ -152,15 +175,15 @@ mod tests {
     #[test]
     fn blocks_partition_the_lines_and_nest_in_every_code() {
         for code in Code::iter_codes() {
-            let [short, long] = [PageShape::Short, PageShape::Long].map(|shape| PageGeometry::new(shape, code));
-            for geometry in [short, long] {
+            let [short, long, tags] = PageShape::ALL.map(|shape| PageGeometry::new(shape, code));
+            for geometry in [short, long, tags] {
                 assert!(geometry.get_blocks(&(0..1116)).flat_map(|block| geometry.get_lines(block)).eq(0..1116));
             }
             for lines in (0..9).map(|block| long.get_lines(block)) {
                 assert!(short.get_blocks(&lines).flat_map(|block| short.get_lines(block)).eq(lines));
             }
             if COLUMN_COUNT.is_multiple_of(code.get_stripe_lanes()) {
-                assert_eq!((short.line_count, long.line_count), (18, 558), "{code:?}");
+                assert_eq!((short.line_count, long.line_count, tags.line_count), (18, 558, 13), "{code:?}");
             }
         }
     }
@@ -168,17 +191,17 @@ mod tests {
     #[test]
     fn page_that_is_assembled_from_code_shares_has_the_entries_of_its_senders() {
         let create_entry =
-            |sender: ClientId, line| Entry { tag: Fp::new(sender.0), masked_position: Fp::from_u64(line) };
-        for (lanes, sender) in [(2, 1115), (12, 0), (60, 1500), (72, 2231), (132, 1116)] {
+            |sender: ClientId, line| Entry { tag: Fp::new(1 + sender.0), masked_position: Fp::from_u64(line) };
+        for (lanes, sender) in [(2, 1007), (12, 0), (60, 1500), (72, 2015), (132, 1008)] {
             let (code, sender) = (Code::from_lanes(lanes), ClientId(sender));
-            for geometry in [PageShape::Short, PageShape::Long].map(|shape| PageGeometry::new(shape, code)) {
+            for geometry in PageShape::ALL.map(|shape| PageGeometry::new(shape, code)) {
                 let block = geometry.get_blocks(&(558..559)).start;
                 let ((page, column), end_line) = (geometry.locate_sender(sender, block), geometry.get_lines(block).end);
                 let (lines, points) =
                     (end_line - 7..end_line, Vec::from_iter(code.get_column_lanes(column).map(get_lane_point)));
                 let encode_line = |line| {
-                    let entries = (0..2232).map(ClientId).map(|sender| (0, sender, create_entry(sender, line)));
-                    let commit = CommitLines { first_line: line, line_count: 1, sender_count: 2232, first_round: 0 };
+                    let entries = (0..2016).map(ClientId).map(|sender| (0, sender, create_entry(sender, line)));
+                    let commit = CommitLines { first_line: line, line_count: 1, sender_count: 2016, first_round: 0 };
                     let cells = commit.build_rows(entries);
                     let row = cells.chunks(cells.len() / 2).nth(geometry.get_row_offset(page.slice) as usize);
                     code.encode_cells(row.unwrap(), &points)
@@ -193,7 +216,8 @@ mod tests {
                 assert_eq!(cell.last(), Some(&Fp::ONE));
                 assert!(geometry.iter_senders(page, column).any(|other| other == sender));
                 for sender in geometry.iter_senders(page, column) {
-                    let expected = Vec::from_iter(lines.clone().map(|line| create_entry(sender, line)));
+                    let has_positions = u64::from(geometry.shape != PageShape::Tags);
+                    let expected = Vec::from_iter(lines.clone().map(|line| create_entry(sender, line * has_positions)));
                     assert!(geometry.read_entries(sender, block, &cell, lines.clone()) == expected, "{code:?}");
                 }
             }

@@ -1,7 +1,8 @@
 //! The pages of a window, whose entries follow those of its rows.
 //!
-//! Half of a short window's pages are the newest short ones, and the other half are older ones at a prime stride. A long
-//! window adds long pages. The *index* of a page of the table is its block times the slices per block, plus its slice.
+//! A quarter of a short window's pages are the newest short ones. Half are older ones, and a quarter are pages of tags, each at
+//! a prime stride. A long window adds long pages.
+//! The *index* of a page of the table is its block times the slices per block, plus its slice.
 
 use std::ops::Range;
 
@@ -74,7 +75,7 @@ impl PageWindow {
 
     /// Returns the pages of `shape` in each block.
     pub fn count_slices(&self, shape: PageShape) -> u64 {
-        u64::from(self.slice_count) * (PageShape::Short.get_field_count() / shape.get_field_count()) as u64
+        (usize::from(self.slice_count) * PageShape::Short.get_field_count()).div_ceil(shape.get_field_count()) as u64
     }
 
     pub(super) fn is_valid(&self) -> bool {
@@ -85,7 +86,7 @@ impl PageWindow {
 
 impl Window {
     /// Returns the kind, the spanned indices and the stride of each range of pages, in the order of the entries.
-    fn list_page_spans(&self, scheme: &FetchScheme) -> [(PageKind, Range<u64>, u64); 4] {
+    fn list_page_spans(&self, scheme: &FetchScheme) -> [(PageKind, Range<u64>, u64); 5] {
         let (pages, page_length) = (&self.pages, legacy::get_page_length(scheme.code));
         let get_indices = |shape, lines| {
             let blocks = PageGeometry::new(shape, scheme.code).get_blocks(&lines);
@@ -100,8 +101,10 @@ impl Window {
 
         let half_count = (scheme.get_page_capacity() - if legacy.is_empty() { 0 } else { legacy_count }) / 2;
         let short = get_indices(PageShape::Short, pages.get_lines());
-        let newest = take_newest(&short, half_count);
+        let newest = take_newest(&short, half_count / 2);
         let old_stride = round_up_stride((newest.start - short.start).div_ceil(half_count));
+        let tags = get_indices(PageShape::Tags, pages.get_lines());
+        let tag_stride = round_up_stride((tags.end - tags.start).div_ceil(half_count / 2));
 
         // They at most double the entries for which a fetch is admitted.
         let admitted_count = self.count_lagging_entries(&scheme.levels) + scheme.get_max_short_entries();
@@ -111,6 +114,7 @@ impl Window {
             (PageKind::Table(PageShape::Short), short.start..newest.start, old_stride),
             (PageKind::Table(PageShape::Short), newest, 1),
             (PageKind::Table(PageShape::Long), take_newest(&long, admitted_count.min(MAX_LONG_PAGES)), 1),
+            (PageKind::Table(PageShape::Tags), tags, tag_stride),
             (PageKind::Index, legacy, legacy_stride),
         ]
     }
@@ -140,7 +144,7 @@ pub struct PageRanges {
     /// That of its header.
     pub window: PageWindow,
     /// In the order of the entries.
-    pub ranges: [(PageKind, StridedRange); 4],
+    pub ranges: [(PageKind, StridedRange); 5],
 }
 
 impl PageRanges {

@@ -68,10 +68,11 @@ fn short_windows_cover_every_short_and_index_page_and_long_ones_the_long_pages()
         let passes = Vec::from_iter((0..pass_count).map(|pass| window.list_pages(&scheme, PASS_ROUNDS * pass)));
         indices.all(|index| passes.iter().any(|pages| pages.find_entry(kind, index).is_some()))
     };
-    let [short, long] = [PageShape::Short, PageShape::Long].map(PageKind::Table);
-    assert!(is_covered(window, 1, short, 820 * 14..838 * 14) && is_covered(window, 31, short, 277 * 14..838 * 14));
-    assert!(is_covered(window, 131, PageKind::Index, 4..4279) && !is_covered(window, 1, long, 27 * 434..27 * 434 + 1));
-    assert!(is_covered(window.with_lagging_rows(0..9, 0), 1, long, 19 * 434..28 * 434));
+    let [short, long, tags] = PageShape::ALL.map(PageKind::Table);
+    assert!(is_covered(window, 1, short, 829 * 14..838 * 14) && is_covered(window, 31, short, 277 * 14..838 * 14));
+    assert!(is_covered(window, 131, PageKind::Index, 4..4279) && !is_covered(window, 1, long, 27 * 392..27 * 392 + 1));
+    assert!(is_covered(window.with_lagging_rows(0..9, 0), 1, long, 19 * 392..28 * 392));
+    assert!(is_covered(window, 31, tags, 385 * 5..1163 * 5));
 }
 
 #[test]

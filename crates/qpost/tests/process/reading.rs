@@ -47,8 +47,10 @@ fn recipient_names_the_sender_of_a_burst_beyond_its_polls_and_resends_deliver_th
     wait_until("all mailboxes are admitted", || get_status("--dir ana")["directory_length"] == 25);
     wait_until("the retention applies", || get_status(recipient)["forecast"]["retention_seconds"] == 40);
     drop(sender);
+    wait_until("the recipient knows the sender", || get_status(recipient)["directory_length"] == 25);
+    run_qpost(root, &format!("contacts {recipient} ana --accept"));
 
-    let texts = Vec::from_iter((100..340).map(|index| qpost_fixtures::create_random_text(index, 4000)));
+    let mut texts = Vec::from_iter((0..240).map(|index| qpost_fixtures::create_random_text(index, 4000)));
     texts[..239].iter().for_each(|text| _ = run_qpost(root, &format!("send --dir ana client0 {text}")));
     let sender = start_sender();
     wait_until("the sender runs", || get_status("--dir ana")["queued_cell_count"].as_u64() < Some(239));
@@ -62,7 +64,9 @@ fn recipient_names_the_sender_of_a_burst_beyond_its_polls_and_resends_deliver_th
 
     let _sender = start_sender();
     let inbox = query_json(root, &format!("inbox {recipient} --wait-count 240 --timeout 900"));
+    // A message that waits for an expired one is shown once its sender has suspended that.
     let mut read_texts = list_strings(&inbox, "text");
+    texts.sort_unstable();
     read_texts.sort_unstable();
     assert!(read_texts == texts);
 }

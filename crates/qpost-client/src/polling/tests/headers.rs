@@ -20,8 +20,8 @@ fn sweep_is_the_same_with_and_without_a_search() {
     let [idle, others @ ..] = [0, 520, 2000].map(|mail_count| {
         let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
         model.publish_rounds(600, mail_count, 0);
-        model.run_rounds(2000)
+        model.run_rounds(2100)
     });
-    assert!(idle[1800].window.is_long() && !idle[1999].window.is_long());
+    assert!(idle[1800].window.is_long() && !idle[2099].window.is_long());
     assert!(others.iter().all(|headers| *headers == idle));
 }

@@ -108,7 +108,6 @@ fn backlog_that_outlasts_the_lag_of_its_rows_is_read_by_the_sweep() {
 }
 
 #[test]
-#[should_panic(expected = "cells expired")]
 fn one_mailbox_reads_700_cells_of_strangers_after_6_and_a_half_days() {
     measure_rounds(
         "700 after 6.5 days",

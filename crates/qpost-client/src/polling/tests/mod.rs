@@ -5,5 +5,6 @@ mod latency;
 mod mass_return;
 pub mod model;
 mod resends;
+mod tags;
 
 pub use model::Model;

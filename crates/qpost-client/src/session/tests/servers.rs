@@ -582,7 +582,7 @@ impl Servers {
 }
 
 /// The senders that a line has.
-pub const SENDER_COUNT: u32 = 372;
+pub const SENDER_COUNT: u32 = 336;
 
 fn generate_fillers(row: u64) -> Vec<Vec<Fp>> {
     let mut fillers = Prf::new(&[4; 32], &row.to_le_bytes());

@@ -45,7 +45,7 @@ fn describe_commit(line: u64) -> CommitLines {
 }
 
 fn create_entry(sender: ClientId, line: u64) -> Entry {
-    Entry { tag: Fp::new(sender.0), masked_position: Fp::from_u64(line) }
+    Entry { tag: Fp::new(1 + sender.0), masked_position: Fp::from_u64(line) }
 }
 
 /// Returns the index of the lines below `row_count`. Those before [`FIRST_LINE`] have no stored row.
@@ -184,7 +184,7 @@ impl Scenario {
     /// Polls the first, the last and a random stored row of the window, an index page, its newest page, and a dummy.
     pub fn add_fetch(&mut self, mut header: FetchHeader) {
         let rows = intersect_rows(&(0..header.window.end), &STORED_ROWS);
-        let cells = [rows.start, rows.end - 1, self.rng.random_range(rows.clone())].map(PollTarget::Cell);
+        let mut cells = [rows.start, rows.end - 1, self.rng.random_range(rows.clone())].map(PollTarget::Cell);
         let (table, code) = (create_line_index(rows.end).get_extent(rows.start, 0), self.epoch.get_code());
         let long_line_count = table.line_count - table.first_line;
         header.window.pages = PageWindow { long_line_count, ..PageWindow::from_extent(&table, rows.start) };
@@ -193,6 +193,11 @@ impl Scenario {
         let shape = if header.window.is_long() { PageShape::Long } else { PageShape::Short };
         if let Some(block) = PageGeometry::new(shape, code).get_blocks(&header.window.pages.get_lines()).next_back() {
             pages[0] = PollTarget::Page(Page { shape, block, slice: 1 });
+        }
+        // Half of the fetches poll a page of tags in place of the random row.
+        let tag_blocks = PageGeometry::new(PageShape::Tags, code).get_blocks(&header.window.pages.get_lines());
+        if let Some(block) = tag_blocks.last().filter(|_| matches!(cells[2], PollTarget::Cell(row) if row % 2 == 0)) {
+            cells[2] = PollTarget::Page(Page { shape: PageShape::Tags, block, slice: 0 });
         }
         let targets = [Some(cells[0]), Some(pages[0]), None, Some(cells[1]), Some(pages[1]), Some(cells[2])];
         self.add_polls(1, header, targets);
@@ -274,8 +279,10 @@ impl Scenario {
                     let geometry = PageGeometry::new(page.shape, code);
                     let lines = intersect_rows(&geometry.get_lines(page.block), &header.window.pages.get_lines());
                     geometry.iter_senders(page, column).all(|sender| {
-                        let expected =
-                            lines.clone().filter(|_| sender.0 < SENDER_COUNT).map(|line| create_entry(sender, line));
+                        let expected = lines
+                            .clone()
+                            .filter(|_| sender.0 < SENDER_COUNT)
+                            .map(|line| create_entry(sender, line * u64::from(page.shape != PageShape::Tags)));
                         expected.eq(geometry.read_entries(sender, page.block, &cell, geometry.get_lines(page.block)))
                     })
                 }

@@ -1,0 +1,61 @@
+//! The search of everybody through pages of tags.
+
+use std::time::Duration;
+
+use qpost_field::{Fp, get_lane_point};
+use qpost_protocol::ClientId;
+use qpost_protocol::code::Code;
+use qpost_protocol::keys::Secret;
+use qpost_protocol::parameters::Parameters;
+use qpost_protocol::table::{CommitLines, Entry, EntryKey, PageGeometry, PageShape, TableExtent};
+
+use super::model::*;
+use crate::polling::gap::{Evidence, Gap};
+use crate::polling::{MailboxReading, PolledPage};
+
+#[test]
+fn tag_of_the_pair_key_matches_until_its_page_is_read_and_finishes_no_sender() {
+    let (code, sender, key) = (Code::from_lanes(1), ClientId(700), EntryKey(Secret::from_bytes([1; 32])));
+    let entry = Entry { tag: key.compute_tag(5), masked_position: Fp::new(3) + key.compute_mask(5) };
+    // The others have the tag of another key, and that of protocol 3.
+    let entries = [(700, entry.tag), (712, Fp::new(99)), (724, Fp::new(5))];
+    let rows = CommitLines { first_line: 20, line_count: 1, sender_count: 800, first_round: 0 }
+        .build_rows(entries.map(|(sender, tag)| (0, ClientId(sender), Entry { tag, ..entry })));
+    let table = TableExtent { line_count: 21, sender_count: 800, ..TableExtent::default() };
+    let reading = MailboxReading { table, round: 9, ..MailboxReading::default() };
+    let mut gap = Gap::new(ClientId(0), &reading, 0..9, 20..21, Evidence::Partial);
+    for (shape, cell_count, match_count) in [(PageShape::Tags, 0, 1), (PageShape::Tags, 0, 1), (PageShape::Long, 1, 0)]
+    {
+        let geometry = PageGeometry::new(shape, code);
+        let (page, column) = geometry.locate_sender(sender, geometry.get_blocks(&(20..21)).start);
+        let row_share = code.encode_cells(&rows, &[get_lane_point(0)]).row(0).to_vec();
+        let cell = &geometry.assemble_share(page, 20..21, &[row_share])[code.get_column_codewords(column)];
+        let polled = PolledPage { page, column, code, lines: 0..21, cell };
+        assert_eq!(gap.record_page(&polled, &|_, entries, rounds| key.open_entries(entries, rounds)).len(), cell_count);
+        assert_eq!(Vec::from_iter(gap.tag_matches.iter()), vec![(sender, 20); match_count]);
+        assert_eq!(gap.get_open_senders().len(), 800);
+    }
+}
+
+/// Asserts that one mailbox reads `cell_count` cells of strangers after `absent_rounds`, or at least reports those that expire.
+fn assert_no_expiry(network: ModelNetwork, absent_rounds: u64, cell_count: usize, alteration_probability: f64) {
+    let mut model = Model::join_network(network, 1, 2 * RETENTION_ROUNDS, 1);
+    model.skip_stored_rows();
+    (model.loss_probability, model.alteration_probability) = (0.01, alteration_probability);
+    model.publish_rounds(absent_rounds, cell_count, 0);
+    model.drain_backlog(0);
+    assert!(model.backlog.count_expired_cells()[1] >= model.unread.len() as u64, "the notice omits cells");
+    assert!(model.unread.is_empty(), "{} cells expired", model.unread.len());
+}
+
+#[test]
+fn none_of_1000_cells_expires_after_3_days_although_a_fifth_of_the_pages_are_altered() {
+    assert_no_expiry(create_network(ROWS_PER_ROUND), 3 * DAY_ROUNDS, 1000, 0.2);
+}
+
+#[test]
+#[should_panic(expected = "cells expired")]
+fn none_of_700_cells_of_strangers_expires_after_3_days_among_50000_clients() {
+    let parameters = Parameters::derive_defaults(1000, 50_000, Duration::from_secs(60), 0);
+    assert_no_expiry(ModelNetwork::new(&parameters, 1000, 4222, RETENTION_ROUNDS), 3 * DAY_ROUNDS, 700, 0.0);
+}
