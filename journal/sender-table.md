@@ -36,7 +36,17 @@ Two cases became worse:
 - A reply with all sums can delay the next acknowledgements. At 9 kbit/s in a mock network of one lane, a client then misses some rounds. The warning
   about a slow link now needs two slow rounds.
 
-A recipient can now prove that a cell came from a mailbox, by revealing the mask of its entry. Before, it could have forged the cell.
+A recipient can now prove that a cell came from a mailbox, by revealing the mask of its entry. Before, it could have forged the cell. No sound repair was found.
+A flooder cannot crowd out an entry because only its sender writes it. Whatever the recipient computes from that entry and its keys, a verifier with those keys can repeat.
+
+| option | why not |
+|---|---|
+| Ephemeral or erased entry keys | An entry still commits to 62 bits, and a dishonest recipient keeps the key. A first message and a restored backup need the static key. |
+| Dummies with a valid tag for a random recipient | A tag then proves nothing, but the position still names a cell that decrypts to the text. |
+| Entries with part of the position | The tag still proves who wrote to whom, and each omitted bit doubles the polls. |
+| A secret-shared table | Any client can poll it, so a verifier can too. |
+| Shuffled entries | That is release 0.3.0, in which a flood buries mail and blocking saves no poll. |
+| No table, and [copies of the mailbox](sweeps.md#what-remains) | It is deniable, since a recipient can forge its replies. But 600 cells in one round would hide that round's mail for good. |
 
 **Later corrections.**
 

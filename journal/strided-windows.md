@@ -87,16 +87,23 @@ crates/qpost-lab/scripts/measure_floods.py D 4 18100   # 10 servers, 74 clients,
 
 With an unoptimized build and rounds of 3 s, 2 of 18 online messages took over 6 rounds: 6.1 and 6.4. Late replies are the probable cause.
 
-**No real run has confirmed the model's bursts.** Two with 2,000 clients got too little of that machine to commit their rounds. With 30 servers
-and rounds of 15 s, a commit took 26 s, and about 180 core-seconds. With 10 servers and rounds of 20 s, it took up to 121 s. The next attempt would be:
+The fourth run with 2,000 clients confirmed the model, and `docs/protocol/schedule.md` has its result. It preceded the [sweeps](sweeps.md), which do not
+affect online clients. The first two got too little of that machine to commit rounds of 15 and 20 s. The third, with 45 s, was stopped after 21
+rounds with 1,046 of 1,500 messages read, where the fourth had 1,344. Its commits took a steady 27 s, and the fourth's 4 s: 30 servers had paced
+their traffic to the default uplink.
 
-```sh
-crates/qpost-lab/scripts/write_burst_workload.py 30 > W
-qpost-lab run --workload W --dir D --round-seconds 36 --prefill-days 0.5 --max-drain-rounds 60 --history H   # 6 cores, 20 GB
-qpost-lab model-reading --servers 30 --clients 2000 --cells 100 --round-seconds 36
-```
+## The deadline for 6 cells
 
-The median of the recipients' last reads in `H` should be within 25% of the model's, which is 27 rounds at 15 s.
+It rose from 14 rounds to 62, and stays there. All six share a column once in 250,000 bursts, which the checker's tail of 10^-7 includes. It also allows one
+lost fetch, which can be a cell's only scan at stride 7. A deadline of 14 thus needs 6.5 dense passes, and there are 3.3.
+
+| option | result |
+|---|---|
+| Six strided levels and 6.3 dense passes (built) | A burst of 100 takes 30 rounds instead of 33, but one of 400 takes 388 instead of 117, and 15 of 20,000 cells expire instead of none. |
+| A selector of 168 elements | It needs a second sharing, a calculated 3 MB per server and round. |
+| Long windows for all clients | A calculated 5 MB, and most of the long budget |
+| A denser window while cells wait | Servers would see that mail waits. |
+| A checker that allows no lost fetch without a fault | A calculated 26 rounds for that one case, and no faster read |
 
 ## What got worse
 

@@ -50,14 +50,35 @@ Three last levels of equal stride give each cell three late scans, where the geo
 
 It slows common backlogs, exceeds the design's 2,500 rounds, and still loses mail. With 20% lost it gained nothing: 22 cells in 48 bursts.
 
+## Pages of tags
+
+Short pages needed 9 polls per line, and a line expires every 6 polls, so the sweep left absences of over 4 days losing mail. A cell now has 84 fields
+instead of 93, and a dense copy of their tags, whose pages need 4.6. A line still has 5 rows with 5,000 clients, and 50 instead of 45 with 50,000.
+
+| cells of strangers, absence | expired with the sweep alone | with tags |
+|---|---|---|
+| 1,000, 6 days | 194, with rows kept for 7 days | 0 |
+| 2,000 and 5,000, 7 days | not run | 0 and 12 |
+| 1,000, 7.4 days of a retention of 7.5 | not run | 5 |
+| 10,000, 6 days | not run | 74 |
+| 600 among 50,000 clients, 3 days, three times | 784 | 0 |
+
+Rejected on paper: tags of 15 bits halve the pages again, but each is compared with several rounds, and false matches leave a gain of about 1.6.
+Splitting each field into tags and positions needs no copy, but doubles the pages of a single sender.
+
+## Resends of a burst beyond the fixed rate
+
+On real processes, 24 mailboxes sent 240 messages with a retention of 20 rounds. In one run 56 expired, and the recipient named their sender. If it has
+accepted that sender, the resends complete the inbox, and the test ends within 100 rounds. If not, it sends no receipts, so every resend is the whole burst again:
+one run had 239 after 450 rounds. Limiting the resends to a recipient's 6 cells per round should end that, and is not built.
+
 ## What remains
 
-A window gives a row 12 scans in its life, so the last third of the fixed rate cannot be used without loss. And a search of everybody takes 1.5 times
-the absence, or 15 times with 50,000 clients. These options for the search were not built, and their costs are calculated.
+A window gives a row 12 scans in its life, and some cells expire from about two thirds of the fixed rate on. Sweeps by all clients would add scans, for a calculated 5% more
+bytes. A search still costs 4.6 polls per line, or 46 with 50,000 clients. These options would remove it. They were not built, and their costs are calculated.
 
 | option | gain | cost |
 |---|---|---|
-| Pages of tags alone | Twice the speed, which outruns expiry with 5,000 clients but not with 50,000 | One sender's pages double, or the table's rows do. |
 | Secret-shared copies of each mailbox, one per 85 rounds | No search within the fixed rate | 4 MB per server and round, to reshare them in every epoch |
 | Servers publish an absent client's padded mailbox reply in its unused slots. | The same, in 4% of the rows that the client would have added | Servers would submit for clients, and a client would need the key holders of every missed epoch. This is the most promising. |
 | The sender's mask pads such a copy. | | A colluding sender would read the mailbox. |

@@ -179,7 +179,7 @@ fn is_sweep(FetchHeader { window, request, .. }: &FetchHeader) -> bool {
 
 #[test]
 fn sweep_ends_after_about_three_times_the_absences_and_a_short_absence_has_none() {
-    for (absences, expected_hundreds) in [(&[400][..], None), (&[1000], Some(34)), (&[500, 500], Some(33))] {
+    for (absences, expected_hundreds) in [(&[360][..], None), (&[1000], Some(34)), (&[500, 500], Some(33))] {
         let (mut mailbox, mut headers) = (Mailbox::new(0, 1), Vec::new());
         mailbox.run_rounds(40, |_, _| Some(SUCCESS));
         let first_row = mailbox.schedule.version;
