@@ -43,6 +43,8 @@ pub struct Commits {
     pub coin: Digest,
     /// The threshold at the latest commit, which limits how far joins may raise it.
     pub threshold: usize,
+    /// The key holders that have reported the loss of their disks since the latest commit.
+    pub wiped_servers: ServerSet,
     /// The number of revoked clients at the latest commit.
     pub revoked_count: u32,
     /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
@@ -99,7 +101,7 @@ impl LedgerState {
         self.commits.first_retained_row = self.find_first_pollable_row(result.round + 1);
         self.commits.stranded_end_round = self.find_stranded_end_round(result.round, &action.participants);
         let commits = &mut self.commits;
-        commits.threshold = self.threshold;
+        (commits.threshold, commits.wiped_servers) = (self.threshold, ServerSet::default());
         commits.revoked_count = self.revocations.client_orders.len() as u32;
         (commits.body_layout, commits.row_senders) = (Some(result.body_layout), result.row_senders.clone());
         commits.preparation_serial = commits.preparation_serial.max(result.preparation_serial);

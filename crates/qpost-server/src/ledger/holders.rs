@@ -67,6 +67,10 @@ impl LedgerState {
 
     /// Voids the reports of a server that has lost its disk.
     pub(super) fn record_disk_loss(&mut self, server: ServerId) {
+        // A server without a key in the epoch reports that one as lost, even if it has its disk.
+        if self.epoch.find_holder_index(server).is_some() {
+            self.commits.wiped_servers.insert(server);
+        }
         self.reencoding.complete_members.remove(server);
         if let Some(report) = self.row_holders.reports.get_mut(&server) {
             report.complete_lanes = None;
@@ -136,7 +140,13 @@ impl LedgerState {
                 .get(id)
                 .is_some_and(|member| !member.is_current_key_lost || self.epoch.find_holder_index(*id).is_none())
         };
-        let holder_count = committed.participants.intersection(servers).iter().filter(has_disk).count();
+        let holder_count = committed
+            .participants
+            .intersection(servers)
+            .difference(&self.commits.wiped_servers)
+            .iter()
+            .filter(has_disk)
+            .count();
         holder_count.checked_sub(get_dealer_quorum(threshold, degree.min(holder_count)))
     }
 

@@ -252,6 +252,7 @@ fn import_commits(old: &V3State) -> Commits {
     Commits {
         coin: old.coin,
         threshold: old.committed_threshold,
+        wiped_servers: Default::default(),
         revoked_count: old.activation.committed_revoked_count,
         body_layout: old.extension.body_layout.map(|layout| BodyLayout {
             block_count: layout.block_count,

@@ -188,6 +188,22 @@ fn revocation_waits_for_a_commit_if_too_few_holders_of_the_mailboxes_would_remai
 }
 
 #[test]
+fn wiped_server_holds_no_mailboxes_until_the_next_commit_even_in_a_later_epoch() {
+    let (mut state, servers) = (create_genesis_state(14), create_set(0..14));
+    state.run_rounds(1, &servers);
+    let count_spare_holders =
+        |state: &LedgerState| state.count_spare_commit_holders(&servers, state.threshold).unwrap();
+    let spare_count = count_spare_holders(&state);
+    let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(0, state.round).value };
+    state.try_transaction(Transaction::AnnounceKey(sign_value(0, announcement))).unwrap();
+    state.round += state.get_parameters().epoch_rounds;
+    state.renew_epoch();
+    assert_eq!((state.epoch.number, count_spare_holders(&state)), (1, spare_count - 1));
+    state.run_rounds(1, &servers);
+    assert_eq!(count_spare_holders(&state), spare_count);
+}
+
+#[test]
 fn revocation_waits_for_repair_if_too_few_holders_of_the_rows_would_remain() {
     let mut state = create_full_state();
     let min_count = (state.codes.polled_lanes + state.threshold) as u16;
