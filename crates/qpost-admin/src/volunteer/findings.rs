@@ -201,7 +201,8 @@ pub(super) fn list_joining_findings(contacts: &ContactSummary) -> Vec<Finding> {
     } else if contacts.dialed_count == 0 {
         findings.push(create_problem(
             "the server is starting, or knows no bootstrap server and waits for a member to dial its address",
-            "if this lasts, read the server's log; after a change of address, add a running server's endpoint to bootstrap in server.toml",
+            "if this lasts, read the server's log; after a change of address or a long absence, add a \
+             running server's endpoint to bootstrap in server.toml",
         ));
     } else if findings.iter().all(|finding| !finding.is_blocking) {
         findings.insert(0, create_problem("the server is starting or joining", "if this lasts, read the server's log"));
@@ -314,6 +315,9 @@ mod tests {
     #[test]
     fn joining_server_names_what_prevents_the_join() {
         assert_finding(&list_joining_findings(&ContactSummary::default()), true, "knows no bootstrap server");
+        assert!(
+            format!("{:?}", list_joining_findings(&ContactSummary::default())).contains("bootstrap in server.toml")
+        );
         let contacts = ContactSummary { dialed_count: 9, ..Default::default() };
         assert_finding(&list_joining_findings(&contacts), true, "none of 9");
         let contacts = ContactSummary { answered_count: 1, ..contacts };
