@@ -66,6 +66,11 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
     let traffic_budget = traffic_limit.map(|limit| limit.compute_budget(&traffic_log, unix_millis));
     let is_paused = traffic_budget.is_some_and(|budget| budget.mode == TrafficMode::Paused);
     let file = StatusFile::read_file(directory).filter(|_| is_running && !is_paused);
+    let config_finding = config.as_ref().err().map(|error| Finding {
+        is_blocking: !is_running,
+        condition: error.to_string(),
+        action: "correct that line, or the server cannot start".to_owned(),
+    });
     let mut findings = match &file {
         Some(file) => list_status_findings(&file.status, unix_millis, &endpoint.address),
         None if is_running && is_paused => Vec::new(),
@@ -75,7 +80,7 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         }
         None => vec![create_stopped_finding()],
     };
-    findings.extend(traffic_budget.as_ref().and_then(find_traffic_finding));
+    findings.extend(traffic_budget.as_ref().and_then(find_traffic_finding).or(config_finding));
     // A server that starts without one of its volumes has no status yet.
     let links = walkdir::WalkDir::new(directory).min_depth(1).max_depth(1).into_iter().flatten();
     let dangling_links = links.filter(|entry| file.is_none() && entry.path_is_symlink() && !entry.path().exists());

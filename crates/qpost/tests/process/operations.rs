@@ -195,3 +195,19 @@ fn server_status_names_a_link_to_an_absent_volume() {
     fs::remove_dir_all(&path).and_then(|()| std::os::unix::fs::symlink(root.join("absent"), &path)).unwrap();
     assert!(run_qpost(root, "server status --dir server").contains("server/dropbox is not mounted"));
 }
+
+#[test]
+fn server_status_names_an_invalid_setting_and_a_reached_traffic_limit() {
+    let directory = crate::stored_formats::copy_stored_directories("0.2.0");
+    let (root, day) = (directory.path(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / (24 * 3600));
+    let counts = serde_json::json!({"sent": 600_000_000, "received": 600_000_000});
+    // The second day covers a month that ends during the test.
+    let log = serde_json::json!({"version": 1, "days": {day.to_string(): counts, (day + 1).to_string(): counts}});
+    fs::write(root.join("server/traffic.json"), log.to_string()).unwrap();
+    for (value, expected) in
+        [("\"1\"", "line 1: monthly_traffic_limit_gb must be"), ("1", "reached its monthly traffic limit")]
+    {
+        fs::write(root.join("server/server.toml"), format!("monthly_traffic_limit_gb = {value}")).unwrap();
+        assert!(run_qpost(root, "server status --dir server").contains(expected));
+    }
+}
