@@ -259,6 +259,11 @@ impl Mesh {
         self.0.shared.pacer.set_pacing(pacing);
     }
 
+    /// Sets how many servers must be unable to feign an overload together. A fifth of all servers always is.
+    pub fn set_threshold(&self, threshold: usize) {
+        self.0.shared.relaying.lock().overload.threshold = threshold;
+    }
+
     /// Replaces the memory limits.
     pub fn set_limits(&self, limits: Limits) {
         *self.0.shared.limits.write() = limits;

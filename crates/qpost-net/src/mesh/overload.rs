@@ -48,6 +48,8 @@ pub(super) struct PulledCopy {
 
 #[derive(Default)]
 pub(super) struct OverloadDetector {
+    /// The most Byzantine servers, if they can be over a fifth.
+    pub threshold: usize,
     sample: Sample,
     /// The latest overload.
     overload: Option<Range<Instant>>,
@@ -55,7 +57,7 @@ pub(super) struct OverloadDetector {
 
 impl OverloadDetector {
     /// An overload needs redundant copies of over a third of `peer_count` peers within `idle_timeout`. Unless the mesh
-    /// `has_queues`, they must also have more disjoint paths than a fifth of the servers can be on.
+    /// `has_queues`, they must also have more disjoint paths than the Byzantine servers can be on.
     fn record_copy(&mut self, copy: PulledCopy, has_queues: bool, peer_count: usize, idle_timeout: Duration) {
         let (sample, now) = (&mut self.sample, Instant::now());
         if sample.start.is_none_or(|start| now - start > idle_timeout) {
@@ -69,7 +71,7 @@ impl OverloadDetector {
         if !sample.paired_servers.contains(copy.source) && sample.paired_servers.insert(copy.relay) {
             sample.paired_servers.insert(copy.source);
         }
-        let has_honest_path = sample.paired_servers.len() > 2 * get_threshold(peer_count + 1);
+        let has_honest_path = sample.paired_servers.len() > 2 * self.threshold.max(get_threshold(peer_count + 1));
         if 3 * sample.redundant_peers.len() <= peer_count || !(has_queues || has_honest_path) {
             return;
         }
@@ -137,8 +139,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn copies_without_queues_are_an_overload_only_if_a_fifth_of_the_servers_cannot_cause_them() {
-        for (relay_count, expected) in [(20, false), (21, true)] {
-            let mut detector = OverloadDetector::default();
+        for (relay_count, threshold, expected) in [(20, 0, false), (21, 0, true), (21, 21, false)] {
+            let mut detector = OverloadDetector { threshold, ..Default::default() };
             for server in relay_count..99 {
                 for (source, relay) in [(server, server % relay_count), (server % relay_count, server)] {
                     detector.record_copy(create_copy(source, relay, false), false, 99, IDLE_TIMEOUT);

@@ -2,7 +2,8 @@
 //!
 //! A window follows from the ledger and the attempt's round alone, so no leader chooses it. It always has the latest rounds,
 //! whose submissions cover the older ones. The rest is the next part of the backlog, and moves on with each commit whatever
-//! that has delivered. Submissions that stay pending therefore displace no others.
+//! that has delivered. Submissions that stay pending therefore displace no others. The backlog skips the epochs of which no present
+//! server has anything to forward, and now and then repeats one of the oldest others, whose committee may have returned late.
 
 use std::ops::RangeInclusive;
 
@@ -42,6 +43,12 @@ pub fn get_max_window_bytes(client_capacity: usize) -> usize {
     (RECENT_EPOCH_COUNT * recent_count as usize + backlog_count as usize) * get_round_bytes(client_capacity)
 }
 
+/// Returns which of the epochs before the cursor the window of `round` repeats: the oldest in every fourth round, the next in
+/// every eighth, and so on. Epochs that stay pending thus take at most an eighth of the backlog's slots.
+fn get_repeated_index(round: Round) -> Option<usize> {
+    (round % 2 == 1).then(|| (round / 2).trailing_zeros() as usize)
+}
+
 /// Pairs of an epoch's number and some of its rounds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubmissionWindow(Vec<(u64, RangeInclusive<Round>)>);
@@ -66,14 +73,21 @@ impl SubmissionWindow {
             }
             backlog.extend((first_round < end_round).then_some((*epoch, first_round..end_round)));
         }
+        let mut free_epoch_count = BACKLOG_EPOCH_COUNT;
         // A cursor beyond the backlog, whose epochs have closed meanwhile, starts again at the oldest.
         if let Some(index) = backlog.iter().position(|(epoch, rounds)| (*epoch, rounds.end) > cursor) {
+            if let Some((epoch, rounds)) = get_repeated_index(round).and_then(|repeated| backlog[..index].get(repeated))
+            {
+                let count = (free_count / 2).min(rounds.end - rounds.start);
+                ranges.extend((count > 0).then(|| (*epoch, rounds.start..=rounds.start + count - 1)));
+                (free_count, free_epoch_count) = (free_count - count, free_epoch_count - 1);
+            }
             backlog.drain(..index);
             let (epoch, rounds) = &mut backlog[0];
             rounds.start = cursor.max((*epoch, rounds.start)).1;
         }
         for (index, (epoch, rounds)) in backlog.into_iter().enumerate() {
-            let count = if index < BACKLOG_EPOCH_COUNT { free_count.min(rounds.end - rounds.start) } else { 0 };
+            let count = if index < free_epoch_count { free_count.min(rounds.end - rounds.start) } else { 0 };
             ranges.extend((count > 0).then(|| (epoch, rounds.start..=rounds.start + count - 1)));
             free_count -= count;
             if rounds.start + count < rounds.end {
@@ -95,7 +109,8 @@ impl SubmissionWindow {
 impl LedgerState {
     /// Returns the window of an attempt of `round`, and the backlog's cursor after its commit.
     pub fn plan_submission_window(&self, round: Round) -> (SubmissionWindow, (u64, Round)) {
-        let (open_rounds, cursor) = (Vec::from_iter(self.iter_open_rounds()), self.submissions.backlog_cursor);
+        let open_rounds = self.iter_open_rounds().filter(|(epoch, _)| !self.submissions.idle_epochs.contains(epoch));
+        let (open_rounds, cursor) = (Vec::from_iter(open_rounds), self.submissions.backlog_cursor);
         SubmissionWindow::new(&open_rounds, cursor, round, self.get_parameters().client_capacity)
     }
 
@@ -146,7 +161,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "waits for a whole cycle")]
     fn submission_that_misses_the_first_commit_after_a_long_stall_is_in_one_of_the_next_five_windows() {
         let (open_rounds, mut cursor) = (list_open_rounds(60), (0, 0));
         let windows = (WEEK_ROUNDS..WEEK_ROUNDS + 6).map(|round| {
@@ -155,6 +169,25 @@ mod tests {
             window
         });
         assert!(windows.filter(|window| window.contains_round(0, 30)).count() > 1, "round 30 waits for a whole cycle");
+    }
+
+    #[test]
+    fn repeated_epochs_fit_a_block_and_leave_most_of_each_window_to_the_cursor() {
+        // Without repetitions, a cycle takes 49 commits. With a step of 2, every window has one.
+        for (round_step, max_commit_count) in [(1, 53), (2, 60)] {
+            let (open_rounds, mut cursor, mut drained) = (list_open_rounds(60), (0, 0), BTreeSet::new());
+            for round in (WEEK_ROUNDS + 1..).step_by(round_step).take(max_commit_count) {
+                let window;
+                (window, cursor) = SubmissionWindow::new(&open_rounds, cursor, round, 6250);
+                let pairs = list_pairs(&window.0);
+                let ids = pairs.iter().map(|&(_, round)| SubmissionId { round, client: ClientId(6249) });
+                assert!(encode(&SubmissionSet::from_iter(ids)).len() <= MAX_SET_BYTES, "round {round}");
+                assert!(BTreeSet::from_iter(pairs.iter().map(|(epoch, _)| epoch)).len() <= MAX_WINDOW_EPOCHS);
+                drained.extend(pairs);
+            }
+            let is_missing = |pair: &(u64, Round)| pair.1 <= WEEK_ROUNDS && !drained.contains(pair);
+            assert_eq!(list_pairs(&open_rounds).into_iter().find(is_missing), None, "round_step {round_step}");
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! Seals are no evidence: the members that hold a saved submission may be down, and leaders can omit it. Only its
 //! members' releases, the organizer's revocations or a whole retention period close an epoch.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::epochs::EPOCH_OVERLAP_ROUNDS;
 use super::state::LedgerState;
+use crate::inputs::MAX_WINDOW_EPOCHS;
 
 /// The most rounds by which a submission may be ahead of the latest block that its committee member knows. It bounds
 /// the rounds that a member which is cut off can accept for an epoch that has meanwhile been superseded.
@@ -164,9 +166,20 @@ impl LedgerState {
         epochs.retain(|open| !open.is_closable(self));
         self.epochs.lost_key_holders.retain(|&number, _| epochs.iter().any(|open| open.epoch.number == number));
         self.epochs.earlier = epochs;
+        self.submissions.idle_epochs = self.find_idle_epochs();
         let max_bytes = self.get_max_open_bytes();
         self.epochs.is_snapshot_full = self.exceeds_open_bytes(max_bytes)
             && (!self.merge_overdue_outcomes() || self.exceeds_open_bytes(max_bytes));
+    }
+
+    /// Returns the epochs that only absent servers keep open, or none if all open epochs fit one window.
+    fn find_idle_epochs(&self) -> BTreeSet<u64> {
+        if self.epochs.earlier.len() < MAX_WINDOW_EPOCHS {
+            return BTreeSet::new();
+        }
+        let is_present = |id| self.members.get(&id).is_some_and(|member| !member.is_silent());
+        let idle = self.epochs.earlier.iter().filter(|open| !open.has_awaited_quorum(self, is_present));
+        idle.map(|open| open.epoch.number).collect()
     }
 
     fn exceeds_open_bytes(&self, max_bytes: usize) -> bool {

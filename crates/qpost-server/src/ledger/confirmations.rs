@@ -61,6 +61,8 @@ pub struct Submissions {
     pub cell_ids: Arc<BTreeMap<ClientId, CellIds>>,
     /// The epoch number and the round at which the next selection from a backlog starts.
     pub backlog_cursor: (u64, Round),
+    /// The open epochs that the backlog skips. Only a commit changes them, so all servers of an attempt have the same window.
+    pub idle_epochs: BTreeSet<u64>,
 }
 
 impl LedgerState {

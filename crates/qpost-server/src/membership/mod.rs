@@ -114,6 +114,7 @@ impl MembershipTask<'_> {
             self.peers = list_peers(self.membership, state);
         } else if state.height >= self.peers_height {
             self.membership.context.mesh.set_limits(self.limit_history.update_limits(state));
+            self.membership.context.mesh.set_threshold(state.threshold);
             let peers = list_peers(self.membership, state);
             if peers != self.peers && !self.is_withdrawn {
                 self.membership.context.mesh.set_peers(peers.clone());

@@ -113,6 +113,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
             committed_rounds: convert_value(&extension.committed_rounds),
             cell_ids: convert_value(&activation.cell_ids),
             backlog_cursor: activation.backlog_cursor,
+            idle_epochs: Default::default(),
         },
         rows: old.rows.clone(),
         lines: Arc::new(LineIndex::from_legacy_rows(old.rows.end)),

@@ -123,3 +123,28 @@ fn release_needs_a_superseded_epoch_and_the_signature_of_its_key_holder() {
     state.try_release(0, 0, 0).unwrap();
     assert!(state.try_release(0, 0, 0).is_err());
 }
+
+#[test]
+fn windows_skip_the_epochs_that_only_absent_servers_keep_open_until_those_return() {
+    let (mut state, absent) = create_superseded_state(7);
+    let present = get_all_servers().difference(&absent);
+    for _ in 0..11 {
+        state.run_rounds(3, &get_all_servers());
+        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(None)))).unwrap();
+    }
+    let count_windows = |state: &mut LedgerState, participants: &ServerSet| {
+        let has_submission = |_: &usize| {
+            state.run_rounds(1, participants);
+            state.get_submission_window(state.get_committed_round() + 1).contains_round(0, STUCK_ID.round)
+        };
+        (0..6).filter(has_submission).count()
+    };
+    assert!(count_windows(&mut state, &present) > 0, "an epoch that present servers have not released was skipped");
+    let round = state.round;
+    let list_windows = |state: &LedgerState| [0, 1, 2, 3].map(|offset| state.get_submission_window(round + offset));
+    let windows = list_windows(&state);
+    state.release_first_epoch(&present);
+    assert_eq!(list_windows(&state), windows, "a block without a commit has changed the window");
+    assert_eq!(count_windows(&mut state, &present), 0);
+    assert!(count_windows(&mut state, &get_all_servers()) > 0, "the epoch is skipped after its committee's return");
+}
