@@ -89,7 +89,7 @@ declared gets longer timeouts only once it counts as [overloaded](bug-h15-overlo
 
 ## Links that cannot carry one round's replies
 
-**It is open.** `delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round` is expected to fail. With 10 servers and 12
+**It is a limit.** `client_is_told_while_links_cannot_carry_the_replies_of_one_round_and_reads_its_mail_afterwards` covers it. With 10 servers and 12
 clients, a server sends about 1.5 MB per round of 10 s. The test's links carry 125 KB. Since the fixes for overload, 800 kbit/s
 suffice to read delivered mail and to commit now and then, which they did not before. At 500 kbit/s, 4 of 60 rounds had a reply.
 

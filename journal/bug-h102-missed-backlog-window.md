@@ -1,4 +1,4 @@
-# H102: a saved cell that misses its window waits for a whole cycle (open)
+# H102: a saved cell that misses its window waits for a whole cycle
 
 **Found by** a model that read the code. A unit test of the window confirms it. It was not shown on processes.
 
@@ -20,4 +20,16 @@ Each would pass the test, but delays the cells whose committees are on time, and
 lets undeliverable ones block all later ones. The ledger does not know which epochs have pending cells, and a window has 4 epochs of the backlog, so every fixed
 schedule leaves some epoch waiting for over 40 commits. A fix needs larger windows, or reports of pending cells in the ledger.
 
-**Test.** `submission_that_misses_the_first_commit_after_a_long_stall_is_in_one_of_the_next_five_windows` is expected to fail.
+## Fix
+
+The ledger does have such reports: a key holder releases an epoch once it holds nothing deliverable. Each commit records the *idle* epochs, which only
+absent servers keep open, and windows skip them. A first design derived them from the current state. A reviewing model refused it, because releases
+arrive in any block, and servers would have had different windows.
+
+Skipping does not help if every epoch has pending cells. Every second window therefore repeats one epoch before the cursor, the oldest most often. Drained
+epochs close or become idle, so the oldest is one that still has work. The late cell of the test waits for at most 4 commits, and a whole cycle takes at most 53.
+
+**What remains.** Bad clients, or 7 Byzantine members of a committee, can keep the oldest epochs from becoming idle. A late cell then waits for one cycle.
+
+**Tests.** `submission_that_misses_the_first_commit_after_a_long_stall_is_in_one_of_the_next_five_windows` was expected to fail, and passes unchanged.
+`windows_skip_the_epochs_that_only_absent_servers_keep_open_until_those_return` covers the ledger. No stall of a week was run on servers.

@@ -20,7 +20,7 @@ processes were upgraded when healthy, with a fallen k, stalled, and before a res
 
 **Cost.** A shrunken network with a large dropbox keeps its wide code. With 400 of 500 members, a fetch needs 342 of them, and a
 narrow one corrects 59 wrong shares instead of 80 or more. A larger budget restores that.
-`shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth` is expected to fail, and shows that. It has no fix in this
+`shrunken_network_with_a_large_dropbox_keeps_its_rows_and_corrects_59_shares_of_400` shows that limit. It has no fix in this
 code: correcting 80 of 400 needs k = 36, which takes twice the bytes, so a dropbox above half of its budget would overrun it or
 expire rows. With 100 of 500 down and not yet removed, a narrow fetch corrects 59 too.
 

@@ -12,6 +12,10 @@ pub const SLOW_UPLINK: &str = "this device's internet connection is too slow to 
 pub const UNANSWERED_FETCHES: &str = "no mail can arrive, because the latest fetches got no reply; this device's \
     internet connection may be too slow; tell the organizer if this lasts an hour on a fast one";
 
+/// Several consecutive replies have too many wrong shares.
+pub const UNDECODABLE_REPLIES: &str = "no mail can arrive, because too many servers send wrong replies; it stays on the \
+    servers until it expires; tell the organizer";
+
 /// Describes a local clock that the servers' clocks exceed by `offset_millis`, which is too much to correct.
 pub fn describe_clock_error(offset_millis: i64) -> String {
     let (minutes, direction) =

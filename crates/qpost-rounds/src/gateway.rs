@@ -139,6 +139,7 @@ impl Exchange {
                     if !std::mem::replace(&mut has_polls, true) {
                         session.health.lock().record_reply();
                     }
+                    session.health.lock().record_outcome(reply.outcome);
                     jobs.send(BuilderJob::VerifyPolls { id, reply }).ok()?;
                 }
                 Response::Mailbox { round, reply } if round == id.round => {

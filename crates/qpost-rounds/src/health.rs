@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::Round;
+use qpost_protocol::reply::PollOutcome;
 use qpost_protocol::schedule::ClientTimeline;
 
 use crate::advice;
@@ -14,6 +15,8 @@ const CONFLICT_ROUNDS: u64 = 10;
 const COPY_WEIGHT: usize = 6;
 /// The consecutive fetches without a reply that are reported.
 const MAX_UNANSWERED_FETCHES: usize = 3;
+/// The consecutive undecodable replies that are tolerated. By then the client has tried narrow fetches.
+const MAX_UNDECODABLE_REPLIES: usize = 6;
 
 /// Who states that it already has another request of this mailbox and round. The value is the statement's weight.
 #[derive(Clone, Copy)]
@@ -30,6 +33,7 @@ pub struct Health {
     previous_upload_duration: f64,
     conflict_weights: BTreeMap<Round, usize>,
     unanswered_fetch_count: usize,
+    undecodable_reply_count: usize,
 }
 
 impl Health {
@@ -56,6 +60,14 @@ impl Health {
         self.unanswered_fetch_count = 0;
     }
 
+    pub fn record_outcome(&mut self, outcome: PollOutcome) {
+        match outcome {
+            PollOutcome::Decoded { .. } => self.undecodable_reply_count = 0,
+            PollOutcome::Undecodable => self.undecodable_reply_count += 1,
+            PollOutcome::Deferred => {}
+        }
+    }
+
     /// Returns the most important of `submission_problem` and the problems that only several rounds show.
     pub fn choose_problem(&self, round: Round, submission_problem: Option<Problem>) -> Option<Problem> {
         if self.has_other_copy(round) {
@@ -66,6 +78,8 @@ impl Health {
         // The latest fetch is not due yet.
         let is_unanswered = self.unanswered_fetch_count > MAX_UNANSWERED_FETCHES;
         let problem = is_slow.then_some(advice::SLOW_UPLINK).or(is_unanswered.then_some(advice::UNANSWERED_FETCHES));
+        let is_undecodable = self.undecodable_reply_count > MAX_UNDECODABLE_REPLIES;
+        let problem = problem.or(is_undecodable.then_some(advice::UNDECODABLE_REPLIES));
         submission_problem.or(problem.map(|description| description.to_owned().into()))
     }
 }

@@ -13,6 +13,7 @@ use qpost_protocol::{ClientId, Round, ServerId};
 use qpost_server::Observer;
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::disk::wait_for_client_problem;
 
 const CLIENT_COUNT: usize = 6;
 const COLLUDER_COUNT: u16 = 3;
@@ -92,4 +93,23 @@ fn colluders_that_leave_no_wrong_share_cause_narrow_fetches_through_canaries() {
     let (round, wrong_reply_count) = run_collusion(9, [[true, false]; 2]);
     println!("the first narrow fetch is that of round {round}");
     assert_eq!(wrong_reply_count, 0);
+}
+
+#[test]
+fn client_is_told_while_more_shares_are_wrong_than_the_code_corrects_and_reads_its_mail_afterwards() {
+    struct ShareCorrupter;
+
+    impl Observer for ShareCorrupter {
+        fn intercept_poll_share(&self, _: &LinkKey, _: &FetchContext, _: PollFormat, share: &mut [Fp]) {
+            share.iter_mut().for_each(|element| *element *= *element);
+        }
+    }
+
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    cluster.servers[..5].iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(ShareCorrupter)));
+    cluster.send_text(0, 1);
+    wait_for_client_problem(&mut cluster, 1, "too many servers send wrong replies");
+    assert!(cluster.clients[1].1.lock().read_texts.is_empty(), "a reply with 5 wrong shares of 10 was decoded");
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+    cluster.assert_all_read(10);
 }

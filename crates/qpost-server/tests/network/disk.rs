@@ -11,8 +11,8 @@ fn is_disk_reported(status: &ServerStatus) -> bool {
     status.waiting_reason.as_ref().is_some_and(|reason| reason.contains("the disk is full"))
 }
 
-fn wait_for_client_problem(cluster: &mut Cluster, expected: &str) {
-    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+pub fn wait_for_client_problem(cluster: &mut Cluster, client: usize, expected: &str) {
+    let (host, client) = (cluster.clients[client].0, cluster.clients[client].1.lock().handle.clone().unwrap());
     let expected = expected.to_owned();
     let wait = |_| async move {
         while !client.get_status().await.unwrap().network.unwrap().problem.is_some_and(|text| text.contains(&expected))
@@ -32,7 +32,7 @@ fn servers_with_full_disks_refuse_submissions_and_resume() {
     disks.iter().for_each(|disk| disk.set_capacity(Some(0)));
     cluster.send_text(0, 1);
     (0..7).for_each(|server| cluster.wait_for_status(server, 3, is_disk_reported));
-    wait_for_client_problem(&mut cluster, "disk is full");
+    wait_for_client_problem(&mut cluster, 0, "disk is full");
     // A start on a full disk must not discard the saved shares either.
     cluster.restart_server(0);
     cluster.run_rounds(3);
@@ -122,7 +122,7 @@ fn storage_budget_refuses_submissions_until_retention_frees_rows() {
         changes,
         ClusterOptions { client_count: 2, has_jitter: true, row_count: 30 },
     );
-    wait_for_client_problem(&mut cluster, "storage budget");
+    wait_for_client_problem(&mut cluster, 0, "storage budget");
     cluster.send_text(0, 1);
     cluster.run_rounds(3);
     assert_eq!(cluster.clients[0].1.lock().saved_count, 0);

@@ -6,6 +6,7 @@ use qpost_admin::ParameterChanges;
 use qpost_simulation::{HostId, ProcessingTime, Simulation};
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::disk::wait_for_client_problem;
 
 /// Returns a network of 7 members of which 6 run, so that the ledger decides but no round commits. Only client 0 is online.
 fn start_stalled_network(seed: u64, client_count: usize, changes: ParameterChanges) -> Cluster {
@@ -122,8 +123,7 @@ fn new_mail_is_read_on_full_links_whose_rate_is_not_declared() {
 
 /// A server's shares of the replies to 12 clients take over two rounds at 100 kbit/s, and clients wait for no later reply.
 #[test]
-#[should_panic(expected = "the delivered message was not read")]
-fn delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round() {
+fn client_is_told_while_links_cannot_carry_the_replies_of_one_round_and_reads_its_mail_afterwards() {
     let options = ClusterOptions { client_count: 12, has_jitter: false, row_count: 0 };
     let mut cluster = Cluster::start_with_options(4, 10, ParameterChanges::default(), options);
     cluster.stop_client(1);
@@ -136,7 +136,10 @@ fn delivered_mail_is_read_on_links_that_cannot_carry_the_replies_of_one_round() 
         .for_each(|server| cluster.simulation.set_host_bandwidth(server.host, 100_000.try_into().ok()));
     cluster.start_client(1);
     cluster.run_rounds(30);
-    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the delivered message was not read");
+    assert!(cluster.clients[1].1.lock().read_texts.is_empty(), "the links have carried a reply");
+    wait_for_client_problem(&mut cluster, 1, "too slow");
+    cluster.servers.iter().for_each(|server| cluster.simulation.set_host_bandwidth(server.host, None));
+    cluster.assert_all_read(20);
 }
 
 /// Returns the longer wait for the first two commits after an overload of `overload_rounds`.

@@ -198,18 +198,14 @@ fn restart_with_a_lower_threshold_counts_only_later_rows_in_the_narrower_code() 
 
 /// A code that corrects a fifth takes twice the bytes, so it would overrun the budget or expire rows.
 #[test]
-#[should_panic(expected = "a narrow fetch corrects 59 wrong shares of 400")]
-fn shrunken_network_with_a_large_dropbox_corrects_the_shares_of_a_fifth() {
+fn shrunken_network_with_a_large_dropbox_keeps_its_rows_and_corrects_59_shares_of_400() {
     let (_, mut state) = iter_genesis_states().find(|&(count, _)| count == 500).unwrap();
     state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..500));
     state.shrink_membership(&create_set(0..400));
     (0..15).for_each(|_| state.commit_rows(1, &create_set(0..400)));
     let (code, member_count) = (Code::from_lanes(state.codes.polled_lanes), state.members.len());
     let corrected_count = (member_count - code.get_reply_quorum(state.threshold, code.get_stripe_lanes())) / 2;
-    assert!(
-        5 * corrected_count >= member_count,
-        "a narrow fetch corrects {corrected_count} wrong shares of {member_count}"
-    );
+    assert_eq!((corrected_count, member_count, state.rows.start), (59, 400, 0));
 }
 
 #[test]
