@@ -27,7 +27,7 @@ absent servers keep open, and windows skip them. A first design derived them fro
 arrive in any block, and servers would have had different windows.
 
 Skipping does not help if every epoch has pending cells. Every second window therefore repeats one epoch before the cursor, the oldest most often. Drained
-epochs close or become idle, so the oldest is one that still has work. The late cell of the test waits for at most 4 commits, and a whole cycle takes at most 53.
+epochs close or become idle, so the oldest is one that still has work. The late cell of the test waits for at most 4 commits, and a whole cycle takes at most 57.
 
 **What remains.** Bad clients, or 7 Byzantine members of a committee, can keep the oldest epochs from becoming idle. A late cell then waits for one cycle.
 

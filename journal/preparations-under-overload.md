@@ -56,7 +56,7 @@ These are the 5 checked rounds at 40 ms. Clients wait for 20 s after the deadlin
 | Tick, early polls, renewal | 1 of 8 | 2 of 40 | 7.2 to 11.3 | 11 to 19 |
 | Tick, order, renewal | 0 of 8 | 0 of 40 | 6.8 to 8.2 | 14 to 17 |
 | All | 0 of 8 | 1 of 40 | 7.3 to 10.3 | 8 to 16 |
-| All, as built | FINALROW |
+| All, as built | 0 of 8 | 0 of 40 | 7.0 to 9.1 | 9 to 16 |
 
 ## What failed
 

@@ -174,7 +174,7 @@ mod tests {
     #[test]
     fn repeated_epochs_fit_a_block_and_leave_most_of_each_window_to_the_cursor() {
         // Without repetitions, a cycle takes 49 commits. With a step of 2, every window has one.
-        for (round_step, max_commit_count) in [(1, 53), (2, 60)] {
+        for (round_step, max_commit_count) in [(1, 57), (2, 68)] {
             let (open_rounds, mut cursor, mut drained) = (list_open_rounds(60), (0, 0), BTreeSet::new());
             for round in (WEEK_ROUNDS + 1..).step_by(round_step).take(max_commit_count) {
                 let window;

@@ -146,5 +146,6 @@ fn windows_skip_the_epochs_that_only_absent_servers_keep_open_until_those_return
     state.release_first_epoch(&present);
     assert_eq!(list_windows(&state), windows, "a block without a commit has changed the window");
     assert_eq!(count_windows(&mut state, &present), 0);
+    absent.difference(&state.get_member_set()).iter().for_each(|ServerId(id)| state.try_join(id).unwrap());
     assert!(count_windows(&mut state, &get_all_servers()) > 0, "the epoch is skipped after its committee's return");
 }
