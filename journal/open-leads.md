@@ -33,3 +33,7 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - `forget-backups` after the store's removal may tell no contact.
 - `expired_cell_count` counts cells that a later lineage restores.
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
+- After a stale organizer directory gave a client's identifier to another in the winning lineage, an unread message to the first still showed `delivered`
+  (two runs, without a control).
+- With 7 of 10 servers wiped and 3 down, clients say that their admission is not on the ledger yet, and the monitor counts the wiped servers as live (seen in a run).
+- `reading_spare_count` includes newcomers whose repair the monitor has not queried.
