@@ -43,3 +43,11 @@ fetches from round 0 on, which the reviewing model refused as too lenient. `corr
 replies, and one round for each spoiled forward or mailbox reply.
 
 Those deadlines also held in 6 further seeds for each of the three steps, with 144 messages each. The slowest message took 11 rounds.
+
+## A third Byzantine gateway cost more than two rounds
+
+Other random draws gave one recipient Byzantine gateways in four successive polls of a column. After the third, the client ranked that cell behind three later
+cells of its sender, which cannot be shown before it. It was read in round 19, against a deadline of 17. An altered cell in the densely scanned rows now
+precedes its own sender's cells for 8 retries. Junk still delays no other sender, and two equal replies remove it.
+
+`corrupting_any_step_keeps_the_promises` passed on the new read path before this change.

@@ -3,7 +3,7 @@
 //! A sender's *class* is the bit length of its count of unread and recently read cells. A poll goes to the lowest class
 //! that it can read, so a flood delays only the senders of about as many cells.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use qpost_field::Fp;
@@ -20,6 +20,8 @@ use super::matching::match_cells;
 const RECENT_ROUNDS: u64 = 64;
 /// The failures after which a cell of a small backlog still precedes the later cells of its column.
 const IMMEDIATE_RETRIES: u32 = 2;
+/// The failures up to which an altered cell precedes its own sender's later cells, which cannot be shown before it.
+const MAX_ORDERED_FAILURES: u32 = 8;
 /// The failures that raise one cell's class by 1, so that it cannot block its column.
 const FAILURES_PER_CLASS: u32 = 3;
 /// The senders for which the count of the lowest class grows by 1. A higher class is read last, when its rows are scanned
@@ -186,8 +188,16 @@ impl UnreadCells {
         let mut unanswered_counts = BTreeMap::<_, usize>::new();
         unanswered.iter().for_each(|key| *unanswered_counts.entry(key).or_default() += 1);
         let mut cells_by_poll: [Vec<ChosenCell>; FETCH_CELLS] = Default::default();
-        let sparse_end = forecast.find_sparse_end();
+        let (sparse_end, mut waiting_senders) = (forecast.find_sparse_end(), BTreeSet::new());
         for (key, cell) in self.iter_unblocked(0..u64::MAX).filter(|(key, _)| columns.contains(&key.position.column)) {
+            let Position { row, column } = key.position;
+            if waiting_senders.contains(&(key.sender, column)) {
+                continue;
+            }
+            // Rows before `sparse_end` have too few scans to pass over any.
+            let is_altered = cell.body_hash.is_some() && cell.failure_count <= MAX_ORDERED_FAILURES;
+            let is_due = || row >= sparse_end && forecast.has_row(row) && !unanswered_counts.contains_key(key);
+            waiting_senders.extend((is_altered && is_due() && key.sender.is_some()).then_some((key.sender, column)));
             let class = Some(classes[&key.sender])
                 .filter(|&class| class > MAX_PROMOTED_CLASS || key.position.row >= sparse_end);
             cells_by_poll[key.position.column - columns.start].push(ChosenCell {

@@ -201,12 +201,24 @@ fn cells_from_before_a_reset_of_the_mailboxes_are_found() {
 }
 
 #[test]
-fn altered_cell_of_a_small_backlog_precedes_later_cells_for_two_retries() {
-    let (mut backlog, later) = (create_backlog(), create_cell(4));
+fn altered_cell_of_a_small_backlog_precedes_later_cells_of_other_senders_for_two_retries() {
+    let (mut backlog, later) = (create_backlog(), CellKey { sender: Some(ClientId(6)), ..create_cell(4) });
     backlog.add_cells([later]);
     for (element, expected) in [(1, CELL), (2, CELL), (3, later)] {
         backlog.record_failure(CELL, Some(&[Fp::new(element)]), 0);
         assert!(backlog.choose_polls(&create_forecast(100), &[])[5] == Some(Poll::Cell(expected)));
+    }
+}
+
+#[test]
+fn altered_cell_precedes_later_cells_of_its_sender_for_eight_retries() {
+    let (mut backlog, later) = (create_backlog(), create_cell(4));
+    backlog.add_cells([later]);
+    for failure_count in 1..=9 {
+        backlog.record_failure(CELL, Some(&[Fp::new(failure_count)]), 0);
+        let expected = if failure_count <= 8 { CELL } else { later };
+        let polls = backlog.choose_polls(&create_forecast(100), &[]);
+        assert!(polls[5] == Some(Poll::Cell(expected)), "failure_count is {failure_count}");
     }
 }
 
