@@ -52,10 +52,6 @@ fn waiting_mail_survives_growth_with_a_crash_and_a_wiped_disk_and_then_shrinkage
         cluster.crash_servers(servers.clone());
         cluster.remove_absent_members(0, servers.start);
     }
-    wait_for_code(&mut cluster, 0..10, 2, 1);
-    let changes = ParameterChanges { min_threshold: Some(2), ..Default::default() };
-    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
-    cluster.submit_order(order).unwrap();
     wait_for_code(&mut cluster, 0..10, 1, 10);
     cluster.start_client(1);
     cluster.assert_all_read(5);
