@@ -1,11 +1,12 @@
 //! Runs the scenarios whose faults are drawn from the seed.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use qpost_lab::check::{Promise, Verdict, check_history};
 use qpost_lab::record::Record;
 use qpost_lab::report::{Report, Resumption};
-use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
+use qpost_lab::simulate::{LinkOptions, SimulationOptions, simulate_seeds};
 use qpost_lab::workload::Scenario;
 
 fn simulate_scenario(scenario: Scenario, seeds: Range<u64>) -> Vec<(u64, Verdict)> {
@@ -62,6 +63,33 @@ fn mass_loss_keeps_every_promise() {
             matches!(resumptions[..], [Resumption { sender_count: 3.., recipient_count: 1.., .. }]),
             "{resumptions:?}"
         );
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 minutes"]
+#[should_panic(expected = "read no new mail")]
+fn every_recipient_reads_new_mail_within_six_rounds_of_a_mass_loss_on_full_links() {
+    let links = LinkOptions {
+        round_trip_millis: Some(100),
+        link_mbit_per_second: NonZeroU32::new(4),
+        slow_link_mbit_per_second: NonZeroU32::new(1),
+        loss_percent: 1.0,
+        processing_time: true,
+        ..Default::default()
+    };
+    let options = SimulationOptions {
+        scenario: Some(Scenario::MassLoss),
+        servers: 100,
+        clients: 200,
+        round_seconds: 60,
+        links,
+        ..Default::default()
+    };
+    for (seed, verdict) in
+        simulate_seeds(2..3, None, &options, |_, _, record| Ok(check_history(&record?.assemble_history())))
+    {
+        assert_all_read(seed, &verdict.unwrap_or_else(|error| panic!("seed {seed}: {error:#}")));
     }
 }
 
