@@ -128,9 +128,10 @@ impl AcknowledgementSet {
         find_agreed_value(self.iter_answers().filter_map(|answer| answer.result.err()), self.sizes.reconstruct_count)
     }
 
-    /// Returns whether any member has answered with `refusal`.
-    pub fn has_refusal(&self, refusal: Refusal) -> bool {
-        self.iter_answers().any(|answer| answer.result == Err(refusal))
+    /// Returns whether the members that are unavailable or have another epoch suffice to prevent the saving.
+    pub fn is_committee_unavailable(&self) -> bool {
+        let is_refused = |answer: &&Answer| matches!(answer.result, Err(Refusal::Unavailable | Refusal::WrongEpoch));
+        self.iter_answers().filter(is_refused).count() > self.sizes.member_count - self.sizes.save_count
     }
 
     /// Returns whether the client should move to its next committee.

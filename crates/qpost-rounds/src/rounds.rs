@@ -34,6 +34,8 @@ use crate::view::View;
 
 /// The consecutive unanswered submissions after which a connection is presumed dead.
 const MAX_SILENT_ROUNDS: u8 = 2;
+/// The rounds with an unavailable committee after which the client first searches for a later epoch. The intervals double.
+const MIN_UNAVAILABLE_ROUNDS: u64 = 4;
 const DELIVERY_QUEUE_LENGTH: usize = 64;
 /// The most rounds for which traffic is reported at once, after a pause or a clock correction.
 const MAX_TRAFFIC_REPORTS: usize = 64;
@@ -68,6 +70,8 @@ struct RoundLoop {
     deliveries: mpsc::Receiver<Box<Delivery>>,
     members: BTreeMap<ServerId, Member>,
     committee_index: u8,
+    /// The consecutive submissions that an unavailable committee has refused.
+    unavailable_round_count: u64,
     /// The nonce of this round's submission, real or dummy. The worker stores its cell identifier before the sharing exists.
     nonce: Nonce,
     /// The lower bound of a status's `revoked_count`.
@@ -133,6 +137,7 @@ pub async fn run_rounds(
         status_acknowledgements: None,
         has_committee_failed: false,
         latest_status: None,
+        unavailable_round_count: 0,
         clock_error_millis: None,
         upload_start: Instant::now(),
         spare_relay: None,
@@ -652,19 +657,15 @@ impl RoundLoop {
             health.upload_duration = ClientTimeline::MAX_UPLOAD_DURATION;
         }
         self.session.set_problem(health.choose_problem(round, acknowledgements.find_problem()));
-        // Former members can know that the epoch has ended without knowing the certificate of a later one.
-        let has_epoch_ended = acknowledgements.find_refusal() == Some(Refusal::WrongEpoch);
-        let min_epoch = if has_epoch_ended { self.view.epoch.number.saturating_add(1) } else { 0 };
-        // Revoked members can also have missed its end, and then agree on an outdated status forever. Without a status,
-        // the synchronizer asks other servers.
-        let may_be_outdated =
-            !has_epoch_ended && !acknowledgements.is_saved() && acknowledgements.has_refusal(Refusal::Unavailable);
-        let previous = *self.statuses.borrow();
-        let is_ahead = |status: &PublicStatus| {
-            previous.is_none_or(|old| old.epoch < status.epoch || old.revoked_count < status.revoked_count)
-        };
-        let current_status = status.filter(|status| !may_be_outdated || is_ahead(status));
-        self.publish_status(current_status.map(|status| PublicStatus { epoch: status.epoch.max(min_epoch), ..status }));
+        // Former members can know that the epoch has ended without knowing the certificate of a later one. Those that have
+        // missed its end stay unavailable.
+        self.unavailable_round_count =
+            if acknowledgements.is_committee_unavailable() { self.unavailable_round_count + 1 } else { 0 };
+        let may_have_ended = acknowledgements.find_refusal() == Some(Refusal::WrongEpoch)
+            || (self.unavailable_round_count >= MIN_UNAVAILABLE_ROUNDS
+                && self.unavailable_round_count.is_power_of_two());
+        let min_epoch = if may_have_ended { self.view.epoch.number.saturating_add(1) } else { 0 };
+        self.publish_status(status.map(|status| PublicStatus { epoch: status.epoch.max(min_epoch), ..status }));
         let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
         if !acknowledgements.is_saved() {
             self.queue_builder_job(BuilderJob::RecordUnsaved(id));

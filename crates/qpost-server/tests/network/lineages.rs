@@ -164,6 +164,16 @@ fn founder_keeps_no_submissions_if_the_order_names_abandoned_commits() {
 }
 
 #[test]
+fn mesh_excludes_a_founder_that_cannot_leave_the_lower_lineage() {
+    let cluster = &mut Cluster::start_network(11, 10, ParameterChanges::default());
+    let (order, _) = sign_restart(cluster, None).unwrap();
+    cluster.simulation.get_disk(cluster.servers[FOUNDER].host).start_outage("fence.bin", usize::MAX);
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(2);
+    assert_eq!([0, FOUNDER].map(|server| cluster.get_status(server).connected_count), [9, 1]);
+}
+
+#[test]
 fn fenced_server_starts_no_further_attempt() {
     let cluster = &mut Cluster::start_network(8, 10, ParameterChanges::default());
     cluster.crash_servers(0..4);

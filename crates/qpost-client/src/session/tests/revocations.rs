@@ -192,7 +192,7 @@ fn client_leaves_a_committee_of_revoked_servers_that_have_missed_the_end_of_its_
         let mut network = Network::new(1);
         network.run_rounds(2.0);
         network.start_epoch();
-        for round in 2..5 {
+        for round in 2..7 {
             network.add_faults(&[(round, Fault::Refuse(refusal))]);
             network.forge_server_time(round);
             network.run_rounds(1.0);
