@@ -57,7 +57,7 @@ Of the scenario's first 123 seeds, 3 failed. In two, a client's epoch had only r
 a crash left the request schedule in a superseded lineage, whose first retained row then expired a cell of the new one.
 
 Fourteen rules were disabled one at a time, and each time a test failed. The merge of two halves still passes without the server's call of
-`Mesh::set_scope`, so only the mesh's own test is known to cover the scope.
+`Mesh::set_scope`, which has [its own test](overlapping-restarts.md#removing-each-rule).
 
 ## Not built
 

@@ -43,4 +43,36 @@ joined, every attempt times out while waiting for enough holders, also for 15 ro
 
 A seed took 7.3 CPU-seconds in a release build (64 seeds of the first generator), and about 10 with the present one (43 seeds), on a busy 32-core machine.
 The aim was 1 to 2. The profile is flat: Curve25519 has 30%, tokio 13%, the allocator 9%, copying and zeroing 7%, and field arithmetic 5%. Even free
-cryptography would save under half, so nothing was optimized.
+cryptography would save under half.
+
+`--cfg fast_simulation` later cached signatures and key agreements, which left Curve25519 9 to 15%. One seed's trace was compared with and without it,
+and is identical. With mimalloc, native instructions and a profile-guided release build, 4,300 seeds averaged 5.0 CPU-seconds under a load of 100 to 400.
+So the aim is still missed. These changes were not measured apart, and the load varies a seed's time by a third. Huge pages saved about 3%.
+
+## Seeds from 100,000 on
+
+These ran with that build, and with all five rules. A trial of 400 other seeds had found H221 and the first case of H220.
+
+| bug | seeds | cause | fix |
+|---|---|---|---|
+| H220 | 103175, and 2 of the trial | All servers of a client's epoch were revoked before they learned of the next. They agreed on an outdated status, so the client asked nobody else. | It searches for a later epoch after 4, 8, 16, ... such rounds. The first fix only asked for the current epoch, which a revoked server answered. |
+| H221 | 1 of the trial | A founder had missed its start, and the new lineage forgot it after a retention period. | Founders stay among the servers that are dialed. |
+| H222 | 101674, 102520, 103709 | A new epoch erased the record of lost disks. A waiting revocation then removed an essential mailbox holder right after the restart. | The record lasts until the next commit. |
+| A limit | 100659, 101051 | A wiped founder and the ledger had forgotten each other's addresses. | The healing now includes the operator's `bootstrap` setting for exactly such a server. |
+
+## Removing each rule
+
+One temporary build had all changes, and an environment variable selected one. The seeds for the last four rows were preselected by their events.
+
+| rule | removed | first failure |
+|---|---|---|
+| 1 | The fence's effect on a server | Seed 100024, `NoSplit` |
+| 1 | The order of lineages | Seed 100008, `OneRestartSuffices` |
+| 1 | The mesh's scope | None in 80 seeds, since a server that can connect also gets the fence. `mesh_excludes_a_founder_that_cannot_leave_the_lower_lineage` fails. |
+| 1 | The rejection of pending submissions | None in 50 seeds. The checker counts a second publication only if a founder had the first. |
+| 2 | The servers' removal of replaced rows | Seed 100004, `NoStaleRow` |
+| 2 | The same on clients | Seed 100001, `MailIsRead` |
+| 1 | Dials of omitted servers | Seed 100961, `NoSplit` |
+| 3 | Offers, proposals and the clients' copies | Seed 100656, `NoRevocationIsUndone` |
+| 3 | Only the offers | None in 30 seeds. The stored events `revocation_in_revoked_majority` fail. |
+| 5 | Every use of the names | Seed 100823, `NoStrandedClient` |
