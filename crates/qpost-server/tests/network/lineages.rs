@@ -267,3 +267,30 @@ fn refusal_names_all_missing_options() {
     let error = sign_restart(cluster, None).unwrap_err().to_string();
     assert!(error.contains("--min-threshold with 1 to 1") && error.contains("--trust-large-operators"), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "the client is beyond the capacity")]
+fn capacity_of_an_abandoned_lineage_returns_after_a_restart_by_an_old_directory() {
+    let cluster = &mut Cluster::start_network(12, 10, ParameterChanges::default());
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    cluster.crash_servers(5..10);
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    let changes = ParameterChanges { client_capacity: Some(3), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).unwrap();
+    let host = cluster.simulation.add_host("client2");
+    cluster.network.add_client(&cluster.simulation.get_environment(host)).unwrap();
+
+    cluster.crash_servers(0..5);
+    (5..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(4);
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.install_client(host);
+    cluster.run_rounds(10);
+    let delivered = cluster.servers[FOUNDER].log.lock().delivered.clone();
+    assert!(delivered.iter().any(|id| id.client.0 == 2), "the client is beyond the capacity");
+}
