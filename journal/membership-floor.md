@@ -25,6 +25,10 @@ The cost is that the loss of 40% within a day needs a restart instead of an orde
 | The peak counts active members. | Alternating groups never have over 350, so the floor fell to 316 after a day. | It counts the servers of 5 consecutive commits. |
 | Every join replaces an inactive member. | The 49 removed servers of A replaced the 101 that had just returned. | Below the peak, no join replaces a silent member. |
 | The longest absence is removed first. | Churn during one night filled the floor with dead servers, in place of A. | The shortest is removed first. |
+| Any silent member above the floor is removed. | A successor that started before its predecessor stopped displaced a member of A, and the dead predecessor stayed. | A kept group stays for a day. |
+
+Joins beyond the peak still replace silent members (H231). Keeping those is no fix, since they may be dead: after 6 of 20 servers are lost and replaced,
+24 members would survive only 3 further failures, which is under a fifth.
 
 ## 2. The chain
 
@@ -65,3 +69,21 @@ It counted the absent members as available while their peers still reported newl
 
 With 10 simulated servers and rounds of 10 s, 14 changes at steps of 0.2 s through the shuffle were each followed by a commit within 1.8
 rounds. A text that was queued one round after the change was read 4.1 to 6.3 rounds after the change.
+
+The scenario `sleep-turns` ran on real processes on one shared machine, at saturated load, with a prefilled dropbox and `--steady-repair`. Each row is one run.
+
+| servers, clients | rounds committed | read | rounds from a change until each recipient read | checker |
+|---|---|---|---|---|
+| 30, 30 | 56 of 56 | 1,571 of 1,571 | Not measured | Passed, before it had `resumption` |
+| 100, 60, before the changes below | No abort after any change | 3,280 of 3,280 | Medians 5 to 7, at most 8 | 25 times `resumption`, and twice [H230](bug-h230-resend-after-late-delivery.md) |
+| 100, 60 | 55 of 56 | 3,280 of 3,280 | Medians 4 to 5, at most 8 | 3 times `resumption` (H232) |
+
+Four changes lie between the last two rows, and were not measured apart. A client asks for the status after an unsaved submission. The joins
+of returning servers start no epoch before the next commit. A stranded epoch can end after one round. A kept chain key signs after a quarter of a
+round instead of two.
+
+The cause of H232 is not settled. In simulations, late readers waited for the resend of a stranded predecessor. Two of the three
+in the last run had none: each waited 5 or 8 rounds after the delivery of a sender's first message to it, and that sender had a stranded
+submission for somebody else.
+
+In the last run, tags took 26 KB of a server's 2.3 MB per round.

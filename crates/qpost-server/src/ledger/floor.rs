@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use qpost_protocol::ServerId;
+use qpost_protocol::parameters::get_crash_tolerance;
+use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::closing::MIN_ABSENCE_SEALS;
@@ -53,6 +54,21 @@ impl LedgerState {
     /// Returns by how many the members exceed the floor.
     pub(super) fn count_members_above_floor(&self) -> usize {
         self.members.len().saturating_sub(get_member_floor(self.get_peak_member_count()))
+    }
+
+    /// Removes silent members down to the floor, those with the shortest absence first. Once the floor has kept a group of up
+    /// to 30%, that stays for as long as a peak counts. Churn would otherwise put servers that never return in its place.
+    pub(super) fn remove_silent_members(&mut self) {
+        let mut silent = Vec::from_iter(self.members.iter().filter(|(_, member)| member.is_silent()));
+        silent.sort_by_key(|(_, member)| member.missed_commit_count);
+        let peak_count = self.get_peak_member_count();
+        let kept_count = (get_member_floor(peak_count) + get_crash_tolerance(peak_count)).saturating_sub(peak_count);
+        let kept_absences = u64::from(DEPARTURE_COMMITS) + 1..self.get_peak_commit_count();
+        let removable = silent.iter().enumerate().filter(|(index, (_, member))| {
+            index + kept_count < silent.len() || !kept_absences.contains(&member.missed_commit_count.into())
+        });
+        let removed: ServerSet = removable.take(self.count_members_above_floor()).map(|(_, (id, _))| **id).collect();
+        self.remove_members(|id, _| removed.contains(id));
     }
 
     /// Adds the recent servers at the commit of this stage to the sliding maximum.

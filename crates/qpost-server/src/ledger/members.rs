@@ -1,5 +1,6 @@
 //! How servers enter and leave the membership, and how the threshold follows its size.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -110,10 +111,12 @@ impl LedgerState {
     }
 
     /// Returns the inactive member that a joining server replaces. Without the replacement, servers
-    /// that have vanished would inflate the quorums, and raise the threshold permanently.
+    /// that have vanished would inflate the quorums, and raise the threshold permanently. The longest absences come last,
+    /// since they may be those of a sleeping group.
     fn find_replaced_member(&self) -> Option<ServerId> {
         let inactive = self.members.iter().filter(|(_, member)| !member.is_active());
-        inactive.max_by_key(|(_, member)| member.missed_commit_count).map(|(&id, _)| id)
+        let get_rank = |member: &Member| (member.is_silent(), member.missed_commit_count.abs_diff(DEPARTURE_COMMITS));
+        inactive.min_by_key(|&(&id, member)| (get_rank(member), Reverse(id))).map(|(&id, _)| id)
     }
 
     /// Returns the member that leaves when `server` joins.
@@ -245,15 +248,6 @@ impl LedgerState {
             self.member_peak.notice_stages.insert(departure.server, self.stage);
             self.remove_members(|id, _| id == departure.server);
         }
-    }
-
-    /// Removes the silent members down to the floor, those with the shortest absence first. Churn would otherwise fill
-    /// the floor with servers that never return, in place of a sleeping group.
-    fn remove_silent_members(&mut self) {
-        let mut silent = Vec::from_iter(self.members.iter().filter(|(_, member)| member.is_silent()));
-        silent.sort_by_key(|(_, member)| member.missed_commit_count);
-        let removed: ServerSet = silent.into_iter().take(self.count_members_above_floor()).map(|(&id, _)| id).collect();
-        self.remove_members(|id, _| removed.contains(id));
     }
 
     /// Records the `participants` of a commit, and removes silent members.

@@ -182,3 +182,31 @@ fn churn_during_a_turn_removes_no_further_member_of_the_sleeping_group() {
         assert_eq!(state.get_member_set(), sleeping_members.union(&create_set(35..70)));
     }
 }
+
+/// Returns 50 founders of which 15 sleep, after `join_count` servers have joined.
+fn grow_during_a_turn(join_count: u16) -> LedgerState {
+    let mut state = create_minute_state(50);
+    state.run_rounds(8, &create_set(15..50));
+    (50..50 + join_count).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(7, &create_set(15..50 + join_count));
+    state
+}
+
+#[test]
+fn successors_that_start_before_their_predecessors_stop_displace_no_sleeping_member() {
+    let mut state = grow_during_a_turn(4);
+    state.run_rounds(7, &create_set(19..54));
+    assert!(state.has_ledger_quorum(&create_set(0..15).union(&create_set(34..54))));
+}
+
+#[test]
+fn replacements_of_30_percent_leave_no_absent_member() {
+    assert_eq!(grow_during_a_turn(15).get_member_set(), create_set(15..65));
+}
+
+#[test]
+#[should_panic(expected = "H231")]
+fn any_70_percent_include_a_ledger_quorum_after_growth_by_a_fifth_during_a_turn() {
+    let running = create_set(0..60).difference(&create_set(15..33));
+    assert!(grow_during_a_turn(10).has_ledger_quorum(&running), "H231: 42 of 60 servers cannot decide a block");
+}
