@@ -145,6 +145,8 @@ pub struct HealthReport {
     pub member_count: usize,
     /// The members that are connected to the server, including itself.
     pub connected_count: usize,
+    /// The members that are neither connected nor key holders of the current epoch.
+    pub absent_count: usize,
     /// The fewest servers with which a round can commit.
     pub quorum: usize,
     /// The latest round that the ledger committed.

@@ -24,6 +24,8 @@ pub struct NetworkTotals {
     pub member_count: usize,
     /// The members that a server is connected to, including itself.
     pub live_count: usize,
+    /// The members that are neither connected nor key holders.
+    pub absent_count: usize,
     /// The fewest servers with which a round can commit.
     pub quorum: usize,
     /// The fewest members that decide a block, and so an order.
@@ -156,6 +158,7 @@ fn compute_totals(reports: &[&HealthReport], threshold: usize) -> Option<Network
         ledger_quorum: member_count.saturating_mul(2) / 3 + 1,
         reply_quorum,
         live_count: find_median(reports.iter().map(|report| report.connected_count))?,
+        absent_count: find_median(reports.iter().map(|report| report.absent_count))?,
         quorum: find_median(reports.iter().map(|report| report.quorum))?,
         last_committed_round: find_median(reports.iter().map(|report| report.last_committed_round))?,
         dropbox_bytes: find_median(reports.iter().map(|report| report.dropbox_bytes))?,
@@ -283,7 +286,7 @@ impl NetworkHealth {
     /// Returns the members that only the floor keeps. They hold no key, and so are not asked.
     pub(super) fn count_absent_members(&self, totals: &NetworkTotals) -> usize {
         let inactive_count = self.count_servers(|state| *state == ServerState::Inactive);
-        totals.member_count.saturating_sub(totals.live_count).min(inactive_count)
+        totals.absent_count.min(totals.member_count).min(inactive_count)
     }
 
     /// Returns the members that are connected to their peers, and that have not failed this query. Peers notice a

@@ -80,6 +80,8 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
     let recent_rows = state.rows.start.max(end_row.saturating_sub(RECENT_ROWS)).min(end_row)..end_row;
     // Every server lacks the rows of the latest commit for a moment.
     let lanes = state.codes.polled_lanes;
+    let connected = monitoring.context.mesh.get_connected();
+    let is_absent = |&&id: &&_| !connected.contains(id) && state.epoch.find_holder_index(id).is_none();
     HealthReport {
         lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
         reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true),
@@ -89,7 +91,8 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),
         is_caught_up: monitoring.context.ledger.is_caught_up(),
         member_count: state.members.len(),
-        connected_count: monitoring.context.mesh.get_connected().len(),
+        connected_count: connected.len(),
+        absent_count: state.members.keys().filter(is_absent).count(),
         quorum: state.get_round_quorum(),
         last_committed_round: state.committed.as_ref().map(|committed| committed.round),
         dropbox_bytes: state.get_dropbox_bytes(),

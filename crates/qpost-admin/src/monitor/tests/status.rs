@@ -176,8 +176,14 @@ fn commit_during_a_slow_query_is_not_ahead_of_the_clocks() {
 #[tokio::test]
 async fn margins_count_neither_absent_members_nor_repairing_servers() {
     let cluster = Cluster::create_cluster(20).await;
-    let report =
-        HealthReport { member_count: 19, connected_count: 16, quorum: 14, reply_quorum: 12, ..create_report() };
+    let report = HealthReport {
+        member_count: 19,
+        connected_count: 16,
+        absent_count: 3,
+        quorum: 14,
+        reply_quorum: 12,
+        ..create_report()
+    };
     for (failed_count, expected) in [(0, [Some(2), Some(1), Some(3)]), (2, [Some(0), None, Some(1)]), (4, [None; 3])] {
         let create_answer = |index| match index < 16 - failed_count {
             true => Answer::Report {
@@ -196,4 +202,16 @@ async fn margins_count_neither_absent_members_nor_repairing_servers() {
         let warning = "rounds stop if 1 more of the 14 live servers fail, and no order can resume them once 2 have";
         assert_eq!(page.contains(warning), failed_count == 2);
     }
+}
+
+#[tokio::test]
+async fn live_member_without_a_key_is_not_counted_as_absent_when_another_fails() {
+    let cluster = Cluster::create_cluster(11).await;
+    let report = HealthReport { member_count: 11, quorum: 8, ..create_report() };
+    let mut answers = vec![Answer::Report { report, clock_offset_millis: 0 }; 9];
+    answers.push(Answer::Failure("timeout".into()));
+    let query = HealthQuery { epoch: cluster.create_epoch(0, 0..10), is_certificate_expired: false, answers };
+    let (admissions, unix_millis) = (list_admissions(&cluster, 11, CURRENT_ROUND), CURRENT_ROUND * ROUND_MILLIS);
+    let health = NetworkHealth::from_query(&query, &admissions, &mut History::default(), unix_millis, u64::MAX);
+    assert_eq!(health.spare_count, Some(2));
 }
