@@ -30,9 +30,9 @@ pub struct Recovery {
 }
 
 /// Returns whether sharings of `degree` can lose their dealer quorum if 30% of the largest network with `threshold` fail,
-/// and 5% of `participant_count` servers were late.
+/// and 5% of `participant_count` servers, rounded to the nearest, were late.
 fn are_tags_needed(participant_count: usize, threshold: usize, degree: usize) -> bool {
-    participant_count - participant_count / 20
+    participant_count - (participant_count + 9) / 20
         < get_dealer_quorum(threshold, degree) + get_crash_tolerance(5 * threshold + 4)
 }
 
