@@ -86,11 +86,11 @@ fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
     let (totals @ &NetworkTotals { live_count, member_count, quorum, .. }, threshold) =
         (health.totals.as_ref()?, health.threshold);
     let is_stalled = live_count < quorum;
-    let has_shrunk = member_count.saturating_mul(2) <= threshold.saturating_mul(9)
-        || has_lost_a_fifth(health, live_count)
-        || is_stalled;
     // The order removes the absent members that the floor has kept.
     let remaining_count = member_count - health.count_absent_members(totals);
+    let has_shrunk = remaining_count.saturating_mul(2) <= threshold.saturating_mul(9)
+        || has_lost_a_fifth(health, live_count)
+        || is_stalled;
     let suited_threshold = get_threshold(remaining_count.max(MIN_SERVERS));
     let has_consensus = live_count >= totals.ledger_quorum;
     if !(has_shrunk && has_consensus && suited_threshold < threshold) {

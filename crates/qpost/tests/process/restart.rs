@@ -37,6 +37,11 @@ fn order_that_the_status_names_resumes_a_network_that_has_shrunk() {
     for (servers, severity) in [(17..20, "warning"), (12..17, "critical")] {
         servers.for_each(|server| drop(run_qpost(root, &format!("localnet stop --dir net --server {server}"))));
         wait_for_output(root, "network status monitor.txt", &format!("{severity}: the network has shrunk"));
+        // The floor would keep the first three as members for a day, and the ledger would then stop with the rounds.
+        for server in (17..20).filter(|_| severity == "warning") {
+            run_qpost(root, &format!("network revoke --dir net/organizer --server {server} --output {server}.txt"));
+            run_qpost(root, &format!("network submit {server}.txt"));
+        }
     }
     run_qpost(root, "send --dir net/clients/client0 client1 text");
     // No duration follows, because none can be predicted in an outage.
