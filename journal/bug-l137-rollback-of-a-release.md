@@ -18,7 +18,7 @@ the client read it only once its sender had upgraded too, and had resent it.
 The model that wrote that fix found that a client has no evidence left if it has read beyond those rows under 0.2.0, has over 511 new cells, or has a new cell at the
 very position of the lost one.
 
-**Fix.** Each mailbox is [rescanned](../docs/protocol/schedule.md#after-a-restart) once, when a reply first states a restart. The rescan has its own backlog, in a new
+**Fix.** Each mailbox is [rescanned](../docs/protocol/restart.md) once, when a reply first states a restart. The rescan has its own backlog, in a new
 record of the store. Forgetting every client's readings was not built: that drops the known positions of unread cells, and puts read cells before new mail.
 
 **Tests.** `message_in_a_reused_row_that_the_client_has_passed_before_the_upgrade_is_read`, `message_in_a_reused_row_is_found_in_the_index_if_the_mailbox_cannot_name_it`

@@ -37,3 +37,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
   (two runs, without a control).
 - With 7 of 10 servers wiped and 3 down, clients say that their admission is not on the ledger yet, and the monitor counts the wiped servers as live (seen in a run).
 - `reading_spare_count` includes newcomers whose repair the monitor has not queried.
+- `restart survey` found no server from a stale directory whose rendezvous name pointed to a running one (seen in a run).
+- After an unused restart order, `set-parameters` inherits its `--min-threshold`. t stayed, but nobody checked the bound in later invitations.
+- A client whose join a restart had discarded took about 50 rounds to join again (one run).
