@@ -68,3 +68,9 @@ fn founder_that_has_missed_its_start_joins_after_a_retention_period() {
 fn wiped_server_that_the_ledger_has_forgotten_joins_with_a_bootstrap_setting() {
     assert_invariants("forgotten_wiped_server");
 }
+
+#[test]
+#[should_panic(expected = "no lineage delivers")]
+fn waiting_revocations_spare_the_mailbox_holders_of_a_restart_with_wiped_founders() {
+    assert_invariants("revocations_with_wiped_founders");
+}
