@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qpost_client::{DIRECTORY_FILE, Identity, Passphrase};
+use qpost_client::{Identity, Passphrase, encode_directory_files};
+use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::Signed;
@@ -207,20 +208,27 @@ pub fn provision_selected_directories(
         open_host(is_client_selected(index), layout.get_client_directory(index))
     })?;
     provision_hosts(&organizer, &servers, &clients, options, is_server_selected, |directory| {
-        let get_path = |index| layout.get_client_directory(index).join(DIRECTORY_FILE);
         for group in Vec::from_iter((0..client_count).filter(|&index| is_client_selected(index))).chunks(LINKS_PER_FILE)
         {
             write_directory(&clients[group[0]], directory)?;
-            for &index in &group[1..] {
-                std::fs::hard_link(get_path(group[0]), get_path(index)).with_path("create", &get_path(index))?;
+            for (name, _) in directory {
+                let get_path = |index| layout.get_client_directory(index).join(name);
+                for &index in &group[1..] {
+                    std::fs::hard_link(get_path(group[0]), get_path(index)).with_path("create", &get_path(index))?;
+                }
             }
         }
         Ok(())
     })
 }
 
-fn write_directory(client: &Environment, directory: &[u8]) -> Result<(), AdminError> {
-    client.disk.replace_file(DIRECTORY_FILE, directory).with_operation(format!("write {DIRECTORY_FILE}"))
+/// The name and the content of each file of the client directory.
+type DirectoryFiles = [(&'static str, Vec<u8>)];
+
+fn write_directory(client: &Environment, files: &DirectoryFiles) -> Result<(), AdminError> {
+    files
+        .iter()
+        .try_for_each(|(name, content)| client.disk.replace_file(name, content).with_operation(format!("write {name}")))
 }
 
 /// Checks the sizes before anything is written, and returns the client capacity and the threshold.
@@ -247,7 +255,7 @@ fn provision_hosts(
     clients: &[Environment],
     options: &ProvisionOptions,
     needs_genesis: impl Fn(usize) -> bool + Sync,
-    install_directory: impl FnOnce(&[u8]) -> Result<(), AdminError>,
+    install_directory: impl FnOnce(&DirectoryFiles) -> Result<(), AdminError>,
 ) -> Result<Network, AdminError> {
     let &ProvisionOptions { round_duration, row_count, changes, seed, thread_count, .. } = options;
     let (client_capacity, min_threshold) = check_options(servers.len(), clients.len(), options)?;
@@ -276,7 +284,7 @@ fn provision_hosts(
         Ok(Vec::from_iter(Identity::unlock(&environment, Passphrase::refuse_request)?.iter_admissions().cloned()))
     })?
     .concat();
-    install_directory(&qpost_client::encode_directory(&client_admissions))?;
+    install_directory(&encode_directory_files(&client_admissions, ClientSet::default()))?;
 
     let start_unix_millis = match options.start {
         StartTime::At(unix_millis) => unix_millis,
@@ -318,6 +326,7 @@ fn map_in_parallel<T: Send>(
 
 #[cfg(test)]
 mod tests {
+    use qpost_client::DIRECTORY_FILE;
     use qpost_protocol::{ClientId, ServerId};
 
     use super::*;

@@ -6,7 +6,7 @@ use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::window::{MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES};
 use qpost_rounds::Rounds;
-pub use qpost_rounds::lab::{Interceptor, Weakness};
+pub use qpost_rounds::lab::{IndexCache, Interceptor, Weakness};
 pub use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
 use crate::Client;

@@ -38,7 +38,9 @@ pub use qpost_messaging::MessageState;
 pub use qpost_messaging::messages::{CancelScope, Cancellation};
 pub use qpost_protocol::contact::compute_name_key;
 pub use qpost_rounds::public_files::BOOTSTRAP_FILE;
-pub use qpost_rounds::{DIRECTORY_FILE, NetworkStatus, RoundsError, enable_reserve, encode_directory};
+pub use qpost_rounds::{
+    DIRECTORY_FILE, NetworkStatus, RoundsError, enable_reserve, encode_directory, encode_directory_files,
+};
 pub use qpost_store::StoreError;
 pub use qpost_store::mirror::{enable_mirrors, remove_empty_mirrors};
 pub use report::{

@@ -17,7 +17,7 @@ use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::reading_model::{ReadingOptions, model_reading};
 use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::recovery::{RecoveryOptions, simulate_recovery_seeds};
-use qpost_lab::report::{Axis, Growth, MIN_SOAK_ROUNDS, Report, draw_cost_plot};
+use qpost_lab::report::{Axis, Growth, MIN_SOAK_ROUNDS, Report, RoundTable, draw_cost_plot};
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
 use qpost_lab::view::{ViewOptions, run_view_test};
 use qpost_lab::workload::{GeneratorOptions, Scenario, Workload, generate_scenario, generate_workload};
@@ -97,6 +97,15 @@ enum Command {
         #[arg(long)]
         report: PathBuf,
     },
+    /// Print one line per round, with medians and maxima, from any records of one run, which need not have ended
+    Summarize {
+        /// The records
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// Add each leader's waits of a second or more
+        #[arg(long)]
+        waits: bool,
+    },
     /// Check a history against the promises
     Check {
         /// The history file
@@ -118,7 +127,7 @@ enum Command {
         /// Write the nodes' logs of a single seed to standard error, with a filter such as `debug`
         #[arg(long, value_name = "FILTER")]
         log: Option<String>,
-        /// Write each seed's workload, history and report, or its events and trace, to this directory
+        /// Write each seed's workload, history, report and table of rounds, or its events and trace, to this directory
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
     },
@@ -212,6 +221,9 @@ fn run_simulations(
         if let Some(path) = get_path("workload.jsonl") {
             write_file(&path, |writer| workload.write_lines(writer))?;
         }
+        if let Some((path, record)) = get_path("rounds.txt").zip(record.as_ref().ok()) {
+            write_file(&path, |writer| write!(writer, "{:#}", RoundTable::from_records(&[record])))?;
+        }
         let verdict = record.and_then(|record| match get_path("history.jsonl").zip(get_path("report.json")) {
             Some((history_path, report_path)) => Ok(write_results(&record, &history_path, &report_path)?.verdict),
             None => Ok(check_history(&record.assemble_history())),
@@ -266,6 +278,16 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             let parts = records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<_>>()?;
             let faults = faults.map(|path| read_file(&path, ExternalFault::parse_bytes)).transpose()?;
             finish_run(&Record::merge_parts(parts, &faults.unwrap_or_default())?, &history, &report, is_json)
+        }
+        Command::Summarize { records, waits } => {
+            let records =
+                records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<Vec<_>>>()?;
+            let (table, mut output) = (RoundTable::from_records(&Vec::from_iter(&records)), io::stdout());
+            Ok(match (is_json, waits) {
+                (true, _) => write_json(&mut output, &table),
+                (false, true) => write!(output, "{table:#}"),
+                (false, false) => write!(output, "{table}"),
+            }?)
         }
         Command::Check { history } => {
             let verdict = check_history(&read_file(&history, History::parse_bytes)?);

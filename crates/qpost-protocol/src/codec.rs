@@ -46,7 +46,8 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
-const CHECKSUM_BYTES: usize = 8;
+/// The length of the checksum at the end of a record.
+pub const CHECKSUM_BYTES: usize = 8;
 
 /// Serializes `value` for storage: the format version, the value and a checksum.
 pub fn encode_record<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {

@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use qpost_protocol::admission::ClientAdmission;
-use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_protocol::codec::{CHECKSUM_BYTES, DecodeError, decode_record, encode_record};
 use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_protocol::keys::NetworkId;
 use qpost_protocol::{ClientId, ClientSet};
@@ -35,6 +36,12 @@ struct Index {
     revoked: ClientSet,
 }
 
+impl Index {
+    fn list_ids(&self) -> ClientSet {
+        self.entries.iter().map(|entry| entry.id).collect()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Entry {
     id: ClientId,
@@ -49,6 +56,14 @@ struct Entry {
 /// Returns the content of [`DIRECTORY_FILE`] for `admissions`, which are in ledger order.
 pub fn encode_directory(admissions: &[ClientAdmission]) -> Vec<u8> {
     encode_file(admissions, ClientSet::default())
+}
+
+/// Returns the name and the content of each file that a client has for `admissions`.
+pub fn encode_directory_files(admissions: &[ClientAdmission], revoked: ClientSet) -> Vec<(&'static str, Vec<u8>)> {
+    let (older, recent) = admissions.split_at(compute_split_index(admissions.len()));
+    let mut files = vec![(DIRECTORY_FILE, encode_file(older, revoked))];
+    files.extend((admissions.len() > MAX_RECENT_ENTRIES).then(|| (RECENT_FILE, encode_directory(recent))));
+    files
 }
 
 fn encode_file(admissions: &[ClientAdmission], revoked: ClientSet) -> Vec<u8> {
@@ -90,47 +105,89 @@ fn read_record<T: DeserializeOwned>(name: &'static str, file: &dyn File, offset:
     decode_record(FILE_VERSION, &record).map_err(to_error)
 }
 
+/// One open file of the directory.
+struct DirectoryFile {
+    name: &'static str,
+    file: Arc<dyn File>,
+    /// 0 if the file is empty.
+    index_length: u32,
+    /// The checksum of the index's record, which identifies the index.
+    checksum: [u8; CHECKSUM_BYTES],
+}
+
+impl DirectoryFile {
+    fn open(environment: &Environment, name: &'static str) -> Result<Self> {
+        let file = environment.disk.open_file(name)?;
+        let (length, mut prefix, mut checksum) = (file.get_length()?, [0; PREFIX_BYTES as usize], [0; CHECKSUM_BYTES]);
+        let read_bytes = |offset: Option<u64>, output: &mut [u8]| {
+            let offset = offset.filter(|offset| offset + output.len() as u64 <= length);
+            let offset = offset.ok_or(RoundsError::Damaged { name, cause: DecodeError::ChecksumMismatch })?;
+            file.read_at(offset, output).map_err(|error| RoundsError::from_read(name, error))
+        };
+        if length > 0 {
+            read_bytes(Some(0), &mut prefix)?;
+            let content_length = u64::from(u32::from_le_bytes(prefix)).checked_sub(CHECKSUM_BYTES as u64);
+            read_bytes(content_length.map(|length| PREFIX_BYTES + length), &mut checksum)?;
+        }
+        Ok(Self { name, file, index_length: u32::from_le_bytes(prefix), checksum })
+    }
+
+    fn read_index(&self) -> Result<Index> {
+        match self.index_length {
+            0 => Ok(Index::default()),
+            length => read_record(self.name, &*self.file, PREFIX_BYTES, length),
+        }
+    }
+}
+
+/// The checksums of both files, and their merged index.
+type CachedIndex = ([[u8; CHECKSUM_BYTES]; 2], Arc<Index>);
+
+/// The latest index of a directory of two files. It has 16 bytes per admission, and each round needs it several times.
+#[derive(Default)]
+pub struct IndexCache(Mutex<Option<CachedIndex>>);
+
 /// One version of the directory's files.
 pub struct Directory {
-    /// Each with the offset of its first admission.
-    files: Vec<(Arc<dyn File>, u64)>,
+    files: Vec<DirectoryFile>,
     network: NetworkId,
-    index: Index,
+    index: Arc<Index>,
 }
 
 impl Directory {
     /// Reads the indexes. An absent file is empty.
     pub fn open(environment: &Environment, network: NetworkId) -> Result<Self> {
-        loop {
-            let mut directory = Self { files: Vec::new(), network, index: Index::default() };
-            directory.index = directory.open_next_file(environment)?;
-            if directory.get_length() > MAX_RECENT_ENTRIES {
-                let (ids, recent) = (directory.list_ids(), directory.open_next_file(environment)?.entries);
-                // If both files were replaced meanwhile, the entries between the two that are open would be missing.
-                if environment.disk.open_file(DIRECTORY_FILE)?.get_length()? != directory.files[0].0.get_length()? {
-                    continue;
-                }
-                // The file keeps the entries that were merged until it is next replaced.
-                let recent = recent.into_iter().filter(|entry| !ids.contains(entry.id));
-                directory.index.entries.extend(recent.map(|entry| Entry { is_recent: true, ..entry }));
-            }
-            return Ok(directory);
-        }
+        Self::open_with_cache(environment, network, &IndexCache::default())
     }
 
-    fn open_next_file(&mut self, environment: &Environment) -> Result<Index> {
-        let name = FILE_NAMES[self.files.len()];
-        let file = environment.disk.open_file(name)?;
-        match file.get_length()? {
-            0 => return Ok(Index::default()),
-            1..PREFIX_BYTES => return Err(RoundsError::Damaged { name, cause: DecodeError::ChecksumMismatch }),
-            _ => {}
+    /// Like [`Self::open`], but reads no index that `cache` has.
+    pub fn open_with_cache(environment: &Environment, network: NetworkId, cache: &IndexCache) -> Result<Self> {
+        loop {
+            let (older, cached) = (DirectoryFile::open(environment, DIRECTORY_FILE)?, cache.0.lock().clone());
+            if let Some((checksums, index)) = cached.filter(|(checksums, _)| checksums[0] == older.checksum) {
+                let recent = DirectoryFile::open(environment, RECENT_FILE)?;
+                if checksums[1] == recent.checksum {
+                    return Ok(Self { files: vec![older, recent], network, index });
+                }
+            }
+            let mut index = older.read_index()?;
+            if index.entries.len() <= MAX_RECENT_ENTRIES {
+                return Ok(Self { files: vec![older], network, index: Arc::new(index) });
+            }
+            let recent = DirectoryFile::open(environment, RECENT_FILE)?;
+            let (ids, entries) = (index.list_ids(), recent.read_index()?.entries);
+            // If both files were replaced meanwhile, the entries between the two that are open would be missing.
+            if environment.disk.open_file(DIRECTORY_FILE)?.get_length()? != older.file.get_length()? {
+                continue;
+            }
+            // The file keeps the entries that were merged until it is next replaced.
+            let entries = entries.into_iter().filter(|entry| !ids.contains(entry.id));
+            index.entries.extend(entries.map(|entry| Entry { is_recent: true, ..entry }));
+            index.entries.shrink_to_fit();
+            let index = Arc::new(index);
+            *cache.0.lock() = Some(([older.checksum, recent.checksum], index.clone()));
+            return Ok(Self { files: vec![older, recent], network, index });
         }
-        let mut prefix = [0; PREFIX_BYTES as usize];
-        file.read_at(0, &mut prefix).map_err(|error| RoundsError::from_read(name, error))?;
-        let index_length = u32::from_le_bytes(prefix);
-        self.files.push((file.clone(), PREFIX_BYTES + u64::from(index_length)));
-        read_record(name, &*file, PREFIX_BYTES, index_length)
     }
 
     /// Atomically stores the directory with the new `admissions` at its end.
@@ -140,7 +197,8 @@ impl Directory {
         if self.get_length() <= MAX_RECENT_ENTRIES
             || compute_split_index(self.get_length() + admissions.len()) != self.get_length() - recent.len()
         {
-            return Self::replace(environment, &[self.read_admissions()?, admissions].concat(), self.index.revoked);
+            let revoked = self.index.revoked.clone();
+            return Self::replace(environment, &[self.read_admissions()?, admissions].concat(), revoked);
         }
         Ok(environment.disk.replace_file(RECENT_FILE, &encode_directory(&[recent, admissions].concat()))?)
     }
@@ -153,17 +211,15 @@ impl Directory {
 
     /// Returns the identifier of each admission.
     pub fn list_ids(&self) -> ClientSet {
-        self.index.entries.iter().map(|entry| entry.id).collect()
+        self.index.list_ids()
     }
 
     /// Replaces both files. After a crash between the two, the directory has at least its earlier admissions.
     pub fn replace(environment: &Environment, admissions: &[ClientAdmission], revoked: ClientSet) -> Result<()> {
-        let (older, recent) = admissions.split_at(compute_split_index(admissions.len()));
-        let mut files = vec![(DIRECTORY_FILE, encode_file(older, revoked))];
-        if admissions.len() > MAX_RECENT_ENTRIES {
-            // The file that gains entries from the other is first.
-            let is_shrinking = (files[0].1.len() as u64) < environment.disk.open_file(DIRECTORY_FILE)?.get_length()?;
-            files.insert(usize::from(!is_shrinking), (RECENT_FILE, encode_directory(recent)));
+        let mut files = encode_directory_files(admissions, revoked);
+        // The file that gains entries from the other is first.
+        if files.len() > 1 && (files[0].1.len() as u64) < environment.disk.open_file(DIRECTORY_FILE)?.get_length()? {
+            files.reverse();
         }
         Ok(files.iter().try_for_each(|(name, content)| environment.disk.replace_file(name, content))?)
     }
@@ -174,12 +230,12 @@ impl Directory {
         {
             return Ok(());
         }
-        Self::replace(environment, &self.read_admissions()?, self.index.revoked)
+        Self::replace(environment, &self.read_admissions()?, self.index.revoked.clone())
     }
 
     /// Empties a damaged directory. It keeps the revocations if they are readable.
-    pub fn discard_admissions(environment: &Environment, network: NetworkId) -> Result<()> {
-        let index = Self { files: Vec::new(), network, index: Index::default() }.open_next_file(environment);
+    pub fn discard_admissions(environment: &Environment) -> Result<()> {
+        let index = DirectoryFile::open(environment, DIRECTORY_FILE).and_then(|file| file.read_index());
         environment.disk.remove_file(RECENT_FILE)?;
         Self::replace(environment, &[], index.unwrap_or_default().revoked)
     }
@@ -187,6 +243,11 @@ impl Directory {
     /// Returns the content of a [`DIRECTORY_FILE`] that also has the recent admissions.
     pub fn encode_single_file(&self) -> Result<Vec<u8>> {
         Ok(encode_file(&self.read_admissions()?, self.index.revoked.clone()))
+    }
+
+    /// Verifies the checksum of every admission.
+    pub fn verify_checksums(&self) -> Result<()> {
+        self.index.entries.iter().try_for_each(|entry| self.read_admission(entry).map(drop))
     }
 
     /// Returns the number of admissions.
@@ -296,9 +357,8 @@ impl Directory {
     }
 
     fn read_admission(&self, entry: &Entry) -> Result<ClientAdmission> {
-        let file_index = usize::from(entry.is_recent);
-        let (file, records_offset) = &self.files[file_index];
-        read_record(FILE_NAMES[file_index], &**file, records_offset + u64::from(entry.offset), entry.length)
+        let DirectoryFile { name, file, index_length, .. } = &self.files[usize::from(entry.is_recent)];
+        read_record(name, &**file, PREFIX_BYTES + u64::from(*index_length) + u64::from(entry.offset), entry.length)
     }
 
     /// Returns the authentic matches, without further mailboxes.
@@ -345,6 +405,22 @@ mod tests {
             assert!(open_directory().find_by_name(&format!("client{}", length - 1)).unwrap().is_some());
         }
         assert_eq!(rewritten_lengths, [200, 257, 514]);
+    }
+
+    #[test]
+    fn cached_index_is_shared_until_either_file_changes() {
+        let (environment, admissions) = (create_environment(), create_admissions(MAX_RECENT_ENTRIES + 10));
+        let cache = IndexCache::default();
+        let open_directory = || Directory::open_with_cache(&environment, get_network(), &cache).unwrap();
+        let (older, last) = admissions.split_at(admissions.len() - 1);
+        Directory::replace(&environment, older, ClientSet::default()).unwrap();
+        assert!(Arc::ptr_eq(&open_directory().index, &open_directory().index));
+        open_directory().append_admissions(&environment, last.to_vec()).unwrap();
+        assert_eq!(open_directory().read_admissions().unwrap(), admissions);
+        Directory::replace(&environment, &admissions, [ClientId(3)].into_iter().collect()).unwrap();
+        assert!(open_directory().get_revoked().contains(ClientId(3)));
+        environment.disk.remove_file(DIRECTORY_FILE).unwrap();
+        assert_eq!(open_directory().get_length(), 0);
     }
 
     #[test]

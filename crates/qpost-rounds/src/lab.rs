@@ -7,6 +7,7 @@ use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::reply::Polled;
 use qpost_protocol::{ClientId, SubmissionId};
 
+pub use crate::directory::IndexCache;
 use crate::{Cell, Private, Rounds};
 
 /// A way in which a weakened client lets its requests depend on its mail.
@@ -32,6 +33,11 @@ pub trait Interceptor: Send + Sync {
     /// Returns the rows of the genesis. The client acts as if it had been online while they were published.
     fn count_prefilled_rows(&self) -> u64;
 
+    /// Returns the cache of the clients that share their directory's files. Those do not verify the files at their start.
+    fn find_shared_index_cache(&self) -> Option<Arc<IndexCache>> {
+        None
+    }
+
     /// Sees each body before it is shared, and may overwrite it. `recipient` is its mailbox, and a dummy has none.
     fn intercept_body(&self, id: SubmissionId, recipient: Option<ClientId>, body: &mut [Fp]);
 }
@@ -47,6 +53,9 @@ pub(crate) struct Hooks {
 impl Rounds {
     /// Installs `interceptor`, unless there is one.
     pub fn set_interceptor(&self, interceptor: Arc<dyn Interceptor>, is_decryptable: Box<BodyCheck>) {
+        if let Some(cache) = interceptor.find_shared_index_cache() {
+            self.files.shared_cache.get_or_init(|| cache);
+        }
         self.hooks.get_or_init(|| Hooks { interceptor, is_decryptable });
     }
 

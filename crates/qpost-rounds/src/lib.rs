@@ -48,7 +48,7 @@ use builder::Builder;
 pub use builder::Fetch;
 pub use clock::NetworkClock;
 pub use content::SlotWriter;
-pub use directory::{DIRECTORY_FILE, Directory, encode_directory};
+pub use directory::{DIRECTORY_FILE, Directory, encode_directory, encode_directory_files};
 pub use error::RoundsError;
 pub use events::{CellOffer, EventSender, FetchPlan, RoundEvent};
 use parking_lot::Mutex;

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use crate::directory::{self, DIRECTORY_FILE, Directory};
+use crate::directory::{self, DIRECTORY_FILE, Directory, IndexCache};
 use crate::error::{Result, RoundsError};
 use crate::reserve::SpaceReserve;
 
@@ -67,24 +67,54 @@ pub struct PublicFiles {
     disk: Arc<WriteBackDisk>,
     /// The space that the files can use on a full disk.
     pub reserve: SpaceReserve,
+    /// That of the work on mail.
+    mail_cache: IndexCache,
+    /// The tasks that send requests have their own, so that no mail decides how long they take.
+    round_cache: IndexCache,
+    /// Replaces both for the clients of one process of the lab, which has just created their files.
+    #[cfg(feature = "lab")]
+    pub(crate) shared_cache: std::sync::OnceLock<Arc<IndexCache>>,
 }
 
 impl PublicFiles {
     pub(crate) fn open(environment: &Environment, identity: Arc<Identity>) -> io::Result<Self> {
         let (disk, reserve) =
             (Arc::new(WriteBackDisk::new(environment.disk.clone())), SpaceReserve::open(environment)?);
-        Ok(Self { environment: Environment { disk: disk.clone(), ..environment.clone() }, identity, disk, reserve })
+        Ok(Self {
+            environment: Environment { disk: disk.clone(), ..environment.clone() },
+            identity,
+            disk,
+            reserve,
+            mail_cache: IndexCache::default(),
+            round_cache: IndexCache::default(),
+            #[cfg(feature = "lab")]
+            shared_cache: Default::default(),
+        })
     }
 
     /// Returns the current version of the directory.
     pub fn open_directory(&self) -> Result<Directory> {
-        Directory::open(&self.environment, self.identity.network)
+        self.open_cached_directory(&self.mail_cache)
+    }
+
+    pub(crate) fn open_directory_for_rounds(&self) -> Result<Directory> {
+        self.open_cached_directory(&self.round_cache)
+    }
+
+    fn open_cached_directory(&self, cache: &IndexCache) -> Result<Directory> {
+        #[cfg(feature = "lab")]
+        let cache = self.shared_cache.get().map_or(cache, |shared| shared);
+        Directory::open_with_cache(&self.environment, self.identity.network, cache)
     }
 
     /// Discards damaged files, and rewrites a directory of an earlier release. No session may be running.
     pub fn prepare_files(&self) -> Result<()> {
+        #[cfg(feature = "lab")]
+        if self.shared_cache.get().is_some() {
+            return Ok(());
+        }
         self.discard_damaged_files()?;
-        self.open_directory()?.normalize_split(&self.environment)
+        self.open_directory_for_rounds()?.normalize_split(&self.environment)
     }
 
     /// Stores the files that are only in memory, if necessary in reserved space.
@@ -129,11 +159,16 @@ impl PublicFiles {
     pub fn discard_damaged_files(&self) -> Result<bool> {
         let mut has_damage = false;
         for name in PUBLIC_FILES {
-            let Err(RoundsError::Damaged { cause, .. }) = self.read_verified_file(name) else { continue };
+            let result = match name {
+                DIRECTORY_FILE => Directory::open(&self.environment, self.identity.network)
+                    .and_then(|directory| directory.verify_checksums()),
+                _ => self.read_verified_file(name).map(drop),
+            };
+            let Err(RoundsError::Damaged { cause, .. }) = result else { continue };
             tracing::warn!("discarding {name}: {cause}");
             has_damage = true;
             if name == DIRECTORY_FILE {
-                Directory::discard_admissions(&self.environment, self.identity.network)?;
+                Directory::discard_admissions(&self.environment)?;
             } else {
                 self.environment.disk.remove_file(name)?;
             }

@@ -74,7 +74,7 @@ struct Entries {
 
 impl Entries {
     fn load_files(files: &PublicFiles, generation: u64) -> Result<Self> {
-        let directory = files.open_directory()?;
+        let directory = files.open_directory_for_rounds()?;
         let (admissions, revoked) = (directory.read_admissions()?, directory.get_revoked().clone());
         let stored =
             DirectoryProgress::read_file(files)?.filter(|stored| stored.generation == generation).unwrap_or_default();
@@ -136,7 +136,7 @@ impl Entries {
             }
         }
         if unconfirmed.is_empty() {
-            files.open_directory()?.append_admissions(&files.environment, page)?;
+            files.open_directory_for_rounds()?.append_admissions(&files.environment, page)?;
         } else if !unconfirmed.starts_with(&page) {
             self.replace_directory(files)?;
         }
@@ -210,7 +210,7 @@ impl RestartedDirectory {
             // The count is of another list of orders.
             session.shared.checked_revoked_count.store(0, Ordering::Relaxed);
         }
-        let directory = files.run_blocking(PublicFiles::open_directory).await?;
+        let directory = files.run_blocking(PublicFiles::open_directory_for_rounds).await?;
         if (self.progress.generation, self.length, &self.revoked)
             == (generation, directory.get_length(), directory.get_revoked())
             && self.progress.confirmed_count >= target_length

@@ -75,7 +75,7 @@ pub async fn store_orders(session: &Session, mut page: Vec<Signed<Order>>, revok
 /// Returns whether the directory has revocations whose orders were never stored, as after an upgrade from 0.2.0 or a restore.
 pub fn are_orders_missing(files: &PublicFiles) -> Result<bool> {
     let orders: Option<Vec<Signed<Order>>> = read_replaceable_record(&files.environment, ORDERS_FILE)?;
-    Ok(orders.is_none() && !files.open_directory()?.get_revoked().is_empty())
+    Ok(orders.is_none() && !files.open_directory_for_rounds()?.get_revoked().is_empty())
 }
 
 /// Downloads the first `order_count` orders of the ledger again, and returns whether all of them are stored.
@@ -85,7 +85,7 @@ pub async fn download_missing_orders(
     is_restarted: bool,
     order_count: u32,
 ) -> Result<bool> {
-    let admissions = session.files.run_blocking(|files| files.open_directory()?.read_admissions()).await?;
+    let admissions = session.files.run_blocking(|files| files.open_directory_for_rounds()?.read_admissions()).await?;
     let mut revocations = Revocations { is_restarted, ..Revocations::default() };
     if !download_revocations(session, view, &admissions, &mut revocations, order_count as usize).await {
         return Ok(false);

@@ -407,7 +407,7 @@ impl Synchronizer<'_> {
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
         let target_revoked_count = status.revoked_count as usize;
         // The file can be removed at any time, so no earlier count is trusted.
-        let directory = files.run_blocking(PublicFiles::open_directory).await?;
+        let directory = files.run_blocking(PublicFiles::open_directory_for_rounds).await?;
         let (old_length, revoked) = (directory.get_length(), directory.get_revoked().clone());
         let ids = revoked.clone();
         self.void_order_count = files.run_blocking(move |files| read_void_order_count(files, &ids)).await?;
@@ -432,11 +432,11 @@ impl Synchronizer<'_> {
     /// has a further one.
     async fn store_revocations(&mut self, view: &View, ids: ClientSet, target_count: usize) -> Result<bool> {
         let files = &self.session.files;
-        let admissions = files.run_blocking(|files| files.open_directory()?.read_admissions()).await?;
+        let admissions = files.run_blocking(|files| files.open_directory_for_rounds()?.read_admissions()).await?;
         let mut revocations = Revocations { ids, ..Revocations::default() };
         let has_all_revocations =
             download_revocations(self.session, view, &admissions, &mut revocations, target_count).await;
-        let old_revoked = files.run_blocking(PublicFiles::open_directory).await?.get_revoked().clone();
+        let old_revoked = files.run_blocking(PublicFiles::open_directory_for_rounds).await?.get_revoked().clone();
         let grants = admissions.iter().map(|admission| &admission.grant.value);
         let reinstated = grants.filter(|&grant| revocations.reinstated_targets.contains(&grant.into()));
         let revoked = revocations.ids.union(&old_revoked.difference(&reinstated.map(|grant| grant.id).collect()));
@@ -478,7 +478,7 @@ impl Synchronizer<'_> {
 
     async fn store_admissions(&self, admissions: Vec<ClientAdmission>) -> Result<()> {
         let append_admissions =
-            |files: &PublicFiles| files.open_directory()?.append_admissions(&files.environment, admissions);
+            |files: &PublicFiles| files.open_directory_for_rounds()?.append_admissions(&files.environment, admissions);
         self.session.files.run_blocking(append_admissions).await
     }
 }

@@ -81,7 +81,8 @@ impl<F: Cluster> Driver<'_, F> {
                 self.cluster.command_client(client, ClientCommand::Stop { previous_round, timeout_millis })?;
             }
             Action::ClientOnline { client } if self.offline_clients.remove(&client) => {
-                if self.has_new_servers {
+                // A cold client has the random servers of its invitation. Thousands would otherwise ask the same few.
+                if self.has_new_servers && !self.options.cold_clients.contains(&client) {
                     self.cluster.update_bootstrap(client)?;
                 }
                 self.cluster.command_client(client, ClientCommand::Start)?;

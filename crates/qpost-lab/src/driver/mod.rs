@@ -33,6 +33,8 @@ pub(crate) struct DriverOptions {
     pub shard: Shard,
     /// The length of the warm-up, or `None` to end it once every node is ready.
     pub warmup_rounds: Option<u64>,
+    /// The clients that do not run in the warm-up.
+    pub cold_clients: BTreeSet<usize>,
     /// Where to write the record as it grows.
     pub storage: Option<RecordStorage>,
     pub min_drain_rounds: u64,
@@ -175,7 +177,7 @@ impl<F: Cluster> Driver<'_, F> {
         let round_limit = self.options.warmup_rounds.unwrap_or(current_round + MAX_WARMUP_ROUNDS);
         let mut state = format!("the nodes started only in round {current_round}");
         let mut committed_rounds = BTreeSet::new();
-        let mut clients: BTreeSet<usize> = (0..self.workload.header.clients).collect();
+        let mut clients = &BTreeSet::from_iter(0..self.workload.header.clients) - &self.options.cold_clients;
         for round in current_round..round_limit {
             self.run_until(round as f64 + WARMUP_CHECK_OFFSET)?;
             let mut servers = self.running_servers.clone();

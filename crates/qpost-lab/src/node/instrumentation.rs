@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qpost_client::lab::{Interceptor, Weakness as ClientWeakness};
+use qpost_client::lab::{IndexCache, Interceptor, Weakness as ClientWeakness};
 use qpost_field::{Fp, Prf};
 use qpost_protocol::codec::encode;
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, MASK_INDEX, TAG_INDEX};
@@ -67,6 +67,7 @@ pub(crate) struct SubmittedBody {
 #[derive(Default)]
 pub(crate) struct Instrumentation {
     pub prefilled_row_count: u64,
+    pub shared_index_cache: Option<Arc<IndexCache>>,
     /// Whether clients draw the same nonces in runs with different mail.
     pub has_coupled_entropy: bool,
     pub weakness: Option<Weakness>,
@@ -85,6 +86,10 @@ impl Interceptor for Instrumentation {
 
     fn count_prefilled_rows(&self) -> u64 {
         self.prefilled_row_count
+    }
+
+    fn find_shared_index_cache(&self) -> Option<Arc<IndexCache>> {
+        self.shared_index_cache.clone()
     }
 
     fn intercept_body(&self, id: SubmissionId, recipient: Option<ClientId>, body: &mut [Fp]) {

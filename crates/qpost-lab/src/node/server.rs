@@ -1,5 +1,6 @@
 //! The lab's build of a server: an observer that reports, and that injects planned faults.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -9,6 +10,7 @@ use qpost_field::Fp;
 use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::FetchShare;
+use qpost_protocol::reply::PollOutcome;
 use qpost_protocol::table::CommitLines;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
@@ -19,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::Sink;
 use super::corruption::corrupt_payload;
 use super::instrumentation::{Instrumentation, Weakness};
-use crate::record::{Commit, Observation, Timeline, Usage};
+use crate::record::{Commit, Observation, ResponseKind, Timeline, Usage};
 use crate::workload::{Corruption, CorruptionMode};
 
 /// The faults that a server process injects into itself. Times are Unix milliseconds.
@@ -43,6 +45,8 @@ pub(crate) struct LabObserver {
     /// The first round without a mid-round sample, or `None` before the first status.
     next_sample_round: Mutex<Option<Round>>,
     is_newcomer: AtomicBool,
+    /// The number of unreported responses, and the time of the last.
+    responses: Mutex<BTreeMap<(Round, ResponseKind), (usize, u64)>>,
     /// Also sees everything, and each payload after its corruption.
     recorder: Arc<dyn Observer>,
     weakness: Option<Weakness>,
@@ -65,6 +69,7 @@ impl LabObserver {
             plan,
             next_sample_round: Mutex::default(),
             is_newcomer: true.into(),
+            responses: Mutex::default(),
             recorder: Arc::new(()),
             weakness: None,
         }
@@ -90,6 +95,20 @@ impl LabObserver {
         };
         mode.filter(|_| *start <= self.clock.get_unix_millis())
     }
+}
+
+fn classify_response(response: &Response) -> Option<(Round, ResponseKind)> {
+    Some(match response {
+        Response::Acknowledgement { round, result: Ok(()), .. } => (*round, ResponseKind::Acknowledgement),
+        Response::Acknowledgement { round, .. } => (*round, ResponseKind::RefusedSubmission),
+        Response::Mailbox { round, .. } => (*round, ResponseKind::Mailbox),
+        Response::Polls { round, reply } => match reply.outcome {
+            PollOutcome::Decoded { .. } => (*round, ResponseKind::DecodedPolls),
+            PollOutcome::Deferred => (*round, ResponseKind::DeferredPolls),
+            _ => (*round, ResponseKind::UndecodablePolls),
+        },
+        _ => return None,
+    })
 }
 
 impl Interceptor for LabObserver {
@@ -146,6 +165,10 @@ impl Observer for LabObserver {
 
     fn observe_status(&self, status: &ServerStatus) {
         self.recorder.observe_status(status);
+        let responses = std::mem::take(&mut *self.responses.lock());
+        for ((round, kind), (count, last_unix_millis)) in responses {
+            (self.sink)(Observation::Responded { round, kind, count, last_unix_millis });
+        }
         let is_past_middle = status.unix_millis >= self.genesis_timeline.to_unix_millis(status.round as f64 + 0.49);
         let mut next_sample_round = self.next_sample_round.lock();
         let is_process_start = next_sample_round.is_none();
@@ -178,6 +201,11 @@ impl Observer for LabObserver {
 
     fn observe_response(&self, client: ClientId, response: &Response) {
         self.recorder.observe_response(client, response);
+        if let Some(key) = classify_response(response) {
+            let mut responses = self.responses.lock();
+            let (count, last_unix_millis) = responses.entry(key).or_default();
+            (*count, *last_unix_millis) = (*count + 1, self.clock.get_unix_millis());
+        }
         if let Response::Acknowledgement { round, result: Ok(()), .. } = *response
             && self.plan.lock().watched_clients.contains(&(client.0 as usize))
         {

@@ -3,7 +3,7 @@
 //! A child reads JSON commands from standard input, writes JSON observations to standard output,
 //! and logs to standard error.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -49,6 +49,8 @@ pub(super) enum ChildConfig {
         /// The root of the [`NetworkLayout`].
         root: PathBuf,
         clients: Vec<usize>,
+        /// Those of `clients` that wait for a [`ClientCommand::Start`].
+        cold_clients: BTreeSet<usize>,
         text_seed: u64,
     },
 }
@@ -112,10 +114,12 @@ pub fn run_child(config: &str) -> Result<()> {
             runtime.shutdown_background();
             result
         }
-        ChildConfig::Clients { root, clients, text_seed } => {
+        ChildConfig::Clients { root, clients, cold_clients, text_seed } => {
             let runtime = builder.enable_all().max_blocking_threads(CLIENT_BLOCKING_THREADS).build()?;
             let Manifest { endpoints, prefilled_row_count, genesis_timeline, .. } = Manifest::read_manifest(&root)?;
-            let instrumentation = Arc::new(Instrumentation { prefilled_row_count, ..Instrumentation::default() });
+            let shared_index_cache = Some(Arc::default());
+            let instrumentation =
+                Arc::new(Instrumentation { prefilled_row_count, shared_index_cache, ..Instrumentation::default() });
             let (sink, mut nodes) = (create_sink(root.clone()), BTreeMap::new());
             if let Some(&client) = clients.first() {
                 let directory = NetworkLayout::new(&root).get_client_directory(client);
@@ -125,6 +129,9 @@ pub fn run_child(config: &str) -> Result<()> {
                 let directory = NetworkLayout::new(&root).get_client_directory(client);
                 let environment = open_environment(&directory, Dialer::Client(client), endpoints.clone())?;
                 let node = ClientNode::new(client, text_seed, sink.clone(), instrumentation.clone());
+                if cold_clients.contains(&client) {
+                    node.apply_command(ClientCommand::Stop { previous_round: 0, timeout_millis: 0 });
+                }
                 runtime.spawn(node.clone().run_client(environment).instrument(tracing::info_span!("client", client)));
                 nodes.insert(client, node);
             }

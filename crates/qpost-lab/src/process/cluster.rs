@@ -1,6 +1,6 @@
 //! The server processes and client processes of one machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -76,18 +76,20 @@ impl<'a> ProcessCluster<'a> {
         if options.host.is_none() {
             (0..workload.header.servers).try_for_each(|server| cluster.start_server(server))?;
         }
-        cluster.start_clients(workload.header.clients)?;
+        cluster.start_clients(workload.header.clients, &options.list_cold_clients(workload))?;
         Ok(cluster)
     }
 
-    fn start_clients(&mut self, client_count: usize) -> Result<()> {
+    fn start_clients(&mut self, client_count: usize, cold_clients: &BTreeSet<usize>) -> Result<()> {
         let clients = Vec::from_iter(self.shard.clients.iter_nodes(client_count));
         let process_count = clients.len().div_ceil(MIN_CLIENTS_PER_PROCESS).min(count_cores());
         let process_count = process_count.max(clients.len().div_ceil(MAX_CLIENTS_PER_PROCESS));
         let text_seed = self.options.seed.unwrap_or_else(rand::random);
         for index in 0..process_count {
-            let clients = clients[index..].iter().step_by(process_count).copied().collect();
-            let config = ChildConfig::Clients { root: self.options.directory.clone(), clients, text_seed };
+            let clients = Vec::from_iter(clients[index..].iter().step_by(process_count).copied());
+            let cold_clients = clients.iter().copied().filter(|client| cold_clients.contains(client)).collect();
+            let config =
+                ChildConfig::Clients { root: self.options.directory.clone(), clients, cold_clients, text_seed };
             self.client_processes.push(self.spawn_child(&config, &format!("clients-{index}"))?);
         }
         Ok(())

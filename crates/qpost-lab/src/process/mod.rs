@@ -56,6 +56,9 @@ pub struct RunOptions {
     /// The rounds before the workload's round 0 [default: until every node is ready; 4 with --hosts]
     #[arg(long)]
     pub warmup_rounds: Option<u64>,
+    /// Start no client in the warm-up that is offline at the start of round 0
+    #[arg(long)]
+    pub cold_start: bool,
     /// Derives the texts and all long-term keys, which are then not secret [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -80,6 +83,13 @@ impl RunOptions {
     /// Returns the path of this machine's record.
     pub fn get_record_path(&self) -> PathBuf {
         self.record.clone().unwrap_or_else(|| self.directory.join("record.jsonl.gz"))
+    }
+
+    /// Returns the clients that first run at a `client_online` event.
+    fn list_cold_clients(&self, workload: &Workload) -> BTreeSet<usize> {
+        let first_events = workload.events.iter().take_while(|event| self.cold_start && event.get_time() == 0.0);
+        let offline_events = first_events.filter(|event| matches!(event.action, Action::ClientOffline { .. }));
+        offline_events.filter_map(|event| event.action.get_client()).collect()
     }
 
     fn get_hosts(&self) -> Hosts {
@@ -150,6 +160,7 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
         genesis_timeline: cluster.manifest.genesis_timeline,
         shard,
         warmup_rounds: options.warmup_rounds.or(options.host.is_some().then_some(SHARED_WARMUP_ROUNDS)),
+        cold_clients: options.list_cold_clients(workload),
         storage: Some(RecordStorage { path: options.get_record_path(), hosts: options.get_hosts() }),
         min_drain_rounds: 0,
         max_drain_rounds: options.max_drain_rounds,

@@ -34,12 +34,14 @@ pub(super) fn measure_resources(usage: &mut Usage, directory: &Path) {
     usage.disk_bytes = sum_allocated_bytes(directory);
 }
 
-/// Reports the resources of this client process, and the size of the `directory` of `client`, once per round.
+/// Reports the resources of this client process, and the size of the `directory` of `client`, at the middle of each round.
 pub(super) fn spawn_client_sampler(client: usize, directory: PathBuf, genesis_timeline: Timeline, sink: Sink) {
     std::thread::spawn(move || {
         loop {
-            std::thread::sleep(Duration::from_millis(genesis_timeline.round_millis));
-            let round = genesis_timeline.to_workload_time(Clock::from_system().get_unix_millis()) as u64;
+            let unix_millis = Clock::from_system().get_unix_millis();
+            let round = (genesis_timeline.to_workload_time(unix_millis + 1) + 0.5) as u64;
+            let middle_unix_millis = genesis_timeline.to_unix_millis(round as f64 + 0.5);
+            std::thread::sleep(Duration::from_millis(middle_unix_millis.saturating_sub(unix_millis) + 1));
             let mut usage = Usage { server: client, round, ..Usage::default() };
             measure_resources(&mut usage, &directory);
             sink(Observation::ClientUsage(usage));

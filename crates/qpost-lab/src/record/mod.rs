@@ -95,6 +95,17 @@ pub(crate) struct Usage {
     pub disk_bytes: u64,
 }
 
+/// A kind of a server's responses to clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum ResponseKind {
+    Acknowledgement,
+    RefusedSubmission,
+    Mailbox,
+    DecodedPolls,
+    DeferredPolls,
+    UndecodablePolls,
+}
+
 /// What a node or the driver observed. A `Round` is the network's, and `id` is the workload's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Observation {
@@ -163,6 +174,13 @@ pub(crate) enum Observation {
     Withdrawn {
         id: u64,
         may_arrive: bool,
+    },
+    /// What a server has sent to clients for `round` since its previous report.
+    Responded {
+        round: Round,
+        kind: ResponseKind,
+        count: usize,
+        last_unix_millis: u64,
     },
 }
 

@@ -4,6 +4,7 @@ mod backlog;
 mod costs;
 mod growth;
 mod plot;
+mod rounds;
 mod trend;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ pub use self::costs::GroupCosts;
 use self::costs::{ServerCosts, compute_step_bytes, sum_server_costs};
 pub use self::growth::{Growth, MIN_SOAK_ROUNDS};
 pub use self::plot::{Axis, Measurement, draw_cost_plot};
+pub use self::rounds::{RoundSummary, RoundTable};
 pub use self::trend::TrendInterval;
 use crate::check::{Presence, Verdict, check_history, list_resumptions, match_messages};
 use crate::history::{Entry, History, Outcome};
@@ -142,6 +144,8 @@ pub struct Report {
     pub abort_reasons: BTreeMap<String, usize>,
     /// How long each step of each attempt waited at its leader, and for which servers. Rounds are the workload's.
     pub attempts: Vec<AttemptTrace>,
+    /// Each round, with those of the warm-up and the drain.
+    pub round_summaries: RoundTable,
     /// The resources and the round time over the course of the workload.
     pub trend: Vec<TrendInterval>,
     /// The checker's result.
@@ -247,6 +251,7 @@ impl Report {
             bytes_per_step: compute_step_bytes(&costs),
             abort_reasons,
             attempts: list_attempts(record),
+            round_summaries: RoundTable::from_records(&[record]),
             trend: trend::compute_trend(record, &round_seconds),
             verdict,
         }

@@ -128,6 +128,7 @@ fn simulate_workload(
 ) -> Result<Record> {
     let mut cluster = SimulatedCluster::start_nodes(&workload.header, options, has_clock_skew, seed, instrumentation)?;
     let driver_options = DriverOptions {
+        cold_clients: Default::default(),
         genesis_timeline: cluster.genesis_timeline,
         shard: Shard::WHOLE,
         warmup_rounds: None,

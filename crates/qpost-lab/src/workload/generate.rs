@@ -15,8 +15,8 @@ use crate::TYPICAL_REAL_FRACTION;
 
 /// The cells per round that a recipient is assumed to read. Receipts and equal columns use its other polls.
 const READ_RATE: usize = FETCH_CELLS - 2;
-/// The unread cells at which a recipient gets no further message, so that the workload drains.
-const MAX_BACKLOG_CELLS: usize = 4 * READ_RATE;
+/// The rounds of unread cells at which a recipient gets no further message, so that the workload drains.
+const MAX_BACKLOG_ROUNDS: usize = 4;
 const MULTI_CELL_PROBABILITY: f64 = 0.03;
 const RECIPIENT_DRAW_LIMIT: usize = 1000;
 
@@ -62,6 +62,15 @@ pub struct GeneratorOptions {
     /// The length of each session, if --online-fraction is below 1
     #[arg(long, default_value_t = 10)]
     pub session_rounds: u64,
+    /// Only this many clients are online before --ramp-round, during which the others come online [default: all]
+    #[arg(long, requires = "ramp_round")]
+    pub initial_clients: Option<usize>,
+    /// The round in which the clients beyond --initial-clients come online
+    #[arg(long, requires = "initial_clients")]
+    pub ramp_round: Option<u64>,
+    /// The cells per round that a recipient gets at most, on average; it may have 4 rounds of them unread
+    #[arg(long, default_value_t = READ_RATE)]
+    pub recipient_cells: usize,
     /// The fraction of servers that are killed and replaced per 60 rounds; above 1 speeds churn up
     #[arg(long, default_value_t = 0.0)]
     pub churn_per_hour: f64,
@@ -93,6 +102,9 @@ impl GeneratorOptions {
             absent_fraction: 0.1,
             online_fraction: 1.0,
             session_rounds: 10,
+            initial_clients: None,
+            ramp_round: None,
+            recipient_cells: READ_RATE,
             churn_per_hour: 0.0,
             kill_fraction: 0.0,
             pause_fraction: 0.0,
@@ -105,6 +117,12 @@ impl GeneratorOptions {
     fn is_in_session(&self, client: usize, round: u64) -> bool {
         let period_count = round as f64 * self.online_fraction / self.session_rounds as f64;
         ((client as f64 + 0.5) / self.clients as f64 + period_count).fract() < self.online_fraction
+    }
+
+    /// Returns the time at which `client` first comes online, unless it is one of the initial clients.
+    fn find_ramp_time(&self, client: usize) -> Option<f64> {
+        let (initial_count, round) = self.initial_clients.zip(self.ramp_round)?;
+        Some(round as f64 + client.checked_sub(initial_count)? as f64 / (self.clients - initial_count) as f64)
     }
 
     fn validate_ranges(&self) -> Result<()> {
@@ -121,6 +139,10 @@ impl GeneratorOptions {
         }
         ensure!(self.clients >= 2, "--clients is {}, expected at least 2", self.clients);
         ensure!(self.session_rounds > 0, "--session-rounds is 0, expected at least 1");
+        ensure!(self.recipient_cells > 0, "--recipient-cells is 0, expected at least 1");
+        if let Some(round) = self.ramp_round {
+            ensure!((1..self.rounds).contains(&round), "--ramp-round is {round}, expected 1 to --rounds minus 1");
+        }
         let fault_round = self.fault_round.unwrap_or(0);
         ensure!(fault_round < self.rounds, "--fault-round is {fault_round}, but there are {} rounds", self.rounds);
         Ok(())
@@ -157,27 +179,37 @@ fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<
     let mut offline_clients = BTreeSet::new();
     for round in 0..options.rounds {
         let mut add_event = |action| events.push(Event { action, round, offset: 0.0 });
-        let mut senders = Vec::new();
+        let (mut senders, mut ramp_events) = (Vec::new(), Vec::new());
         for (client, absence) in absences.iter().enumerate() {
-            if absence.contains(&round) || !options.is_in_session(client, round) {
+            let ramp_time = options.find_ramp_time(client).filter(|&time| time as u64 >= round);
+            let is_before_ramp = ramp_time.is_some_and(|time| time as u64 > round);
+            if is_before_ramp || absence.contains(&round) || !options.is_in_session(client, round) {
                 if offline_clients.insert(client) {
                     add_event(Action::ClientOffline { client });
                 }
                 continue;
             }
             if offline_clients.remove(&client) {
+                if let Some(time) = ramp_time {
+                    ramp_events.push(Event::from_time(time, Action::ClientOnline { client }));
+                    continue;
+                }
                 add_event(Action::ClientOnline { client });
             }
-            backlogs[client] = backlogs[client].saturating_sub(READ_RATE);
+            backlogs[client] = backlogs[client].saturating_sub(options.recipient_cells);
             senders.push(client);
         }
         senders.shuffle(rng);
 
         let burst_recipient = rng.random_bool(options.burst_probability).then(|| recipients_by_rank[ranks.sample(rng)]);
         let is_typical = options.load == Load::Typical;
-        cell_budget += TYPICAL_REAL_FRACTION * options.online_fraction * options.clients as f64;
+        let initial_count = options.initial_clients.filter(|_| Some(round) <= options.ramp_round);
+        let client_count = initial_count.unwrap_or(usize::MAX).min(options.clients);
+        cell_budget += TYPICAL_REAL_FRACTION * options.online_fraction * client_count as f64;
         for from in senders {
-            let has_capacity = |&to: &usize| to != from && backlogs[to] < MAX_BACKLOG_CELLS;
+            let has_capacity = |&to: &usize| {
+                to != from && to < client_count && backlogs[to] / MAX_BACKLOG_ROUNDS < options.recipient_cells
+            };
             // A burst borrows cells from the budget of later rounds.
             let burst_target = burst_recipient.filter(has_capacity);
             if is_typical && cell_budget <= 0.0 && burst_target.is_none() {
@@ -200,6 +232,7 @@ fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<
                 cell_budget -= bytes.div_ceil(CELL_TEXT_BYTES) as f64;
             }
         }
+        events.append(&mut ramp_events);
     }
     let correspondents = events.iter().filter_map(|event| match event.action {
         Action::Send { from, to, .. } => Some([from, to]),
@@ -275,7 +308,7 @@ mod tests {
         let counts =
             count_cells_by_recipient(&GeneratorOptions { load: Load::Saturated, absent_fraction: 0.0, ..base });
         assert_eq!(counts.iter().sum::<usize>(), 300 * 20);
-        assert!(counts[0] <= 20 * READ_RATE + MAX_BACKLOG_CELLS);
+        assert!(counts[0] <= (20 + MAX_BACKLOG_ROUNDS) * READ_RATE);
     }
 
     #[test]
@@ -299,6 +332,27 @@ mod tests {
             }
         }
         assert!(recipients.len() > 100 && recipients.is_subset(&online_clients));
+    }
+
+    #[test]
+    fn clients_beyond_the_initial_ones_come_online_during_the_ramp_round() {
+        let base = GeneratorOptions { absent_fraction: 0.0, ..GeneratorOptions::from_sizes(20, 500, 8, 4) };
+        let options = GeneratorOptions { initial_clients: Some(100), ramp_round: Some(3), ..base };
+        let (workload, mut bytes) = (generate_workload(&options).unwrap(), Vec::new());
+        workload.write_lines(&mut bytes).unwrap();
+        assert_eq!(Workload::parse_bytes(&bytes).unwrap(), workload);
+        let (mut online_times, mut last_sender) = (Vec::new(), 0);
+        for event in &workload.events {
+            match event.action {
+                Action::ClientOffline { client } => assert!(client >= 100 && event.round == 0),
+                Action::ClientOnline { .. } => online_times.push(event.get_time()),
+                Action::Send { from, to, .. } if event.round <= 3 => assert!(from.max(to) < 100),
+                Action::Send { from, .. } => last_sender = last_sender.max(from),
+                _ => unreachable!(),
+            }
+        }
+        assert_eq!((online_times.len(), online_times[0], online_times[200]), (400, 3.0, 3.5));
+        assert!(last_sender >= 100);
     }
 
     #[test]

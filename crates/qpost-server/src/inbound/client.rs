@@ -46,7 +46,7 @@ fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
         first_row: state.find_first_pollable_row(state.get_parameters().get_round_at(unix_millis)),
         row_count: state.rows.end,
         retention_rounds: state.estimate_retention_rounds(),
-        directory_length: state.directory.get_admissions().len() as u32,
+        directory_length: state.directory.get_length() as u32,
         revoked_count: state.revocations.client_orders.len() as u32,
     }
 }
@@ -93,15 +93,15 @@ pub async fn build_epoch_response(
 }
 
 /// Returns the page of `entries` from `start_index`. A client may download all entries once per round.
-fn read_directory_page<T: Clone>(
+fn read_directory_page<'a, T: Clone + 'a>(
     inbound: &Inbound,
     quotas: &Quotas,
     resource: Resource,
-    entries: &[T],
+    (entries, entry_count): (impl Iterator<Item = &'a T>, usize),
     start_index: u32,
 ) -> Result<Vec<T>, Refusal> {
-    let page: Vec<_> = entries.iter().skip(start_index as usize).take(DIRECTORY_PAGE_ENTRIES).cloned().collect();
-    let has_quota = quotas.use_resource(inbound.context.get_round(), resource, page.len(), entries.len() + 1);
+    let page: Vec<_> = entries.skip(start_index as usize).take(DIRECTORY_PAGE_ENTRIES).cloned().collect();
+    let has_quota = quotas.use_resource(inbound.context.get_round(), resource, page.len(), entry_count + 1);
     has_quota.then_some(page).ok_or(Refusal::OverQuota)
 }
 
@@ -117,14 +117,16 @@ fn build_digest_response(
         return Err(Refusal::Malformed);
     }
     let state = &inbound.context.get_view().state;
-    let admissions = state.directory.get_admissions();
-    let page = admissions.get(start_index..start_index.saturating_add(length));
-    let page = page.filter(|_| state.chain.get_position().generation == generation).ok_or(Refusal::Unavailable)?;
-    let (resource, limit) = (Resource::DirectoryDigest(client), MAX_DIRECTORY_DIGESTS * admissions.len());
+    let directory_length = state.directory.get_length();
+    if start_index.saturating_add(length) > directory_length || state.chain.get_position().generation != generation {
+        return Err(Refusal::Unavailable);
+    }
+    let (resource, limit) = (Resource::DirectoryDigest(client), MAX_DIRECTORY_DIGESTS * directory_length);
     if !quotas.use_resource(inbound.context.get_round(), resource, length, limit) {
         return Err(Refusal::OverQuota);
     }
-    Ok(Response::DirectoryDigest(compute_directory_digest(page)))
+    let page = Vec::from_iter(state.directory.iter_admissions().skip(start_index).take(length).cloned());
+    Ok(Response::DirectoryDigest(compute_directory_digest(&page)))
 }
 
 async fn handle_request(
@@ -171,7 +173,8 @@ async fn handle_request(
         }),
         (Request::GetDirectory { start_index }, _) => {
             let directory = &inbound.context.get_view().state.directory;
-            read_directory_page(inbound, quotas, Resource::Directory(client), directory.get_admissions(), start_index)
+            let admissions = (directory.iter_admissions(), directory.get_length());
+            read_directory_page(inbound, quotas, Resource::Directory(client), admissions, start_index)
                 .map(|admissions| Response::Directory { start_index, admissions })
         }
         (Request::GetDirectoryDigest { generation, start_index, length }, _) => {
@@ -179,8 +182,14 @@ async fn handle_request(
         }
         (Request::GetRevocations { start_index }, _) => {
             let orders = &inbound.context.get_view().state.revocations.client_orders;
-            read_directory_page(inbound, quotas, Resource::Revocations(client), orders, start_index)
-                .map(Response::Revocations)
+            read_directory_page(
+                inbound,
+                quotas,
+                Resource::Revocations(client),
+                (orders.iter(), orders.len()),
+                start_index,
+            )
+            .map(Response::Revocations)
         }
         (Request::GetSnapshot | Request::Join(_) | Request::GetFence { .. }, _) => Err(Refusal::Malformed),
     };

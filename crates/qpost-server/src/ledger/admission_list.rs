@@ -19,7 +19,7 @@ impl LedgerState {
         });
         let mut servers: Vec<_> = members.chain(former_members).collect();
         servers.sort_by_key(|server| server.grant.value.id);
-        let clients: Vec<_> = self.directory.get_admissions().iter().map(|client| client.grant.clone()).collect();
+        let clients: Vec<_> = self.directory.iter_admissions().map(|client| client.grant.clone()).collect();
         let mut revoked = (*self.revocations.targets).clone();
         // The orders of 0.1.0 have no name.
         let server_grants = servers.iter().map(|server| &server.grant.value);

@@ -106,7 +106,7 @@ impl LedgerState {
         }
         if restart.are_mailboxes_reset {
             (reset.row, reset.first_new_id) = (self.rows.end, reset.discarded_id_end);
-            reset.directory_length = self.directory.get_admissions().len();
+            reset.directory_length = self.directory.get_length();
         }
         reset.generation = lineage;
         reset.discarded_id_end = reset.discarded_id_end.max(client_count);
@@ -117,7 +117,7 @@ impl LedgerState {
     fn find_clients_before_reset(&self) -> Option<(u32, ClientSet)> {
         let reset = Some(self.restarts.mailbox_reset)
             .filter(|reset| reset.row == self.restarts.mailbox_first_row && reset.row > 0)?;
-        let admissions = self.directory.get_admissions().iter().take(reset.directory_length);
+        let admissions = self.directory.iter_admissions().take(reset.directory_length);
         Some((reset.first_new_id, admissions.map(ClientAdmission::get_id).collect()))
     }
 }

@@ -197,9 +197,7 @@ impl LedgerState {
                 && other.keys.value.transport_key == client.keys.value.transport_key
         };
         match self.check_grant(&client.grant.value, round, |&(.., client_count)| id.0 < client_count) {
-            Err(Refusal::InvitationExpired) if self.directory.get_admissions().iter().any(has_same_invitation) => {
-                Ok(())
-            }
+            Err(Refusal::InvitationExpired) if self.directory.iter_admissions().any(has_same_invitation) => Ok(()),
             result => result,
         }
     }

@@ -75,13 +75,13 @@ impl EpochKey {
 
     /// Returns whether [`Self::prepare_link_keys`] has covered the directory of `state`.
     pub fn is_prepared(&self, state: &LedgerState) -> bool {
-        self.prepared_count.load(Ordering::Relaxed) >= state.directory.get_admissions().len()
+        self.prepared_count.load(Ordering::Relaxed) >= state.directory.get_length()
     }
 
     /// Caches the link keys of the next `client_count` clients of the directory.
     pub fn prepare_link_keys(&self, state: &LedgerState, client_count: usize) {
-        let admissions = state.directory.get_admissions();
-        for admission in admissions.iter().skip(self.prepared_count.load(Ordering::Relaxed)).take(client_count) {
+        let admissions = state.directory.iter_admissions();
+        for admission in admissions.skip(self.prepared_count.load(Ordering::Relaxed)).take(client_count) {
             self.get_link_key(state, admission.get_id());
             self.prepared_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -173,7 +173,7 @@ impl EpochKeys {
     pub fn list_clients(&self, public_key: &ExchangeKey, state: &LedgerState) -> Vec<ClientId> {
         match self.keys.lock().get(public_key) {
             Some(key) if key.secret.is_none() => key.link_keys.lock().keys().copied().collect(),
-            Some(_) => state.directory.get_admissions().iter().map(|client| client.get_id()).collect(),
+            Some(_) => state.directory.iter_admissions().map(|client| client.get_id()).collect(),
             None => Vec::new(),
         }
     }

@@ -33,7 +33,7 @@ pub async fn run_link_key_derivation(membership: &Membership) -> Result<Infallib
             membership.context.ledger.wait_for_block(view.state.height).await;
             continue;
         };
-        let batch_count = view.state.directory.get_admissions().len().div_ceil(BATCH_CLIENT_COUNT);
+        let batch_count = view.state.directory.get_length().div_ceil(BATCH_CLIENT_COUNT);
         membership
             .context
             .environment

@@ -450,7 +450,7 @@ fn discarded_revocation_does_not_outlast_a_damaged_directory() {
     network.servers.lock().revoked = Default::default();
     discard_join(&mut network);
     let environment = network.simulation.get_environment(network.clients[0].host);
-    qpost_rounds::Directory::discard_admissions(&environment, get_network()).unwrap();
+    qpost_rounds::Directory::discard_admissions(&environment).unwrap();
     network.run_rounds(2.0);
     start_new_device(&mut network, "other");
     assert!(!network.call_client(0, async |client| client.resolve_contact("other").await).unwrap().is_revoked);

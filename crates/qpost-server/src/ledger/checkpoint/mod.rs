@@ -7,7 +7,7 @@ mod import;
 use std::sync::Arc;
 
 use qpost_legacy::{LedgerState as V3State, StoredState};
-use qpost_protocol::admission::{ClientAdmission, Genesis};
+use qpost_protocol::admission::Genesis;
 use qpost_protocol::certificate::{Certificate, Header};
 use qpost_protocol::chain::EpochStatement;
 use qpost_protocol::codec::{decode, encode};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::import::import_snapshot;
 use self::import::{convert_value, import_state};
 use super::block::Block;
+use super::directory::Directory;
 use super::state::LedgerState;
 
 /// The bytes of the checkpoint, which decode as no block. Its header has the hash of the imported state.
@@ -35,14 +36,14 @@ pub enum ReplicatedState {
 #[derive(Serialize, Deserialize)]
 enum EncodedState {
     V3(Box<StoredState>),
-    Current(Arc<LedgerState>, Vec<ClientAdmission>),
+    Current(Arc<LedgerState>, Arc<Directory>),
 }
 
 impl From<ReplicatedState> for EncodedState {
     fn from(state: ReplicatedState) -> Self {
         match state {
             ReplicatedState::V3(state) => Self::V3(Box::new(state.into())),
-            ReplicatedState::Current(state) => Self::Current(state.clone(), state.directory.get_admissions().to_vec()),
+            ReplicatedState::Current(state) => Self::Current(state.clone(), state.directory.clone()),
         }
     }
 }
@@ -51,8 +52,7 @@ impl From<EncodedState> for ReplicatedState {
     fn from(state: EncodedState) -> Self {
         match state {
             EncodedState::V3(state) => V3State::from(*state).into(),
-            EncodedState::Current(state, clients) => {
-                let directory = Arc::new(clients.into_iter().collect());
+            EncodedState::Current(state, directory) => {
                 let mut state = LedgerState { directory, ..Arc::unwrap_or_clone(state) };
                 state.rebuild_revocation_index();
                 state.into()

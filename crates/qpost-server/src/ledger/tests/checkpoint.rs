@@ -198,7 +198,7 @@ fn every_stored_state_of_0_3_0_is_imported_with_valid_signatures_and_epoch_hashe
         let state = apply_checkpoint(current);
         assert!(state.parameters.is_signed_by(network, &network));
         assert!(state.members.values().next().unwrap().admission.is_authentic(network));
-        assert!(state.directory.get_admissions().iter().all(|client| client.is_authentic(network)));
+        assert!(state.directory.iter_admissions().all(|client| client.is_authentic(network)));
         assert_eq!(state.epoch.compute_digest(), hash_value("epoch", &old.epoch));
         assert_eq!(encode(&state.chain.element), encode(&old.chain.element));
         let orders = state.revocations.client_orders.iter().chain(&*state.revocations.repeatable_orders);

@@ -71,7 +71,7 @@ impl Preparations {
 
 /// Returns the number of clients in the latest commit, and that of all clients.
 fn count_clients(state: &LedgerState) -> (usize, usize) {
-    let client_count = state.directory.get_admissions().len();
+    let client_count = state.directory.get_length();
     let last_count = state.committed.as_ref().map_or(client_count, |committed| {
         let rejected = state.submissions.rejected.iter().filter(|id| id.round == committed.round);
         ClientSet::from_iter(committed.delivered.iter().chain(rejected).map(|id| id.client)).len()
