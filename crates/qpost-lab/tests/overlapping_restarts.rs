@@ -70,7 +70,6 @@ fn wiped_server_that_the_ledger_has_forgotten_joins_with_a_bootstrap_setting() {
 }
 
 #[test]
-#[should_panic(expected = "no lineage delivers")]
 fn waiting_revocations_spare_the_mailbox_holders_of_a_restart_with_wiped_founders() {
     assert_invariants("revocations_with_wiped_founders");
 }

@@ -78,6 +78,7 @@ impl LedgerState {
             let record = self.members.get_mut(&id).map(|member| &mut member.incarnation_record);
             if let Some(record) = record.filter(|record| record.incarnation != incarnation) {
                 (record.incarnation, record.first_poll_round) = (incarnation, Round::MAX);
+                self.record_disk_loss(id);
             }
         }
     }
