@@ -84,24 +84,48 @@ export function setText(id, text) {
 }
 
 /**
- * Gives `parent` the `children`, which have unique `id` attributes. Unchanged elements stay in the
+ * Gives `parent` the `nodes`, without moving those that it already has in order.
+ * @param {Node} parent
+ * @param {ChildNode[]} nodes
+ */
+function setChildNodes(parent, nodes) {
+  const retained = new Set(nodes);
+  for (const node of [...parent.childNodes]) if (!retained.has(node)) node.remove();
+  let cursor = parent.firstChild;
+  for (const node of nodes) {
+    if (node === cursor) cursor = node.nextSibling;
+    else parent.insertBefore(node, cursor);
+  }
+}
+
+/**
+ * Returns `existing` with the content of `next`, or `next` if their tags or attributes differ.
+ * @param {ChildNode | null | undefined} existing
+ * @param {ChildNode} next
+ * @returns {ChildNode}
+ */
+function reuseNode(existing, next) {
+  if (existing?.isEqualNode(next)) return existing;
+  if (!existing?.cloneNode().isEqualNode(next.cloneNode())) return next;
+  setChildNodes(
+    existing,
+    [...next.childNodes].map((node, index) => reuseNode(existing.childNodes[index], node)),
+  );
+  return existing;
+}
+
+/**
+ * Gives `parent` the `children`, which have unique `id` attributes and no listeners. Their unchanged parts stay in the
  * document, so that they keep the focus, the selection and a screen reader's position.
  * @param {HTMLElement} parent
  * @param {HTMLElement[]} children
  */
 export function updateChildren(parent, children) {
   const focusedId = parent.contains(document.activeElement) ? document.activeElement?.id : undefined;
-  const nextChildren = children.map((child) => {
-    const existing = document.getElementById(child.id);
-    return existing?.isEqualNode(child) ? existing : child;
-  });
-  const retained = new Set(/** @type {Element[]} */ (nextChildren));
-  for (const child of [...parent.children]) if (!retained.has(child)) child.remove();
-  let cursor = parent.firstElementChild;
-  for (const child of nextChildren) {
-    if (child === cursor) cursor = child.nextElementSibling;
-    else parent.insertBefore(child, cursor);
-  }
+  setChildNodes(
+    parent,
+    children.map((child) => reuseNode(document.getElementById(child.id), child)),
+  );
   if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
 }
 

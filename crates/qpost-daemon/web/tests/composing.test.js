@@ -338,6 +338,25 @@ test("a search shows and marks a match that differs by an accent, also far into 
   await checkView(page, "search-match");
 });
 
+test("the selection in a sent text stays while its state changes", async () => {
+  const page = await openConversation("Ben");
+  let state = "queued";
+  await page.route(/messages\?/, async (route) => {
+    /** @type {object[]} */
+    const messages = await (await route.fetch()).json();
+    await route.fulfill({ json: messages.map((message) => ({ ...message, state })) });
+  });
+  await writeDraft(page, "Selected");
+  await getButton(page, "Send").click();
+  const message = page.locator(".sent", { hasText: "Selected" });
+  await message.locator(".text").selectText();
+  state = "delivered";
+  await network.runQpost("send --dir kiona Ben", "Causes a refresh");
+  await message.getByText("Delivered").waitFor();
+  assert.equal(await page.evaluate(() => getSelection()?.toString()), "Selected");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("a deletion includes the text whose sending a suspended client has delayed", async () => {
   const page = await openConversation("Dee");
   await writeDraft(page, "Regretted");
