@@ -40,5 +40,3 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - `restart survey` found no server from a stale directory whose rendezvous name pointed to a running one (seen in a run).
 - After an unused restart order, `set-parameters` inherits its `--min-threshold`. t stayed, but nobody checked the bound in later invitations.
 - A client whose join a restart had discarded took about 50 rounds to join again (one run).
-- A return to a plain copy of a client's directory may reuse inbox indices and outbox identifiers, since only `import_records` raises them, and `detect_plain_copy` does not.
-- Such a return keeps the copy's `backups.state`, so it may announce keys again that `forget-backups` has withdrawn.

@@ -13,8 +13,7 @@ use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{
     ANNOUNCEMENTS, FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES,
 };
-use super::receiving::PENDING_INDEX_RAISE;
-use super::restores::{BACKUP_SECRET, FILE_IDENTITY, RESTORE, Restore};
+use super::restores::{BACKUP_SECRET, FILE_IDENTITY, Restore};
 use super::sealed_messages::{CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
@@ -116,12 +115,7 @@ impl Transaction<'_> {
         self.migrate_conversations()?;
         self.import_backup_ratchets()?;
         self.restore_requests()?;
-        self.restore_conversations()?;
-        self.insert(RESTORE, SINGLE_KEY, &Restore::default())?;
-        // A script can have any inbox index or outbox identifier of the original, or of an earlier restore of this backup.
-        let unix_millis = self.local_unix_millis;
-        self.update_counters(|counters| counters.next_outbox_id = counters.next_outbox_id.max(unix_millis))?;
-        self.insert(PENDING_INDEX_RAISE, SINGLE_KEY, &())?;
+        self.record_restore(Restore::default())?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {
             self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;

@@ -7,6 +7,7 @@ use qpost_runtime::FileIdentity;
 use qpost_store::{Erasable, KeyKind};
 use serde::{Deserialize, Serialize};
 
+use super::receiving::PENDING_INDEX_RAISE;
 use super::{Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
 
@@ -123,7 +124,16 @@ impl Transaction<'_> {
                 self.store_ratchet(peer, &ratchet)?;
             }
         }
-        self.insert(RESTORE, SINGLE_KEY, &Restore { copy_unix_millis: Some(self.unix_millis), ..Restore::default() })?;
-        self.restore_conversations()
+        self.record_restore(Restore { copy_unix_millis: Some(self.unix_millis), ..Restore::default() })
+    }
+
+    /// Records that another store may have continued from this state.
+    pub(super) fn record_restore(&mut self, restore: Restore) -> Result<()> {
+        self.restore_conversations()?;
+        self.insert(RESTORE, SINGLE_KEY, &restore)?;
+        // A script can have any inbox index or outbox identifier of that store.
+        let unix_millis = self.local_unix_millis;
+        self.update_counters(|counters| counters.next_outbox_id = counters.next_outbox_id.max(unix_millis))?;
+        self.insert(PENDING_INDEX_RAISE, SINGLE_KEY, &())
     }
 }

@@ -103,17 +103,19 @@ pub struct Store {
 /// Returns the records of a new database. Unless it is the client's first, it replaces one that may have had a proxy, and whose
 /// inbox indices and outbox identifiers a script may have kept.
 fn list_initial_records(environment: &Environment) -> Result<Vec<RawRecord>> {
-    let restore = (RESTORE.to_raw_key(SINGLE_KEY), encode_value(&Restore::default()));
-    if has_file(&*environment.disk, NEW_CLIENT_FILE)? {
-        return Ok(if is_original_new_client(environment)? { Vec::new() } else { vec![restore] });
+    if is_original_new_client(environment)? {
+        return Ok(Vec::new());
     }
     let counters = Counters { next_outbox_id: environment.clock.get_unix_millis(), ..Counters::default() };
-    Ok(vec![
-        restore,
-        (UNKNOWN_PROXY.to_raw_key(SINGLE_KEY), encode_value(&())),
+    let mut records = vec![
+        (RESTORE.to_raw_key(SINGLE_KEY), encode_value(&Restore::default())),
         (PENDING_INDEX_RAISE.to_raw_key(SINGLE_KEY), encode_value(&())),
         (COUNTERS.to_raw_key(SINGLE_KEY), encode_value(&counters)),
-    ])
+    ];
+    if !has_file(&*environment.disk, NEW_CLIENT_FILE)? {
+        records.push((UNKNOWN_PROXY.to_raw_key(SINGLE_KEY), encode_value(&())));
+    }
+    Ok(records)
 }
 
 impl Store {

@@ -35,7 +35,7 @@ export function renderBackups(backups) {
   setText("backup-withdrawals", pendingCount > 0 ? pendingText : "");
   getElement("deletion-backup-secret").hidden = !hasSecret;
   const copyText = backups.copy_unix_millis
-    ? `This client was copied or moved before ${formatFullTime(backups.copy_unix_millis)}. What you then write before a contact's device answers stays readable on that device, even after a deletion.`
+    ? `This client was copied or moved before ${formatFullTime(backups.copy_unix_millis)}. What you then write before a contact's device answers stays readable on that device, even after a deletion. If you forgot backups after the copy was made, forget them again.`
     : "";
   setText("copy-notice", copyText);
 }

@@ -126,7 +126,7 @@ pub fn describe_backups(status: &BackupStatus) -> String {
     if let Some(time) = status.copy_unix_millis.map(format_time) {
         text += &format!(
             "; this directory was copied or moved before {time}, so messages to a contact have no forward secrecy \
-             until its device has answered"
+             until its device has answered, and a `forget-backups` from after the copy must be repeated"
         );
     }
     text

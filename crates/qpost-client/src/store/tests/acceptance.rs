@@ -230,6 +230,22 @@ fn follower_gets_the_first_message_after_the_store_is_removed() {
 }
 
 #[test]
+fn plain_copy_repeats_no_inbox_index_or_outbox_identifier_of_its_original() {
+    let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+    bob.queue_message(&alice, "before the copy");
+    let get_last_numbers = |party: &Party, sender: &Party| {
+        party.receive_cell(sender, &sender.send_message(party, "text", 0), None);
+        party.queue_message(sender, "reply");
+        let id = run_call(party.client.list_outbox()).last().unwrap().record.id;
+        (run_call(party.client.list_inbox(0))[0].index, id)
+    };
+    let copied_disk = bob.disk.copy_files();
+    let (original_index, original_id) = get_last_numbers(&bob, &alice);
+    let (index, id) = get_last_numbers(&Party::open(copied_disk, 7), &carol);
+    assert!(index > original_index && id > original_id, "index is {index} and id is {id}");
+}
+
+#[test]
 fn new_store_repeats_no_outbox_identifier_of_the_removed_one() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.queue_message(&bob, "old");

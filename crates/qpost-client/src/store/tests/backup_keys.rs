@@ -99,6 +99,27 @@ fn forgotten_backup_cannot_decrypt_the_session_of_a_later_restore_or_copy() {
 }
 
 #[test]
+fn copy_from_before_a_withdrawal_lists_the_forgotten_backup_until_it_is_forgotten_again() {
+    for is_forgotten_again in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        let (backup, copied_disk) = (bob.write_backup(), bob.disk.copy_files());
+        bob.forget_backups();
+        exchange_cells(&alice, &bob, 1..40);
+        let copy = Party::open(copied_disk, 7);
+        exchange_cells(&alice, &copy, 40..80);
+        let status = run_call(copy.client.get_status()).backups;
+        assert_eq!((status.keys.len(), status.copy_unix_millis.is_some()), (1, true));
+        if is_forgotten_again {
+            copy.forget_backups();
+        }
+        (40..44).for_each(|index| advance_ratchets(&alice, &copy, 2 * index));
+        let (cell, thief) = (alice.send_message(&copy, "report", 90), restore_after_minutes(&backup, 9, 1));
+        thief.receive_cell(&alice, &cell, None);
+        assert_eq!(thief.list_undecryptable_mail().is_empty(), !is_forgotten_again);
+    }
+}
+
+#[test]
 fn superseded_backup_cannot_decrypt_the_session_of_a_later_restore() {
     for is_plain_copy in [false, true] {
         assert!(!can_old_backup_decrypt_requested_session(false, is_plain_copy), "is_plain_copy is {is_plain_copy}");
