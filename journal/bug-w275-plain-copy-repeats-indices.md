@@ -15,4 +15,4 @@ A copy from before `forget-backups` announces the forgotten backup again. That b
 | option | why not |
 |---|---|
 | A detected copy drops its backup keys. | A move looks the same. Every move would end the backups' access to later mail, which loses mail whose sender is gone. |
-| Contacts remember withdrawn keys. | A stolen copy could withdraw the owner's keys for good, while the owner's status lists them. A damaged key file would do the same. |
+| Contacts remember withdrawn keys. | Two stores continue one state: one withdraws, and the other announces. A contact cannot tell which is the owner, and new contacts have seen no withdrawal. |

@@ -102,6 +102,7 @@ pub fn describe_order(order: &Order) -> String {
         Order::RevokeInvitation(_) => "the revocation of a replaced invitation".into(),
         Order::RegisterOnlineKey(..) => "the registration of the revocation key".into(),
         Order::SetRendezvous(_) => "the rendezvous names".into(),
+        Order::AddMailbox(mailbox) => format!("mailbox {} of {:?}", mailbox.get_id(), mailbox.grant.value.name),
         _ => "the order".into(),
     }
 }
@@ -124,7 +125,10 @@ pub async fn submit_order(environment: &Environment, file: &OrderFile) -> Result
     let Some(failure) = failures.first() else { return Ok(()) };
     Err(AdminError::Unavailable(match file.orders.len() {
         1 => failure.clone(),
-        count => format!("{failure}; {} of the {count} revocations are in effect", count - failures.len()),
+        count => {
+            let kind = if matches!(file.orders[0].value, Order::AddMailbox(_)) { "mailboxes" } else { "revocations" };
+            format!("{failure}; {} of the {count} {kind} are in effect", count - failures.len())
+        }
     }))
 }
 
@@ -180,6 +184,9 @@ async fn submit_batch(
                 Err(Refusal::Rejected) if matches!(order.value, Order::SetRendezvous(_)) => {
                     let advice = "run `qpost network import-members`, and sign the names again";
                     *last_refusal = Some(format!("{address}: the network has later names; {advice}"))
+                }
+                Err(Refusal::Rejected) if matches!(order.value, Order::AddMailbox(_)) => {
+                    *last_refusal = Some(format!("{address}: the client has not joined with the keys of its request"))
                 }
                 Err(refusal) => *last_refusal = Some(format!("{address}: {refusal}")),
             }

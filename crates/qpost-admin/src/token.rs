@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use data_encoding::BASE64URL_NOPAD;
-use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
+use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::chain::EpochProof;
-use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_protocol::codec::{DecodeError, TOKEN_PREFIX, decode_record, encode_record, format_token};
 use qpost_protocol::keys::Signed;
+use qpost_protocol::ownership::REQUEST_TOKEN_FORMAT;
 use qpost_protocol::query::AdmissionList;
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Clock;
@@ -23,7 +24,6 @@ use crate::order::{Confirmers, OrderFile};
 use crate::token_search::{Candidate, find_candidates};
 use crate::{OperatorGrant, RevocationKey};
 
-const PREFIX: &str = "qpost-";
 /// The version of every kind of token in 0.1.0.
 pub(crate) const RELEASED_VERSION: u8 = 2;
 const MAX_KIND_BYTES: usize = 32;
@@ -70,6 +70,11 @@ impl Token for Invitation<ServerId> {
 
 impl Token for ServerAdmission {
     const KIND: &'static str = "server-admission";
+}
+
+impl Token for ClientAdmission {
+    const KIND: &'static str = REQUEST_TOKEN_FORMAT.0;
+    const VERSION: u8 = REQUEST_TOKEN_FORMAT.1;
 }
 
 impl Token for Signed<Genesis> {
@@ -171,7 +176,7 @@ impl Token for Endpoint {
 
 /// Returns the token of `value`.
 pub fn encode_token<T: Token>(value: &T) -> String {
-    format!("{PREFIX}{}:{}", T::KIND, BASE64URL_NOPAD.encode(&value.encode_current()))
+    format_token(T::KIND, &value.encode_current())
 }
 
 /// Parses the token of `T` in `text`, which may be an email or a spreadsheet row. Whitespace, byte order marks and the
@@ -196,7 +201,7 @@ pub enum ServerToken {
 /// Does the same as [`load_token`] for either kind of [`ServerToken`].
 pub fn load_server_token(argument: &str) -> Result<ServerToken, AdminError> {
     load_argument(argument, |text| {
-        match remove_whitespace(text).contains(&format!("{PREFIX}{}:", OperatorGrant::KIND)) {
+        match remove_whitespace(text).contains(&format!("{TOKEN_PREFIX}{}:", OperatorGrant::KIND)) {
             true => parse_token(text).map(ServerToken::Grant),
             false => parse_token(text).map(ServerToken::Invitation),
         }
@@ -206,7 +211,7 @@ pub fn load_server_token(argument: &str) -> Result<ServerToken, AdminError> {
 fn load_argument<T>(argument: &str, parse_token: impl Fn(&str) -> Result<T, String>) -> Result<T, AdminError> {
     // A token can be secret, so it must not reach an error message as a path.
     let compact_argument = remove_whitespace(argument);
-    if compact_argument.contains(PREFIX) && compact_argument.contains(':') && !Path::new(argument).exists() {
+    if compact_argument.contains(TOKEN_PREFIX) && compact_argument.contains(':') && !Path::new(argument).exists() {
         return parse_token(argument).map_err(AdminError::InvalidInput);
     }
     let text = read_text(Path::new(argument), encoding_rs::UTF_8)?;
@@ -227,7 +232,7 @@ fn remove_whitespace(text: &str) -> String {
 
 /// Returns the only token of `T` in `text`. Its checksum shows where it ends.
 fn parse_token<T: Token>(text: &str) -> Result<T, String> {
-    let candidates = find_candidates(text, &format!("{PREFIX}{}:", T::KIND));
+    let candidates = find_candidates(text, &format!("{TOKEN_PREFIX}{}:", T::KIND));
     let find_token = |candidate: &Candidate| {
         candidate.iter_tokens().find_map(|token| Some((token.to_owned(), parse_exact_token::<T>(token).ok()?)))
     };
@@ -248,10 +253,10 @@ fn parse_token<T: Token>(text: &str) -> Result<T, String> {
 fn parse_exact_token<T: Token>(text: &str) -> Result<T, String> {
     let (text, expected_kind) = (remove_whitespace(text), T::KIND);
     let (kind, payload) = text
-        .strip_prefix(PREFIX)
+        .strip_prefix(TOKEN_PREFIX)
         .and_then(|rest| rest.split_once(':'))
         .filter(|(kind, _)| kind.len() <= MAX_KIND_BYTES)
-        .ok_or_else(|| format!("expected a token that starts with \"{PREFIX}{expected_kind}:\""))?;
+        .ok_or_else(|| format!("expected a token that starts with \"{TOKEN_PREFIX}{expected_kind}:\""))?;
     if kind != expected_kind {
         return Err(format!("expected a token of kind {expected_kind:?}, but found {kind:?}"));
     }

@@ -219,6 +219,7 @@ impl Client {
             withheld_message_count: self.store.read(|records| records.count_withheld_messages())?,
             queued_cell_count: queue.cell_count,
             cells_per_round,
+            mailbox_request: qpost_protocol::ownership::encode_request(&self.identity.admission),
             round_millis,
             is_revoked: self.is_revoked(&directory),
             data_usage: usage.compute_usage(self.rounds.clock.get_corrected_clock().get_unix_millis()),

@@ -6,7 +6,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, ClientKeys, Invitation};
 use qpost_protocol::codec::encode;
 use qpost_protocol::keys::{IdentitySeed, Secret};
-use qpost_rounds::mailboxes::derive_mailbox_keys;
+use qpost_protocol::ownership::derive_mailbox_keys;
 use qpost_runtime::{Environment, has_file};
 use qpost_store::DATABASE_FILE;
 

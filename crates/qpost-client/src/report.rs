@@ -246,6 +246,8 @@ pub struct ClientStatus {
     pub queued_cell_count: u64,
     /// The cells that the client sends in one round.
     pub cells_per_round: u64,
+    /// The public token with which the organizer adds mailboxes to this client.
+    pub mailbox_request: String,
     /// The duration of a round. `None` before the first one.
     pub round_millis: Option<u64>,
     /// Whether the organizer has revoked this client.

@@ -26,6 +26,7 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("drafts.js", JAVASCRIPT),
     include_asset!("floods.js", JAVASCRIPT),
     include_asset!("list.js", JAVASCRIPT),
+    include_asset!("mailboxes.js", JAVASCRIPT),
     include_asset!("main.js", JAVASCRIPT),
     include_asset!("message.js", JAVASCRIPT),
     include_asset!("recipients.js", JAVASCRIPT),

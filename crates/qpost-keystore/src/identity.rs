@@ -8,6 +8,7 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Invitation};
 use qpost_protocol::chain::Checkpoint;
 use qpost_protocol::codec::{decode_record, encode, encode_record, hash_value};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
+use qpost_protocol::ownership::is_mailbox_of;
 use qpost_protocol::{ClientId, Digest};
 use qpost_runtime::{Environment, File};
 use serde::de::DeserializeOwned;
@@ -46,6 +47,9 @@ pub struct Identity {
     /// The further mailboxes. They are encoded after the other fields.
     #[serde(skip)]
     extra_admissions: Vec<ClientAdmission>,
+    /// The mailboxes that the organizer has added since the invitation. The file lacks them.
+    #[serde(skip)]
+    added_admissions: boxcar::Vec<ClientAdmission>,
     /// Identifies the content that this process has read or written, which has the newest storage key.
     #[serde(skip)]
     file_digest: Mutex<Digest>,
@@ -69,6 +73,7 @@ impl Identity {
             checkpoint: invitation.checkpoint,
             bootstrap: invitation.bootstrap.clone(),
             extra_admissions,
+            added_admissions: boxcar::Vec::new(),
             file_digest: Mutex::default(),
         }
     }
@@ -156,7 +161,24 @@ impl Identity {
 
     /// Iterates over the admission of each mailbox. The first is the client's own.
     pub fn iter_admissions(&self) -> impl Iterator<Item = &ClientAdmission> {
-        std::iter::once(&self.admission).chain(&self.extra_admissions)
+        std::iter::once(&self.admission).chain(&self.extra_admissions).chain(self.iter_added_admissions())
+    }
+
+    /// Iterates over the admissions of [`Self::add_mailboxes`], in the order of their addition.
+    pub fn iter_added_admissions(&self) -> impl Iterator<Item = &ClientAdmission> {
+        self.added_admissions.iter().map(|(_, admission)| admission)
+    }
+
+    /// Appends those of `admissions` that the organizer has added to this client, unless they are known. It has one caller at a time.
+    pub fn add_mailboxes(&self, admissions: Vec<ClientAdmission>) {
+        for admission in admissions {
+            if self.iter_admissions().all(|known| known.get_id() != admission.get_id())
+                && is_mailbox_of(self.network, &admission, &self.admission)
+                && admission.is_authentic(self.network)
+            {
+                self.added_admissions.push(admission);
+            }
+        }
     }
 
     /// Atomically replaces [`IDENTITY_FILE`], without erasing the old file.

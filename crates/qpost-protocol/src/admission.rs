@@ -226,6 +226,8 @@ pub enum Order {
     RegisterOperatorKey(VerifyingKey),
     /// Replaces the rendezvous names, unless the ledger has later ones.
     SetRendezvous(Box<Signed<Rendezvous>>),
+    /// Admits a further mailbox of a client that has joined.
+    AddMailbox(Box<ClientAdmission>),
 }
 
 /// The content of an [`Order`] that no longer decodes.

@@ -8,6 +8,14 @@ use crate::Digest;
 /// The version of all wire messages. Peers compare it in the handshake.
 pub const PROTOCOL_VERSION: u16 = 4;
 
+/// The start of each token.
+pub const TOKEN_PREFIX: &str = "qpost-";
+
+/// Returns the one-line string in which people exchange a `record` of `kind`.
+pub fn format_token(kind: &str, record: &[u8]) -> String {
+    format!("{TOKEN_PREFIX}{kind}:{}", data_encoding::BASE64URL_NOPAD.encode(record))
+}
+
 /// The reason that bytes are not an encoded value.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 pub enum DecodeError {

@@ -19,6 +19,7 @@ pub mod keys;
 pub mod legacy;
 pub mod lineage;
 pub mod mailbox;
+pub mod ownership;
 pub mod parameters;
 pub mod poll;
 pub mod position;

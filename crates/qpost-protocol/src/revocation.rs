@@ -109,6 +109,7 @@ impl Signed<Order> {
             Order::SetRendezvous(rendezvous) => {
                 rendezvous.is_signed_by(network, &network) && self.is_signed_by(network, &network)
             }
+            Order::AddMailbox(mailbox) => mailbox.is_authentic(network) && self.is_signed_by(network, &network),
             _ => self.is_signed_by(network, &network),
         }
     }

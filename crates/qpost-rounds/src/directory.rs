@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, RoundsError};
-use crate::mailboxes::{find_claimed_owner, is_mailbox_of};
+use qpost_protocol::ownership::{find_claimed_owner, is_mailbox_of};
 
 /// The file that holds the list of admitted clients. It is only ever replaced.
 pub const DIRECTORY_FILE: &str = "directory.bin";
@@ -293,7 +293,7 @@ impl Directory {
         };
         let Some(admission) = find_admission(mailbox)? else { return Ok(None) };
         let Some(owner_id) = find_claimed_owner(&admission) else { return Ok(Some(admission.into())) };
-        Ok(find_admission(owner_id)?.filter(|owner| is_mailbox_of(&admission, owner)).map(Contact::from))
+        Ok(find_admission(owner_id)?.filter(|owner| is_mailbox_of(self.network, &admission, owner)).map(Contact::from))
     }
 
     /// Returns the match with the highest identifier, so that a name can pass to a replacement device.
@@ -335,7 +335,7 @@ impl Directory {
             .filter(|entry| entry.name_hash == owner.name_hash && !self.index.revoked.contains(entry.id));
         let (mut mailboxes, owner) =
             (entries.map(|entry| self.read_admission(entry)).collect::<Result<Vec<_>>>()?, self.read_admission(owner)?);
-        mailboxes.retain(|mailbox| is_mailbox_of(mailbox, &owner));
+        mailboxes.retain(|mailbox| is_mailbox_of(self.network, mailbox, &owner));
         Ok(mailboxes)
     }
 

@@ -17,7 +17,6 @@ mod gateway;
 mod health;
 #[cfg(feature = "lab")]
 pub mod lab;
-pub mod mailboxes;
 mod prepared_rounds;
 mod private;
 pub mod public_files;

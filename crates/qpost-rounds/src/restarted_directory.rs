@@ -17,13 +17,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::Directory;
 use crate::error::Result;
-use crate::mailboxes::find_claimed_owner;
 use crate::public_files::{PublicFiles, write_record_file};
 use crate::query::ServerQuery;
 use crate::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, download_revocations};
 use crate::session::Session;
 use crate::sync::{read_replaceable_record, receive_page};
 use crate::view::View;
+use qpost_protocol::ownership::find_claimed_owner;
 
 /// Holds a [`DirectoryProgress`].
 const RESTART_FILE: &str = "restart.bin";

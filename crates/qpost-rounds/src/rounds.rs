@@ -108,7 +108,10 @@ pub async fn run_rounds(
     builder_jobs: mpsc::UnboundedSender<BuilderJob>,
     events: EventSender,
 ) {
-    let Some(view) = views.wait_for(Option::is_some).await.ok().and_then(|view| view.clone()) else { return };
+    let has_keys = |view: &Option<Arc<View>>| {
+        view.as_ref().is_some_and(|view| view.keys.contains_key(&session.admission.get_id()))
+    };
+    let Some(view) = views.wait_for(has_keys).await.ok().and_then(|view| view.clone()) else { return };
     let parameters = view.get_parameters();
     tokio::time::sleep(parameters.get_round_duration().mul_f64(ClientTimeline::STARTUP_DELAY)).await;
     // The stored offset can be stale, and is corrected by now.

@@ -6,6 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use qpost_net::{Connection, Credentials, NetError, Traffic};
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
@@ -21,6 +23,7 @@ use crate::public_files::PublicFiles;
 use crate::request_state::RequestState;
 use crate::rounds::run_rounds;
 use crate::status::{Problem, ProblemSource};
+use crate::view::View;
 use crate::{Rounds, health, stored_orders, sync};
 
 /// The public state that all mailboxes share.
@@ -120,9 +123,33 @@ async fn run_request_writer(
     session.rounds.run_blocking(move |rounds| rounds.request_file.write_state(&builder.lock().state)).await
 }
 
+impl Session {
+    fn new(
+        rounds: &Arc<Rounds>,
+        environment: Environment,
+        shared: Arc<SharedState>,
+        builder: &Mutex<Builder>,
+        admission: &ClientAdmission,
+    ) -> Arc<Self> {
+        let identity = &rounds.identity;
+        Arc::new(Self {
+            admission: admission.clone(),
+            shared,
+            health: Mutex::default(),
+            rounds: rounds.clone(),
+            files: rounds.files.clone(),
+            credentials: Credentials { network: identity.network, secret: identity.seed.get_transport_secret() },
+            traffic: rounds.usage_meter.create_counter(),
+            public_rng: environment.entropy.create_rng().into(),
+            is_admitted: builder.lock().state.get_mailbox(admission.get_id()).is_admitted.into(),
+            environment,
+        })
+    }
+}
+
 /// The tasks of all mailboxes, before their start.
 pub struct RoundTasks {
-    sessions: Vec<Arc<Session>>,
+    first_session: Arc<Session>,
     builder: Arc<Mutex<Builder>>,
     local_start_millis: u64,
 }
@@ -145,28 +172,13 @@ impl RoundTasks {
             None => load_state().map(|state| rounds.builder.get_or_init(|| Arc::new(Builder::new(state).into())))?,
         };
         rounds.status.clear_problems();
-        let shared = Arc::<SharedState>::default();
-        let create_session = |admission: &ClientAdmission| {
-            Arc::new(Session {
-                admission: admission.clone(),
-                shared: shared.clone(),
-                health: Mutex::default(),
-                rounds: rounds.clone(),
-                files: rounds.files.clone(),
-                environment: environment.clone(),
-                credentials: Credentials { network: identity.network, secret: identity.seed.get_transport_secret() },
-                traffic: rounds.usage_meter.create_counter(),
-                public_rng: environment.entropy.create_rng().into(),
-                is_admitted: builder.lock().state.get_mailbox(admission.get_id()).is_admitted.into(),
-            })
-        };
-        let sessions = identity.iter_admissions().map(create_session).collect();
-        Ok(Self { sessions, builder: builder.clone(), local_start_millis })
+        let first_session = Session::new(rounds, environment, Arc::default(), builder, &identity.admission);
+        Ok(Self { first_session, builder: builder.clone(), local_start_millis })
     }
 
     /// Takes part in rounds until `shutdown` completes. Drops `events` as soon as no further one can follow.
     pub async fn run_tasks(self, events: EventSender, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { ref sessions, ref builder, local_start_millis } = self;
+        let Self { ref first_session, ref builder, local_start_millis } = self;
         // Each round adds a bounded number of jobs, and waits until all earlier ones are done.
         let (builder_sender, mut builder_receiver) = mpsc::unbounded_channel();
         let (view_sender, view_receiver) = watch::channel(None);
@@ -178,17 +190,17 @@ impl RoundTasks {
             while let Some(job) = builder_receiver.recv().await {
                 let (builder, states) = (builder.clone(), state_sender.clone());
                 let run_job = move |rounds: &Rounds| builder.lock().run_job(rounds, job, &states);
-                if let Some(event) = sessions[0].rounds.run_blocking(run_job).await {
+                if let Some(event) = first_session.rounds.run_blocking(run_job).await {
                     reply_events.send_event(event);
                 }
             }
             Ok(())
         };
-        let request_writer_task = run_request_writer(&sessions[0], builder, state_receiver);
+        let request_writer_task = run_request_writer(first_session, builder, state_receiver);
         let network_tasks = async move {
-            let run_mailbox = |session: &Arc<Session>| {
+            let run_mailbox = |session, local_start_millis| {
                 run_rounds(
-                    session.clone(),
+                    session,
                     local_start_millis,
                     view_receiver.clone(),
                     status_sender.clone(),
@@ -196,13 +208,35 @@ impl RoundTasks {
                     events.clone(),
                 )
             };
+            // A mailbox starts once the view has its keys. That of an added one follows from the public directory.
+            let mailbox_tasks = async {
+                let Session { rounds, environment, shared, .. } = &**first_session;
+                let mut tasks = FuturesUnordered::from_iter([run_mailbox(first_session.clone(), local_start_millis)]);
+                let (mut views, mut start_millis) = (view_receiver.clone(), local_start_millis);
+                let mut mailbox_count = rounds.identity.iter_admissions().count();
+                loop {
+                    for admission in rounds.identity.iter_admissions().take(mailbox_count).skip(tasks.len()) {
+                        let session = Session::new(rounds, environment.clone(), shared.clone(), builder, admission);
+                        tasks.push(run_mailbox(session, start_millis));
+                    }
+                    let count_keys = |view: &Option<Arc<View>>| view.as_ref().map_or(0, |view| view.keys.len());
+                    let next_count =
+                        views.wait_for(|view| count_keys(view) > mailbox_count).map_ok(|view| count_keys(&view));
+                    mailbox_count = tokio::select! {
+                        biased;
+                        _ = tasks.next() => return,
+                        Ok(count) = next_count => count,
+                    };
+                    start_millis = environment.clock.get_unix_millis();
+                }
+            };
             tokio::select! {
                 biased;
                 () = shutdown => Ok(()),
-                _ = futures::future::join_all(sessions.iter().map(run_mailbox)) => Ok(()),
-                result = sync::run_sync(&sessions[0], view_sender, status_receiver.clone()) => result,
-                result = sync::run_download_writer(&sessions[0], status_receiver) => result,
-                never = stored_orders::run_order_repetition(&sessions[0], view_receiver.clone()) => match never {},
+                () = mailbox_tasks => Ok(()),
+                result = sync::run_sync(first_session, view_sender, status_receiver.clone()) => result,
+                result = sync::run_download_writer(first_session, status_receiver) => result,
+                never = stored_orders::run_order_repetition(first_session, view_receiver.clone()) => match never {},
             }
         };
         tokio::try_join!(biased; network_tasks, builder_task, request_writer_task).map(drop)

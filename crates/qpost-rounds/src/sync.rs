@@ -134,6 +134,7 @@ async fn follow_statuses(
     }
     let mut has_missing_orders = session.files.run_blocking(are_orders_missing).await?;
     let mut agreed_status: Option<PublicStatus> = None;
+    let mut listed_counts = None;
     let (mut statement, mut adoption_time) = (None, Instant::now());
     loop {
         let (epoch_number, current_statement) =
@@ -149,6 +150,9 @@ async fn follow_statuses(
         }
         if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
             let checked_count = synchronizer.check_directory(&view, status).await?;
+            if listed_counts.replace(synchronizer.directory_counts) != Some(synchronizer.directory_counts) {
+                synchronizer.adopt_added_mailboxes(view.clone()).await?;
+            }
             // The check is as late as possible: after the committee's status, unless that leaves too little time.
             let (parameters, unix_millis) = (view.get_parameters(), session.get_network_clock().get_unix_millis());
             let is_late =
@@ -198,6 +202,18 @@ impl Synchronizer<'_> {
             .update_status(|status| (status.epoch, status.privacy_threshold) = (Some(number), Some(threshold)));
         self.session.files.reserve.set_client_capacity(view.get_parameters().client_capacity);
         self.views.send_replace(Some(Arc::new(view)));
+    }
+
+    /// Publishes `view` with the keys of the mailboxes that the directory newly lists for this client, if there are any.
+    async fn adopt_added_mailboxes(&self, view: Arc<View>) -> Result<()> {
+        let extend_view = move |files: &PublicFiles| -> Result<_> {
+            let identity = &files.identity;
+            identity.add_mailboxes(files.open_directory()?.list_extra_mailboxes(identity.get_id())?);
+            let has_new_mailbox = identity.iter_admissions().count() > view.keys.len();
+            Ok(has_new_mailbox.then(|| View::new(identity, view.epoch.clone(), view.statement, Some(&view))))
+        };
+        self.session.files.run_blocking(extend_view).await?.into_iter().for_each(|view| self.publish_view(view));
+        Ok(())
     }
 
     fn is_view_expired(&self) -> bool {

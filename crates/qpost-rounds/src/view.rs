@@ -45,8 +45,8 @@ impl View {
         let derive_key = |mailbox: ClientId, holder: &KeyHolder| {
             let known_key = previous.and_then(|previous| {
                 let index = previous.epoch.find_holder_index(holder.id)?;
-                (previous.epoch.holders[index].epoch_key == holder.epoch_key)
-                    .then(|| previous.keys[&mailbox][index].clone())
+                let keys = previous.keys.get(&mailbox)?;
+                (previous.epoch.holders[index].epoch_key == holder.epoch_key).then(|| keys[index].clone())
             });
             known_key.unwrap_or_else(|| LinkKey::derive_key(&secret, &holder.epoch_key, mailbox, holder.id))
         };

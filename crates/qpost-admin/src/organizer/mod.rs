@@ -1,5 +1,6 @@
 //! The organizer's directory: the signing key and the registry. Nothing here uses the network.
 
+mod mailboxes;
 mod monitoring;
 mod name;
 mod operators;
@@ -169,7 +170,7 @@ impl Organizer {
     }
 
     /// Signs `count` further mailboxes of `grant` with the next identifiers, so that a provisioned client's identifier
-    /// stays its index. Each must be revoked by itself.
+    /// stays its index.
     pub(crate) fn issue_detached_grants(
         &mut self,
         grant: &Grant<ClientId>,
@@ -188,8 +189,10 @@ impl Organizer {
     /// Signs the invitations of the clients whose first mailboxes are `ids`.
     fn sign_client_invitations(&self, ids: &[ClientId]) -> Vec<Invitation<ClientId>> {
         let mut invitations = self.sign_invitations(ids, &self.registry.clients);
+        let groups = BTreeMap::from_iter(self.registry.group_mailboxes().into_iter().map(|group| (group[0], group)));
         for Invitation { network, grant, extra_grants, .. } in &mut invitations {
-            let extra_ids = self.registry.find_mailboxes(grant.value.id).skip(1).filter_map(ClientId::from_index);
+            let extra_indices = groups.get(&grant.value.id.to_index()).into_iter().flatten().skip(1);
+            let extra_ids = extra_indices.copied().filter_map(ClientId::from_index);
             extra_grants
                 .extend(extra_ids.map(|id| self.signing_key.sign_value(*network, Grant { id, ..grant.value.clone() })));
         }
@@ -444,10 +447,10 @@ where
 fn renew_client(registry: &mut Registry, seed: &Secret, id: ClientId, expiry: u64) -> Result<ClientId, AdminError> {
     registry.get_client_mut(id)?;
     let mailboxes = registry.find_mailboxes(id);
-    let first_id = ClientId(mailboxes.start as u32);
+    let first_id = ClientId(mailboxes[0] as u32);
     let replaced = find_replaced_invitation(seed, first_id, registry.get_client_mut(first_id)?, expiry);
     registry.replaced_invitations.extend(replaced);
-    registry.clients[mailboxes.clone()].iter_mut().try_for_each(|client| renew_invitee(client, expiry))?;
+    mailboxes.into_iter().try_for_each(|index| renew_invitee(&mut registry.clients[index], expiry))?;
     Ok(first_id)
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU8;
-use std::ops::Range;
 
 use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::epoch::Epoch;
@@ -78,13 +77,6 @@ impl Invitee {
 
     pub(super) fn is_active(&self) -> bool {
         !self.is_revoked() && !self.name.is_empty()
-    }
-
-    /// Returns whether `next`, the mailbox with the next identifier, belongs to the same client. An online key can revoke a
-    /// subset of a client's mailboxes, whereas the organizer revokes all of them.
-    pub(super) fn has_same_client(&self, next: &Self) -> bool {
-        (&self.name, self.expiry_unix_millis) == (&next.name, next.expiry_unix_millis)
-            && (next.is_revoked() || !self.is_revoked_permanently())
     }
 
     fn is_present(&self) -> bool {
@@ -181,18 +173,33 @@ impl Registry {
         max_counts
     }
 
+    /// Returns the indices of the mailboxes of each client, in increasing order.
+    pub(super) fn group_mailboxes(&self) -> Vec<Vec<usize>> {
+        let (mut groups, mut group_indices) = (Vec::<Vec<usize>>::new(), BTreeMap::<_, usize>::new());
+        for (index, mailbox) in self.clients.iter().enumerate() {
+            let key = (&mailbox.name, mailbox.expiry_unix_millis);
+            // An online key can revoke a subset of a client's mailboxes, whereas the organizer revokes all of them.
+            let is_continued = |&group_index: &usize| {
+                mailbox.is_revoked()
+                    || !groups[group_index].iter().any(|&other| self.clients[other].is_revoked_permanently())
+            };
+            let group_index = group_indices.get(&key).copied().filter(is_continued).unwrap_or(groups.len());
+            groups.resize(groups.len().max(group_index + 1), Vec::new());
+            groups[group_index].push(index);
+            group_indices.insert(key, group_index);
+        }
+        groups
+    }
+
     /// Returns the indices of all mailboxes of the client that has the valid `id`.
-    pub(super) fn find_mailboxes(&self, id: ClientId) -> Range<usize> {
-        let index = id.to_index();
-        let start_offset = self.clients[..=index].chunk_by(Invitee::has_same_client).next_back().map_or(0, <[_]>::len);
-        let end_offset = self.clients[index..].chunk_by(Invitee::has_same_client).next().map_or(0, <[_]>::len);
-        index + 1 - start_offset..index + end_offset
+    pub(super) fn find_mailboxes(&self, id: ClientId) -> Vec<usize> {
+        self.group_mailboxes().into_iter().find(|group| group.contains(&id.to_index())).unwrap_or_default()
     }
 
     /// Iterates over the mailboxes of the clients that have no revoked mailbox.
     pub(super) fn iter_active_mailboxes(&self) -> impl Iterator<Item = &Invitee> {
-        let clients = self.clients.chunk_by(Invitee::has_same_client);
-        clients.filter(|mailboxes| mailboxes.iter().all(Invitee::is_active)).flatten()
+        let is_active = |group: &Vec<usize>| group.iter().all(|&index| self.clients[index].is_active());
+        self.group_mailboxes().into_iter().filter(is_active).flatten().map(|index| &self.clients[index])
     }
 
     /// Returns an order for each revocation that is signed but not confirmed.
@@ -315,19 +322,11 @@ impl Registry {
         clients: &[(String, NonZeroU8)],
         expiry_unix_millis: u64,
     ) -> Result<Vec<ClientId>, AdminError> {
-        let capacity = self.parameters.as_ref().map_or(u32::MAX as usize, |parameters| parameters.client_capacity);
-        let free_count = capacity.saturating_sub(self.clients.len());
-        let check_capacity = |total_count: usize| {
-            if total_count > free_count {
-                return Err(AdminError::InvalidState(format!(
-                    "cannot assign {total_count} mailboxes: only {free_count} of the network's {capacity} mailboxes are free; \
-                     add more with `qpost network set-parameters --client-capacity`"
-                )));
-            }
-            Ok(())
-        };
-        check_capacity(clients.iter().map(|(_, mailbox_count)| usize::from(mailbox_count.get())).sum())?;
         let old_count = self.clients.len();
+        self.check_capacity(
+            old_count,
+            clients.iter().map(|(_, mailbox_count)| usize::from(mailbox_count.get())).sum(),
+        )?;
         let mut index: NameIndex = self.clients.iter().map(|client| &client.name).collect();
         let active_clients = self.clients.iter().filter(|client| client.is_active());
         let mut active_keys: BTreeSet<String> = active_clients.map(|client| compute_name_key(&client.name)).collect();
@@ -342,19 +341,37 @@ impl Registry {
                      new device needs `qpost network revoke` first, or `import-members` after `revoke-online`"
                 )));
             }
-            let mailbox_count = usize::from(mailbox_count.get());
-            // Another copy of the directory has assigned every identifier up to a revoked one.
-            while (self.clients.len()..)
-                .take(mailbox_count)
-                .any(|index| self.has_imported_revocation(SheetKind::Clients, &name, index))
-            {
-                self.clients.push(Invitee::default());
-            }
-            ids.push(ClientId(self.clients.len() as u32));
-            self.clients.extend(std::iter::repeat_n(Invitee::new(name, expiry_unix_millis), mailbox_count));
+            ids.push(self.append_mailboxes(Invitee::new(name, expiry_unix_millis), mailbox_count.get().into()));
         }
-        check_capacity(self.clients.len() - old_count)?;
+        self.check_capacity(old_count, self.clients.len() - old_count)?;
         Ok(ids)
+    }
+
+    /// Appends `count` copies of `mailbox` under consecutive identifiers, and returns the first.
+    pub(super) fn append_mailboxes(&mut self, mailbox: Invitee, count: usize) -> ClientId {
+        // Another copy of the directory has assigned every identifier up to a revoked one.
+        while (self.clients.len()..)
+            .take(count)
+            .any(|index| self.has_imported_revocation(SheetKind::Clients, &mailbox.name, index))
+        {
+            self.clients.push(Invitee::default());
+        }
+        let first_id = ClientId(self.clients.len() as u32);
+        self.clients.extend(std::iter::repeat_n(mailbox, count));
+        first_id
+    }
+
+    /// Fails unless the network has room for `new_count` mailboxes after `old_count`.
+    pub(super) fn check_capacity(&self, old_count: usize, new_count: usize) -> Result<(), AdminError> {
+        let capacity = self.parameters.as_ref().map_or(u32::MAX as usize, |parameters| parameters.client_capacity);
+        let free_count = capacity.saturating_sub(old_count);
+        if new_count > free_count {
+            return Err(AdminError::InvalidState(format!(
+                "cannot assign {new_count} mailboxes: only {free_count} of the network's {capacity} mailboxes are free; \
+                 add more with `qpost network set-parameters --client-capacity`"
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn iter_active_servers(&self) -> impl Iterator<Item = &Invitee> {

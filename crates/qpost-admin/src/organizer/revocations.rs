@@ -43,11 +43,11 @@ fn list_active_name_keys(registry: &Registry) -> BTreeSet<String> {
 fn reinstate_client(registry: &mut Registry, id: ClientId) -> Result<(), AdminError> {
     let (client, cutoff) = (registry.get_client_mut(id)?.clone(), registry.online_key_cutoff_unix_millis);
     let mailboxes = registry.find_mailboxes(id);
-    let is_replaced = registry.clients[mailboxes.clone()].iter().any(Invitee::is_revoked)
+    let is_replaced = mailboxes.iter().any(|&index| registry.clients[index].is_revoked())
         && list_active_name_keys(registry).contains(&compute_name_key(&client.name));
-    let has_revocation =
-        registry.clients[mailboxes.clone()].iter().any(|mailbox| mailbox.revocation != Revocation::None);
-    for mailbox in &mut registry.clients[mailboxes] {
+    let has_revocation = mailboxes.iter().any(|&index| registry.clients[index].revocation != Revocation::None);
+    for index in mailboxes {
+        let mailbox = &mut registry.clients[index];
         let cause = match mailbox.revocation {
             Revocation::None if !has_revocation => {
                 "no imported members file shows it as suspended: run `qpost network import-members`"
@@ -82,8 +82,9 @@ impl Organizer {
             }
             for &id in &targets.clients {
                 registry.get_client_mut(id)?;
-                let mailboxes = registry.find_mailboxes(id);
-                registry.clients[mailboxes].iter_mut().for_each(|client| client.revocation = Revocation::Signed);
+                for index in registry.find_mailboxes(id) {
+                    registry.clients[index].revocation = Revocation::Signed;
+                }
             }
             // Another copy of the directory may have signed further slots of a grant, and further online keys.
             for slot in
@@ -93,12 +94,13 @@ impl Organizer {
             }
             // A client whose name has been invited again cannot be reinstated.
             let active_keys = list_active_name_keys(registry);
-            for mailboxes in registry.clients.chunk_by_mut(Invitee::has_same_client) {
-                if mailboxes.iter().any(|mailbox| mailbox.is_revoked() && !mailbox.is_revoked_permanently())
-                    && (targets.has_online_revocations || active_keys.contains(&compute_name_key(&mailboxes[0].name)))
+            for mut indices in registry.group_mailboxes() {
+                let is_replaced = active_keys.contains(&compute_name_key(&registry.clients[indices[0]].name));
+                indices.retain(|&index| !registry.clients[index].is_revoked_permanently());
+                if indices.iter().any(|&index| registry.clients[index].is_revoked())
+                    && (targets.has_online_revocations || is_replaced)
                 {
-                    let remaining = mailboxes.iter_mut().filter(|mailbox| !mailbox.is_revoked_permanently());
-                    remaining.for_each(|mailbox| mailbox.revocation = Revocation::Signed);
+                    indices.into_iter().for_each(|index| registry.clients[index].revocation = Revocation::Signed);
                 }
             }
             if targets.has_online_keys {

@@ -155,7 +155,7 @@ impl Organizer {
             {
                 let cause = format!(
                     "{name:?} was invited with {invited_count} as its number of mailboxes, but the row has {count}; restore \
-                     that value, or first revoke the client and invite it again with --mailboxes {count}"
+                     that value, or first raise the number with `qpost network add-mailboxes`"
                 );
                 return Err(sheet.create_error(row, cause));
             }

@@ -253,6 +253,29 @@ fn mailboxes_of_one_client_are_reissued_and_revoked_together() {
     assert_eq!(organizer.revoke_client(ClientId(1)).unwrap().orders.len(), 2);
 }
 
+#[test]
+fn added_mailboxes_are_bounded_repeatable_and_revoked_with_their_owner() {
+    let mut organizer = create_founded_organizer();
+    let key = ExchangeKey([1; 32]);
+    let keys = qpost_protocol::admission::ClientKeys { transport_key: key, link_key: key, message_key: key.0 };
+    let owner = organizer.invite_clients(&split_names("desk ana"), LIFETIME).unwrap()[0].admit_keys(keys);
+    let add_mailboxes =
+        |organizer: &mut Organizer, count| organizer.add_mailboxes(&owner, NonZeroU8::new(count).unwrap());
+    assert_error(add_mailboxes(&mut organizer, 1), "must be at least 2");
+    assert_error(add_mailboxes(&mut organizer, 3), "only 1 of the network's 3 mailboxes are free");
+    let orders = add_mailboxes(&mut organizer, 2).unwrap().orders;
+    assert!(
+        matches!(&orders[..], [Signed { value: Order::AddMailbox(mailbox), .. }] if mailbox.get_id() == ClientId(2))
+    );
+    assert!(orders[0].is_authentic(organizer.get_network()));
+    assert_eq!(add_mailboxes(&mut organizer, 2).unwrap().orders, orders);
+    assert_error(add_mailboxes(&mut organizer, 1), "it has 2, which cannot fall to 1");
+    assert_error(add_mailboxes(&mut create_founded_organizer(), 2), "not signed for this network");
+    assert_error(organizer.reissue_client(ClientId(2), LIFETIME), "already used");
+    assert_eq!(count_client_orders(&organizer.revoke_client(ClientId(0)).unwrap()), (2, 0));
+    assert_error(add_mailboxes(&mut organizer, 2), "revoked or suspended");
+}
+
 /// Returns an organizer whose client "desk" has 3 mailboxes. An online key has revoked those whose bits are set in `mask`.
 fn create_partly_revoked_client(mask: u8) -> Organizer {
     let mut organizer = create_founded_organizer();

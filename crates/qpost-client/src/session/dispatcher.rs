@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use qpost_keystore::Identity;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::schedule::REPLY_ROUNDS;
 use qpost_rounds::{ProblemSource, RoundEvent, StatusReporter};
@@ -42,7 +43,7 @@ pub struct Dispatcher<'a> {
     status: &'a StatusReporter,
     observer: &'a dyn Observer,
     queued_reply_count: &'a AtomicUsize,
-    max_reply_count: usize,
+    identity: &'a Identity,
     mailboxes: BTreeMap<ClientId, MailboxRequests>,
 }
 
@@ -54,7 +55,7 @@ impl<'a> Dispatcher<'a> {
             status: &client.rounds.status,
             observer: &*client.observer,
             queued_reply_count,
-            max_reply_count: MAX_QUEUED_REPLIES * client.identity.iter_admissions().count(),
+            identity: &client.identity,
             mailboxes: BTreeMap::new(),
         }
     }
@@ -74,7 +75,8 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn admit_reply(&self) -> bool {
-        let is_admitted = self.queued_reply_count.load(Ordering::Relaxed) < self.max_reply_count;
+        let max_reply_count = MAX_QUEUED_REPLIES * self.identity.iter_admissions().count();
+        let is_admitted = self.queued_reply_count.load(Ordering::Relaxed) < max_reply_count;
         self.queued_reply_count.fetch_add(is_admitted.into(), Ordering::Relaxed);
         is_admitted
     }

@@ -6,10 +6,10 @@ use qpost_messaging::envelope::MessageSecret;
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::contact::Contact;
+use qpost_protocol::ownership::find_claimed_owner;
 use qpost_protocol::table::EntryKey;
 use qpost_protocol::{ClientId, Digest};
 use qpost_rounds::Directory;
-use qpost_rounds::mailboxes::find_claimed_owner;
 
 use crate::error::Result;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::contact::get_ledger_id;
+use qpost_protocol::ownership::find_claimed_owner;
 use qpost_protocol::{ClientId, Digest, Round};
-use qpost_rounds::mailboxes::find_claimed_owner;
 use qpost_rounds::{Directory, DirectoryProgress, PublicFiles};
 
 use crate::error::Result;

@@ -24,7 +24,9 @@ use super::reader::Reader;
 use crate::creation::derive_message_secret;
 use crate::error::Result;
 use crate::polling::{MailboxReading, Poll};
-use crate::store::{ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE};
+use crate::store::{
+    ADDED_MAILBOXES, ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE,
+};
 
 /// The polls of one fetch, by column. It stays empty if they miss the deadline, and the fetch then has only dummies.
 pub type SharedPolls = Arc<OnceLock<[Option<Poll>; FETCH_CELLS]>>;
@@ -104,6 +106,8 @@ pub struct Worker {
     entropy: Entropy,
     secret: MessageSecret,
     mailboxes: BTreeMap<ClientId, Submissions>,
+    /// The number of the client's mailboxes at the latest write of [`ADDED_MAILBOXES`].
+    stored_mailbox_count: usize,
     reader: Reader,
     pin_check: PinCheck,
 }
@@ -222,6 +226,7 @@ impl Worker {
             entropy: entropy.clone(),
             secret,
             mailboxes: BTreeMap::new(),
+            stored_mailbox_count: identity.iter_admissions().count() - identity.iter_added_admissions().count(),
             reader,
             pin_check: PinCheck::default(),
         };
@@ -249,7 +254,12 @@ impl Worker {
 
     /// Stores the submissions of the mailboxes that may have changed.
     fn store_submissions(&mut self, records: &mut Transaction) -> Result<()> {
-        for (index, admission) in (0..).zip(self.identity.iter_admissions()) {
+        // The round loop can add a mailbox at any time.
+        let admissions = Vec::from_iter(self.identity.iter_admissions());
+        if std::mem::replace(&mut self.stored_mailbox_count, admissions.len()) != admissions.len() {
+            records.insert(ADDED_MAILBOXES, SINGLE_KEY, &self.identity.iter_added_admissions().cloned().collect())?;
+        }
+        for (index, admission) in (0..).zip(admissions) {
             if let Some(mailbox) = self.mailboxes.get_mut(&admission.get_id()).filter(|mailbox| !mailbox.is_stored) {
                 records.store_pending_submissions(index, &mailbox.pending)?;
                 mailbox.is_stored = true;

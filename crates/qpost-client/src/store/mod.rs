@@ -48,7 +48,7 @@ use ratchets::WaitingCell;
 pub use receiving::DeferredCell;
 pub use row_writers::ROW_WRITERS;
 pub use sending::Counters;
-pub use submissions::PendingSubmissions;
+pub use submissions::{ADDED_MAILBOXES, PendingSubmissions};
 use task_index::{Peer, PeerState};
 use timeline::{StoredSummary, TimelineEntry};
 pub use transaction::{Records, Store, Transaction};

@@ -6,11 +6,15 @@ use qpost_field::Fp;
 use qpost_keystore::Identity;
 use qpost_messaging::SubmittedPayload;
 use qpost_protocol::Round;
+use qpost_protocol::admission::ClientAdmission;
 use qpost_rounds::{PreparedRounds, RequestFile, RequestState, V1RequestState};
 use serde::{Deserialize, Serialize};
 
 use super::{REQUEST_STATE_KEY, RESTORED_REQUEST_STATE, SINGLE_KEY, Store, Table};
 use crate::error::Result;
+
+/// The mailboxes that the organizer has added. Their order gives the indices of their [`PendingSubmissions`].
+pub const ADDED_MAILBOXES: Table<Vec<ClientAdmission>> = Table::with_version(230, 1);
 
 /// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
 #[derive(Default, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use super::backup_keys::BackupKeyFile;
 use super::receiving::PENDING_INDEX_RAISE;
 use super::restores::{FILE_IDENTITY, RESTORE, Restore};
-use super::{COUNTERS, Counters, Key, Readable, SINGLE_KEY, Table, UNKNOWN_PROXY};
+use super::{ADDED_MAILBOXES, COUNTERS, Counters, Key, Readable, SINGLE_KEY, Table, UNKNOWN_PROXY};
 use crate::creation::{NEW_CLIENT_FILE, is_original_new_client};
 use crate::error::{ClientError, Result};
 use crate::{Event, Observer};
@@ -154,6 +154,7 @@ impl Store {
             mailbox_ids: identity.iter_admissions().map(|admission| admission.get_id()).collect(),
             observer,
         };
+        identity.add_mailboxes(store.read(|records| records.get_single(ADDED_MAILBOXES))?);
         // A damaged request file prevents a session, but not the reading of stored mail.
         rounds.clock.set_offset_millis(match store.load_request_state(&rounds.request_file) {
             Ok(Some(state)) => state.clock_offset_millis,

@@ -58,6 +58,7 @@ import { sendRequest } from "./session.js";
  * @property {number} withheld_message_count
  * @property {number} queued_cell_count
  * @property {number} cells_per_round
+ * @property {string} mailbox_request
  * @property {number | null} round_millis
  * @property {boolean} is_revoked
  * @property {{last_day_bytes: number, total_bytes: number}} data_usage

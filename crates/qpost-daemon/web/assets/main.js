@@ -16,6 +16,7 @@ import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { listenToFlooders, renderFlooders } from "./floods.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
+import { renderMailboxes } from "./mailboxes.js";
 import * as session from "./session.js";
 import { renderFailure, renderStatus } from "./status.js";
 import { Thread } from "./thread.js";
@@ -114,6 +115,7 @@ async function refreshPage() {
   setText("own-contact", status.name);
   renderStatus(status);
   renderBackups(status.backups);
+  renderMailboxes(status);
   renderFlooders(status.flooders);
   renderEstimate();
   await saveDrafts();

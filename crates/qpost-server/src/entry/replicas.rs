@@ -33,7 +33,7 @@ pub(super) fn are_parts_acceptable(
     epoch.has_replicas()
         && committees.iter().any(|committee| committee.intersection(members).len() >= min_count)
         && id.round >= state.get_overdue_end_round()
-        && !state.revocations.clients.contains(id.client)
+        && state.find_revoked_client(id.client).is_none()
         && !state.is_storage_full()
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use qpost_protocol::admission::Order;
 use qpost_protocol::keys::{Signed, VerifyingKey};
+use qpost_protocol::ownership::{find_claimed_owner, is_added_mailbox};
 use qpost_protocol::revocation::{OnlineRevocation, RevocationPermit, Target};
 use qpost_protocol::statement::OrderCertificate;
 use qpost_protocol::wire::Refusal;
@@ -92,6 +93,13 @@ impl Revocations {
 }
 
 impl LedgerState {
+    /// Returns `mailbox` or its owner, whichever is revoked. An old copy of the organizer's directory lacks added mailboxes.
+    pub fn find_revoked_client(&self, mailbox: ClientId) -> Option<ClientId> {
+        let admission = self.directory.find_client(mailbox).filter(|client| is_added_mailbox(self.network, client));
+        let mut ids = std::iter::once(mailbox).chain(admission.and_then(find_claimed_owner));
+        ids.find(|&id| self.revocations.clients.contains(id))
+    }
+
     fn is_target_admitted(&self, target: &Target<ClientId>) -> bool {
         self.directory.find_client(target.id).is_some_and(|client| client.grant.value.name == target.name)
     }

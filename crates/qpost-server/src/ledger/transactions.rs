@@ -6,6 +6,7 @@ use qpost_protocol::Round;
 use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
+use qpost_protocol::ownership::{find_claimed_owner, is_added_mailbox, is_mailbox_of};
 use qpost_protocol::parameters::{
     MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_healthy_quorum, get_threshold,
 };
@@ -178,8 +179,20 @@ impl LedgerState {
         require_condition(!self.revocations.is_suspended(&target), Refusal::Suspended)?;
         let is_revoked = self.revocations.clients.contains(id) || self.revocations.targets.clients.contains(&target);
         require_condition(!is_revoked, Refusal::Revoked)?;
+        let is_added = is_added_mailbox(self.network, client);
+        if is_added {
+            let owner = find_claimed_owner(client).and_then(|owner_id| self.directory.find_client(owner_id));
+            let owner = owner.filter(|owner| find_claimed_owner(owner).is_none());
+            let owner = owner.filter(|owner| is_mailbox_of(self.network, client, owner)).ok_or(Refusal::Rejected)?;
+            self.check_client_admission(owner, round)?;
+        }
         if let Some(known) = self.directory.find_client(id) {
             return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
+        }
+        // The organizer may have invited the client before its order for more mailboxes has reached an epoch.
+        let has_mailbox = (id.0 as usize) < self.epoch.parameters.value.client_capacity;
+        if is_added {
+            return require_condition(has_mailbox, Refusal::Unavailable);
         }
         // An online key can name only those mailboxes of a client that have joined.
         let (grant, mut revoked) =
@@ -188,8 +201,6 @@ impl LedgerState {
             other.grant.value.invitation_key == grant.invitation_key && other.grant.value.name == grant.name
         };
         require_condition(!revoked.any(is_sibling), Refusal::Revoked)?;
-        // The organizer may have invited the client before its order for more mailboxes has reached an epoch.
-        let has_mailbox = (id.0 as usize) < self.epoch.parameters.value.client_capacity;
         require_condition(has_mailbox, Refusal::Unavailable)?;
         // All mailboxes of a client share one invitation, which the first of them uses.
         let has_same_invitation = |other: &ClientAdmission| {
@@ -226,6 +237,9 @@ impl LedgerState {
             Order::RevokeClient(id) => self.revocations.clients.contains(*id),
             Order::SetParameters(parameters) => parameters.value == self.parameters.value,
             Order::SetRendezvous(rendezvous) => self.rendezvous.as_ref() == Some(rendezvous),
+            Order::AddMailbox(mailbox) => {
+                self.directory.find_client(mailbox.get_id()).is_some_and(|known| known.keys.value == mailbox.keys.value)
+            }
             Order::RevokeOnlineKeysBefore(unix_millis) => {
                 *unix_millis <= self.revocations.online_key_cutoff_unix_millis
             }
@@ -249,6 +263,7 @@ impl LedgerState {
             Order::RevokeServer(id) => return self.check_server_removal(*id),
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
             Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
+            Order::AddMailbox(mailbox) => return self.check_client_admission(mailbox, round),
             Order::SetRendezvous(new) => self.rendezvous.as_ref().is_none_or(|old| old.value < new.value),
             Order::V2Restart(retired) | Order::V3Restart(retired) => match *retired {},
             Order::RevokeOnlineKeysBefore(_)
@@ -385,6 +400,7 @@ impl LedgerState {
             Order::RevokeOnlineKeysBefore(unix_millis) => self.revocations.online_key_cutoff_unix_millis = *unix_millis,
             Order::RegisterOnlineKey(key, time) => _ = self.revocations.online_key_times.insert(*key, *time),
             Order::RevokeOperatorKey(key) => self.revoke_operator(key),
+            Order::AddMailbox(mailbox) => self.apply_transaction(&Transaction::JoinClient(mailbox.clone())),
             Order::SetRendezvous(rendezvous) => self.rendezvous = Some(rendezvous.clone()),
             Order::RevokeInvitation(key) => _ = self.revocations.invitation_keys.insert(*key),
         }

@@ -51,15 +51,16 @@ pub struct EpochKey {
 impl EpochKey {
     /// Returns the link key that opens submission `id`, unless its client was revoked before honest members could save it.
     pub fn get_submission_key(&self, state: &LedgerState, id: SubmissionId) -> Option<LinkKey> {
-        let revocation_round = state.revocations.client_rounds.get(&id.client);
+        let revoked_id = state.find_revoked_client(id.client);
+        let revocation_round = revoked_id.and_then(|client| state.revocations.client_rounds.get(&client));
         let is_timely =
             revocation_round.is_some_and(|&round| id.round.saturating_sub(round) <= REVOCATION_MARGIN_ROUNDS);
-        self.get_link_key(state, id.client).filter(|_| is_timely || !state.revocations.clients.contains(id.client))
+        self.get_link_key(state, id.client).filter(|_| is_timely || revoked_id.is_none())
     }
 
     /// Returns the link key that opens a fetch of `client`, unless it is revoked.
     pub fn get_fetch_key(&self, state: &LedgerState, client: ClientId) -> Option<LinkKey> {
-        self.get_link_key(state, client).filter(|_| !state.revocations.clients.contains(client))
+        self.get_link_key(state, client).filter(|_| state.find_revoked_client(client).is_none())
     }
 
     /// Returns the link key with an admitted client, unless it is erased.

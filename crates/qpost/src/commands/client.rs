@@ -114,6 +114,12 @@ pub enum ClientCommand {
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
     },
+    /// Print the token with which the organizer gives this client more mailboxes; it is not secret
+    RequestMailboxes {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+    },
     /// Show the connection, the backlog and whether it is safe to go offline
     Status {
         /// The client's directory
@@ -160,6 +166,9 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         ClientCommand::Restore { directory, file } => restore_client(&directory, &file),
         ClientCommand::Recover { directory, file, json } => recover_mail(&directory, &file, json),
         ClientCommand::ForgetBackups { directory } => forget_backups(&directory),
+        ClientCommand::RequestMailboxes { directory } => {
+            print_line(open_client(&directory).get_status()?.mailbox_request)
+        }
         ClientCommand::Status { directory, json } => {
             let status = &open_client(&directory).get_status()?;
             let epoch = status.network.as_ref().and_then(|network| network.epoch);
@@ -216,6 +225,7 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
         &format!("{} (id {}), {} mailboxes in its directory", status.name, status.id, status.directory_length),
     );
     add_field("daemon", if status.network.is_some() { "running" } else { "not running" });
+    add_field("mailboxes", &status.cells_per_round.to_string());
     add_field("proxy", status.proxy_address.as_deref().unwrap_or("none"));
     if let Some(network) = &status.network {
         if let Some((epoch, threshold)) = network.epoch.zip(network.privacy_threshold) {

@@ -157,6 +157,14 @@ fn add_clients(deployment: &mut Deployment) {
     deployment.start_client("ben");
 }
 
+fn add_mailboxes(deployment: &mut Deployment) {
+    deployment.run_command("ben", "request-mailboxes", &[]);
+    deployment.move_file("ben/request.txt", "office", "request.txt");
+    deployment.submit_order("add-mailboxes");
+    let directory = deployment.get_directory("ben");
+    wait_until("ben has 4 mailboxes", || query_json(&directory, "client status --dir client")["cells_per_round"] == 4);
+}
+
 fn monitor_network(deployment: &mut Deployment) {
     deployment.run_command("office", "authorize-monitor", &[]);
     deployment.move_file("office/monitor.txt", "online", "monitor.txt");
@@ -239,6 +247,7 @@ fn guides_build_a_network_that_admits_and_revokes() {
         assert!(output.contains(sender) && output.contains("I have arrived."), "{output}");
     }
 
+    add_mailboxes(&mut deployment);
     deployment.submit_order("set-parameters");
     monitor_network(&mut deployment);
     deployment.run_command("office", "network passphrase", &[]);

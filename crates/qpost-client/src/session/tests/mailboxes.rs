@@ -1,9 +1,9 @@
 //! A client with several mailboxes.
 
-use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::admission::{ClientAdmission, Grant};
+use qpost_protocol::ownership::derive_mailbox_keys;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_rounds::Directory;
-use qpost_rounds::mailboxes::derive_mailbox_keys;
 use qpost_runtime::Rng;
 use rand::SeedableRng;
 
@@ -48,6 +48,55 @@ fn four_mailboxes_are_one_contact_that_sends_four_cells_per_round_in_order() {
         assert_eq!(network.count_events(1, is_saved_by_mailbox), 4);
         assert!(!network.servers.lock().list_cell_rounds(0, mailbox).is_empty());
     }
+}
+
+/// Admits mailboxes 2 to 4 of client 1, as the organizer's order does.
+fn add_mailboxes(network: &Network) {
+    let (directory, key) = (&mut network.servers.lock().directory, crate::testing::get_organizer_key());
+    let keys = key.sign_value(get_network(), derive_mailbox_keys(&directory[1]));
+    for id in (2..=4).map(ClientId) {
+        let grant = Grant { id, invitation_key: get_network(), ..directory[1].grant.value.clone() };
+        directory.push(ClientAdmission { grant: key.sign_value(get_network(), grant), keys: keys.clone() });
+    }
+}
+
+#[test]
+fn running_client_uses_added_mailboxes_without_missing_a_round_and_keeps_them_without_its_directory() {
+    let mut network = Network::new(2);
+    network.run_rounds(3.0);
+    add_mailboxes(&network);
+    network.run_rounds(4.0);
+    let texts = Vec::from_iter((0..16).map(|index| qpost_fixtures::create_random_text(index, CELL_TEXT_BYTES)));
+    texts.iter().for_each(|text| network.queue_message(1, 0, text));
+    network.run_rounds(5.0);
+    assert_eq!(network.count_events(1, |event| matches!(event, Event::Saved { .. })), 16);
+    let is_missed = |event: &Event| matches!(event, Event::Traffic { cells_sent: 0, .. });
+    assert_eq!(network.count_events(1, is_missed), 0);
+    network.run_rounds(8.0);
+    assert!(network.list_texts(0) == texts);
+    let host = network.clients[1].host;
+    network.simulation.get_environment(host).disk.remove_file(DIRECTORY_FILE).unwrap();
+    network.simulation.restart_host(host);
+    network.run_rounds(0.001);
+    assert_eq!(network.get_status(1).cells_per_round, 4);
+}
+
+#[test]
+fn copy_from_before_the_addition_reads_the_mail_that_added_mailboxes_got_in_its_absence() {
+    let mut network = Network::new(2);
+    let host = network.clients[1].host;
+    let copy = network.simulation.get_disk(host).copy_files();
+    add_mailboxes(&network);
+    network.run_rounds(4.0);
+    network.simulation.crash_host(host);
+    let texts = Vec::from_iter((0..12).map(|index| qpost_fixtures::create_random_text(index, CELL_TEXT_BYTES)));
+    texts.iter().for_each(|text| network.queue_message(0, 1, text));
+    network.run_rounds(15.0);
+    network.simulation.crash_host(network.clients[0].host);
+    assert!((2..=4).any(|mailbox| !network.servers.lock().list_cell_rounds(0, mailbox).is_empty()));
+    network.simulation.restart_host_with_disk(host, copy);
+    network.run_rounds(16.0);
+    assert!(network.list_texts(1) == texts);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Tests of the ledger's rules, on states that are built without consensus.
 
+mod added_mailboxes;
 mod chain;
 mod checkpoint;
 mod closing;

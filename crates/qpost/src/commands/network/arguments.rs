@@ -83,6 +83,16 @@ pub enum NetworkCommand {
         #[arg(long, value_name = "M", default_value = "1")]
         mailboxes: NonZeroU8,
     },
+    /// Sign an order that gives a client more mailboxes, without a new identity
+    AddMailboxes {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// The client's new total; each multiplies its reading rate and its traffic, and the number cannot fall
+        #[arg(long, value_name = "M")]
+        mailboxes: NonZeroU8,
+        /// The token that `qpost client request-mailboxes` prints: the text itself, a file, or - for standard input
+        request: String,
+    },
     /// Invite every new client in a CSV file, or none if a row is invalid
     InviteClients {
         #[command(flatten)]

@@ -73,6 +73,10 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
                 Ok((encode_token(&signed), format!("Invited {}. {SECRET_REMARK}", signed.grant.value.name)))
             })
         }
+        NetworkCommand::AddMailboxes { signing, mailboxes, request } => {
+            let owner = load_token(&request)?;
+            write_signed(&signing, |organizer| orders::sign_mailboxes(organizer, &owner, mailboxes))
+        }
         NetworkCommand::InviteClients { invitation, sheet, column } => write_signed(&invitation.signing, |organizer| {
             let (sheet, _spinner) =
                 (Sheet::read_file(&sheet.csv, &column, &sheet.encoding)?, start_spinner("Signing invitations"));

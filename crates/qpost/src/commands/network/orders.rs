@@ -7,8 +7,10 @@ use qpost_admin::{
     Confirmers, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, describe_order, encode_token,
     find_threshold_obstacle, list_remaining_namesakes, load_token, open_environment, submit_order,
 };
+use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, ServerId};
+use std::num::NonZeroU8;
 
 use super::arguments::RevokeArgs;
 use super::{ORDER_REMARK, create_diskless_environment, warn_of_operator_limit};
@@ -62,6 +64,15 @@ pub fn sign_parameters(organizer: &mut Organizer, changes: &ParameterChanges) ->
 }
 
 /// Returns the order and its remark.
+pub fn sign_mailboxes(
+    organizer: &mut Organizer,
+    owner: &ClientAdmission,
+    count: NonZeroU8,
+) -> Result<(String, String)> {
+    let (file, name) = (organizer.add_mailboxes(owner, count)?, &owner.grant.value.name);
+    Ok((encode_token(&file), format!("Signed {count} mailboxes in all for {name:?}.\n{ORDER_REMARK}")))
+}
+
 pub fn sign_rendezvous_names(organizer: &mut Organizer, names: &[String]) -> Result<(String, String)> {
     let old_names = describe_rendezvous_names(organizer);
     let file = organizer.set_rendezvous_names(names)?;
