@@ -9,14 +9,14 @@ use bytes::{Buf, BytesMut};
 use qpost_runtime::{Reader, Stream, Writer};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::recovery::Timestamp;
+use crate::recovery::TRAILER_BYTES;
 use crate::traffic::Meter;
 use crate::{NetError, PeerFault, Traffic};
 
 pub(crate) const LENGTH_BYTES: usize = 2;
 pub(crate) const TAG_BYTES: usize = 16;
-/// It leaves room for the timestamp of a record of the mesh.
-pub(crate) const MAX_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTES - size_of::<Timestamp>();
+/// It leaves room for the trailer of a record of the mesh.
+pub(crate) const MAX_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTES - TRAILER_BYTES;
 
 pub(crate) fn split_stream(stream: Stream, traffic: &Traffic) -> (RecordWriter, RecordReader) {
     let meter = Meter::new(traffic);

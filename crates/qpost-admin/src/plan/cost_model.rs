@@ -22,7 +22,7 @@ const SUBMIT_BYTES: f64 = 45.0;
 /// The messages to each other server outside the joint computations: forwarding, replies and ledger votes.
 const OTHER_MESSAGE_COUNT: f64 = 14.0;
 /// The attempt header, frame header and authentication tag of one message. Measured.
-const MESSAGE_OVERHEAD_BYTES: f64 = 25.0;
+const MESSAGE_OVERHEAD_BYTES: f64 = 27.0;
 /// The ledger's bytes to each other server in a round. Measured at 60 and 500 servers.
 const LEDGER_BYTES_PER_PEER: f64 = 240.0;
 /// The bytes of the busiest established server relative to the mean. It leads attempts, and deals for light servers.

@@ -19,8 +19,7 @@ use serde::{Deserialize, Serialize};
 use snow::StatelessTransportState;
 use tokio::sync::Notify;
 
-use self::delays::QueueDelays;
-pub(crate) use self::delays::Timestamp;
+use self::delays::{QueueDelays, Timestamp};
 use self::received::ReceivedRecords;
 pub(crate) use self::sent::Route;
 use self::sent::SentRecords;
@@ -31,6 +30,11 @@ use crate::{NetError, PeerFault};
 pub(crate) const PULL_PATH_COUNT: usize = 2;
 /// The nonces from here on encrypt pulls, and those below it records.
 const FIRST_PULL_NONCE: u64 = 1 << 63;
+/// The end of a record's plaintext: an acknowledgement and a timestamp.
+pub(crate) const TRAILER_BYTES: usize = size_of::<Acknowledgement>() + size_of::<Timestamp>();
+
+/// The number of records that have arrived up to the first gap, big-endian and modulo 2^16.
+type Acknowledgement = [u8; 2];
 
 /// A record or a pull, encrypted with the keys of its connection.
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,9 +75,10 @@ impl Recovery {
         }
     }
 
-    /// Encrypts the next record with a timestamp, retains it, and returns it with its route.
+    /// Encrypts the next record with its trailer, retains it, and returns it with its route.
     pub(crate) fn add_record(&self, plaintext: impl Into<Vec<u8>>) -> Result<(Ciphertext, Route), NetError> {
         let mut plaintext = plaintext.into();
+        plaintext.extend((self.received.lock().get_count() as u16).to_be_bytes());
         plaintext.extend(self.delays.lock().create_timestamp());
         let mut sent = self.sent.lock();
         let record = self.encrypt_bytes(sent.get_count(), &plaintext)?;
@@ -157,7 +162,8 @@ impl Recovery {
 
     /// Handles the authenticated `plaintext` of record `index` from the socket.
     pub(crate) fn accept_socket_record(&self, index: u64, plaintext: Vec<u8>) {
-        if let Some(&timestamp) = plaintext.last_chunk() {
+        if let Some(&[high_byte, low_byte, timestamp @ ..]) = plaintext.last_chunk::<TRAILER_BYTES>() {
+            self.sent.lock().free_acknowledged_records([high_byte, low_byte]);
             self.delays.lock().record_arrival(timestamp);
         }
         self.received.lock().accept_socket_record(index, plaintext);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Pull, Timestamp};
+use super::{Pull, TRAILER_BYTES};
 
 /// A record is dropped if it is this far ahead of the connection's reader.
 const MAX_UNREAD_RECORDS: u64 = 64;
@@ -76,10 +76,10 @@ impl ReceivedRecords {
         self.pulled_indices[0] = None;
     }
 
-    /// Returns the next record without its timestamp. One that is too short for it counts as a keep-alive.
+    /// Returns the next record without its trailer. One that is too short for it counts as a keep-alive.
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
         let mut plaintext = self.unread.remove(&self.read_count)?;
-        plaintext.truncate(plaintext.len().saturating_sub(size_of::<Timestamp>()));
+        plaintext.truncate(plaintext.len().saturating_sub(TRAILER_BYTES));
         self.read_count += 1;
         Some(plaintext)
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use qpost_protocol::ServerId;
 use tokio::time::Instant;
 
-use super::{Ciphertext, PULL_PATH_COUNT, Pull};
+use super::{Acknowledgement, Ciphertext, PULL_PATH_COUNT, Pull};
 use crate::NetError;
 
 /// A younger record is probably still on its way, and is not sent again.
@@ -17,6 +17,8 @@ const STALL_AGE: Duration = Duration::from_millis(1500);
 /// A stalled socket still gets every record for this long. Congestion stalls it too, and then makes relays drop records.
 const BYPASS_DELAY: Duration = Duration::from_secs(15);
 const MAX_RETAINED_BYTES: usize = 128 << 10;
+/// An acknowledged record of up to this size stays, since the peer detects an overload by redundant copies.
+const MAX_REDUNDANT_RECORD_BYTES: usize = 128;
 
 /// The paths of one record.
 pub(crate) struct Route {
@@ -28,7 +30,9 @@ pub(crate) struct Route {
 
 struct RetainedRecord {
     time: Instant,
-    ciphertext: Bytes,
+    byte_count: usize,
+    /// `None` once it is freed.
+    ciphertext: Option<Bytes>,
     /// The record's index among those of the socket.
     socket_index: Option<u64>,
 }
@@ -47,7 +51,9 @@ pub(super) struct SentRecords {
     count: u64,
     socket_count: u64,
     retained: VecDeque<RetainedRecord>,
+    /// It includes the freed records.
     retained_bytes: usize,
+    acknowledged_count: u64,
     detour: Option<Detour>,
     /// One more than the index of the latest record that the socket has not carried.
     bypass_end: u64,
@@ -82,12 +88,24 @@ impl SentRecords {
         let socket_index = route.uses_socket.then_some(self.socket_count);
         self.count += 1;
         self.socket_count += u64::from(socket_index.is_some());
-        self.retained_bytes += ciphertext.len();
-        self.retained.push_back(RetainedRecord { time: Instant::now(), ciphertext, socket_index });
+        let (byte_count, ciphertext) = (ciphertext.len(), Some(ciphertext));
+        self.retained_bytes += byte_count;
+        self.retained.push_back(RetainedRecord { time: Instant::now(), byte_count, ciphertext, socket_index });
         while self.retained_bytes > MAX_RETAINED_BYTES {
             self.remove_oldest_record();
         }
         route
+    }
+
+    /// Frees the ciphertexts that the peer has received. Their times stay, since they show whether the socket has stalled.
+    pub(super) fn free_acknowledged_records(&mut self, acknowledgement: Acknowledgement) {
+        let unacknowledged_count = (self.count as u16).wrapping_sub(u16::from_be_bytes(acknowledgement));
+        let acknowledged_count = self.count.saturating_sub(unacknowledged_count.into());
+        let new_count = acknowledged_count.saturating_sub(self.acknowledged_count);
+        for record in self.retained.iter_mut().rev().skip(unacknowledged_count.into()).take(new_count as usize) {
+            record.ciphertext.take_if(|_| record.byte_count > MAX_REDUNDANT_RECORD_BYTES);
+        }
+        self.acknowledged_count += new_count;
     }
 
     pub(super) fn remove_old_records(&mut self, max_age: Duration) {
@@ -98,7 +116,7 @@ impl SentRecords {
     }
 
     fn remove_oldest_record(&mut self) {
-        self.retained_bytes -= self.retained.pop_front().map_or(0, |record| record.ciphertext.len());
+        self.retained_bytes -= self.retained.pop_front().map_or(0, |record| record.byte_count);
     }
 
     /// Updates the detour, and returns the late records that `pull` requests, of at most `max_bytes` together.
@@ -136,15 +154,42 @@ impl SentRecords {
                 Detour { relay, socket_count: pull.socket_count, start: Instant::now(), bypasses_socket: false };
             self.detour.get_or_insert(detour).relay = relay;
         }
-        let records = missing.filter(|_| is_late).zip(pull.received_count..self.count).map_while(|(record, nonce)| {
-            max_bytes = max_bytes.checked_sub(record.ciphertext.len())?;
-            Some(Ciphertext { nonce, bytes: record.ciphertext.clone() })
-        });
+        let records = (missing.filter(|_| is_late).zip(pull.received_count..self.count))
+            .filter_map(|(record, nonce)| Some(Ciphertext { nonce, bytes: record.ciphertext.clone()? }))
+            .map_while(|record| {
+                max_bytes = max_bytes.checked_sub(record.bytes.len())?;
+                Some(record)
+            });
         Ok(records.collect())
     }
 
     fn has_socket_stalled(&self, pull: Pull) -> bool {
         let next_record = self.retained.iter().find(|record| record.socket_index == Some(pull.socket_count));
         pull.socket_count < self.socket_count && next_record.is_none_or(|record| record.time.elapsed() >= STALL_AGE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn acknowledgement_frees_exactly_the_large_records_before_it_also_when_its_count_wraps() {
+        for first_index in [0, u64::from(u16::MAX) - 1, (5 << 16) - 3] {
+            let mut records = SentRecords::new(first_index);
+            for byte_count in [1000, MAX_REDUNDANT_RECORD_BYTES, 1000, 1000, 1000] {
+                records.add_record(vec![0; byte_count].into());
+            }
+            tokio::time::advance(MIN_RESEND_AGE).await;
+            let pull = Pull { received_count: first_index, socket_count: 0 };
+            // The last two acknowledgements are stale, and ahead of the sent records.
+            let cases: [(u64, &[u64]); _] =
+                [(0, &[0, 1, 2, 3, 4]), (1, &[1, 2, 3, 4]), (3, &[1, 3, 4]), (2, &[1, 3, 4]), (6, &[1, 3, 4])];
+            for (nonce, (received_count, expected)) in (1..).zip(cases) {
+                records.free_acknowledged_records(((first_index + received_count) as u16).to_be_bytes());
+                let answer = records.answer_pull(ServerId(0), nonce, pull, usize::MAX, false).unwrap();
+                assert_eq!(Vec::from_iter(answer.iter().map(|record| record.nonce - first_index)), expected);
+            }
+        }
     }
 }

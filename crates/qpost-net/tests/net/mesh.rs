@@ -23,7 +23,7 @@ fn broadcast_reaches_everyone_and_coalesces() {
     deliveries.sort_by_key(|delivery| delivery.1);
     let expected = (0..3).flat_map(|to| [4, 4, 9].map(|topic| (1, to, topic, Bytes::from("hello"))));
     assert_eq!(deliveries, expected.collect::<Vec<_>>());
-    assert_eq!(cluster.traffic.get_totals().bytes_sent - bytes_before, 2 * (23 + 3 * (2 + 5)));
+    assert_eq!(cluster.traffic.get_totals().bytes_sent - bytes_before, 2 * (25 + 3 * (2 + 5)));
     let create_totals = |bytes| TrafficTotals { bytes_sent: bytes, bytes_received: bytes };
     assert_eq!(cluster.traffic.get_topic_totals(), [(4, create_totals(20)), (9, create_totals(10))]);
 }
@@ -90,7 +90,7 @@ fn silent_peer_times_out_and_returns() {
             (cluster.get_mesh(0).watch_connected(), cluster.traffic.get_totals().bytes_sent);
         cluster.run_for(SECOND * 99);
         assert!(!connected.has_changed().unwrap(), "keep-alives hold an idle connection open");
-        assert_eq!(cluster.traffic.get_totals().bytes_sent - bytes_before, 2 * 50 * 22);
+        assert_eq!(cluster.traffic.get_totals().bytes_sent - bytes_before, 2 * 50 * 24);
         apply_fault(&mut cluster);
         cluster.run_for(SECOND * 7);
         assert_eq!(cluster.get_connected(0), [0]);
