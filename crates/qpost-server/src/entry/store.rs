@@ -23,7 +23,8 @@ use crate::storage::quarantine_file;
 
 const SUBMISSION_VERSION: u8 = 2;
 pub const DATABASE_FILE: &str = "submissions.redb";
-const CACHE_BYTES: usize = 4 << 20;
+/// It holds the inner pages of the tables. The shares are in memory anyway.
+const CACHE_BYTES: usize = 256 << 10;
 /// Maps a client and a round to a [`SavedShare`].
 const SHARES: SubmissionTable = TableDefinition::new("shares");
 /// Maps a client and a round to the [`SubmissionUpload`] of its share.

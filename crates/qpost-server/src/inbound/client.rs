@@ -134,7 +134,7 @@ async fn handle_request(
     quotas: &Quotas,
     admission: &ClientAdmission,
     request: Request,
-    responses: &mpsc::Sender<Response>,
+    responses: &mpsc::Sender<Box<Response>>,
     expected_share: &watch::Sender<Option<ExpectedShare>>,
 ) -> Option<Response> {
     if let Some(response) = find_fenced_response(&inbound.context, &request) {
@@ -200,7 +200,7 @@ async fn handle_request(
 async fn save_relayed_shares(
     inbound: &Inbound,
     mut expected_shares: watch::Receiver<Option<ExpectedShare>>,
-    responses: &mpsc::Sender<Response>,
+    responses: &mpsc::Sender<Box<Response>>,
 ) -> Infallible {
     let mut expected = None;
     loop {
@@ -212,7 +212,7 @@ async fn save_relayed_shares(
             biased;
             Some((header, share)) = wait_for_share => {
                 let result = save_submission(&inbound.entry, header, share).await;
-                _ = responses.send(build_acknowledgement(inbound, header.id, result )).await;
+                _ = responses.send(build_acknowledgement(inbound, header.id, result).into()).await;
             }
             Ok(()) = expected_shares.changed() => expected = expected_shares.borrow_and_update().clone(),
             // The sender is dropped only when the connection ends.
@@ -254,7 +254,8 @@ pub async fn serve_client(
     )?;
     let displacement = open_connections.register_connection(client, is_refused);
     let (mut sender, mut receiver) = connection.split();
-    let (responses, mut queued_responses) = mpsc::channel(RESPONSE_QUEUE_LENGTH);
+    // The channel allocates 32 slots at once, so they are boxed.
+    let (responses, mut queued_responses) = mpsc::channel::<Box<Response>>(RESPONSE_QUEUE_LENGTH);
     let (expected_share, expected_shares) = watch::channel(None);
     let read_requests = async {
         loop {
@@ -268,7 +269,7 @@ pub async fn serve_client(
             if let Some(response) =
                 handle_request(inbound, quotas, &admission, request, &responses, &expected_share).await
             {
-                _ = responses.send(response).await;
+                _ = responses.send(response.into()).await;
             }
         }
     };

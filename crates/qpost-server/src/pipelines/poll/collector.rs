@@ -116,7 +116,7 @@ mod tests {
 
     const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 
-    fn create_fetch(keys: &[LinkKey], responses: mpsc::Sender<Response>) -> (FetchContext, Arc<RelayedFetch>) {
+    fn create_fetch(keys: &[LinkKey], responses: mpsc::Sender<Box<Response>>) -> (FetchContext, Arc<RelayedFetch>) {
         let (epoch, id) = (create_genesis_state(10).epoch, SubmissionId { round: 1, client: ClientId(0) });
         let scheme = FetchScheme::from_epoch(&epoch);
         let context = FetchContext { id, nonce: Default::default(), scheme, header: FetchHeader::default() };
@@ -184,7 +184,7 @@ mod tests {
                     }
                 }
             }
-            if let Ok(Response::Polls { reply, .. }) = receiver.try_recv() {
+            if let Ok(Response::Polls { reply, .. }) = receiver.try_recv().map(|response| *response) {
                 let is_interpolated = |index: usize| reply.holder_bits[index / 8] >> (index % 8) & 1 == 1;
                 assert!(
                     !messages.match_indices(['r', 'w', 'x', 'z']).any(|(index, _)| is_interpolated(index)),
@@ -254,7 +254,7 @@ mod tests {
                     relayed.add_shares(server, &message, &servers, STRAGGLER_TIMEOUT);
                 }
             }
-            let received = std::iter::from_fn(|| match receiver.try_recv() {
+            let received = std::iter::from_fn(|| match receiver.try_recv().map(|response| *response) {
                 Ok(Response::Polls { reply, .. }) => Some(reply.outcome),
                 _ => None,
             });

@@ -100,7 +100,7 @@ async fn report_copied_submissions(polls: &Polls) -> Infallible {
                 && let Some(fetch) = relayed.fetches.get(&id.client)
                 && relayed.conflicting_clients.insert(id.client)
             {
-                _ = fetch.responses.try_send(Response::Refused(Refusal::OverQuota));
+                _ = fetch.responses.try_send(Response::Refused(Refusal::OverQuota).into());
             }
         }
     }

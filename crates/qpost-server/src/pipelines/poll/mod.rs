@@ -83,7 +83,7 @@ impl Polls {
         id: SubmissionId,
         epoch: u64,
         upload: FetchUpload,
-        responses: mpsc::Sender<Response>,
+        responses: mpsc::Sender<Box<Response>>,
     ) -> Result<(), Refusal> {
         let (view, current_round) = (self.context.get_view(), self.context.get_round());
         if id.round.abs_diff(current_round) > 1 {
@@ -106,7 +106,7 @@ impl Polls {
         if let Some(earlier) = relayed.fetches.get(&id.client) {
             // The commit may hold the submission of either copy of the client, so both must distrust its confirmation.
             if relayed.conflicting_clients.insert(id.client) {
-                _ = earlier.responses.try_send(Response::Refused(Refusal::OverQuota));
+                _ = earlier.responses.try_send(Response::Refused(Refusal::OverQuota).into());
             }
             return Err(Refusal::OverQuota);
         }

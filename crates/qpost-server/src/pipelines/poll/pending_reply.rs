@@ -31,7 +31,7 @@ pub struct RelayedFetch {
     pub epoch: Arc<Epoch>,
     pub upload: FetchUpload,
     /// The connection on which the fetch arrived.
-    pub responses: mpsc::Sender<Response>,
+    pub responses: mpsc::Sender<Box<Response>>,
     /// That of this server's latest plan for the round.
     pub priority_limit: Mutex<PriorityLimit>,
     sent_polls: Mutex<SentPolls>,
@@ -46,7 +46,7 @@ enum SentPolls {
 }
 
 impl RelayedFetch {
-    pub fn new(id: SubmissionId, epoch: Arc<Epoch>, upload: FetchUpload, responses: mpsc::Sender<Response>) -> Self {
+    pub fn new(id: SubmissionId, epoch: Arc<Epoch>, upload: FetchUpload, responses: mpsc::Sender<Box<Response>>) -> Self {
         Self {
             id,
             epoch,
@@ -75,7 +75,7 @@ impl RelayedFetch {
             *best = sent;
         }
         // A client that has left, or does not read, covers the same rows in a later pass.
-        _ = self.responses.try_send(response);
+        _ = self.responses.try_send(response.into());
     }
 
     pub fn get_share_length(&self, kind: ReplyKind) -> Option<usize> {
