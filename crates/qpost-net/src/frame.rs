@@ -83,8 +83,7 @@ impl FrameEncoder {
     pub(crate) fn pop_priority_plaintext(&mut self, priority: Priority) -> Option<Vec<u8>> {
         let max_bytes = if priority == Priority::Normal { MAX_PLAINTEXT_BYTES } else { MAX_BULK_PLAINTEXT_BYTES };
         let queue = Some(&mut self.queues[priority as usize]).filter(|queue| !queue.is_empty())?;
-        let mut plaintext =
-            Vec::with_capacity(self.queued_bytes[priority as usize].min(max_bytes) + TRAILER_BYTES);
+        let mut plaintext = Vec::with_capacity(self.queued_bytes[priority as usize].min(max_bytes) + TRAILER_BYTES);
         plaintext.push(priority as u8);
         while let Some(frame) = queue.front_mut().filter(|_| plaintext.len() + MAX_HEADER_BYTES <= max_bytes) {
             if plaintext.len() > 1 && frame.remaining.len() > MAX_APPENDED_FRAME_BYTES {

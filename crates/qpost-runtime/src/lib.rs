@@ -7,6 +7,7 @@ mod disk;
 mod entropy;
 mod rate_limiter;
 mod sockets;
+mod wakeups;
 
 use std::io;
 use std::path::Path;
@@ -23,6 +24,7 @@ pub use disk::{DISK_PAGE_BYTES, DirectoryDisk, Disk, File, FileIdentity, MemoryD
 pub use entropy::{Entropy, Rng};
 pub use rate_limiter::RateLimiter;
 pub use sockets::{CONNECT_TIMEOUT, Listener, Reader, Sockets, Socks5Sockets, Stream, TcpSockets, Writer};
+pub use wakeups::{create_runtime_builder, get_wakeup_interval, set_wakeup_interval};
 
 /// Everything outside the process that protocol code may use.
 #[derive(Clone)]

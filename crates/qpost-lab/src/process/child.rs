@@ -77,7 +77,7 @@ pub fn run_child(config: &str) -> Result<()> {
         std::process::exit(101);
     }));
 
-    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let mut builder = qpost_runtime::create_runtime_builder();
     let table: Arc<Mutex<PartitionTable>> = Arc::default();
     let open_environment = |directory: &Path, dialer, endpoints: Arc<[Endpoint]>| {
         let environment = Environment::from_directory(directory)?;

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_protocol::{ServerId, ServerSet};
+use qpost_runtime::get_wakeup_interval;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -22,7 +23,7 @@ use crate::frame::{PRIORITIES, Priority};
 
 /// The headers of the record, TCP and IP, and the acknowledgement of a record in the other direction.
 const RECORD_OVERHEAD_BYTES: usize = 130;
-/// How far the writes may run ahead of the rate.
+/// How far the writes may run ahead of the rate, in addition to the interval between the wakeups of the thread.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// How far the writes to a peer may run ahead of that peer's rate.
 const PEER_BURST_DURATION: Duration = Duration::from_millis(200);
@@ -176,8 +177,9 @@ impl Pacer {
             };
             let now = Instant::now();
             link_free_time = link_free_time.max(now) + Duration::from_secs_f64(record_bytes as f64 / rate);
-            if link_free_time > now + BURST_DURATION {
-                sleep_until(link_free_time - BURST_DURATION / 2).await;
+            let interval = get_wakeup_interval();
+            if link_free_time > now + interval + BURST_DURATION {
+                sleep_until(link_free_time - interval - BURST_DURATION / 2).await;
             }
         }
     }

@@ -38,7 +38,7 @@ use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, ChainStore, LedgerState, LedgerView, Transaction};
 use crate::lineage::install_lineage;
-use crate::transport::LimitHistory;
+use crate::transport::{LimitHistory, limit_wakeups};
 pub use reachability::REACHABILITY_ACTION;
 
 /// The known servers that one attempt to join tries.
@@ -115,6 +115,7 @@ impl MembershipTask<'_> {
         } else if state.height >= self.peers_height {
             self.membership.context.mesh.set_limits(self.limit_history.update_limits(state));
             self.membership.context.mesh.set_threshold(state.threshold);
+            limit_wakeups(state.members.len(), &self.membership.context.timeouts);
             let peers = list_peers(self.membership, state);
             if peers != self.peers && !self.is_withdrawn {
                 self.membership.context.mesh.set_peers(peers.clone());

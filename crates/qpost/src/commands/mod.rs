@@ -96,7 +96,7 @@ pub fn run_command(cli: Cli) -> Result<()> {
 
 /// Runs `future` on a single-threaded runtime.
 fn run_future<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = qpost_runtime::create_runtime_builder().enable_all().build()?;
     let result = runtime.block_on(future);
     runtime.shutdown_timeout(BLOCKING_TASK_TIMEOUT);
     result

@@ -46,7 +46,12 @@ enum SentPolls {
 }
 
 impl RelayedFetch {
-    pub fn new(id: SubmissionId, epoch: Arc<Epoch>, upload: FetchUpload, responses: mpsc::Sender<Box<Response>>) -> Self {
+    pub fn new(
+        id: SubmissionId,
+        epoch: Arc<Epoch>,
+        upload: FetchUpload,
+        responses: mpsc::Sender<Box<Response>>,
+    ) -> Self {
         Self {
             id,
             epoch,
