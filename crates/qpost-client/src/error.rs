@@ -62,6 +62,11 @@ pub enum ClientError {
     /// The directory of clients is empty.
     #[error("the list of admitted clients has not been downloaded yet; start `qpost client run` first")]
     EmptyDirectory,
+    /// The pages of the directory that have arrived do not determine the recipient.
+    #[error(
+        "the list of admitted clients is still being downloaded, and does not have exactly {0:?} yet; try again later"
+    )]
+    PartialDirectory(String),
     /// The organizer has revoked the recipient.
     #[error("the organizer has revoked the recipient {0:?}; you can write again once that person has a new device")]
     RevokedRecipient(String),
@@ -163,7 +168,7 @@ impl ClientError {
             | Self::HasSentSuccessors(_)
             | Self::HasSavedSuccessor
             | Self::NotCancellable { .. } => ErrorKind::Conflict,
-            Self::EmptyDirectory => ErrorKind::Unavailable,
+            Self::EmptyDirectory | Self::PartialDirectory(_) => ErrorKind::Unavailable,
             Self::Io(error) | Self::Keystore(KeystoreError::Io(error)) | Self::Rounds(RoundsError::Io(error)) => {
                 if is_disk_full(error) {
                     ErrorKind::DiskFull

@@ -141,6 +141,8 @@ pub enum Request {
     },
     /// Passes a higher fence to the server. The answer is [`Response::Fence`].
     RaiseFence(Box<StartCertificate>),
+    /// From a client that lacks pages of the directory. The answer is [`Response::RetiredClients`].
+    GetRetiredClients,
 }
 
 /// A server's response.
@@ -212,6 +214,19 @@ pub enum Response {
     },
     /// The result of [`compute_directory_digest`] for the requested admissions.
     DirectoryDigest(Digest),
+    /// Answers [`Request::GetRetiredClients`].
+    RetiredClients(RetiredClients),
+}
+
+/// The clients that must get no mail, according to one server.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RetiredClients {
+    /// Those that are revoked or suspended, and those whose name another device has under a higher identifier.
+    pub ids: crate::ClientSet,
+    /// The admissions that `ids` reflects.
+    pub directory_length: u32,
+    /// The orders that it reflects.
+    pub revoked_count: u32,
 }
 
 /// Returns the hash of consecutive `admissions` of the directory.

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, RoundsError};
+use crate::partial_directory::PartialDirectory;
 use qpost_protocol::ownership::{find_claimed_owner, is_mailbox_of};
 
 /// The file that holds the list of admitted clients. It is only ever replaced.
@@ -152,6 +153,7 @@ pub struct Directory {
     files: Vec<DirectoryFile>,
     network: NetworkId,
     index: Arc<Index>,
+    pub(crate) partial: Option<PartialDirectory>,
 }
 
 impl Directory {
@@ -167,12 +169,12 @@ impl Directory {
             if let Some((checksums, index)) = cached.filter(|(checksums, _)| checksums[0] == older.checksum) {
                 let recent = DirectoryFile::open(environment, RECENT_FILE)?;
                 if checksums[1] == recent.checksum {
-                    return Ok(Self { files: vec![older, recent], network, index });
+                    return Ok(Self { files: vec![older, recent], network, index, partial: None });
                 }
             }
             let mut index = older.read_index()?;
             if index.entries.len() <= MAX_RECENT_ENTRIES {
-                return Ok(Self { files: vec![older], network, index: Arc::new(index) });
+                return Ok(Self { files: vec![older], network, index: Arc::new(index), partial: None });
             }
             let recent = DirectoryFile::open(environment, RECENT_FILE)?;
             let (ids, entries) = (index.list_ids(), recent.read_index()?.entries);
@@ -186,7 +188,7 @@ impl Directory {
             index.entries.shrink_to_fit();
             let index = Arc::new(index);
             *cache.0.lock() = Some(([older.checksum, recent.checksum], index.clone()));
-            return Ok(Self { files: vec![older, recent], network, index });
+            return Ok(Self { files: vec![older, recent], network, index, partial: None });
         }
     }
 
@@ -253,6 +255,16 @@ impl Directory {
     /// Returns the number of admissions.
     pub fn get_length(&self) -> usize {
         self.index.entries.len()
+    }
+
+    /// Returns whether many pages are still being downloaded.
+    pub fn is_partial(&self) -> bool {
+        self.partial.is_some()
+    }
+
+    /// Returns whether the rest of that download may revoke or replace `id`. No lookup finds such a client.
+    pub fn is_withheld(&self, id: ClientId) -> bool {
+        self.partial.as_ref().is_some_and(|partial| partial.is_withheld(id))
     }
 
     /// Returns the revoked identifiers.
@@ -344,7 +356,7 @@ impl Directory {
         let mailboxes = self.list_extra_mailboxes(id)?;
         let mailbox = mailboxes.get(rng.random_range(0..=mailboxes.len()));
         Ok(mailbox
-            .filter(|mailbox| mailbox.is_authentic(self.network))
+            .filter(|mailbox| !self.is_withheld(mailbox.get_id()) && mailbox.is_authentic(self.network))
             .map_or(get_ledger_id(id), ClientAdmission::get_id))
     }
 
@@ -368,7 +380,7 @@ impl Directory {
         is_match: impl Fn(&ClientAdmission) -> bool,
     ) -> Result<Vec<Contact>> {
         let mut contacts = Vec::new();
-        for entry in self.index.entries.iter().filter(|entry| is_candidate(entry)) {
+        for entry in self.index.entries.iter().filter(|entry| is_candidate(entry) && !self.is_withheld(entry.id)) {
             let admission = self.read_admission(entry)?;
             if admission.get_id() == entry.id
                 && is_match(&admission)

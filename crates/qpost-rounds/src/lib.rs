@@ -17,6 +17,7 @@ mod gateway;
 mod health;
 #[cfg(feature = "lab")]
 pub mod lab;
+mod partial_directory;
 mod prepared_rounds;
 mod private;
 pub mod public_files;

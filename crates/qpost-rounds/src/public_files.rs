@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use qpost_keystore::Identity;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
@@ -13,6 +14,7 @@ use zeroize::Zeroizing;
 
 use crate::directory::{self, DIRECTORY_FILE, Directory, IndexCache};
 use crate::error::{Result, RoundsError};
+use crate::partial_directory::PartialDirectory;
 use crate::reserve::SpaceReserve;
 
 /// The file that holds the servers that the user has added, newest first.
@@ -67,6 +69,8 @@ pub struct PublicFiles {
     disk: Arc<WriteBackDisk>,
     /// The space that the files can use on a full disk.
     pub reserve: SpaceReserve,
+    /// `Some` from before a long download first stores pages until its revocations are stored.
+    pub(crate) partial_directory: Mutex<Option<PartialDirectory>>,
     /// That of the work on mail.
     mail_cache: IndexCache,
     /// The tasks that send requests have their own, so that no mail decides how long they take.
@@ -85,6 +89,7 @@ impl PublicFiles {
             identity,
             disk,
             reserve,
+            partial_directory: Mutex::default(),
             mail_cache: IndexCache::default(),
             round_cache: IndexCache::default(),
             #[cfg(feature = "lab")]
@@ -94,7 +99,11 @@ impl PublicFiles {
 
     /// Returns the current version of the directory.
     pub fn open_directory(&self) -> Result<Directory> {
-        self.open_cached_directory(&self.mail_cache)
+        let earlier_state = self.partial_directory.lock().clone();
+        let mut directory = self.open_cached_directory(&self.mail_cache)?;
+        // A download can start or end while the files are opened.
+        directory.partial = self.partial_directory.lock().clone().or(earlier_state);
+        Ok(directory)
     }
 
     pub(crate) fn open_directory_for_rounds(&self) -> Result<Directory> {

@@ -44,22 +44,32 @@ pub fn count_confirming_senders(view: &View) -> usize {
     count_sample_majority(view).min(view.epoch.threshold + 1)
 }
 
-/// Asks a sample of key holders for the revocations after the first `known_count`, and returns the highest total that one
-/// of them claims. Returns `None` unless most of the sample answer within half a round.
-pub async fn query_revoked_count(session: &Session, view: &View, known_count: u32) -> Option<u32> {
-    let (request, majority_count) = (Request::GetRevocations { start_index: known_count }, count_sample_majority(view));
-    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
+/// Returns what `select_answer` accepts from most of a sample of key holders, or `None` if that takes over half a round.
+pub async fn collect_sample_answers<T>(
+    session: &Session,
+    view: &View,
+    request: &Request,
+    select_answer: impl Fn(Response) -> Option<T>,
+) -> Option<Vec<T>> {
+    let majority_count = count_sample_majority(view);
+    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, request);
     query.start_requests(majority_count);
     let collect_answers = async {
-        let mut lengths = Vec::new();
-        while lengths.len() < majority_count {
-            if let Response::Revocations(orders) = query.receive_response().await?.response {
-                lengths.push(orders.len());
-            }
+        let mut answers = Vec::new();
+        while answers.len() < majority_count {
+            answers.extend(select_answer(query.receive_response().await?.response));
         }
-        lengths.into_iter().max()
+        Some(answers)
     };
-    let length = tokio::time::timeout(view.get_parameters().get_round_duration() / 2, collect_answers).await.ok()??;
+    tokio::time::timeout(view.get_parameters().get_round_duration() / 2, collect_answers).await.ok()?
+}
+
+/// Asks a sample of key holders for the revocations after the first `known_count`, and returns the highest total that one
+/// of them claims.
+pub async fn query_revoked_count(session: &Session, view: &View, known_count: u32) -> Option<u32> {
+    let count_orders = |response| if let Response::Revocations(orders) = response { Some(orders.len()) } else { None };
+    let request = Request::GetRevocations { start_index: known_count };
+    let length = collect_sample_answers(session, view, &request, count_orders).await?.into_iter().max()?;
     Some(known_count.saturating_add(length as u32))
 }
 

@@ -1,6 +1,7 @@
 //! Downloads of the epoch and the directory, whenever the public status shows that they have changed.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Epoch, ThresholdBound};
-use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
+use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response};
 use qpost_runtime::Environment;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ use crate::connection::Backoff;
 use crate::directory::Directory;
 use crate::error::{Result, RoundsError};
 use crate::fence::{offer_fence, store_fence};
+use crate::partial_directory::PartialDirectory;
 use crate::public_files::{EPOCH_FILE, PublicFiles, read_record_file, write_record_file};
 use crate::query::{MAX_CANDIDATES, ServerQuery};
 use crate::reinstatements::{read_void_order_count, write_void_order_count};
@@ -43,6 +45,8 @@ const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
 const MAX_STORAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A download of the directory is stored after this many admissions (1.1 MB), so that short sessions complete it.
 const MAX_UNSTORED_ADMISSIONS: usize = 4096;
+/// The fraction of a round after which a download of several pages is interrupted, so that epochs and checks do not wait for it.
+const MAX_DOWNLOAD_DURATION: f64 = 0.25;
 /// The fraction of a round from which a starting client checks the revocations before it has its committee's status.
 const LATE_START_TIME: f64 = 0.4;
 
@@ -72,6 +76,7 @@ struct Synchronizer<'a> {
     /// The [`Revocations::void_order_count`] of that directory.
     void_order_count: usize,
     restarted_directory: RestartedDirectory,
+    is_download_interrupted: bool,
 }
 
 /// Runs [`follow_statuses`], and starts it again after an I/O error.
@@ -128,6 +133,7 @@ async fn follow_statuses(
         directory_counts: (0, 0),
         void_order_count: 0,
         restarted_directory: RestartedDirectory::default(),
+        is_download_interrupted: false,
     };
     if let Some(view) = view {
         synchronizer.publish_view(view);
@@ -163,12 +169,15 @@ async fn follow_statuses(
             {
                 synchronizer.check_revocations(&view, status, checked_count).await?;
             }
-            if has_missing_orders {
+            if has_missing_orders && !synchronizer.is_download_interrupted {
                 let is_restarted = synchronizer.verifier.get_next_position().generation > 0;
                 has_missing_orders = !download_missing_orders(session, &view, is_restarted, checked_count).await?;
             }
         }
         session.rounds.status.report_problem(ProblemSource::PublicFiles, None);
+        if std::mem::take(&mut synchronizer.is_download_interrupted) && !statuses.has_changed().unwrap_or(true) {
+            continue;
+        }
         if statuses.changed().await.is_err() {
             return Ok(());
         }
@@ -393,6 +402,7 @@ impl Synchronizer<'_> {
             let checked_count =
                 self.restarted_directory.refresh_entries(self.session, view, generation, status).await?;
             self.directory_counts = self.restarted_directory.get_counts();
+            *self.session.files.partial_directory.lock() = None;
             checked_count
         };
         let ((length, revoked_count), mut counts) = (self.directory_counts, shared.directory_counts.lock());
@@ -417,7 +427,7 @@ impl Synchronizer<'_> {
     }
 
     /// Downloads the admissions and revocations that `status` counts and the directory lacks. Returns whether no
-    /// server has a further revocation.
+    /// server has a further revocation, other than of the clients that a partial directory withholds.
     async fn refresh_directory(&mut self, view: &View, status: PublicStatus) -> Result<bool> {
         let files = &self.session.files;
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
@@ -429,19 +439,34 @@ impl Synchronizer<'_> {
         self.void_order_count = files.run_blocking(move |files| read_void_order_count(files, &ids)).await?;
         let old_revoked_count = revoked.len().saturating_add(self.void_order_count);
         self.directory_counts = (old_length, revoked.len());
-        if old_length >= target_length && old_revoked_count >= target_revoked_count {
-            return Ok(true);
+        if old_length < target_length {
+            let max_duration = view.get_parameters().get_round_duration().mul_f64(MAX_DOWNLOAD_DURATION);
+            let (mut known_ids, deadline) = (directory.list_ids(), Instant::now() + max_duration);
+            // If a server once sent admissions out of order, the missing ones precede `old_length`.
+            if self.download_admissions(view, &mut known_ids, old_length..target_length, Some(deadline)).await? {
+                self.download_admissions(view, &mut known_ids, 0..target_length, None).await?;
+            }
+            self.directory_counts.0 = known_ids.len();
         }
-        let mut known_ids = directory.list_ids();
-        // If a server once sent admissions out of order, the missing ones precede `old_length`.
-        if self.download_admissions(view, &mut known_ids, old_length, target_length).await? {
-            self.download_admissions(view, &mut known_ids, 0, target_length).await?;
+        let partial = files.partial_directory.lock().clone();
+        if let Some(mut partial) = partial.filter(|_| self.directory_counts.0 < target_length) {
+            if !partial.covers_status(status) {
+                partial = PartialDirectory::query_sample(self.session, view, status).await;
+                *files.partial_directory.lock() = Some(partial.clone());
+            }
+            if partial.covers_status(status) {
+                return Ok(true);
+            }
         }
-        self.directory_counts.0 = known_ids.len();
-        if old_revoked_count >= target_revoked_count {
-            return Ok(true);
+        if self.is_download_interrupted {
+            return Ok(old_revoked_count >= target_revoked_count);
         }
-        self.store_revocations(view, revoked, target_revoked_count).await
+        let has_all_revocations = old_revoked_count >= target_revoked_count
+            || self.store_revocations(view, revoked, target_revoked_count).await?;
+        if has_all_revocations {
+            *files.partial_directory.lock() = None;
+        }
+        Ok(has_all_revocations)
     }
 
     /// Downloads revocations until `revoked` has `target_count`, and adds them to the directory. Returns whether no server
@@ -466,25 +491,34 @@ impl Synchronizer<'_> {
         Ok(has_all_revocations)
     }
 
-    /// Stores the unknown admissions from `start_index` on. Returns whether the servers' list ended
-    /// while `known_ids` is still shorter than `target_length`.
+    /// Stores the unknown admissions from `start_index` on, and stops at the first page after `deadline` that has one. Returns
+    /// whether the servers' list ended while `known_ids` is still shorter than `target_length`.
     async fn download_admissions(
-        &self,
+        &mut self,
         view: &View,
         known_ids: &mut ClientSet,
-        mut start_index: usize,
-        target_length: usize,
+        Range { start: mut start_index, end: target_length }: Range<usize>,
+        deadline: Option<Instant>,
     ) -> Result<bool> {
-        let mut admissions = Vec::new();
+        let (mut admissions, old_length) = (Vec::new(), known_ids.len());
         while start_index < target_length && known_ids.len() < target_length {
+            let is_overdue = known_ids.len() > old_length && deadline.is_some_and(|time| Instant::now() >= time);
+            if is_overdue || admissions.len() >= MAX_UNSTORED_ADMISSIONS {
+                // A status alone makes no directory partial, because an entry committee can forge it.
+                if target_length - known_ids.len() > DIRECTORY_PAGE_ENTRIES {
+                    self.session.files.partial_directory.lock().get_or_insert_default();
+                }
+                self.store_admissions(std::mem::take(&mut admissions)).await?;
+                if is_overdue {
+                    self.is_download_interrupted = true;
+                    return Ok(false);
+                }
+            }
             let request = Request::GetDirectory { start_index: start_index as u32 };
             let mut query = ServerQuery::new(self.session, Some(view), &[], &request);
             let Some(page) = receive_page(self.session, view, &mut query).await else { break };
             start_index += page.len();
             admissions.extend(page.into_iter().filter(|admission| known_ids.insert(admission.get_id())));
-            if admissions.len() >= MAX_UNSTORED_ADMISSIONS {
-                self.store_admissions(std::mem::take(&mut admissions)).await?;
-            }
         }
         if !admissions.is_empty() {
             self.store_admissions(admissions).await?;

@@ -43,8 +43,12 @@ impl<'a> Contacts<'a> {
 
     /// Returns the identifier of the latest client named `name`. A partial match is an error, never a guess.
     pub fn resolve_name(&self, name: &str) -> Result<ClientId> {
-        if let Some(contact) = self.directory.find_by_name(name)? {
+        let is_certain = |contact: &Contact| contact.name == name || !self.directory.is_partial();
+        if let Some(contact) = self.directory.find_by_name(name)?.filter(is_certain) {
             return self.resolve_local_id(&contact);
+        }
+        if self.directory.is_partial() {
+            return Err(ClientError::PartialDirectory(name.to_owned()));
         }
         if self.directory.get_length() == 0 {
             return Err(ClientError::EmptyDirectory);

@@ -39,6 +39,8 @@ const MAX_DEFERRED_RETRIES: usize = 64;
 enum CellVerdict {
     Accepted,
     UnknownSender,
+    /// The sending mailbox is on a page of the directory that has not arrived.
+    UnknownMailbox,
     Invalid,
 }
 
@@ -206,18 +208,28 @@ impl Reader {
         });
     }
 
-    /// Retries the deferred cells if the directory is complete.
+    /// Retries the deferred cells if the directory is complete, or gains pages in a long download.
     pub fn retry_deferred_cells(&self, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
         let cells = records.list_values(DEFERRED_CELLS, ALL_KEYS, MAX_DEFERRED_RETRIES)?;
-        if cells.is_empty()
-            || count_ledger_admissions(&self.files, &self.files.open_directory()?)? < self.get_directory_length()
-        {
+        if cells.is_empty() {
+            return Ok(());
+        }
+        let directory = self.files.open_directory()?;
+        if !directory.is_partial() && count_ledger_admissions(&self.files, &directory)? < self.get_directory_length() {
             return Ok(());
         }
         for cell in cells {
             let arrival = Arrival { round, row: cell.position.row };
             let verdict = self.receive_cell(records, arrival, &cell.body, cell.position.into())?;
-            if verdict != CellVerdict::UnknownSender || round.abs_diff(cell.round) > DEFERRAL_ROUNDS {
+            let is_final = match verdict {
+                CellVerdict::Accepted => true,
+                _ if directory.is_partial() => false,
+                CellVerdict::Invalid => true,
+                CellVerdict::UnknownSender | CellVerdict::UnknownMailbox => {
+                    round.abs_diff(cell.round) > DEFERRAL_ROUNDS
+                }
+            };
+            if is_final {
                 records.remove(DEFERRED_CELLS, cell.get_key())?;
             }
         }
@@ -358,7 +370,8 @@ impl Reader {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
         match self.receive_cell(records, arrival, &cell.body, key)? {
             CellVerdict::Accepted => self.backlog.remove_cell(key, cell.round),
-            CellVerdict::Invalid if is_repeated => {}
+            CellVerdict::Invalid | CellVerdict::UnknownMailbox if is_repeated => {}
+            CellVerdict::UnknownMailbox => self.backlog.record_failure(key, None, cell.round),
             CellVerdict::Invalid => self.backlog.record_failure(key, Some(&cell.body), cell.round),
             CellVerdict::UnknownSender => {
                 records.insert(DEFERRED_CELLS, cell.get_key(), &cell)?;
@@ -394,9 +407,10 @@ impl Reader {
             list_id_holders(&self.files.open_directory()?, cell.claimed_sender, |id| records.find_id_holder(id))?;
         let sender = senders.into_iter().find(|sender| self.secret.is_cell_from(&cell, sender));
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
-        let namesakes = self.files.open_directory()?.list_namesake_ids(cell.claimed_sender);
+        let directory = self.files.open_directory()?;
+        let namesakes = directory.list_namesake_ids(cell.claimed_sender);
         if mailbox.is_some_and(|mailbox| !namesakes.contains(mailbox)) && self.is_directory_stale()? {
-            return Ok(CellVerdict::Invalid);
+            return Ok(if directory.is_partial() { CellVerdict::UnknownMailbox } else { CellVerdict::Invalid });
         }
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         // The shuffle orders the cells of one commit at random, so a predecessor can be in a later row.

@@ -61,6 +61,7 @@ impl Peer {
     pub fn is_held(&self, directory: &Directory) -> Result<bool> {
         Ok(self.state.is_blocked
             || self.state.has_changed_key
+            || directory.is_withheld(self.contact.id)
             || directory.is_revoked(&self.contact)?
             || directory.find_replacement(&self.contact)?.is_some())
     }

@@ -7,7 +7,8 @@ use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::submission::ShareDigest;
 use qpost_protocol::wire::{
-    DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response, ShareSource, compute_directory_digest,
+    DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response, RetiredClients, ShareSource,
+    compute_directory_digest,
 };
 use qpost_protocol::{ClientId, SubmissionId};
 use qpost_runtime::Clock;
@@ -129,6 +130,14 @@ fn build_digest_response(
     Ok(Response::DirectoryDigest(compute_directory_digest(&page)))
 }
 
+fn list_retired_clients(state: &LedgerState) -> RetiredClients {
+    RetiredClients {
+        ids: state.directory.get_replaced_ids().union(&state.revocations.clients),
+        directory_length: state.directory.get_length() as u32,
+        revoked_count: state.revocations.client_orders.len() as u32,
+    }
+}
+
 async fn handle_request(
     inbound: &Inbound,
     quotas: &Quotas,
@@ -179,6 +188,11 @@ async fn handle_request(
         }
         (Request::GetDirectoryDigest { generation, start_index, length }, _) => {
             build_digest_response(inbound, quotas, client, generation, (start_index as usize, length as usize))
+        }
+        (Request::GetRetiredClients, _) => {
+            let view = inbound.context.get_view();
+            let list_clients = move || list_retired_clients(&view.state);
+            Ok(Response::RetiredClients(inbound.context.environment.run_blocking(list_clients).await))
         }
         (Request::GetRevocations { start_index }, _) => {
             let orders = &inbound.context.get_view().state.revocations.client_orders;

@@ -94,7 +94,10 @@ async fn send_response(
         Response::Mailbox { .. } => mailbox,
         Response::Polls { .. } => polls,
         Response::Epoch { .. } => epoch,
-        Response::Directory { .. } | Response::DirectoryDigest(_) | Response::Revocations(_) => directory,
+        Response::Directory { .. }
+        | Response::DirectoryDigest(_)
+        | Response::Revocations(_)
+        | Response::RetiredClients(_) => directory,
         Response::Snapshot(_) => snapshot,
         _ => answer,
     };

@@ -1,11 +1,12 @@
 //! The append-only list of admitted clients.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::{ClientId, Digest};
+use qpost_protocol::contact::list_replaced_clients;
+use qpost_protocol::{ClientId, ClientSet, Digest};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -21,12 +22,14 @@ pub struct Directory {
     /// The index of each identifier, by the page of that identifier.
     index_pages: BTreeMap<usize, Arc<BTreeMap<ClientId, u32>>>,
     digest: Digest,
+    replaced_ids: OnceLock<ClientSet>,
 }
 
 impl Directory {
     /// Appends a client whose identifier is new.
     pub fn append_client(&mut self, admission: ClientAdmission) {
         let (id, index) = (admission.get_id(), self.get_length());
+        self.replaced_ids.take();
         self.digest = hash_value("directory", &(self.digest, &admission));
         Arc::make_mut(self.index_pages.entry(id.0 as usize / PAGE_LENGTH).or_default()).insert(id, index as u32);
         self.pages.resize_with(index / PAGE_LENGTH + 1, Arc::default);
@@ -47,6 +50,11 @@ impl Directory {
     /// Iterates in ledger order. `skip` passes a page at once.
     pub fn iter_admissions(&self) -> impl Iterator<Item = &ClientAdmission> {
         self.pages.iter().flat_map(|page| page.iter())
+    }
+
+    /// Returns the clients whose name has passed to another device. The first call for each version blocks.
+    pub fn get_replaced_ids(&self) -> &ClientSet {
+        self.replaced_ids.get_or_init(|| list_replaced_clients(self.iter_admissions()))
     }
 
     pub fn get_digest(&self) -> Digest {
@@ -82,6 +90,7 @@ mod tests {
     use qpost_protocol::admission::{ClientKeys, Grant};
     use qpost_protocol::codec::{decode, encode};
     use qpost_protocol::keys::{ExchangeKey, Signature, Signed, VerifyingKey};
+    use qpost_protocol::ownership::derive_mailbox_keys;
 
     use super::*;
 
@@ -91,6 +100,26 @@ mod tests {
         ClientAdmission {
             grant: Signed { value: Grant { id: ClientId(id), name, invitation_key, expiry_unix_millis: 0 }, signature },
             keys: Signed { value: ClientKeys { transport_key: key, link_key: key, message_key: [0; 32] }, signature },
+        }
+    }
+
+    #[test]
+    fn device_is_replaced_by_a_namesake_with_a_higher_identifier_but_not_by_its_own_mailbox() {
+        let mut directory = Directory::default();
+        for (id, name, owner, expected) in [
+            (3, "Ana", None, &[][..]),
+            (9, "Ana", Some(3), &[]),
+            (5, "Ben", None, &[]),
+            (2, "Ben", None, &[2]),
+            (7, "ana", None, &[2, 3, 9]),
+        ] {
+            let mut admission = create_admission(id);
+            admission.grant.value.name = name.into();
+            if let Some(owner) = owner {
+                admission.keys.value = derive_mailbox_keys(&create_admission(owner));
+            }
+            directory.append_client(admission);
+            assert_eq!(Vec::from_iter(directory.get_replaced_ids().iter().map(|id| id.0)), expected);
         }
     }
 

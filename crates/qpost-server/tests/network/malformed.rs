@@ -325,6 +325,7 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         Request::GetRevocations { start_index: 1 },
         Request::GetStatus { round: 1 },
         Request::GetDirectoryDigest { generation: 0, start_index: 1, length: 1 },
+        Request::GetRetiredClients,
     ]);
     let (admissions, parameters) = (list_admissions(&cluster), cluster.network.genesis.value.parameters.value.clone());
     let send_requests = |environment: Environment| async move {

@@ -7,6 +7,7 @@ mod local_faults;
 mod mailboxes;
 mod malformed;
 mod memory;
+mod partial_directory;
 mod read_errors;
 mod reading;
 mod receipts;

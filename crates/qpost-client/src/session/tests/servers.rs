@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_lane_points, get_party_point};
@@ -11,6 +12,7 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
 use qpost_protocol::chain::{ChainElement, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation, Outcome, get_cell_id};
+use qpost_protocol::contact::list_replaced_clients;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret, Signed};
 use qpost_protocol::lineage::{Ancestry, RestartPermit, Start, StartCertificate, compute_keys_digest};
@@ -23,7 +25,8 @@ use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, reconstruct_pieces};
 use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
 use qpost_protocol::wire::{
-    Hello, MAX_REQUEST_BYTES, PublicStatus, Refusal, Request, Response, ShareSource, compute_directory_digest,
+    Hello, MAX_REQUEST_BYTES, PublicStatus, Refusal, Request, Response, RetiredClients, ShareSource,
+    compute_directory_digest,
 };
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
@@ -88,6 +91,10 @@ pub struct Servers {
     pub directory: Vec<ClientAdmission>,
     /// The admissions in one response.
     pub page_length: usize,
+    /// The time that each page takes.
+    pub page_delay: Duration,
+    /// The first servers, which call no client retired.
+    pub concealing_server_count: u16,
     pub revoked: ClientSet,
     /// The revoked clients that are not admitted. Their orders follow those of `revoked`.
     pub revoked_targets: Vec<Target<ClientId>>,
@@ -268,6 +275,8 @@ impl Servers {
             forged_revoked: None,
             online_revoked: BTreeMap::new(),
             page_length: 2,
+            page_delay: Duration::ZERO,
+            concealing_server_count: 0,
             expects_repeats: false,
             forged_status: None,
             claimed_first_row: 0,
@@ -409,6 +418,14 @@ impl Servers {
             Request::GetDirectory { start_index } => {
                 let admissions = directory.iter().skip(start_index as usize).take(self.page_length).cloned().collect();
                 Response::Directory { start_index, admissions }
+            }
+            Request::GetRetiredClients => {
+                let ids = list_replaced_clients(directory.iter()).union(&self.revoked);
+                Response::RetiredClients(RetiredClients {
+                    ids: if server.0 < self.concealing_server_count { ClientSet::default() } else { ids },
+                    directory_length: status.directory_length,
+                    revoked_count: status.revoked_count,
+                })
             }
             Request::GetDirectoryDigest { generation, start_index, length } => {
                 let page = directory.get(start_index as usize..(start_index + length) as usize);
@@ -646,6 +663,10 @@ async fn serve_connection(
         {}
     });
     while let Ok(frame) = receiver.receive_frame(MAX_REQUEST_BYTES).await {
+        let page_delay = servers.lock().page_delay;
+        if !page_delay.is_zero() && matches!(decode(&frame), Ok(Request::GetDirectory { .. })) {
+            tokio::time::sleep(page_delay).await;
+        }
         servers.lock().handle_frame(server, client, &frame, environment.clock.get_unix_millis(), &outlet);
     }
 }

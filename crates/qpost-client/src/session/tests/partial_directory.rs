@@ -1,0 +1,74 @@
+//! A new client on a slow link, while it downloads a directory of many pages.
+
+use qpost_protocol::admission::Grant;
+
+use super::*;
+use crate::testing::{get_network, get_organizer_key};
+
+const DIRECTORY_LENGTH: usize = 1500;
+const SUCCESSOR_ID: ClientId = ClientId(DIRECTORY_LENGTH as u32 - 1);
+
+/// Returns a network whose client 4 is new. Client 1 is revoked, and the last admission has the name of client 2.
+fn start_download() -> Network {
+    let round_duration = create_parameters().get_round_duration();
+    let mut network = Network::with_parameters(4, Parameters::derive_defaults(10, 2000, round_duration, 0));
+    let mut directory = network.servers.lock().directory.clone();
+    directory.push(network.add_client());
+    directory.extend_from_slice(&create_clients(DIRECTORY_LENGTH).1[directory.len()..]);
+    let grant = &mut directory[DIRECTORY_LENGTH - 1].grant;
+    *grant = get_organizer_key().sign_value(get_network(), Grant { name: "client2".into(), ..grant.value.clone() });
+    for ClientHost { host, .. } in &network.clients[..4] {
+        let environment = network.simulation.get_environment(*host);
+        qpost_rounds::Directory::replace(&environment, &directory, Default::default()).unwrap();
+    }
+    let mut servers = network.servers.lock();
+    (servers.directory, servers.page_length, servers.page_delay) = (directory, 100, round_duration);
+    servers.revoked.insert(ClientId(1));
+    drop(servers);
+    network
+}
+
+fn queue_text(network: &Network, name: &str) -> Result<u64> {
+    network.call_client(4, async |client| client.queue_message(name, "question").await)
+}
+
+#[test]
+fn new_client_sends_and_reads_before_the_last_page_and_uses_no_retired_key() {
+    let mut network = start_download();
+    [2, 3].into_iter().for_each(|sender| network.queue_message(sender, 4, &format!("from {sender}")));
+    network.run_rounds(3.0);
+    for name in ["client1", "client2", "Client0", "client1400"] {
+        assert!(matches!(queue_text(&network, name), Err(ClientError::PartialDirectory(_))), "{name}");
+    }
+    queue_text(&network, "client0").unwrap();
+    network.start_epoch();
+    network.run_rounds(6.0);
+    assert_eq!([0, 4].map(|index| network.list_texts(index)), [["question"], ["from 3"]]);
+    let status = network.get_status(4);
+    assert!(status.directory_length < 1000 && status.network.unwrap().epoch == Some(1));
+
+    network.run_rounds(12.0);
+    assert_eq!(network.list_texts(4), ["from 3", "from 2"]);
+    assert!(matches!(queue_text(&network, "client1"), Err(ClientError::RevokedRecipient(_))));
+    network.accept_contact(4, SUCCESSOR_ID.0);
+    ["Client0", "client2"].into_iter().for_each(|name| _ = queue_text(&network, name).unwrap());
+    network.run_rounds(3.0);
+    let count_cells = |recipient| network.servers.lock().list_cell_rounds(4, recipient).len();
+    assert_eq!([1, 2, SUCCESSOR_ID.0].map(count_cells), [0, 0, 1]);
+}
+
+#[test]
+fn one_honest_answer_holds_queued_mail_for_a_client_that_is_revoked_during_the_download() {
+    let mut network = start_download();
+    network.run_rounds(3.05);
+    queue_text(&network, "client3").unwrap();
+    queue_text(&network, "client0").unwrap();
+    network.servers.lock().revoked.insert(ClientId(3));
+    // Any majority of the 10 servers includes one of the other 5.
+    network.servers.lock().concealing_server_count = 5;
+    network.simulation.restart_host(network.clients[4].host);
+    network.run_rounds(5.0);
+    assert!(network.get_status(4).directory_length < DIRECTORY_LENGTH);
+    let count_cells = |recipient| network.servers.lock().list_cell_rounds(4, recipient).len();
+    assert_eq!([0, 3].map(count_cells), [1, 0]);
+}
