@@ -13,6 +13,7 @@ use crate::keys::{ExchangeKey, Signed};
 use crate::lineage::Ancestry;
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
 use crate::rendezvous::Rendezvous;
+use crate::submission::SaveRule;
 use crate::{ClientId, ClientSet, Digest, Round, ServerId};
 
 /// The entry committees that a client may use in one epoch. It tries them cyclically.
@@ -96,9 +97,14 @@ impl Epoch {
         CommitteeSizes::from_holder_count(self.holders.len())
     }
 
-    /// Returns whether the members of entry committees store [replicas](CommitteeSizes::has_replicas).
-    pub fn has_replicas(&self) -> bool {
-        self.get_committee_sizes().has_replicas(self.threshold)
+    /// Returns whether the members of entry committees store [graded shares](CommitteeSizes::has_graded_shares).
+    pub fn has_graded_shares(&self) -> bool {
+        self.get_committee_sizes().has_graded_shares(self.threshold)
+    }
+
+    /// Returns which acknowledgements save a submission of this epoch.
+    pub fn get_save_rule(&self) -> SaveRule {
+        SaveRule::new(self.get_committee_sizes(), self.threshold)
     }
 
     /// Returns the degree of a client's sharing.

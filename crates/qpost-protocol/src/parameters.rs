@@ -218,9 +218,9 @@ impl CommitteeSizes {
         self.save_count.saturating_sub(threshold).max(1)
     }
 
-    /// Returns whether members store the whole upload, a *replica*, because the honest ones may be too few to
-    /// reconstruct it from their shares.
-    pub fn has_replicas(&self, threshold: usize) -> bool {
+    /// Returns whether members store [graded shares](crate::submission::GradedShare), because the honest ones may be too
+    /// few to reconstruct an upload from one share each.
+    pub fn has_graded_shares(&self, threshold: usize) -> bool {
         self.get_honest_save_count(threshold) < self.reconstruct_count
     }
 }

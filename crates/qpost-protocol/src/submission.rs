@@ -6,6 +6,8 @@
 //! its symbol of every codeword, and its piece for a holder is its symbols of the codewords that cover
 //! that holder's part. Envelopes are not aligned to codewords, which saves 27% of a share at 500 holders.
 
+mod grades;
+
 use std::ops::Range;
 
 use qpost_field::{
@@ -15,6 +17,7 @@ use qpost_field::{
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+pub use self::grades::{Grade, GradedShare, SaveRule, reconstruct_graded_pieces};
 use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::input::{InputSharing, NONCE_ELEMENTS, Nonce, Packing, generate_nonce};
@@ -98,8 +101,13 @@ impl<'a> Layout<'a> {
     /// Interpolates exactly `message_length` pieces, and opens the holder's envelope.
     fn open_pieces(&self, holder_index: usize, key: &LinkKey, pieces: &[Piece<'_>]) -> Option<CellShare> {
         let (points, symbols) = stack_pieces(pieces);
-        let decoder = compute_interpolation_matrix(&points, &get_lane_points(self.message_length));
-        let messages = decoder.multiply(&symbols).transpose().into_vec();
+        self.open_symbols(holder_index, key, &points, &symbols)
+    }
+
+    /// The same for a matrix with the piece of each of `points` as a row.
+    fn open_symbols(&self, holder_index: usize, key: &LinkKey, points: &[Fp], symbols: &Matrix) -> Option<CellShare> {
+        let decoder = compute_interpolation_matrix(points, &get_lane_points(self.message_length));
+        let messages = decoder.multiply(symbols).transpose().into_vec();
         let range = self.sharing.get_envelope_range(holder_index);
         let offset = self.nonce_codeword_count * self.message_length + range.start % self.message_length;
         self.open_envelope(holder_index, key, messages.first_chunk()?, &messages[offset..][..range.len()])
@@ -149,25 +157,20 @@ impl SubmissionUpload {
         self.envelopes.len() == Layout::new(epoch, id).sharing.get_total_length()
     }
 
-    /// Returns the hash by which the client authenticates a replica that its gateway relays.
-    pub fn compute_digest(&self, epoch_number: u64, id: SubmissionId) -> ShareDigest {
-        let digest = hash_value("replica", &(epoch_number, id, self));
-        std::array::from_fn(|index| digest[index])
+    /// Returns a matrix with one message of `message_length` elements in each column.
+    fn arrange_messages(&self, message_length: usize) -> Matrix {
+        let mut elements = Vec::new();
+        for segment in [&self.nonce, &self.envelopes[..]] {
+            elements.extend_from_slice(segment);
+            elements.resize(elements.len().next_multiple_of(message_length), Fp::ZERO);
+        }
+        Matrix::from_vec(elements.len() / message_length, message_length, elements).transpose()
     }
 
     /// Returns one share per member of `committee`. A server's share does not depend on the other members.
     pub fn encode_shares(&self, epoch: &Epoch, id: SubmissionId, committee: &[ServerId]) -> Vec<EntryShare> {
-        let layout = Layout::new(epoch, id);
-        let mut messages = self.nonce.to_vec();
-        messages.resize(layout.nonce_codeword_count * layout.message_length, Fp::ZERO);
-        messages.extend_from_slice(&self.envelopes);
-        messages.resize(layout.get_codeword_count() * layout.message_length, Fp::ZERO);
-        let messages = Matrix::from_vec(layout.get_codeword_count(), layout.message_length, messages).transpose();
-
         let points: Vec<Fp> = committee.iter().map(|member| get_party_point(member.0)).collect();
-        let symbols =
-            compute_interpolation_matrix(&get_lane_points(layout.message_length), &points).multiply(&messages);
-        symbols.iter_rows().map(|row| EntryShare { symbols: row.to_vec().into() }).collect()
+        encode_messages(&self.arrange_messages(Layout::new(epoch, id).message_length), &points)
     }
 
     /// Returns what a gateway forwards to a holder. If the upload is too short, the part does not open.
@@ -175,6 +178,12 @@ impl SubmissionUpload {
         let envelope = self.envelopes.get(Layout::new(epoch, id).sharing.get_envelope_range(holder_index));
         [&self.nonce, envelope.unwrap_or_default()].concat()
     }
+}
+
+/// Returns the share at each of `points` of the codewords whose messages are the columns of `messages`.
+fn encode_messages(messages: &Matrix, points: &[Fp]) -> Vec<EntryShare> {
+    let symbols = compute_interpolation_matrix(&get_lane_points(messages.row_count()), points).multiply(messages);
+    symbols.iter_rows().map(|row| EntryShare { symbols: row.to_vec().into() }).collect()
 }
 
 /// Returns the length of the result of [`SubmissionUpload::get_part`].

@@ -15,7 +15,7 @@ use crate::poll::FetchUpload;
 use crate::query::Query;
 use crate::reply::{MailboxReply, PollReply};
 use crate::restart::{ServerReport, SurveyPermit};
-use crate::submission::{EntryShare, ShareDigest, SubmissionUpload};
+use crate::submission::{EntryShare, Grade, ShareDigest, SubmissionUpload};
 use crate::{ClientId, Digest, Round};
 
 /// The size limit of a request.
@@ -59,7 +59,7 @@ pub enum Hello {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ShareSource {
     /// From the gateway. Unless the member refuses the request, it answers only once it has the share with this digest.
-    /// In an epoch with replicas, the digest of the upload makes the member store the whole upload too.
+    /// The digest also determines the grade.
     Relayed(ShareDigest),
     /// With the request, because the member has not answered the relayed form in time.
     Attached(EntryShare),
@@ -117,6 +117,8 @@ pub enum Request {
         round: Round,
         /// Which of the client's entry committees this is.
         choice: u8,
+        /// The grade of the shares.
+        grade: Grade,
         /// The submission.
         upload: SubmissionUpload,
     },
@@ -143,6 +145,11 @@ pub enum Request {
     RaiseFence(Box<StartCertificate>),
     /// From a client that lacks pages of the directory. The answer is [`Response::RetiredClients`].
     GetRetiredClients,
+    /// To the gateway of a submission, which raises the members' shares to the highest grade. Only a refusal is answered.
+    CompleteRelay {
+        /// The round of the [`Request::Relay`].
+        round: Round,
+    },
 }
 
 /// A server's response.
@@ -155,6 +162,8 @@ pub enum Response {
         round: Round,
         /// `Ok` once the share is fsynced.
         result: Result<(), Refusal>,
+        /// The grade of that share, or 0 with a refusal.
+        grade: Grade,
         /// The server's public state.
         status: PublicStatus,
     },

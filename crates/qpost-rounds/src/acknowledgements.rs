@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::parameters::CommitteeSizes;
+use qpost_protocol::submission::{Grade, SaveRule};
 use qpost_protocol::wire::{PublicStatus, Refusal};
 use qpost_protocol::{Round, ServerId};
 
@@ -78,11 +79,19 @@ pub struct AcknowledgementSet {
     sizes: CommitteeSizes,
     /// The members to which the submission was sent.
     answers: BTreeMap<ServerId, Option<Answer>>,
+    /// For a submission, its rule and the highest grade that each member has acknowledged.
+    grades: Option<(SaveRule, BTreeMap<ServerId, Grade>)>,
 }
 
 impl AcknowledgementSet {
     pub fn new(round: Round, sent_unix_millis: u64, sizes: CommitteeSizes, members: &[ServerId]) -> Self {
-        Self { round, sent_unix_millis, sizes, answers: members.iter().map(|&member| (member, None)).collect() }
+        let answers = members.iter().map(|&member| (member, None)).collect();
+        Self { round, sent_unix_millis, sizes, answers, grades: None }
+    }
+
+    /// Makes saving depend on the grades too.
+    pub fn with_save_rule(self, rule: SaveRule) -> Self {
+        Self { grades: Some((rule, BTreeMap::new())), ..self }
     }
 
     /// Returns the answer that arrived at the local time `received_unix_millis`, while the clock had `current_offset`.
@@ -98,13 +107,27 @@ impl AcknowledgementSet {
         Answer { result, status, clock_offset }
     }
 
-    /// Records the first answer of a member, and returns whether it makes the submission saved.
-    pub fn record_answer(&mut self, member: ServerId, answer: Answer) -> bool {
-        let was_saved = self.is_saved();
+    /// Records the first answer of a member.
+    pub fn record_answer(&mut self, member: ServerId, answer: Answer) {
         if let Some(entry @ None) = self.answers.get_mut(&member) {
             *entry = Some(answer);
         }
-        !was_saved && self.is_saved()
+    }
+
+    /// Records that `member` has fsynced a share of `grade`.
+    pub fn record_grade(&mut self, member: ServerId, grade: Grade) {
+        if let Some((_, grades)) = self.grades.as_mut().filter(|_| self.answers.contains_key(&member)) {
+            grades.entry(member).and_modify(|own_grade| *own_grade = grade.max(*own_grade)).or_insert(grade);
+        }
+    }
+
+    pub fn has_all_answers(&self) -> bool {
+        self.answers.values().all(Option::is_some)
+    }
+
+    /// Returns whether enough members have acknowledged, but grades that are too low.
+    pub fn needs_higher_grade(&self) -> bool {
+        self.count_acknowledgements() >= self.sizes.save_count && !self.is_saved()
     }
 
     fn iter_answers(&self) -> impl Iterator<Item = &Answer> {
@@ -120,8 +143,15 @@ impl AcknowledgementSet {
         self.iter_answers().filter(|answer| answer.result.is_ok()).count()
     }
 
+    /// Returns the acknowledgements of the highest grade, of which `save_count` save a submission.
+    fn count_complete_shares(&self) -> usize {
+        let Some((rule, grades)) = &self.grades else { return self.count_acknowledgements() };
+        grades.values().filter(|&&grade| grade >= rule.get_max_grade()).count().min(self.count_acknowledgements())
+    }
+
     pub fn is_saved(&self) -> bool {
         self.count_acknowledgements() >= self.sizes.save_count
+            && self.grades.as_ref().is_none_or(|(rule, grades)| rule.is_saved(grades.values().copied()))
     }
 
     pub fn find_refusal(&self) -> Option<Refusal> {
@@ -153,7 +183,7 @@ impl AcknowledgementSet {
         (!self.is_saved()).then(|| match self.find_refusal() {
             _ if let Some(offset) = self.find_clock_error() => crate::advice::describe_clock_error(offset).into(),
             Some(refusal) => Problem { refusal: Some(refusal), description: describe_refusal(refusal) },
-            None => describe_missing_acknowledgements(self.count_acknowledgements(), self.sizes.save_count).into(),
+            None => describe_missing_acknowledgements(self.count_complete_shares(), self.sizes.save_count).into(),
         })
     }
 
@@ -235,6 +265,18 @@ mod tests {
         assert!(!create_acknowledgements(&[(7, Err(Refusal::StorageFull), 0)]).is_committee_failing());
         let acknowledgements = create_acknowledgements(&[(6, Ok(()), 0)]);
         assert!(acknowledgements.find_status().is_none() && acknowledgements.find_clock_offset(0).is_none());
+    }
+
+    #[test]
+    fn eleven_acknowledgements_save_only_once_each_has_the_highest_grade() {
+        let rule = SaveRule::new(CommitteeSizes::from_holder_count(500), 100);
+        let mut acknowledgements = create_acknowledgements(&[(11, Ok(()), 0)]).with_save_rule(rule);
+        // Server 15 is no member.
+        (0..11).for_each(|index| acknowledgements.record_grade(ServerId(index), 2));
+        (0..10).chain([15]).for_each(|index| acknowledgements.record_grade(ServerId(index), 7));
+        assert!(!acknowledgements.is_saved() && acknowledgements.needs_higher_grade());
+        [7, 2].into_iter().for_each(|grade| acknowledgements.record_grade(ServerId(10), grade));
+        assert!(acknowledgements.is_saved() && !acknowledgements.needs_higher_grade());
     }
 
     #[test]

@@ -9,30 +9,23 @@ use std::sync::Arc;
 use qpost_protocol::codec::encode;
 use qpost_protocol::poll::{FetchHeader, FetchScheme, FetchSecrets, Nonce};
 use qpost_protocol::reply::{MailboxReply, PollReply};
-use qpost_protocol::submission::EntryShare;
-use qpost_protocol::wire::{Request, ShareSource};
-use qpost_protocol::{ClientId, ServerId, SubmissionId};
+use qpost_protocol::wire::Request;
+use qpost_protocol::{ClientId, SubmissionId};
 use tokio::sync::{oneshot, watch};
 
 use crate::Rounds;
 use crate::content::Content;
 use crate::events::{FetchPlan, RoundEvent};
 use crate::private::{Cell, PollTargets, Private};
+use crate::relay::SubmissionFrames;
 use crate::request_state::RequestState;
 use crate::schedule::{MailboxSummary, PublicInputs, REPLY_ROUNDS, ReplySummary, Schedule};
 use crate::view::View;
 
-/// The two encodings of the `Submit` for one member.
-pub struct SubmitFrames {
-    pub member: ServerId,
-    pub relayed: Vec<u8>,
-    pub attached: Vec<u8>,
-}
-
 /// The encoded requests of one round.
 pub struct Requests {
-    pub submits: Vec<SubmitFrames>,
-    pub relay: Vec<u8>,
+    /// Only the lab's weakened clients omit it.
+    pub submission: Option<SubmissionFrames>,
     /// For the first and the second gateway.
     pub fetch: [Vec<u8>; 2],
     pub needs_other_committee: bool,
@@ -133,13 +126,13 @@ impl Builder {
             BuilderJob::Build { plan, committee_index, nonce, content, response } => {
                 if self.reservations.remove(&plan.id.client) == Some(plan.id) {
                     let needs_other_committee = plan.needs_other_committee;
-                    let (submits, relay) = self.build_submission(rounds, &plan, committee_index, nonce, content.cell);
+                    let submission = self.build_submission(rounds, &plan, committee_index, nonce, content.cell);
                     let header = *plan.fetch.scans.get_header();
                     #[cfg(feature = "lab")]
                     let header = content.weakened_header.unwrap_or(header);
                     let fetch = self.build_fetch(rounds, *plan, header, content.polls);
                     // If the round loop has ended, the next session resends the cell.
-                    let _ = response.send(Requests { submits, relay, fetch, needs_other_committee });
+                    let _ = response.send(Requests { submission, fetch, needs_other_committee });
                 }
             }
             BuilderJob::RecordSaved(id) => self.state.get_mailbox(id.client).is_admitted = true,
@@ -192,7 +185,7 @@ impl Builder {
         })
     }
 
-    /// Returns each member's `Submit`, and the `Relay`. A dummy is encrypted and shared like a real cell.
+    /// Returns the submission. A dummy is encrypted and shared like a real cell.
     fn build_submission(
         &self,
         rounds: &Rounds,
@@ -200,27 +193,18 @@ impl Builder {
         committee_index: u8,
         nonce: Nonce,
         cell: Private<Option<Cell>>,
-    ) -> (Vec<SubmitFrames>, Vec<u8>) {
-        let (SubmissionId { round, client }, epoch) = (id, view.epoch.number);
+    ) -> Option<SubmissionFrames> {
         let cell = cell.fill_with_dummy((rounds.create_dummy_body)(&mut rounds.environment.entropy.create_rng()));
         #[cfg(feature = "lab")]
-        let Some(cell) = rounds.intercept_cell(id, cell, self.state.mailboxes[&client].is_admitted) else {
-            return (Vec::new(), encode(&Request::GetStatus { round }));
-        };
-        let committee = view.committees.get_committee(client, committee_index);
-        let upload = cell.split_submission(view, id, nonce);
-        let replica_digest = view.epoch.has_replicas().then(|| upload.compute_digest(epoch, id));
-        let encode_submit = |share| encode(&Request::Submit { epoch, round, choice: committee_index, share });
-        let encode_frames = |(&member, share): (&ServerId, EntryShare)| SubmitFrames {
-            member,
-            relayed: encode_submit(ShareSource::Relayed(
-                replica_digest.unwrap_or_else(|| share.compute_digest(epoch, id)),
-            )),
-            attached: encode_submit(ShareSource::Attached(share)),
-        };
-        let submits =
-            committee.iter().zip(upload.encode_shares(&view.epoch, id, &committee)).map(encode_frames).collect();
-        (submits, encode(&Request::Relay { epoch, round, choice: committee_index, upload }))
+        let cell = rounds.intercept_cell(id, cell, self.state.mailboxes[&id.client].is_admitted)?;
+        let committee = view.committees.get_committee(id.client, committee_index);
+        Some(SubmissionFrames::new(
+            &view.epoch,
+            id,
+            committee_index,
+            &committee,
+            cell.split_submission(view, id, nonce),
+        ))
     }
 
     /// Returns the encoded fetch, for its first and second gateway.

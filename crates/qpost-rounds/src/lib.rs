@@ -23,6 +23,7 @@ mod private;
 pub mod public_files;
 mod query;
 mod reinstatements;
+mod relay;
 mod request_file;
 mod request_state;
 mod request_state_v1;

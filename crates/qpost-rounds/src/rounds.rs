@@ -14,19 +14,20 @@ use qpost_protocol::parameters::{FETCH_CELLS, SEND_CELLS};
 use qpost_protocol::poll::Nonce;
 use qpost_protocol::schedule::ClientTimeline;
 use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
-use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::acknowledgements::AcknowledgementSet;
 use crate::advice::{describe_clock_error, describe_missing_acknowledgements};
-use crate::builder::{BuilderJob, Requests, SubmitFrames};
+use crate::builder::{BuilderJob, Requests};
 use crate::connection::{ConnectionState, Delivery, MemberConnection};
 use crate::content::ContentSlot;
 use crate::events::{CellOffer, EventSender, RoundEvent};
 use crate::gateway::GatewayConnection;
 use crate::health::ConflictSource;
 use crate::private::Private;
+use crate::relay::{MemberForecast, PendingRelay, SubmissionFrames};
 use crate::revocations::{MAX_CHECK_ROUNDS, has_recent_check};
 use crate::schedule::REPLY_ROUNDS;
 use crate::session::Session;
@@ -39,7 +40,7 @@ const MIN_UNAVAILABLE_ROUNDS: u64 = 4;
 const DELIVERY_QUEUE_LENGTH: usize = 64;
 /// The most rounds for which traffic is reported at once, after a pause or a clock correction.
 const MAX_TRAFFIC_REPORTS: usize = 64;
-/// The further gateways of a submission that is not saved in time, in an epoch with replicas.
+/// The further gateways of a submission that is not saved in time, in an epoch with graded shares.
 const SPARE_GATEWAY_COUNT: usize = 2;
 /// A smaller difference between the two clocks can be the scheduler's delay between their readings.
 const MIN_CLOCK_STEP_MILLIS: u64 = 1000;
@@ -78,7 +79,7 @@ struct RoundLoop {
     committed_revoked_count: u32,
     needs_other_committee: bool,
     acknowledgements: Option<AcknowledgementSet>,
-    /// The latest submission's round, from the `save_count`-th acknowledgement until the worker is told.
+    /// The latest submission's round, from the acknowledgement that saves it until the worker is told.
     unreported_saved_round: Option<Round>,
     /// The answers to this round's `GetStatus`.
     status_acknowledgements: Option<AcknowledgementSet>,
@@ -92,8 +93,7 @@ struct RoundLoop {
     clock_reading: (Instant, u64),
     /// The time at which shares were last sent.
     upload_start: Instant,
-    /// In an epoch with replicas, the latest submission's `Relay` and its further gateways.
-    spare_relay: Option<(Vec<u8>, Vec<ServerId>)>,
+    forecast: MemberForecast,
     /// The connection of each recent fetch.
     gateways: BTreeMap<Round, GatewayConnection>,
     meter: TrafficMeter,
@@ -143,7 +143,7 @@ pub async fn run_rounds(
         unavailable_round_count: 0,
         clock_error_millis: None,
         upload_start: Instant::now(),
-        spare_relay: None,
+        forecast: MemberForecast::default(),
         gateways,
         meter,
     };
@@ -241,10 +241,10 @@ impl RoundLoop {
         self.close_status_of_later_epoch();
         self.wait_until(round, timeline.send_time - ClientTimeline::PREPARATION_DURATION).await?;
         self.close_status_acknowledgements();
-        let attached_submits = self.submit_and_fetch(round, slot).await;
+        let relay = self.submit_and_fetch(round, slot).await;
         self.report_send_time(round + 1);
-        if let Some(timeout) = timeline.relay_timeout {
-            self.send_unrelayed_shares(round, timeout, attached_submits).await;
+        if let Some((relay, timeout)) = relay.zip(timeline.relay_timeout) {
+            self.supervise_relay(round, timeout, relay).await;
         }
         self.wait_until(round, 1.0).await
     }
@@ -432,18 +432,18 @@ impl RoundLoop {
 
     /// Has the requests built, and sends them `PREPARATION_DURATION` later.
     ///
-    /// Returns the `Submit` with the attached share of each member that depends on the gateway.
-    async fn submit_and_fetch(&mut self, round: Round, slot: ContentSlot) -> BTreeMap<ServerId, Vec<u8>> {
+    /// Returns the submission if its shares depend on a gateway.
+    async fn submit_and_fetch(&mut self, round: Round, slot: ContentSlot) -> Option<PendingRelay> {
         self.close_acknowledgements();
         if self.view.is_expired(round) {
             // Makes the synchronizer request the epoch again.
             self.statuses.send_replace(None);
-            return BTreeMap::new();
+            return None;
         }
         self.connect_committee(round);
         self.connect_gateway(round);
         if self.get_round_fraction(round) + ClientTimeline::PREPARATION_DURATION > ClientTimeline::LAST_SEND_TIME {
-            return BTreeMap::new();
+            return None;
         }
         if !self.may_reserve_round(round) {
             (self.committee_index, self.latest_status) = ((self.committee_index + 1) % COMMITTEE_CHOICES, None);
@@ -454,11 +454,11 @@ impl RoundLoop {
                 let connected_count = self.count_members(ConnectionState::Connected);
                 self.session.rounds.status.update_status(|status| status.connected_count = connected_count);
             }
-            return BTreeMap::new();
+            return None;
         }
         let send_time = Instant::now()
             + self.view.get_parameters().get_round_duration().mul_f64(ClientTimeline::PREPARATION_DURATION);
-        let Some(requests) = self.prepare_requests(round, slot).await else { return BTreeMap::new() };
+        let requests = self.prepare_requests(round, slot).await?;
         tokio::time::sleep_until(send_time).await;
         self.send_requests(round, requests)
     }
@@ -506,39 +506,82 @@ impl RoundLoop {
         Some(requests)
     }
 
-    /// Waits for `timeout` rounds, and sends its `Submit` in `attached_submits` to each member that has not answered.
-    async fn send_unrelayed_shares(
-        &mut self,
-        round: Round,
-        timeout: f64,
-        mut attached_submits: BTreeMap<ServerId, Vec<u8>>,
-    ) {
-        self.wait_until(round, (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME)).await;
-        // The acknowledgement of a share without its replica must not count toward saving.
-        if let Some((relay, gateways)) = self.spare_relay.take()
-            && self.acknowledgements.as_ref().is_some_and(|acknowledgements| !acknowledgements.is_saved())
-        {
-            for member in gateways.iter().filter_map(|server| self.members.get(server)) {
-                member.connection.send_frame(relay.clone());
-                self.upload_start = Instant::now();
+    fn send_frame(&self, server: ServerId, frame: Vec<u8>) -> bool {
+        self.members.get(&server).is_some_and(|member| member.connection.send_frame(frame))
+    }
+
+    fn is_submission_unsaved(&self) -> bool {
+        self.acknowledgements.as_ref().is_some_and(|acknowledgements| !acknowledgements.is_saved())
+    }
+
+    /// Has the gateway complete the shares of a submission that is not saved after half of `timeout` rounds. After all
+    /// of them, it turns to the spare gateways, or sends its share to each member that has not answered.
+    async fn supervise_relay(&mut self, round: Round, timeout: f64, relay: PendingRelay) {
+        let PendingRelay { frames, gateway, spare_gateways, grade, max_grade } = relay;
+        let start_time = self.get_round_fraction(round);
+        let end_time = (start_time + timeout).min(ClientTimeline::LAST_SEND_TIME);
+        let has_all_answers =
+            |state: &Self| state.acknowledgements.as_ref().is_none_or(AcknowledgementSet::has_all_answers);
+        self.process_events(round, start_time.midpoint(end_time), has_all_answers).await;
+        let sizes = self.view.epoch.get_committee_sizes();
+        self.forecast.record_timeout(sizes.member_count - sizes.save_count);
+        if grade < max_grade && self.is_submission_unsaved() {
+            let completion = gateway.map(|gateway| (gateway, frames.encode_completion()));
+            for (server, frame) in completion.into_iter().chain(frames.iter_relayed_submits(max_grade)) {
+                self.send_frame(server, frame);
             }
-            return;
         }
-        for (server, _) in self
-            .acknowledgements
-            .iter()
-            .flat_map(AcknowledgementSet::iter_members)
-            .filter(|&(_, has_answered)| !has_answered)
-        {
-            if let Some((member, frame)) = self.members.get(&server).zip(attached_submits.remove(&server)) {
-                member.connection.send_frame(frame);
-                self.upload_start = Instant::now();
-            }
+        let completion_end_time = (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME);
+        self.wait_until(round, end_time).await;
+        // The gateway works, so the completion gets a whole timeout. Spare gateways would only add to the load.
+        let is_grade_settled =
+            |state: &Self| !state.acknowledgements.as_ref().is_some_and(AcknowledgementSet::needs_higher_grade);
+        self.process_events(round, completion_end_time, is_grade_settled).await;
+        let further_frames = if max_grade > 1 && self.is_submission_unsaved() {
+            // Plain shares cannot save it.
+            Vec::from_iter(spare_gateways.into_iter().map(|server| (server, frames.encode_relay(max_grade))))
+        } else {
+            let members = self.acknowledgements.iter().flat_map(AcknowledgementSet::iter_members);
+            let silent =
+                ServerSet::from_iter(members.filter(|&(_, has_answered)| !has_answered).map(|(server, _)| server));
+            Vec::from_iter(frames.iter_attached_submits().filter(|&(server, _)| silent.contains(server)))
+        };
+        for (server, frame) in further_frames {
+            self.send_frame(server, frame);
+            self.upload_start = Instant::now();
         }
     }
 
-    fn send_requests(&mut self, round: Round, requests: Requests) -> BTreeMap<ServerId, Vec<u8>> {
-        let Requests { submits, relay, fetch, needs_other_committee } = requests;
+    /// Sends `frames` through a gateway if possible. Returns the members that get a `Submit`.
+    fn send_submission(&mut self, round: Round, frames: SubmissionFrames) -> (Vec<ServerId>, Option<PendingRelay>) {
+        let order = self.view.committees.get_gateway_order(self.get_client_id(), self.committee_index, round);
+        let list_members = |state| {
+            Vec::from_iter(order.iter().copied().filter(|&server| self.get_connection_state(server) == Some(state)))
+        };
+        let connected = list_members(ConnectionState::Connected);
+        let gateway = connected.first().or(list_members(ConnectionState::Connecting).first()).copied();
+        let spare_gateways = connected.iter().copied().skip(1).take(SPARE_GATEWAY_COUNT).collect();
+        let (rule, connected) = (self.view.epoch.get_save_rule(), ServerSet::from_iter(connected));
+        let max_grade = rule.get_max_grade();
+        // A slow link has no time to ask for the completion.
+        let grade = match self.compute_timeline().relay_timeout {
+            Some(_) => rule.choose_grade(self.forecast.count_timely_members(&connected)),
+            None => max_grade,
+        };
+        self.forecast.record_submission(connected);
+        let is_relayed =
+            gateway.is_some_and(|gateway| self.send_frame(gateway, frames.encode_relay(grade))) || max_grade > 1;
+        let submits = match is_relayed {
+            true => Vec::from_iter(frames.iter_relayed_submits(grade)),
+            false => Vec::from_iter(frames.iter_attached_submits()),
+        };
+        let recipients =
+            submits.into_iter().filter_map(|(member, frame)| self.send_frame(member, frame).then_some(member));
+        (recipients.collect(), is_relayed.then_some(PendingRelay { frames, gateway, spare_gateways, grade, max_grade }))
+    }
+
+    fn send_requests(&mut self, round: Round, requests: Requests) -> Option<PendingRelay> {
+        let Requests { submission, fetch, needs_other_committee } = requests;
         self.needs_other_committee = needs_other_committee;
         let sent_unix_millis = self.session.get_local_time();
         self.upload_start = Instant::now();
@@ -549,42 +592,23 @@ impl RoundLoop {
         let is_fetch_sent =
             self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch, is_duplicated));
         self.session.health.lock().record_fetch();
-        let send_frame =
-            |server, frame| self.members.get(&server).is_some_and(|member| member.connection.send_frame(frame));
-        let order = self.view.committees.get_gateway_order(self.get_client_id(), self.committee_index, round);
-        let find_member =
-            |state| order.iter().copied().find(|&server| self.get_connection_state(server) == Some(state));
-        let gateway = find_member(ConnectionState::Connected).or_else(|| find_member(ConnectionState::Connecting));
-        let spare_relay = self.view.epoch.has_replicas().then(|| {
-            let is_spare = |&server: &ServerId| {
-                Some(server) != gateway && self.get_connection_state(server) == Some(ConnectionState::Connected)
-            };
-            (relay.clone(), order.iter().copied().filter(is_spare).take(SPARE_GATEWAY_COUNT).collect())
-        });
-        let is_relayed = gateway.is_some_and(|gateway| send_frame(gateway, relay)) || spare_relay.is_some();
-        let (mut recipients, mut attached_submits) = (Vec::new(), BTreeMap::new());
-        for SubmitFrames { member, relayed, attached } in submits {
-            let (frame, fallback) = if is_relayed { (relayed, Some(attached)) } else { (attached, None) };
-            recipients.extend(send_frame(member, frame).then_some(member));
-            attached_submits.extend(fallback.map(|frame| (member, frame)));
-        }
-
-        self.spare_relay = spare_relay;
+        let (recipients, relay) = submission.map(|frames| self.send_submission(round, frames)).unwrap_or_default();
+        let (sizes, rule) = (self.view.epoch.get_committee_sizes(), self.view.epoch.get_save_rule());
         self.acknowledgements =
-            Some(AcknowledgementSet::new(round, sent_unix_millis, self.view.epoch.get_committee_sizes(), &recipients));
+            Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, &recipients).with_save_rule(rule));
         if self.meter.round == round {
             self.meter.cells_sent += SEND_CELLS * usize::from(!recipients.is_empty());
             self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent);
         }
         let connected_count = self.count_members(ConnectionState::Connected);
         self.session.rounds.status.update_status(|status| status.connected_count = connected_count);
-        attached_submits
+        relay
     }
 
     fn handle_delivery(&mut self, Delivery { server, response, received_unix_millis }: Delivery) {
         let current_offset = self.session.get_clock_offset();
         match response {
-            Response::Acknowledgement { round, result, status } => {
+            Response::Acknowledgement { round, result, grade, status } => {
                 let Some(acknowledgements) =
                     self.acknowledgements.as_mut().filter(|acknowledgements| acknowledgements.round == round)
                 else {
@@ -598,10 +622,16 @@ impl RoundLoop {
                         .lock()
                         .record_upload_duration(self.upload_start.elapsed().div_duration_f64(round_duration));
                 }
-                if acknowledgements.record_answer(server, answer) {
+                let was_saved = acknowledgements.is_saved();
+                acknowledgements.record_answer(server, answer);
+                if result.is_ok() {
+                    acknowledgements.record_grade(server, grade);
+                    self.forecast.record_acknowledgement(server);
+                }
+                if !was_saved && acknowledgements.is_saved() {
                     self.unreported_saved_round = Some(round);
                 }
-                if acknowledgements.iter_members().all(|(_, has_answered)| has_answered) {
+                if acknowledgements.has_all_answers() && !acknowledgements.needs_higher_grade() {
                     self.close_acknowledgements();
                 } else if self.get_current_round() != round {
                     self.report_saved_submission();

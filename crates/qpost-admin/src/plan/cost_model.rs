@@ -7,7 +7,7 @@ use qpost_mpc::{Lanes, add_slot_margin, choose_batch_size};
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{CommitteeSizes, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchScheme, NONCE_ELEMENTS};
-use qpost_protocol::submission::SUBMISSION_MAC_ELEMENTS;
+use qpost_protocol::submission::{SUBMISSION_MAC_ELEMENTS, SaveRule};
 use qpost_protocol::table::count_line_rows;
 use serde::Serialize;
 
@@ -18,7 +18,7 @@ use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes}
 /// The round, epoch and lengths of a forwarded batch of submissions, without its two bitmaps.
 const BATCH_HEADER_BYTES: f64 = 15.0;
 /// A `Submit` with a digest, and its acknowledgement, without framing.
-const SUBMIT_BYTES: f64 = 45.0;
+const SUBMIT_BYTES: f64 = 46.0;
 /// The messages to each other server outside the joint computations: forwarding, replies and ledger votes.
 const OTHER_MESSAGE_COUNT: f64 = 14.0;
 /// The attempt header, frame header and authentication tag of one message. Measured.
@@ -98,8 +98,8 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let (servers, clients) = (server_count as f64, presence.online_count as f64);
     let cell_rows = parameters.get_cell_layout().get_element_count().div_ceil(input_lanes);
     let upload_bytes = predict_upload_bytes(scheme, cell_rows, SUBMISSION_MAC_ELEMENTS);
-    let has_replicas = committee.has_replicas(threshold);
-    let relayed_bytes = if has_replicas { upload_bytes } else { upload_bytes / reconstruct_count };
+    let grade = SaveRule::new(committee, threshold).choose_grade(committee.member_count);
+    let relayed_bytes = f64::from(grade) * upload_bytes / reconstruct_count;
     let relay_bytes = (member_count - 1.0) * (relayed_bytes + MESSAGE_OVERHEAD_BYTES);
     let part_bytes = count_dense_bytes(NONCE_ELEMENTS) + upload_bytes / servers;
     let round_seconds = parameters.get_round_duration().as_secs_f64();

@@ -63,7 +63,9 @@ impl Observer for Recorder {
 
     fn observe_request(&self, client: ClientId, request: &Request) {
         let (kind, round) = match *request {
-            Request::Submit { round, .. } | Request::Relay { round, .. } => (FrameKind::Submit, round),
+            Request::Submit { round, .. } | Request::Relay { round, .. } | Request::CompleteRelay { round } => {
+                (FrameKind::Submit, round)
+            }
             Request::Fetch { round, .. } => (FrameKind::Fetch, round),
             _ => (FrameKind::Other, self.get_current_round()),
         };

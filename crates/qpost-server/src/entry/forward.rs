@@ -2,8 +2,8 @@
 //!
 //! Of the deadline's own round, a member lists the submissions that it has saved, and only the gateway
 //! sends a holder its part. Pieces follow on request. Of older pending submissions, every member sends
-//! its pieces at each deadline, so key holders write nothing to disk. If a commit has omitted one, a member with a
-//! replica sends the parts too.
+//! its pieces at each deadline, so key holders write nothing to disk. If a commit has omitted one, a member sends
+//! the pieces of its whole graded share.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,14 +11,14 @@ use std::sync::Arc;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::decode;
 use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch, ServedClients};
-use qpost_protocol::submission::{SubmissionUpload, get_part_length, get_piece_length};
+use qpost_protocol::submission::{Grade, SubmissionUpload, get_part_length, get_piece_length};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
 use super::backoff::select_due_submissions;
+use super::grades::get_due_grade;
 use super::priority::sort_by_priority;
-use super::replicas::find_due_replica;
 use super::store::SavedShare;
 use crate::inputs::{SubmissionWindow, encode_batch};
 use crate::ledger::{LedgerState, LedgerView};
@@ -49,9 +49,17 @@ pub(super) struct GroupHeader {
     pub round: Round,
     /// The clients of which the member has saved a share.
     pub saved: ServedClients,
-    /// The clients whose parts are the group's elements. Without it, they are the pieces of `saved`.
-    pub relayed: Option<ServedClients>,
+    pub content: GroupContent,
     element_count: usize,
+}
+
+/// What the elements of a group are.
+#[derive(Serialize, Deserialize)]
+pub(super) enum GroupContent {
+    /// The pieces of all saved shares, at this grade.
+    Pieces(Grade),
+    /// The parts of these clients.
+    Parts(ServedClients),
 }
 
 impl Batch {
@@ -82,7 +90,7 @@ struct HeldGroup<'a> {
 
 enum ContentSource {
     Uploads(ServedClients, Vec<(SubmissionId, Arc<SubmissionUpload>)>),
-    Shares(Vec<(SubmissionId, Arc<SavedShare>)>),
+    Shares(Grade, ShareList),
 }
 
 impl<'a> HeldGroup<'a> {
@@ -92,19 +100,17 @@ impl<'a> HeldGroup<'a> {
         epoch: &'a Arc<Epoch>,
         round: Round,
         shares: &SavedShares,
-        has_pieces: bool,
+        piece_grade: Option<Grade>,
     ) -> Self {
         let (committees, capacity) = (view.get_committees(epoch), epoch.parameters.value.client_capacity);
         let saved = committees.encode_clients(entry.context.id, shares.keys().copied());
         // Clients keep their relative order in every subset.
         let ids = committees.decode_clients(entry.context.id, &saved, capacity).into_iter();
         let ids = ids.map(|client| SubmissionId { round, client });
-        let source = if has_pieces {
-            ContentSource::Shares(ids.map(|id| (id, shares[&id.client].clone())).collect())
+        let source = if let Some(grade) = piece_grade {
+            ContentSource::Shares(grade, ids.map(|id| (id, shares[&id.client].clone())).collect())
         } else {
-            let find_upload =
-                |id| find_due_replica(entry, &view.state, id).or_else(|| entry.relay.find_upload(epoch.number, id));
-            let uploads = Vec::from_iter(ids.filter_map(|id| Some((id, find_upload(id)?))));
+            let uploads = Vec::from_iter(ids.filter_map(|id| Some((id, entry.relay.find_upload(epoch.number, id)?))));
             ContentSource::Uploads(
                 committees.encode_clients(entry.context.id, uploads.iter().map(|(id, _)| id.client)),
                 uploads,
@@ -116,18 +122,18 @@ impl<'a> HeldGroup<'a> {
     fn append_to_batch(&self, batch: &mut Batch, holder: ServerId) {
         let (epoch, start, elements) = (self.epoch, batch.elements.len(), &mut batch.elements.0);
         let Some(index) = epoch.find_holder_index(holder) else { return };
-        let relayed = match &self.source {
+        let content = match &self.source {
             ContentSource::Uploads(relayed, uploads) => {
                 elements.extend(uploads.iter().flat_map(|(id, upload)| upload.get_part(epoch, *id, index)));
-                Some(relayed.clone())
+                GroupContent::Parts(relayed.clone())
             }
-            ContentSource::Shares(shares) => {
-                elements.extend(shares.iter().flat_map(|(id, saved)| saved.share.get_piece(epoch, *id, index)));
-                None
+            ContentSource::Shares(grade, shares) => {
+                elements.extend(shares.iter().flat_map(|(id, saved)| saved.share.get_piece(epoch, *id, index, *grade)));
+                GroupContent::Pieces(*grade)
             }
         };
         let (round, saved, element_count) = (self.round, self.saved.clone(), elements.len() - start);
-        batch.groups.push(GroupHeader { epoch: epoch.number, round, saved, relayed, element_count });
+        batch.groups.push(GroupHeader { epoch: epoch.number, round, saved, content, element_count });
     }
 }
 
@@ -164,7 +170,7 @@ fn split_off_excess(
     state: &LedgerState,
     round: Round,
     shares: &mut ShareList,
-    get_bytes: impl Fn(u64, SubmissionId, &BatchCosts) -> usize,
+    get_bytes: impl Fn(&SavedShare, SubmissionId, &BatchCosts) -> usize,
 ) -> ShareList {
     sort_by_priority(shares, round, state.get_overdue_end_round());
     let (mut costs_by_epoch, mut groups) = (BTreeMap::new(), BTreeSet::new());
@@ -173,7 +179,7 @@ fn split_off_excess(
         if let Some(epoch) = state.find_open_epoch(saved.epoch) {
             let costs = costs_by_epoch.entry(saved.epoch).or_insert_with(|| BatchCosts::new(epoch, id));
             byte_count += usize::from(groups.insert((saved.epoch, id.round))) * costs.header_bytes;
-            byte_count += get_bytes(saved.epoch, id, costs);
+            byte_count += get_bytes(saved, id, costs);
         }
         byte_count <= budget
     });
@@ -192,19 +198,19 @@ fn encode_groups(
     encode_batch(round, &batch)
 }
 
-/// Groups `shares` by epoch and round. `has_pieces` tells for each round whether its content is pieces or parts.
+/// Groups `shares` by epoch, round and content. `find_piece_grade` returns `None` for those whose content is parts.
 fn group_shares<'a>(
     entry: &Entry,
     view: &'a LedgerView,
     shares: ShareList,
-    has_pieces: impl Fn(Round) -> bool,
+    find_piece_grade: impl Fn(SubmissionId, &SavedShare) -> Option<Grade>,
 ) -> Vec<HeldGroup<'a>> {
     let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
     for (id, saved) in shares {
-        pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
+        pending.entry((saved.epoch, id.round, find_piece_grade(id, &saved))).or_default().insert(id.client, saved);
     }
-    let groups = pending.iter().filter_map(|(&(number, round), shares)| {
-        Some(HeldGroup::new(entry, view, view.state.find_open_epoch(number)?, round, shares, has_pieces(round)))
+    let groups = pending.iter().filter_map(|(&(number, round, piece_grade), shares)| {
+        Some(HeldGroup::new(entry, view, view.state.find_open_epoch(number)?, round, shares, piece_grade))
     });
     groups.collect()
 }
@@ -228,11 +234,12 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     let (shares, outside): (ShareList, ShareList) =
         shares.into_iter().partition(|(id, saved)| id.round > round || window.contains_round(saved.epoch, id.round));
     let (mut due, mut deferred_clients) = select_due_submissions(shares, round);
-    let has_replica = |id| find_due_replica(entry, &view.state, id).is_some();
-    let excess = split_off_excess(&view.state, round, &mut due, |epoch, id, costs| match id.round < round {
-        _ if has_replica(id) => costs.piece_bytes + costs.part_bytes + costs.header_bytes,
-        true => costs.piece_bytes,
-        false => entry.relay.find_upload(epoch, id).map_or(0, |_| costs.part_bytes),
+    let find_piece_grade =
+        |id: SubmissionId, saved: &SavedShare| (id.round < round).then(|| get_due_grade(&view.state, id, saved));
+    let excess = split_off_excess(&view.state, round, &mut due, |saved, id, costs| match find_piece_grade(id, saved) {
+        Some(1) => costs.piece_bytes,
+        Some(grade) => usize::from(grade) * costs.piece_bytes + costs.header_bytes,
+        None => entry.relay.find_upload(saved.epoch, id).map_or(0, |_| costs.part_bytes),
     });
     outside.iter().chain(&excess).for_each(|(id, _)| _ = deferred_clients.insert(id.client));
     let window = if excess.is_empty() { (!outside.is_empty()).then_some(window) } else { Some(Default::default()) };
@@ -244,9 +251,7 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     if previous.content == content {
         receivers = receivers.difference(&previous.receivers);
     }
-    let replicated = Vec::from_iter(due.iter().filter(|&&(id, _)| id.round < round && has_replica(id)).cloned());
-    let mut groups = group_shares(entry, view, due, |group_round| group_round < round);
-    groups.extend(group_shares(entry, view, replicated, |_| false));
+    let groups = group_shares(entry, view, due, find_piece_grade);
     for holder in receivers.iter() {
         entry.context.send_payload(
             holder,
@@ -274,7 +279,7 @@ pub fn answer_piece_request(entry: &Entry, holder: ServerId, message: &[u8]) {
     });
     let mut shares = Vec::from_iter(shares.flatten());
     split_off_excess(&view.state, round, &mut shares, |_, _, costs| costs.piece_bytes);
-    let groups = group_shares(entry, &view, shares, |_| true);
+    let groups = group_shares(entry, &view, shares, |_, _| Some(1));
     entry.context.send_payload(
         holder,
         Topic::Pieces,
@@ -306,7 +311,7 @@ mod tests {
         let cell = vec![Fp::ZERO; state.get_parameters().get_cell_layout().get_element_count()];
         let id = SubmissionId { round: 0, client: clients[0] };
         let share = split_submission(&epoch, id, &keys, &cell, &mut rng).encode_shares(&epoch, id, &[member]).remove(0);
-        let saved = Arc::new(SavedShare { epoch: 0, share });
+        let saved = Arc::new(SavedShare { epoch: 0, share: share.into() });
         let ids = (0..3).flat_map(|round| clients.iter().map(move |&client| SubmissionId { round, client }));
         let mut shares = Vec::from_iter(ids.map(|id| (id, saved.clone())));
 
@@ -317,7 +322,7 @@ mod tests {
                 epoch: &epoch,
                 round: shares[0].0.round,
                 saved: committees.encode_clients(member, shares.iter().map(|(id, _)| id.client)),
-                source: ContentSource::Shares(shares.to_vec()),
+                source: ContentSource::Shares(1, shares.to_vec()),
             }));
         for holder in (0..500).step_by(50).map(ServerId) {
             let mut batch = Batch::default();

@@ -4,12 +4,13 @@ mod backoff;
 mod budget;
 mod early;
 mod forward;
+mod grades;
 mod listings;
+mod migration;
 mod priority;
 mod reconstruct;
 mod relay;
 mod release;
-mod replicas;
 mod retention;
 mod store;
 mod submit;
@@ -25,7 +26,7 @@ pub use self::early::{run_early_forwarding, run_receiver_tracking};
 use self::forward::SentBatches;
 pub use self::forward::{answer_piece_request, forward_pieces};
 pub use self::reconstruct::{HeldShares, ReconstructedShares, reconstruct_forwarded_pieces};
-pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
+pub use self::relay::{RelayStore, complete_relay, deliver_relayed_share, relay_upload};
 use self::release::UndeliverableReporters;
 pub use self::release::{deliver_undeliverable_report, release_epochs};
 pub use self::retention::restrict_epoch_keys;
@@ -62,7 +63,7 @@ impl Entry {
         presence: Arc<Presence>,
     ) -> Result<Self, ServerError> {
         Ok(Self {
-            store: EntryStore::open(&context.environment)?,
+            store: EntryStore::open(&context.environment, context.id)?,
             context,
             epoch_keys,
             presence,

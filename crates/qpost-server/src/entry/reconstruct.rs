@@ -6,17 +6,19 @@ use std::sync::Arc;
 use qpost_field::Fp;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
-use qpost_protocol::submission::{CellShare, get_part_length, get_piece_length, open_part, reconstruct_pieces};
+use qpost_protocol::submission::{
+    CellShare, get_part_length, get_piece_length, open_part, reconstruct_graded_pieces, reconstruct_pieces,
+};
 use qpost_protocol::table::MAX_SENDER_SUBMISSIONS;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use tokio::time::sleep;
 
 use super::Entry;
 use super::budget::{SPARE_SUBSET_COUNT, SearchBudget, rotate_pieces, rotate_submissions};
-use super::forward::{Batch, PieceRequest};
+use super::forward::{Batch, GroupContent, PieceRequest};
+use super::grades::are_listings_sufficient;
 use super::listings::{Listings, Outcome};
 use super::priority::sort_by_priority;
-use super::replicas::are_parts_acceptable;
 use crate::ledger::{LedgerState, LedgerView};
 use crate::transport::{Topic, get_max_cell_count};
 
@@ -66,7 +68,10 @@ pub(super) struct Received<'a> {
     /// The members that have saved a share.
     pub members: Vec<ServerId>,
     parts: Vec<(ServerId, &'a [Fp])>,
+    /// The pieces of the plain shares.
     pub pieces: Vec<(ServerId, &'a [Fp])>,
+    /// The pieces of a higher grade, each of which starts with one of `pieces`.
+    graded_pieces: Vec<(ServerId, &'a [Fp])>,
 }
 
 /// A submission that enough members have saved, and whose gateway has sent no valid part.
@@ -102,16 +107,21 @@ pub(super) fn collect_submissions<'a>(
                 let clients = committees.decode_clients(member, served, capacity);
                 clients.into_iter().map(|client| SubmissionId { round: group.round, client })
             };
+            let (grade, relayed) = match &group.content {
+                GroupContent::Pieces(grade) => (usize::from(*grade), None),
+                GroupContent::Parts(relayed) => (0, Some(relayed)),
+            };
             for id in iter_ids(&group.saved) {
-                let has_pieces = group.relayed.is_none();
-                let piece = has_pieces.then(|| elements.split_off(..get_piece_length(epoch, id, holder_index)));
+                let length = (grade > 0).then(|| get_piece_length(epoch, id, holder_index));
+                let piece = length.and_then(|length| elements.split_off(..grade * length));
                 if view.state.is_submission_pending(epoch.number, id) {
                     let received = submissions.entry(id).or_default();
                     received.members.extend((received.members.last() != Some(&member)).then_some(member));
-                    push_once(&mut received.pieces, member, piece.flatten());
+                    push_once(&mut received.pieces, member, piece.map(|piece| &piece[..piece.len() / grade]));
+                    push_once(&mut received.graded_pieces, member, piece.filter(|_| grade > 1));
                 }
             }
-            for id in group.relayed.iter().flat_map(iter_ids) {
+            for id in relayed.into_iter().flat_map(iter_ids) {
                 let part = elements.split_off(..get_part_length(epoch, id, holder_index));
                 submissions.get_mut(&id).into_iter().for_each(|received| push_once(&mut received.parts, member, part));
             }
@@ -122,8 +132,8 @@ pub(super) fn collect_submissions<'a>(
 
 /// Opens the parts and pieces that were forwarded at the deadline of `round`.
 ///
-/// A part counts only if `reconstruct_count` members of one committee have saved the submission, so a gateway
-/// cannot bring in one that its committee has refused, or else if [`are_parts_acceptable`] holds.
+/// A part or a graded piece counts only if `reconstruct_count` members of one committee have saved the submission, so a gateway
+/// cannot bring in one that its committee has refused, or else if [`are_listings_sufficient`] holds.
 fn open_batches(
     entry: &Entry,
     view: &LedgerView,
@@ -134,7 +144,7 @@ fn open_batches(
     let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
     let (mut reconstructed, mut missing) = (ReconstructedShares::default(), MissingShares::new());
     let mut copied_ids = Vec::new();
-    let window = view.state.get_submission_window(round);
+    let (window, overdue_end_round) = (view.state.get_submission_window(round), view.state.get_overdue_end_round());
     for epoch in view.state.iter_open_epochs().filter(|epoch| window.contains_epoch(epoch.number)) {
         let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
         reconstructed.held.entry(epoch.number).or_default();
@@ -144,13 +154,16 @@ fn open_batches(
         let assignment = view.get_committees(epoch);
         rotate_submissions(&mut submissions, round);
         let (mut budget, mut refuted_clients) = (SearchBudget::default(), BTreeSet::new());
-        for (id, Received { members, parts, mut pieces }) in submissions {
+        for (id, Received { members, parts, mut pieces, mut graded_pieces }) in submissions {
+            // Honest members have cut the shares of an overdue submission.
+            graded_pieces.retain(|_| id.round >= overdue_end_round);
             let get_committee = |choice| assignment.get_committee(id.client, choice).into_iter().collect();
             let committees = Vec::from_iter((0..COMMITTEE_CHOICES).map(get_committee));
             let members = members.into_iter().collect();
             let listings = Listings::new(&committees, &members, &senders, sizes);
+            let needs_listings = parts.is_empty() && graded_pieces.is_empty();
             if listings.is_none()
-                && (parts.is_empty() || !are_parts_acceptable(&view.state, epoch, id, &committees, &members))
+                && (needs_listings || !are_listings_sufficient(&view.state, epoch, id, &committees, &members))
             {
                 continue;
             }
@@ -168,6 +181,14 @@ fn open_batches(
                     },
                 )
             });
+            if !matches!(outcome, Outcome::Reconstructed(_)) && !graded_pieces.is_empty() {
+                let mut rng = entry.context.environment.entropy.create_rng();
+                let share = committees.iter().find_map(|committee: &ServerSet| {
+                    let own = Vec::from_iter(graded_pieces.iter().copied().filter(|piece| committee.contains(piece.0)));
+                    reconstruct_graded_pieces(epoch, id, holder_index, &link_key, &own, &mut rng)
+                });
+                outcome = share.map_or(outcome, Outcome::Reconstructed);
+            }
             let mut shares = parts.iter().filter_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part));
             if let Some(share) = shares.next() {
                 copied_ids.extend(shares.any(|other| other.nonce != share.nonce).then_some(id));

@@ -8,7 +8,7 @@ use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
-use super::replicas::has_unforwarded_replicas;
+use super::grades::has_unforwarded_grades;
 use crate::ledger::{EPOCH_OVERLAP_ROUNDS, EpochRelease, LedgerState, OpenEpoch, Transaction};
 
 /// The rounds after the overlap in which a late submission may arrive, or a fetch be answered.
@@ -42,11 +42,11 @@ impl UndeliverableReporters {
     }
 }
 
-/// Iterates over the superseded epochs that accept no submission in `round`, and whose replicas have been forwarded.
+/// Iterates over the superseded epochs that accept no submission in `round`, and whose graded shares have been forwarded.
 pub(super) fn iter_releasable_epochs(state: &LedgerState, round: Round) -> impl Iterator<Item = &OpenEpoch> {
     let is_releasable =
         move |open: &&OpenEpoch| round.saturating_sub(open.end_round) >= EPOCH_OVERLAP_ROUNDS + RELEASE_DELAY_ROUNDS;
-    state.epochs.earlier.iter().filter(is_releasable).take_while(|open| !has_unforwarded_replicas(state, open))
+    state.epochs.earlier.iter().filter(is_releasable).take_while(|open| !has_unforwarded_grades(state, open))
 }
 
 /// Counts the [`UndeliverableReport`] in `message`, if `sender` is a key holder of its epoch.

@@ -1,4 +1,4 @@
-//! The durable shares and replicas of pending submissions.
+//! The durable shares of pending submissions.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -9,47 +9,41 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_protocol::codec::{decode_record, encode_record};
-use qpost_protocol::submission::{EntryShare, SubmissionUpload};
-use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_protocol::submission::GradedShare;
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use qpost_runtime::{Environment, open_database};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
-use serde::de::DeserializeOwned;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
+use super::migration::migrate_database;
 use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::storage::quarantine_file;
 
-const SUBMISSION_VERSION: u8 = 2;
+pub(super) const SUBMISSION_VERSION: u8 = 3;
 pub const DATABASE_FILE: &str = "submissions.redb";
 /// It holds the inner pages of the tables. The shares are in memory anyway.
 const CACHE_BYTES: usize = 256 << 10;
 /// Maps a client and a round to a [`SavedShare`].
-const SHARES: SubmissionTable = TableDefinition::new("shares");
-/// Maps a client and a round to the [`SubmissionUpload`] of its share.
-const REPLICAS: SubmissionTable = TableDefinition::new("replicas");
-/// The delivered submissions, which only version 0.1.0 kept.
-const DELIVERED: TableDefinition<Round, &[u8]> = TableDefinition::new("delivered");
+pub(super) const SHARES: SubmissionTable = TableDefinition::new("shares");
 
 /// This server's share of one submission.
 #[derive(Serialize, Deserialize)]
 pub struct SavedShare {
     pub epoch: u64,
-    pub share: EntryShare,
+    /// It is cut to grade 1 once the submission is overdue.
+    pub share: GradedShare,
 }
 
-type SubmissionTable = TableDefinition<'static, (u32, Round), &'static [u8]>;
+pub(super) type SubmissionTable = TableDefinition<'static, (u32, Round), &'static [u8]>;
 type Shares = BTreeMap<(ClientId, Round), Arc<SavedShare>>;
-type Replicas = BTreeMap<(ClientId, Round), Arc<SubmissionUpload>>;
 
 /// The changes of one database transaction.
 #[derive(Default)]
 struct WriteBatch {
     insertions: Vec<(SubmissionId, Arc<SavedShare>)>,
     removals: Vec<SubmissionId>,
-    replica_insertions: Vec<(SubmissionId, Arc<SubmissionUpload>)>,
-    replica_removals: Vec<SubmissionId>,
     /// Each is told once the transaction is durable.
     waiters: Vec<oneshot::Sender<()>>,
 }
@@ -59,8 +53,6 @@ pub struct EntryStore {
     database: Arc<Database>,
     /// The shares that are durable or in a batch, by client and then round.
     shares: Mutex<Shares>,
-    /// The replicas of those shares, until they are overdue.
-    replicas: Mutex<Replicas>,
     next_batch: Mutex<WriteBatch>,
     batch_changed: Notify,
 }
@@ -68,18 +60,17 @@ pub struct EntryStore {
 impl EntryStore {
     /// Opens the database. A damaged one is replaced by an empty one, which costs each of its
     /// submissions one committee member.
-    pub fn open(environment: &Environment) -> Result<Self, ServerError> {
-        let (database, shares, replicas) = match load_database(environment) {
+    pub fn open(environment: &Environment, own_id: ServerId) -> Result<Self, ServerError> {
+        let (database, shares) = match load_database(environment, own_id) {
             Err(error) if is_damage(&error) => {
                 quarantine_file(&*environment.disk, DATABASE_FILE, error)?;
-                load_database(environment)?
+                load_database(environment, own_id)?
             }
             result => result?,
         };
         Ok(Self {
             environment: environment.clone(),
             shares: Mutex::new(shares),
-            replicas: Mutex::new(replicas),
             database: Arc::new(database),
             next_batch: Mutex::default(),
             batch_changed: Notify::new(),
@@ -108,47 +99,36 @@ impl EntryStore {
         self.shares.lock().get(&(id.client, id.round)).cloned()
     }
 
-    pub fn find_replica(&self, id: SubmissionId) -> Option<Arc<SubmissionUpload>> {
-        self.replicas.lock().get(&(id.client, id.round)).cloned()
-    }
-
-    /// Stores a share and its `replica`, and returns `true` once they are fsynced.
-    pub async fn save_share(
-        &self,
-        id: SubmissionId,
-        share: Arc<SavedShare>,
-        replica: Option<Arc<SubmissionUpload>>,
-    ) -> bool {
+    /// Stores `saved`, unless the stored share of `id` has a higher grade, and returns `true` once either is fsynced.
+    pub async fn save_share(&self, id: SubmissionId, saved: SavedShare) -> bool {
         let (waiter, durable) = oneshot::channel();
-        self.shares.lock().insert((id.client, id.round), share.clone());
         {
-            let mut batch = self.next_batch.lock();
-            batch.insertions.push((id, share));
-            if let Some(replica) = replica {
-                self.replicas.lock().insert((id.client, id.round), replica.clone());
-                batch.replica_insertions.push((id, replica));
-            }
+            let (mut batch, mut shares) = (self.next_batch.lock(), self.shares.lock());
+            let stored =
+                shares.get(&(id.client, id.round)).filter(|own| own.share.get_grade() > saved.share.get_grade());
+            let saved = stored.cloned().unwrap_or_else(|| Arc::new(saved));
+            shares.insert((id.client, id.round), saved.clone());
+            batch.insertions.push((id, saved));
             batch.waiters.push(waiter);
         }
         self.batch_changed.notify_one();
         durable.await.is_ok()
     }
 
-    /// Removes the shares of submissions that are final in `state`, and the replicas of those that are final or overdue.
+    /// Removes the shares of submissions that are final in `state`, and cuts those of overdue ones to grade 1.
     pub fn settle_submissions(&self, state: &LedgerState) {
-        let mut batch = self.next_batch.lock();
-        self.shares.lock().retain(|&(client, round), share| {
+        let (mut batch, overdue_end_round) = (self.next_batch.lock(), state.get_overdue_end_round());
+        self.shares.lock().retain(|&(client, round), saved| {
             let id = SubmissionId { round, client };
             // A server whose ledger lags behind its shares does not know their epoch yet.
-            let is_pending = share.epoch > state.epoch.number || state.is_submission_pending(share.epoch, id);
-            batch.removals.extend((!is_pending).then_some(id));
+            let is_pending = saved.epoch > state.epoch.number || state.is_submission_pending(saved.epoch, id);
+            if !is_pending {
+                batch.removals.push(id);
+            } else if round < overdue_end_round && saved.share.get_grade() > 1 {
+                *saved = Arc::new(SavedShare { epoch: saved.epoch, share: saved.share.get_prefix(1) });
+                batch.insertions.push((id, saved.clone()));
+            }
             is_pending
-        });
-        let (shares, overdue_end_round) = (self.shares.lock(), state.get_overdue_end_round());
-        self.replicas.lock().retain(|key @ &(client, round), _| {
-            let is_needed = round >= overdue_end_round && shares.contains_key(key);
-            batch.replica_removals.extend((!is_needed).then_some(SubmissionId { round, client }));
-            is_needed
         });
         self.batch_changed.notify_one();
     }
@@ -181,24 +161,21 @@ fn is_damage(error: &ServerError) -> bool {
     }
 }
 
-fn load_database(environment: &Environment) -> Result<(Database, Shares, Replicas), ServerError> {
+fn load_database(environment: &Environment, own_id: ServerId) -> Result<(Database, Shares), ServerError> {
     catch_corruption(|| {
         let mut database = open_database(environment, DATABASE_FILE, CACHE_BYTES)?;
         database.check_integrity().map_err(redb::Error::from)?;
         environment.disk.open_file(DATABASE_FILE)?.rewrite_content()?;
-        write_batch(&database, &WriteBatch::default())?;
-        let (shares, replicas) = (read_shares(&database, SHARES)?, read_shares(&database, REPLICAS)?);
-        Ok((database, shares, replicas))
+        migrate_database(&database, own_id)?;
+        let shares = read_shares(&database)?;
+        Ok((database, shares))
     })
 }
 
-/// Loads the shares or replicas in `table`. A damaged one is left out, since other members of its committee have theirs.
-fn read_shares<T: DeserializeOwned>(
-    database: &Database,
-    table: SubmissionTable,
-) -> Result<BTreeMap<(ClientId, Round), T>, redb::Error> {
+/// Loads the shares. A damaged one is left out, since other members of its committee have theirs.
+fn read_shares(database: &Database) -> Result<Shares, redb::Error> {
     let mut shares = BTreeMap::new();
-    for entry in database.begin_read()?.open_table(table)?.iter()? {
+    for entry in database.begin_read()?.open_table(SHARES)?.iter()? {
         let (key, record) = entry?;
         let (client, round) = key.value();
         match decode_record(SUBMISSION_VERSION, record.value()) {
@@ -209,27 +186,17 @@ fn read_shares<T: DeserializeOwned>(
     Ok(shares)
 }
 
-fn update_table<T: Serialize>(
-    transaction: &WriteTransaction,
-    table: SubmissionTable,
-    insertions: &[(SubmissionId, T)],
-    removals: &[SubmissionId],
-) -> Result<(), redb::Error> {
-    let mut table = transaction.open_table(table)?;
-    for (id, value) in insertions {
-        table.insert((id.client.0, id.round), &*encode_record(SUBMISSION_VERSION, value))?;
-    }
-    for id in removals {
-        table.remove((id.client.0, id.round))?;
-    }
-    Ok(())
-}
-
 fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
-    update_table(&transaction, SHARES, &batch.insertions, &batch.removals)?;
-    update_table(&transaction, REPLICAS, &batch.replica_insertions, &batch.replica_removals)?;
-    transaction.delete_table(DELIVERED)?;
+    {
+        let mut table = transaction.open_table(SHARES)?;
+        for (id, saved) in &batch.insertions {
+            table.insert((id.client.0, id.round), &*encode_record(SUBMISSION_VERSION, saved))?;
+        }
+        for id in &batch.removals {
+            table.remove((id.client.0, id.round))?;
+        }
+    }
     Ok(transaction.commit()?)
 }
 
@@ -241,13 +208,13 @@ mod tests {
     use super::*;
 
     fn open_store(disk: &MemoryDisk) -> Result<EntryStore, ServerError> {
-        EntryStore::open(&Environment::from_disk(Arc::new(disk.clone())))
+        EntryStore::open(&Environment::from_disk(Arc::new(disk.clone())), ServerId(0))
     }
 
     /// Returns a disk that holds submissions of client 3 in rounds 0 to 999.
     fn create_database() -> MemoryDisk {
         let disk = MemoryDisk::new();
-        let share = Arc::new(SavedShare { epoch: 1, share: qpost_protocol::codec::decode(&[0]).unwrap() });
+        let share = Arc::new(SavedShare { epoch: 1, share: qpost_protocol::codec::decode(&[1, 0]).unwrap() });
         let insertions = (0..1000).map(|round| (SubmissionId { round, client: ClientId(3) }, share.clone())).collect();
         write_batch(&open_store(&disk).unwrap().database, &WriteBatch { insertions, ..WriteBatch::default() }).unwrap();
         disk

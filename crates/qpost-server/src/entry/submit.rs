@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
-use qpost_protocol::submission::{EntryShare, SubmissionUpload};
+use qpost_protocol::submission::{Grade, GradedShare};
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
@@ -22,18 +21,6 @@ pub struct SubmissionHeader {
     pub epoch: u64,
     /// Which of the client's entry committees this is.
     pub choice: u8,
-}
-
-/// A share that its client has authenticated, and the replica from which it follows if that holds for it too.
-pub struct ReceivedShare {
-    pub(super) share: EntryShare,
-    pub(super) replica: Option<Arc<SubmissionUpload>>,
-}
-
-impl From<EntryShare> for ReceivedShare {
-    fn from(share: EntryShare) -> Self {
-        Self { share, replica: None }
-    }
 }
 
 /// Returns the epoch `number` if clients may use it in `round`. A further epoch does not shorten the overlap, since
@@ -72,7 +59,9 @@ fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare)
         return Err(Refusal::Malformed);
     }
     if let Some(earlier) = entry.store.find_share(id) {
-        return if encode(&earlier) == encode(saved) { Ok(()) } else { Err(Refusal::OverQuota) };
+        let grade = earlier.share.get_grade().min(saved.share.get_grade());
+        let is_same = earlier.epoch == saved.epoch && earlier.share.get_prefix(grade) == saved.share.get_prefix(grade);
+        return is_same.then_some(()).ok_or(Refusal::OverQuota);
     }
     if id.round.saturating_sub(state.round) > MAX_LEDGER_LAG_ROUNDS {
         return Err(Refusal::Unavailable);
@@ -97,20 +86,15 @@ fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare)
     Ok(())
 }
 
-/// Saves a share and its replica. `Ok` is the acknowledgement, and follows the fsync.
-pub async fn save_submission(
-    entry: &Entry,
-    header: SubmissionHeader,
-    received: impl Into<ReceivedShare>,
-) -> Result<(), Refusal> {
-    let ReceivedShare { share, replica } = received.into();
-    let (id, saved) = (header.id, SavedShare { epoch: header.epoch, share });
+/// Saves a share that its client has authenticated, and returns its grade. `Ok` is the acknowledgement, and follows the fsync.
+pub async fn save_submission(entry: &Entry, header: SubmissionHeader, share: GradedShare) -> Result<Grade, Refusal> {
+    let (id, grade, saved) = (header.id, share.get_grade(), SavedShare { epoch: header.epoch, share });
     check_submission(entry, header, &saved)?;
-    if !entry.store.save_share(id, Arc::new(saved), replica).await {
+    if !entry.store.save_share(id, saved).await {
         return Err(Refusal::Unavailable);
     }
     if entry.last_submit_round.lock().replace(id.round) != Some(id.round) {
         entry.context.report_phase(id.round, Phase::Submit);
     }
-    Ok(())
+    Ok(grade)
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use qpost_net::Connection;
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::chain::ChainPosition;
-use qpost_protocol::submission::ShareDigest;
+use qpost_protocol::submission::{Grade, ShareDigest};
 use qpost_protocol::wire::{
     DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response, RetiredClients, ShareSource,
     compute_directory_digest,
@@ -19,7 +19,7 @@ use super::fence::{accept_fence, find_fenced_response};
 use super::open_connections::OpenConnections;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
-use crate::entry::{SubmissionHeader, check_header, relay_upload, save_submission};
+use crate::entry::{SubmissionHeader, check_header, complete_relay, relay_upload, save_submission};
 use crate::epochs::read_proof;
 use crate::ledger::{LedgerState, Transaction};
 
@@ -66,11 +66,12 @@ fn check_admission(inbound: &Inbound, admission: &ClientAdmission) -> Result<(),
     Ok(())
 }
 
-fn build_acknowledgement(inbound: &Inbound, id: SubmissionId, result: Result<(), Refusal>) -> Response {
+fn build_acknowledgement(inbound: &Inbound, id: SubmissionId, result: Result<Grade, Refusal>) -> Response {
     let state = &inbound.context.get_view().state;
     Response::Acknowledgement {
         round: id.round,
-        result,
+        result: result.map(|_| ()),
+        grade: result.unwrap_or(0),
         status: get_public_status(&inbound.context.environment.clock, state),
     }
 }
@@ -155,7 +156,7 @@ async fn handle_request(
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
             let result = match (share, admitted.and_then(|()| check_header(&inbound.entry, header))) {
                 (_, Err(refusal)) => Err(refusal),
-                (ShareSource::Attached(share), _) => save_submission(&inbound.entry, header, share).await,
+                (ShareSource::Attached(share), _) => save_submission(&inbound.entry, header, share.into()).await,
                 (ShareSource::Relayed(digest), _) => {
                     expected_share.send_replace(Some(ExpectedShare { header, digest }));
                     return None;
@@ -165,9 +166,12 @@ async fn handle_request(
         }
         (Request::RaiseFence(certificate), _) => accept_fence(&inbound.context, *certificate).await,
         (_, Err(refusal)) => Err(refusal),
-        (Request::Relay { epoch, round, choice, upload }, _) => {
+        (Request::Relay { epoch, round, choice, grade, upload }, _) => {
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
-            return relay_upload(&inbound.entry, header, upload).await.err().map(Response::Refused);
+            return relay_upload(&inbound.entry, header, grade, upload).await.err().map(Response::Refused);
+        }
+        (Request::CompleteRelay { round }, _) => {
+            return complete_relay(&inbound.entry, SubmissionId { round, client }).await.err().map(Response::Refused);
         }
         (Request::Fetch { epoch, round, upload }, _) => {
             let id = SubmissionId { round, client };
@@ -239,7 +243,7 @@ async fn save_relayed_shares(
 pub fn build_disk_refusal(clock: &Clock, state: &LedgerState, request: &Request) -> Response {
     let &Request::Submit { round, .. } = request else { return Response::Refused(Refusal::DiskFailed) };
     let status = get_public_status(clock, state);
-    Response::Acknowledgement { round, result: Err(Refusal::DiskFailed), status }
+    Response::Acknowledgement { round, result: Err(Refusal::DiskFailed), grade: 0, status }
 }
 
 /// Serves a client whose `admission` is authentic and matches the connection's key.

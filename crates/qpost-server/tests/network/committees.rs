@@ -21,7 +21,7 @@ impl Observer for PieceCorrupter {
 }
 
 /// Has client 0 save a message while client 1 is stopped. Returns the members of its committee, the gateway first.
-fn save_single_submission(cluster: &mut Cluster) -> Vec<usize> {
+pub fn save_single_submission(cluster: &mut Cluster) -> Vec<usize> {
     cluster.stop_client(1);
     save_message_and_leave(cluster);
     let get_log = |server: usize| cluster.servers[server].log.lock();
@@ -34,7 +34,7 @@ fn save_single_submission(cluster: &mut Cluster) -> Vec<usize> {
     members
 }
 
-/// Restarts `server` without its shares and replicas.
+/// Restarts `server` without its shares.
 pub fn restart_without_submissions(cluster: &mut Cluster, server: usize) {
     cluster.crash_servers(server..server + 1);
     cluster.simulation.get_disk(cluster.servers[server].host).remove_file("submissions.redb").unwrap();

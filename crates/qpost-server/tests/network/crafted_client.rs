@@ -171,7 +171,13 @@ impl Crafter<'_> {
         let submission = split_submission(self.epoch, self.id, &keys, &cell, &mut self.rng);
         let fetch = self.create_fetch(&keys, false);
         Some([
-            Request::Relay { epoch, round, choice: 0, upload: submission },
+            Request::Relay {
+                epoch,
+                round,
+                choice: 0,
+                grade: self.epoch.get_save_rule().get_max_grade(),
+                upload: submission,
+            },
             Request::Fetch { epoch, round, upload: fetch },
         ])
     }

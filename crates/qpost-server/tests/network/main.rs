@@ -20,6 +20,7 @@ mod disk;
 mod endorsement;
 mod expiry;
 mod floods;
+mod grades;
 mod incarnations;
 mod lineages;
 mod long_scans;

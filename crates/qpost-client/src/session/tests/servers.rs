@@ -374,15 +374,19 @@ impl Servers {
             }
             Request::Submit { epoch, round, share, .. } => {
                 let id = SubmissionId { round, client };
-                let share = match share {
-                    ShareSource::Attached(share) => share,
+                let (share, grade) = match share {
+                    ShareSource::Attached(share) => (share, 1),
                     ShareSource::Relayed(digest) => {
-                        let encode_share = |upload: &SubmissionUpload| {
-                            upload.encode_shares(&self.epochs[epoch as usize], id, &[server]).remove(0)
+                        let epoch = &self.epochs[epoch as usize];
+                        let find_share = |upload: &SubmissionUpload| {
+                            let indices = 0..epoch.get_save_rule().get_max_grade();
+                            let digests = upload.encode_graded_shares(epoch, &[server], indices)[0]
+                                .compute_digests(epoch.number, id);
+                            let (_, grade) = digests.into_iter().zip(1..).find(|&(own, _)| own == digest)?;
+                            Some((upload.encode_shares(epoch, id, &[server]).remove(0), grade))
                         };
                         let is_skipped = self.faults.get(&round) == Some(&Fault::SkipMembers) && server.0 >= 7;
-                        let share = self.uploads.get(&id).filter(|_| !is_skipped).map(encode_share);
-                        let Some(share) = share.filter(|share| share.compute_digest(epoch, id) == digest) else {
+                        let Some(share) = self.uploads.get(&id).filter(|_| !is_skipped).and_then(find_share) else {
                             let waiting = WaitingSubmit { server, request, outlet: outlet.clone() };
                             return self.waiting_submits.entry(id).or_default().push(waiting);
                         };
@@ -396,7 +400,7 @@ impl Servers {
                         status,
                     ),
                 };
-                Response::Acknowledgement { round, result, status }
+                Response::Acknowledgement { round, result, grade, status }
             }
             Request::Fetch { epoch, round, upload } => {
                 assert!(list_gateways(&self.epochs[epoch as usize], SubmissionId { round, client }).contains(&server));

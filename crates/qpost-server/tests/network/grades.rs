@@ -1,0 +1,90 @@
+//! Graded shares in committees that tolerate ten Byzantine members.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use qpost_admin::ParameterChanges;
+use qpost_protocol::{ClientId, ServerId, SubmissionId};
+use qpost_server::Observer;
+
+use crate::cluster::{Cluster, ROUND};
+use crate::committees::{restart_without_submissions, save_single_submission};
+
+const SERVER_COUNT: usize = 50;
+
+/// Discards what a gateway relays to the `skipped` members, and counts the messages to the others.
+struct RelayFilter {
+    skipped: Vec<usize>,
+    message_count: Arc<AtomicUsize>,
+}
+
+impl Observer for RelayFilter {
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        match step {
+            "relay" if self.skipped.contains(&to.0.into()) => payload.clear(),
+            "relay" => _ = self.message_count.fetch_add(1, Ordering::Relaxed),
+            _ => {}
+        }
+    }
+}
+
+/// Alters every element in the last 24 bytes of each batch that has elements, and keeps it decodable.
+struct TailCorrupter;
+
+impl Observer for TailCorrupter {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "forward" && !payload.ends_with(&[0, 0]) {
+            payload.iter_mut().rev().take(24).skip(1).for_each(|byte| *byte ^= 1);
+        }
+    }
+}
+
+/// Nine members send wrong pieces and two have lost theirs, so the other four have 8 of the 7 required symbols.
+#[test]
+fn saved_cell_is_reconstructed_from_four_members_with_shares_of_the_lowest_grade() {
+    let mut cluster = Cluster::start_network(1, SERVER_COUNT, ParameterChanges::default());
+    let members = save_single_submission(&mut cluster);
+    [0, 14].into_iter().for_each(|index| restart_without_submissions(&mut cluster, members[index]));
+    members[1..10]
+        .iter()
+        .for_each(|&server| *cluster.servers[server].interceptor.lock() = Some(Box::new(TailCorrupter)));
+    cluster.start_client(1);
+    cluster.run_rounds(2);
+    assert_eq!(cluster.clients[1].1.lock().read_texts, [""; 0]);
+    cluster.assert_all_read(5);
+}
+
+/// The links carry 14 whole uploads in about 0.8 of the relay timeout.
+#[test]
+fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spare_gateway() {
+    let mut cluster = Cluster::start_network(2, SERVER_COUNT, ParameterChanges::default());
+    cluster.stop_client(1);
+    let is_member = |&server: &usize| cluster.servers[server].log.lock().submitters.contains(ClientId(0));
+    let members = Vec::from_iter((0..SERVER_COUNT).filter(is_member));
+    for &server in &members {
+        cluster.simulation.set_host_bandwidth(cluster.servers[server].host, 1_200_000.try_into().ok());
+    }
+    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+    let elapsed_millis = cluster.simulation.get_unix_millis() - cluster.start_unix_millis;
+    let (round_millis, mut message_counts) = (ROUND.as_millis() as u64, Vec::new());
+    let first_round = elapsed_millis / round_millis + 1;
+    let delay_millis = first_round * round_millis + round_millis / 10 - elapsed_millis;
+    cluster.simulation.run_for(std::time::Duration::from_millis(delay_millis)).unwrap();
+    for (round, skipped_count) in (first_round..).zip([0, 2, 0, 2, 2, 4]) {
+        let message_count = Arc::new(AtomicUsize::new(0));
+        for &server in &members {
+            let filter =
+                RelayFilter { skipped: members[..skipped_count].to_vec(), message_count: message_count.clone() };
+            *cluster.servers[server].interceptor.lock() = Some(Box::new(filter));
+        }
+        cluster.simulation.run_for(ROUND).unwrap();
+        let client = client.clone();
+        let status = cluster.simulation.run_task(host, ROUND, |_| async move { client.get_status().await });
+        assert_eq!(status.unwrap().unwrap().network.unwrap().last_saved_round, Some(round));
+        let id = SubmissionId { round, client: ClientId(0) };
+        assert_eq!(cluster.servers.iter().filter(|server| server.log.lock().relayed.contains(id)).count(), 1);
+        message_counts.push(message_count.load(Ordering::Relaxed));
+    }
+    // Members that stay silent raise the first grade, so they cause only one completion.
+    assert_eq!(message_counts, [15, 2 * 13, 15, 2 * 13, 13, 2 * 11]);
+}
