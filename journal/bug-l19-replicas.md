@@ -9,6 +9,8 @@ their gateway skipped four honest members. That needs t of at least 5, and so 25
 
 ## Fix
 
+[Graded shares](graded-shares.md) have since replaced the replicas, with the same bound.
+
 From t = 5, a member acknowledges only a whole upload, a *replica*. The honest ones among any eleven then suffice, down to one.
 
 | part | change |
