@@ -1,5 +1,6 @@
 //! Graded shares in committees that tolerate ten Byzantine members.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -12,7 +13,7 @@ use crate::committees::{restart_without_submissions, save_single_submission};
 
 const SERVER_COUNT: usize = 50;
 
-/// Discards what a gateway relays to the `skipped` members, and counts the messages to the others.
+/// Discards what a gateway relays to the `skipped` members, and counts all its messages.
 struct RelayFilter {
     skipped: Vec<usize>,
     message_count: Arc<AtomicUsize>,
@@ -20,10 +21,9 @@ struct RelayFilter {
 
 impl Observer for RelayFilter {
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
-        match step {
-            "relay" if self.skipped.contains(&to.0.into()) => payload.clear(),
-            "relay" => _ = self.message_count.fetch_add(1, Ordering::Relaxed),
-            _ => {}
+        if step == "relay" {
+            self.message_count.fetch_add(1, Ordering::Relaxed);
+            payload.retain(|_| !self.skipped.contains(&to.0.into()));
         }
     }
 }
@@ -60,24 +60,28 @@ fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spa
     let mut cluster = Cluster::start_network(2, SERVER_COUNT, ParameterChanges::default());
     cluster.stop_client(1);
     let is_member = |&server: &usize| cluster.servers[server].log.lock().submitters.contains(ClientId(0));
-    let members = Vec::from_iter((0..SERVER_COUNT).filter(is_member));
-    for &server in &members {
-        cluster.simulation.set_host_bandwidth(cluster.servers[server].host, 1_200_000.try_into().ok());
-    }
+    let mut members = Vec::from_iter((0..SERVER_COUNT).filter(is_member));
     let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
     let elapsed_millis = cluster.simulation.get_unix_millis() - cluster.start_unix_millis;
     let (round_millis, mut message_counts) = (ROUND.as_millis() as u64, Vec::new());
     let first_round = elapsed_millis / round_millis + 1;
     let delay_millis = first_round * round_millis + round_millis / 10 - elapsed_millis;
     cluster.simulation.run_for(std::time::Duration::from_millis(delay_millis)).unwrap();
-    for (round, skipped_count) in (first_round..).zip([0, 2, 0, 2, 2, 4]) {
+    // A gateway cannot be skipped, so those of the past rounds are.
+    members.sort_by_key(|&server| !cluster.servers[server].log.lock().relayed.iter().any(|id| id.client.0 == 0));
+    for (round, skipped_count) in (first_round..).zip([0, 2, 0, 2, 2, 3]) {
         let message_count = Arc::new(AtomicUsize::new(0));
         for &server in &members {
             let filter =
                 RelayFilter { skipped: members[..skipped_count].to_vec(), message_count: message_count.clone() };
             *cluster.servers[server].interceptor.lock() = Some(Box::new(filter));
         }
-        cluster.simulation.run_for(ROUND).unwrap();
+        // The limit applies only while the client submits, so that it slows no computation.
+        for (tenths, bits_per_second) in [(6, 0), (3, 1_800_000), (1, 0)] {
+            let hosts = members.iter().map(|&server| cluster.servers[server].host);
+            hosts.for_each(|host| cluster.simulation.set_host_bandwidth(host, NonZeroU64::new(bits_per_second)));
+            cluster.simulation.run_for(ROUND * tenths / 10).unwrap();
+        }
         let client = client.clone();
         let status = cluster.simulation.run_task(host, ROUND, |_| async move { client.get_status().await });
         assert_eq!(status.unwrap().unwrap().network.unwrap().last_saved_round, Some(round));
@@ -86,5 +90,5 @@ fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spa
         message_counts.push(message_count.load(Ordering::Relaxed));
     }
     // Members that stay silent raise the first grade, so they cause only one completion.
-    assert_eq!(message_counts, [15, 2 * 13, 15, 2 * 13, 13, 2 * 11]);
+    assert_eq!(message_counts, [1, 2, 1, 2, 1, 2].map(|send_count| 14 * send_count));
 }
