@@ -218,6 +218,7 @@ impl Client {
             held_message_count: queue.held_message_count,
             withheld_message_count: self.store.read(|records| records.count_withheld_messages())?,
             queued_cell_count: queue.cell_count,
+            stalled_file_count: queue.stalled_file_count,
             cells_per_round,
             mailbox_request: qpost_protocol::ownership::encode_request(&self.identity.admission),
             round_millis,

@@ -10,7 +10,7 @@ use qpost_rounds::RoundsError;
 use qpost_runtime::is_disk_full;
 use qpost_store::{StoreError, TransactionError};
 
-use crate::MessageState;
+use crate::{MAX_FILE_BYTES, MessageReference, MessageState};
 
 /// The reason that a client operation fails.
 #[derive(Debug, thiserror::Error)]
@@ -73,6 +73,9 @@ pub enum ClientError {
     /// The user has blocked the recipient.
     #[error("you have blocked {0:?}; unblock the contact to write to it")]
     BlockedRecipient(String),
+    /// Several recipients are refused.
+    #[error("nothing was queued, because {} recipients are invalid: {}", .0.len(), describe_recipients(.0))]
+    InvalidRecipients(Vec<ClientError>),
     /// The list of recipients is empty.
     #[error("the message has no recipient")]
     NoRecipient,
@@ -101,6 +104,28 @@ pub enum ClientError {
     /// The text exceeds the size limit.
     #[error("the text is longer than the limit of {MAX_TEXT_BYTES} bytes (64 KiB); split it into several messages")]
     TextTooLong,
+    /// A file of this length exceeds the size limit.
+    #[error("the file has {0} bytes, and the limit is {MAX_FILE_BYTES} (512 KiB); compress or split it")]
+    FileTooLarge(usize),
+    /// The message does not exist, or has no file.
+    #[error("there is no {0} with a file")]
+    UnknownFile(MessageReference),
+    /// A part of the file has not arrived.
+    #[error("{name:?} is not complete: {stored_part_count} of {part_count} parts have arrived")]
+    IncompleteFile {
+        /// The file's name.
+        name: String,
+        /// The number of parts that have arrived.
+        stored_part_count: usize,
+        /// The number of all parts.
+        part_count: usize,
+    },
+    /// The sender has cancelled the file with this name.
+    #[error("the sender has cancelled {0:?} before it was complete")]
+    CancelledFile(String),
+    /// The parts of the file with this name do not match its manifest.
+    #[error("{0:?} has arrived damaged; ask its sender to send it again")]
+    DamagedFile(String),
     /// The outbox has no message with this identifier.
     #[error("the outbox has no message with id {0}")]
     UnknownMessage(u64),
@@ -127,6 +152,19 @@ pub enum ClientError {
     Io(io::Error),
 }
 
+/// Names the recipient and the cause of each of `errors`.
+fn describe_recipients(errors: &[ClientError]) -> String {
+    let describe_recipient = |error: &ClientError| match error {
+        ClientError::UnknownRecipient(name) => format!("{name:?} is unknown or has not joined yet"),
+        ClientError::InexactRecipient { name, suggestions } => format!("{name:?} is only a part of {suggestions:?}"),
+        ClientError::RevokedRecipient(name) => format!("{name:?} is revoked"),
+        ClientError::BlockedRecipient(name) => format!("{name:?} is blocked"),
+        ClientError::KeyChanged(name) => format!("{name:?} has a changed key, which you have not accepted"),
+        error => error.to_string(),
+    };
+    Vec::from_iter(errors.iter().map(describe_recipient)).join("; ")
+}
+
 /// What a caller can do about a [`ClientError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
@@ -150,7 +188,10 @@ impl ClientError {
     /// Returns the kind of the error.
     pub fn get_kind(&self) -> ErrorKind {
         match self {
-            Self::UnknownMessage(_) | Self::UnknownContact(_) | Self::UnknownBackupKey(_) => ErrorKind::NotFound,
+            Self::UnknownMessage(_) | Self::UnknownContact(_) | Self::UnknownBackupKey(_) | Self::UnknownFile(_) => {
+                ErrorKind::NotFound
+            }
+            Self::InvalidRecipients(errors) => errors.first().map_or(ErrorKind::InvalidInput, Self::get_kind),
             Self::UnknownRecipient(_)
             | Self::InexactRecipient { .. }
             | Self::RevokedRecipient(_)
@@ -159,12 +200,16 @@ impl ClientError {
             | Self::ForeignBackup
             | Self::Keystore(KeystoreError::WrongPassphrase | KeystoreError::EmptyPassphrase)
             | Self::EmptyText
+            | Self::FileTooLarge(_)
             | Self::TextTooLong => ErrorKind::InvalidInput,
             Self::KeyChanged(_)
             | Self::FingerprintMismatch(_)
             | Self::BlockedRecipient(_)
             | Self::RevokedDevice
             | Self::DraftChanged
+            | Self::IncompleteFile { .. }
+            | Self::CancelledFile(_)
+            | Self::DamagedFile(_)
             | Self::HasSentSuccessors(_)
             | Self::HasSavedSuccessor
             | Self::NotCancellable { .. } => ErrorKind::Conflict,

@@ -9,6 +9,7 @@ mod copies;
 mod creation;
 mod error;
 mod escape;
+mod files;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod mail;
@@ -29,12 +30,14 @@ pub use copies::{CopyCancellation, MessageCopy};
 pub use creation::{init_client, init_protected_client};
 pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
-pub use mail::{Draft, ExpectedDraft, check_text_length};
+pub use files::{FileStatus, NewFile, check_file_length};
+pub use mail::{Draft, ExpectedDraft, Recipients, check_text_length};
 pub use qpost_keystore::{
     IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,
     change_passphrase, read_protected_identity,
 };
 pub use qpost_messaging::MessageState;
+pub use qpost_messaging::messages::files::{MAX_FILE_BYTES, sanitize_file_name};
 pub use qpost_messaging::messages::{CancelScope, Cancellation};
 pub use qpost_protocol::contact::compute_name_key;
 pub use qpost_rounds::public_files::BOOTSTRAP_FILE;
@@ -47,4 +50,4 @@ pub use report::{
     ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
     MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult, SenderCells,
 };
-pub use store::StoredSession;
+pub use store::{InboxFilter, MessageReference, StoredSession};

@@ -1,6 +1,6 @@
 //! The methods of [`Client`] that write, list, search and delete messages.
 
-use qpost_messaging::messages::{Cancellation, CompressedContent};
+use qpost_messaging::messages::{Cancellation, CompressedContent, Message};
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
@@ -9,7 +9,18 @@ use serde::Serialize;
 use crate::contacts::{Contacts, SearchQuery};
 use crate::creation::derive_message_secret;
 use crate::error::{ClientError, Result};
-use crate::{Client, ConversationMessage, ConversationSummary, InboxMessage, OutboxMessage, SearchResult};
+use crate::{
+    Client, ConversationMessage, ConversationSummary, InboxFilter, InboxMessage, NewFile, OutboxMessage, SearchResult,
+};
+
+/// The recipients of a message.
+#[derive(Clone)]
+pub enum Recipients {
+    /// By their complete names.
+    Names(Vec<String>),
+    /// By their identifiers.
+    Ids(Vec<ClientId>),
+}
 
 /// An unsent text of a conversation.
 #[derive(Clone, Default, PartialEq, Eq, Serialize)]
@@ -52,40 +63,43 @@ impl Client {
     /// Queues `text` once for each distinct client in `names`, or for none if one is refused. Returns the outbox
     /// identifiers. No recipient learns of the others.
     pub async fn queue_messages(&self, names: Vec<String>, text: &str) -> Result<Vec<u64>> {
-        self.queue_text(text, None, move |contacts| names.iter().map(|name| contacts.resolve_name(name)).collect())
-            .await
+        self.queue_text(text, None, None, Recipients::Names(names)).await
     }
 
     /// Like [`Client::queue_messages`], for the clients with the identifiers `ids`.
     pub async fn queue_messages_by_id(&self, ids: Vec<ClientId>, text: &str) -> Result<Vec<u64>> {
-        self.queue_text(text, None, |_| Ok(ids)).await
+        self.queue_text(text, None, None, Recipients::Ids(ids)).await
     }
 
     /// Like [`Client::queue_messages_by_id`], but only if `draft` is the stored draft for `peer`, which it removes.
     pub async fn queue_draft(&self, peer: ClientId, draft: &Draft) -> Result<Vec<u64>> {
         let ids = [&[peer], &draft.also_to[..]].concat();
-        self.queue_text(&draft.text, Some(draft.clone()), |_| Ok(ids)).await
+        self.queue_text(&draft.text, None, Some(draft.clone()), Recipients::Ids(ids)).await
     }
 
-    async fn queue_text(
+    pub(crate) async fn queue_text(
         &self,
         text: &str,
+        file: Option<NewFile>,
         expected_draft: Option<Draft>,
-        resolve_ids: impl FnOnce(&Contacts) -> Result<Vec<ClientId>> + Send + 'static,
+        recipients: Recipients,
     ) -> Result<Vec<u64>> {
-        check_text_length(text.len())?;
+        if file.is_none() || !text.is_empty() {
+            check_text_length(text.len())?;
+        }
         let text = text.to_owned();
         let queue_all = move |client: &Client| {
-            let contacts = Contacts::open(client)?;
-            let recipients = contacts.list_recipients(resolve_ids(&contacts)?)?;
-            let content = CompressedContent::from_text(&text);
+            let recipients = Contacts::open(client)?.list_recipients(recipients)?;
+            let file = file.map(|file| client.encrypt_file(&file)).transpose()?;
+            let message = Message { text, file: file.as_ref().map(|file| file.manifest.clone()) };
+            let content = CompressedContent::from_message(&message);
             client.store.update(|records| {
                 if let Some(expected_draft) = expected_draft
                     && records.load_draft(recipients[0].id)? != expected_draft
                 {
                     return Err(ClientError::DraftChanged);
                 }
-                records.queue_copies(recipients, &text, &content)
+                records.queue_copies(recipients, &message.text, &content, file.as_ref())
             })
         };
         self.run_blocking(queue_all).await
@@ -124,6 +138,19 @@ impl Client {
             Ok(client.store.update(|records| records.record_inbox_listing(start_index)).unwrap_or(messages))
         };
         self.run_blocking(list_inbox).await
+    }
+
+    /// Returns the messages of the inbox that `filter` selects, in reading order, except those of blocked contacts.
+    pub async fn filter_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
+        if filter == (InboxFilter { start_index: filter.start_index, ..InboxFilter::default() }) {
+            return self.list_inbox(filter.start_index).await;
+        }
+        self.run_blocking(move |client| client.store.read(|records| records.filter_inbox(&filter))).await
+    }
+
+    /// Returns the unread messages of the senders whose names contain the words of `from`, and marks them as read.
+    pub async fn take_unread_messages(&self, from: String) -> Result<Vec<InboxMessage>> {
+        self.run_blocking(|client| client.store.update(|records| records.take_unread_messages(from))).await
     }
 
     /// Moves the messages from `peer` that wait for an earlier one to the inbox. That one is still shown if it arrives.

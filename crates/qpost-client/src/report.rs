@@ -38,6 +38,9 @@ pub struct OutboxMessage {
     /// The details of `state`.
     #[serde(flatten)]
     pub delivery: Delivery,
+    /// The file of which the text is the caption.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<crate::FileStatus>,
 }
 
 impl std::ops::Deref for OutboxMessage {
@@ -51,7 +54,7 @@ impl std::ops::Deref for OutboxMessage {
 /// The details of a sent message's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
-    /// The number of parts of the compressed text, each of which fills up to one cell.
+    /// The number of parts of the compressed text and file, each of which fills up to one cell.
     pub part_count: usize,
     /// The number of parts that the servers have saved.
     pub saved_part_count: usize,
@@ -70,6 +73,9 @@ pub struct Delivery {
     pub resend_count: u64,
     /// What a cancellation of the message requires.
     pub cancel_scope: crate::CancelScope,
+    /// Whether its file is not sent until the recipient confirms an earlier one, because 1 MiB has no receipt.
+    #[serde(default)]
+    pub is_awaiting_receipts: bool,
 }
 
 /// A message in the inbox.
@@ -89,6 +95,9 @@ pub struct InboxMessage {
     pub is_sender_revoked: bool,
     /// The time at which the message was queued, as the sender states it.
     pub sent_unix_millis: u64,
+    /// The file of which the text is the caption.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<crate::FileStatus>,
 }
 
 /// A peer with which messages have been exchanged.
@@ -144,6 +153,9 @@ pub struct ConversationMessage {
     /// The copies of a sent text for its other recipients.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub copies: Vec<crate::MessageCopy>,
+    /// The file of which the text is the caption.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<crate::FileStatus>,
 }
 
 /// The direction of a [`ConversationMessage`].
@@ -244,6 +256,9 @@ pub struct ClientStatus {
     pub withheld_message_count: usize,
     /// The cells that wait to be submitted, without those of held messages.
     pub queued_cell_count: u64,
+    /// The unsent files that wait for the receipts of earlier ones. `queued_cell_count` omits them.
+    #[serde(default)]
+    pub stalled_file_count: u64,
     /// The cells that the client sends in one round.
     pub cells_per_round: u64,
     /// The public token with which the organizer adds mailboxes to this client.
@@ -279,9 +294,9 @@ pub struct ClientStatus {
 
 impl ClientStatus {
     /// Returns the time until every queued cell is delivered if no round fails. It includes the wait for the next round.
-    /// There is no estimate before the first epoch, or while the client reports a problem.
+    /// There is no estimate before the first epoch, while the client reports a problem, or while a file is stalled.
     pub fn estimate_send_duration(&self) -> Option<Duration> {
-        if self.network.as_ref().is_some_and(|network| network.problem.is_some()) {
+        if self.stalled_file_count > 0 || self.network.as_ref().is_some_and(|network| network.problem.is_some()) {
             return None;
         }
         let round_count = self.queued_cell_count.div_ceil(self.cells_per_round.max(1)) + DELIVERY_ROUNDS;
@@ -333,6 +348,10 @@ pub enum Event {
     Receipted { id: u64 },
     /// A message is in the inbox.
     Read { from: ClientId, text: String, missing_count: u64 },
+    /// The chunks of the message's file have reached `state`. The other events concern only its caption.
+    FileProgressed { id: u64, state: MessageState },
+    /// A received file is complete.
+    FileRead { from: ClientId, name: String, content: zeroize::Zeroizing<Vec<u8>> },
     /// The status has counted further expired or undecryptable cells.
     CellsMissed,
     /// `round` has ended, and the client ran since its first half. Bytes are counted at the sockets.

@@ -7,13 +7,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use qpost_client::{
-    Cancellation, Client, ClientStatus, ContactCard, CopyCancellation, Identity, InboxMessage, KeyApproval,
-    MessageCopy, OutboxMessage, Passphrase, PassphraseSource, SearchResult, check_text_length, read_protected_identity,
+    Cancellation, Client, ClientStatus, ContactCard, CopyCancellation, Identity, InboxFilter, InboxMessage,
+    KeyApproval, MessageCopy, OutboxMessage, Passphrase, PassphraseSource, SearchResult, check_text_length,
+    read_protected_identity,
 };
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
-use crate::api::{ErrorResponse, ReloadRequest, SendRequest};
+use crate::api::{ErrorResponse, ReloadRequest, SendRequest, UnreadRequest};
 use crate::command::{CancelResponse, Command, OutboxResponse, SendResponse, execute_command};
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
@@ -125,7 +126,23 @@ impl LocalClient {
 
     /// See [`Client::list_inbox`].
     pub fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        self.call(&format!("inbox?start_index={start_index}"), None, Command::ListInbox { start_index })
+        self.filter_inbox(InboxFilter { start_index, ..InboxFilter::default() })
+    }
+
+    /// See [`Client::filter_inbox`].
+    pub fn filter_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
+        let mut query = form_urlencoded::Serializer::new(String::new());
+        query.append_pair("start_index", &filter.start_index.to_string());
+        query.extend_pairs(Some(("from", &filter.from)).filter(|_| !filter.from.is_empty()));
+        query.extend_pairs(filter.is_unread.then_some(("unread", "true")));
+        query.extend_pairs(filter.limit.map(|limit| ("limit", limit.to_string())));
+        self.call(&format!("inbox?{}", query.finish()), None, Command::FilterInbox(filter))
+    }
+
+    /// See [`Client::take_unread_messages`].
+    pub fn take_unread_messages(&self, from: &str) -> Result<Vec<InboxMessage>> {
+        let body = serde_json::to_vec(&UnreadRequest { from: from.to_owned() }).map_err(io::Error::from)?;
+        self.call("inbox/read", Some(&body), Command::TakeUnreadMessages { from: from.to_owned() })
     }
 
     /// See [`Client::list_outbox`].

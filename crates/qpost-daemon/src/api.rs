@@ -6,7 +6,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use qpost_client::{Client, ErrorKind};
+use qpost_client::{Client, ErrorKind, InboxFilter};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::command::{Command, Output, execute_command};
 use crate::error::{DaemonError, Result};
 use crate::guard::{Guard, create_page_link, log_in, require_own_origin, require_token, resume_session};
 use crate::http::{escape_response, receive_body};
-use crate::{ApiEndpoint, backups, conversations, page};
+use crate::{ApiEndpoint, backups, conversations, files, page};
 
 /// JSON escapes a byte to at most 6.
 const MAX_BODY_BYTES: usize = 8 * MAX_TEXT_BYTES;
@@ -47,11 +47,12 @@ pub struct ErrorResponse {
     pub error: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct InboxQuery {
+pub struct UnreadRequest {
+    /// Words that the sender's name must contain.
     #[serde(default)]
-    start_index: u64,
+    pub from: String,
 }
 
 #[derive(Deserialize)]
@@ -68,6 +69,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/status", get(get_status))
         .route("/v1/identity/reload", post(reload_identity))
         .route("/v1/inbox", get(list_inbox))
+        .route("/v1/inbox/read", post(take_unread_messages))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
         .route("/v1/outbox/{id}", get(get_outbox_message))
         .route("/v1/outbox/{id}/cancel", post(cancel_message))
@@ -75,6 +77,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
         .merge(conversations::create_router())
         .merge(backups::create_router())
+        .merge(files::create_router())
         .with_state(client.clone())
         .route_layer(token_layer.clone())
         // These two routes and the page's files need no token.
@@ -83,7 +86,12 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .merge(page::create_router())
         .layer(from_fn(receive_body))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .merge(backups::create_recovery_router().with_state(client).route_layer(token_layer))
+        .merge(
+            backups::create_recovery_router()
+                .merge(files::create_upload_router())
+                .with_state(client)
+                .route_layer(token_layer),
+        )
         .layer(map_response(convert_rejection))
         .layer(map_response(escape_response))
         .layer(from_fn_with_state(guard, require_own_origin))
@@ -128,8 +136,12 @@ async fn reload_identity(State(client): State<Client>, Json(request): Json<Reloa
     execute_command(&client, Command::ReloadIdentity { key: request.key }).await
 }
 
-async fn list_inbox(State(client): State<Client>, Query(query): Query<InboxQuery>) -> Result<Output> {
-    execute_command(&client, Command::ListInbox { start_index: query.start_index }).await
+async fn list_inbox(State(client): State<Client>, Query(filter): Query<InboxFilter>) -> Result<Output> {
+    execute_command(&client, Command::FilterInbox(filter)).await
+}
+
+async fn take_unread_messages(State(client): State<Client>, Json(request): Json<UnreadRequest>) -> Result<Output> {
+    execute_command(&client, Command::TakeUnreadMessages { from: request.from }).await
 }
 
 async fn list_outbox(State(client): State<Client>) -> Result<Output> {

@@ -104,7 +104,7 @@ async fn recover_mail(
     Extension(limiter): Extension<PassphraseLimiter>,
     Json(request): Json<RecoveryRequest>,
 ) -> Result<Output> {
-    let backup = BASE64_STANDARD.decode(request.backup).map_err(DaemonError::InvalidBase64)?;
+    let backup = BASE64_STANDARD.decode(request.backup).map_err(|error| DaemonError::InvalidBase64("backup", error))?;
     let passphrase = limiter.wait_for_check(request.passphrase).await?;
     execute_command(&client, Command::RecoverMail { backup, passphrase }).await
 }

@@ -3,7 +3,8 @@
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use qpost_client::{
-    Client, ContactCard, ConversationSummary, Draft, ExpectedDraft, KeyApproval, MessageCopy, OutboxMessage, Passphrase,
+    Client, ContactCard, ConversationSummary, Draft, ExpectedDraft, InboxFilter, KeyApproval, MessageCopy,
+    MessageReference, NewFile, OutboxMessage, Passphrase, Recipients,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
@@ -21,7 +22,11 @@ pub enum Command {
     RecoverMail { backup: Vec<u8>, passphrase: Option<Passphrase> },
     DismissUndecryptableMail(ClientId),
     ReloadIdentity { key: Option<Secret> },
-    ListInbox { start_index: u64 },
+    FilterInbox(InboxFilter),
+    TakeUnreadMessages { from: String },
+    QueueFile { recipients: Recipients, caption: String, file: NewFile },
+    GetFileStatus(MessageReference),
+    LoadFileContent(MessageReference),
     ListOutbox,
     GetOutboxMessage(u64),
     QueueMessages { names: Vec<String>, text: String },
@@ -110,7 +115,13 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::RecoverMail { backup, passphrase } => encode_json(client.recover_mail(backup, passphrase).await?),
         Command::DismissUndecryptableMail(id) => client.dismiss_undecryptable_mail(id).await.map(encode_json)?,
         Command::ReloadIdentity { key } => client.reload_identity(key).await.map(encode_json)?,
-        Command::ListInbox { start_index } => encode_json(client.list_inbox(start_index).await?),
+        Command::FilterInbox(filter) => encode_json(client.filter_inbox(filter).await?),
+        Command::TakeUnreadMessages { from } => encode_json(client.take_unread_messages(from).await?),
+        Command::QueueFile { recipients, caption, file } => {
+            encode_json(SendResponse::from_ids(client.queue_file(recipients, &caption, file).await?))
+        }
+        Command::GetFileStatus(reference) => encode_json(client.get_file_status(reference).await?),
+        Command::LoadFileContent(reference) => Ok(Output::Binary(client.load_file_content(reference).await?.to_vec())),
         Command::ListOutbox => encode_json(client.list_outbox().await?),
         Command::GetOutboxMessage(id) => {
             let (message, copies) = (client.get_outbox_message(id).await?, client.list_copies(id).await?);

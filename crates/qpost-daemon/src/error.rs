@@ -32,9 +32,12 @@ pub enum DaemonError {
         "the daemon did not answer ({0}), so the outcome is unknown; `qpost outbox` shows whether a message was queued"
     )]
     UnknownOutcome(Box<ureq::Error>),
-    /// A request's backup is not Base64.
-    #[error("backup is not valid Base64: {0}")]
-    InvalidBase64(base64::DecodeError),
+    /// The field of a request with this name is not Base64.
+    #[error("{0} is not valid Base64: {1}")]
+    InvalidBase64(&'static str, base64::DecodeError),
+    /// A photo cannot be reduced.
+    #[error(transparent)]
+    Photo(#[from] qpost_photo::PhotoError),
     /// A response cannot be parsed.
     #[error("the running client is of another release ({0}); restart `qpost client run`")]
     OtherRelease(serde_json::Error),
@@ -45,7 +48,7 @@ impl DaemonError {
     pub(crate) fn get_kind(&self) -> ErrorKind {
         match self {
             Self::Client(error) => error.get_kind(),
-            Self::InvalidBase64(_) => ErrorKind::InvalidInput,
+            Self::InvalidBase64(..) | Self::Photo(_) => ErrorKind::InvalidInput,
             _ => ErrorKind::Other,
         }
     }

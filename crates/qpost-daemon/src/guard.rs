@@ -26,7 +26,7 @@ const CODE_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_CODE_COUNT: usize = 16;
 
 /// Trusted Types makes the browser refuse every assignment of a string to an HTML or script sink.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 

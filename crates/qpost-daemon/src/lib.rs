@@ -7,6 +7,7 @@ mod command;
 mod conversations;
 mod daemon;
 mod error;
+mod files;
 mod guard;
 mod http;
 mod page;
@@ -25,8 +26,10 @@ pub use access::LocalClient;
 pub use daemon::{DaemonOptions, record_pending_proxy, run_daemon, unlock_and_pad_identity, unlock_identity};
 pub use error::DaemonError;
 use error::Result;
+pub use files::{PreparedFile, prepare_file};
 pub use http::serve_connections;
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
+pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 

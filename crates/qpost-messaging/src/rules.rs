@@ -134,4 +134,14 @@ pub enum Rule {
     KeepReceivingKeys,
     /// Until a restored requester replies, a message is also sent in the session that the request has displaced.
     SendInDisplacedSession,
+    /// At most 1 MiB of files to one recipient has no receipt.
+    LimitUnconfirmedFiles,
+    /// A report causes a resend of the chunks that it lacks.
+    ResendMissingChunks,
+    /// A file's timeout causes a query.
+    QueryAfterTimeout,
+    /// So does a restore of its sender.
+    QueryAfterRestore,
+    /// A file expires if its recipient has lost the confirmed caption.
+    ExpireFileWithoutCaption,
 }

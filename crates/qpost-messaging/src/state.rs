@@ -18,7 +18,8 @@ pub enum MessageState {
     Delivered,
     /// The recipient's client has sent a receipt.
     Read,
-    /// Release 0.1.0 stopped resending the message for lack of a receipt. No message enters this state any more.
+    /// It is not sent again: its recipient has lost the confirmed caption of its file in a restore, or release 0.1.0 has
+    /// stopped resending it for lack of a receipt.
     Expired,
 }
 

@@ -21,9 +21,9 @@ use qpost_rounds::Directory;
 pub use search::SearchQuery;
 pub(crate) use senders::{BlockedMailboxes, name_senders};
 
-use crate::Client;
-use crate::error::{ClientError, Result};
+use crate::error::{ClientError, ErrorKind, Result};
 use crate::store::Transaction;
+use crate::{Client, Recipients};
 
 /// The number of similar names that an error lists.
 const MAX_SUGGESTIONS: usize = 5;
@@ -60,16 +60,32 @@ impl<'a> Contacts<'a> {
         })
     }
 
-    /// Returns the distinct contacts of `ids`, in order, if there is one and messages may be sent to all.
-    pub fn list_recipients(&self, ids: Vec<ClientId>) -> Result<Vec<Contact>> {
+    /// Returns the distinct contacts of `recipients`, in order, if there is one and messages may be sent to all. Otherwise the
+    /// error names each that is refused.
+    pub fn list_recipients(&self, recipients: Recipients) -> Result<Vec<Contact>> {
         if self.client.is_revoked(&self.directory) {
             return Err(ClientError::RevokedDevice);
         }
-        if ids.is_empty() {
-            return Err(ClientError::NoRecipient);
+        let ids = match recipients {
+            Recipients::Names(names) => Vec::from_iter(names.iter().map(|name| self.resolve_name(name))),
+            Recipients::Ids(ids) => Vec::from_iter(ids.into_iter().map(Ok)),
+        };
+        let (mut seen_ids, mut contacts, mut errors) = (BTreeSet::new(), Vec::new(), Vec::new());
+        for id in ids.into_iter().filter(|id| id.as_ref().map_or(true, |&id| seen_ids.insert(id))) {
+            match id.and_then(|id| self.get_recipient(id)) {
+                Ok(contact) => contacts.push(contact),
+                Err(error) => match error.get_kind() {
+                    ErrorKind::NotFound | ErrorKind::InvalidInput | ErrorKind::Conflict => errors.push(error),
+                    _ => return Err(error),
+                },
+            }
         }
-        let mut seen_ids = BTreeSet::new();
-        ids.into_iter().filter(|&id| seen_ids.insert(id)).map(|id| self.get_recipient(id)).collect()
+        match errors.len() {
+            0 if contacts.is_empty() => Err(ClientError::NoRecipient),
+            0 => Ok(contacts),
+            1 => Err(errors.remove(0)),
+            _ => Err(ClientError::InvalidRecipients(errors)),
+        }
     }
 
     fn get_recipient(&self, id: ClientId) -> Result<Contact> {

@@ -115,7 +115,10 @@ impl Transaction<'_> {
         self.remove_sent_frames(id, u64::MAX)?;
         self.insert(CHANGED_KEYS, key, &())?;
         // The new device cannot decrypt these, and would wait for them.
-        self.update_conversation(id, |conversation| conversation.outgoing.handle_rollback(0))
+        self.update_conversation(id, |conversation| {
+            conversation.files.handle_rollback(0);
+            conversation.outgoing.handle_rollback(0)
+        })
     }
 
     pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
@@ -155,6 +158,7 @@ impl Transaction<'_> {
                 message.index = self.allocate_inbox_index()?;
                 entry.reference = MessageReference::Inbox(message.index);
                 self.remove(INBOX, (old_index, 0, 0))?;
+                self.move_file(old_index, message.index)?;
                 self.insert_text(INBOX, (message.index, 0, 0), peer, &message)?;
                 self.insert(TIMELINE, (peer.0.into(), entry.position, 0), &entry)?;
             }
@@ -168,7 +172,7 @@ impl Transaction<'_> {
             function(&mut peer.state);
             // An unblocking at any later time must not send a deleted text.
             if peer.state.is_blocked {
-                peer.conversation.outgoing.abandon_deleted_messages();
+                peer.conversation.abandon_deleted_messages();
             }
             Ok(())
         })?;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use qpost_messaging::messages::CompressedContent;
+use qpost_messaging::messages::files::EncryptedFile;
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
 use qpost_rounds::Directory;
@@ -41,17 +42,18 @@ impl<Raw: Readable> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    /// Queues `text`, which compresses to `content`, for each of `recipients`, and returns the consecutive outbox identifiers.
+    /// Calls [`Self::queue_message_with_file`] for each of `recipients`, and returns the consecutive outbox identifiers.
     pub fn queue_copies(
         &mut self,
         recipients: Vec<Contact>,
         text: &str,
         content: &CompressedContent,
+        file: Option<&EncryptedFile>,
     ) -> Result<Vec<u64>> {
         let mut ids = Vec::new();
         for recipient in recipients {
             let peer = recipient.id;
-            ids.push(self.queue_message(recipient, text.to_owned(), content)?);
+            ids.push(self.queue_message_with_file(recipient, text.to_owned(), content, file)?);
             self.remove_unused_draft_recipients(peer)?;
         }
         if let [first_id, .., last_id] = ids[..] {
@@ -101,9 +103,11 @@ impl Transaction<'_> {
         }
         for (recipient, latest_ids) in ids_by_peer {
             self.update_peer(recipient, |records, peer| {
-                let cancel_message = |&id: &u64| peer.conversation.outgoing.handle_cancellation(id, false).is_ok();
-                let cancelled_ids = Vec::from_iter(latest_ids.into_iter().filter(cancel_message));
-                records.remove_sent_messages(recipient, &mut peer.state, &cancelled_ids)
+                let mut cancelled_ids = Vec::new();
+                for id in latest_ids {
+                    cancelled_ids.extend(records.stop_message(peer, id, false)?.is_ok().then_some(id));
+                }
+                records.remove_sent_messages(peer, &cancelled_ids)
             })?;
             self.erase_sent_texts(recipient)?;
             peers.insert(recipient);

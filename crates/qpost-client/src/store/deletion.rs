@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::ratchets::RATCHET_SNAPSHOTS;
-use super::task_index::{Peer, PeerState};
+use super::task_index::Peer;
 use super::timeline::{MessageReference, TimelineEntry};
 use super::{DRAFTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
 use crate::error::{ClientError, Result};
@@ -24,14 +24,16 @@ impl Transaction<'_> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
+        self.delete_entries(peer, &entries)?;
+        Ok(entries.len() as u64)
+    }
+
+    /// Erases the messages of `entries`, and every key that decrypts their recorded cells.
+    pub(super) fn delete_entries(&mut self, peer: ClientId, entries: &[TimelineEntry]) -> Result<()> {
         let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(TimelineEntry::get_outbox_id));
-        let highest_id = self.update_peer(peer, |records, Peer { conversation, state, .. }| {
-            conversation.outgoing.handle_deletion(|id| outbox_ids.contains(&id));
-            // This client can decrypt what is sealed for itself, and an unblocking must not send a deleted text.
-            if peer == records.mailbox_ids[0] || state.is_blocked {
-                conversation.outgoing.abandon_deleted_messages();
-            }
-            records.remove_entries(peer, state, &entries).map(|()| conversation.incoming.get_highest_id().0)
+        let highest_id = self.update_peer(peer, |records, peer| {
+            records.detach_messages(peer, |id| outbox_ids.contains(&id));
+            records.remove_entries(peer, entries).map(|()| peer.conversation.incoming.get_highest_id().0)
         })?;
         if highest_id.is_some() {
             self.rotate_text_key(peer)?;
@@ -39,8 +41,40 @@ impl Transaction<'_> {
         if is_rule_enabled!(EraseSecretAtDeletion) {
             self.erase_backup_secret()?;
         }
-        self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id.unwrap_or(0))?;
-        Ok(entries.len() as u64)
+        self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id.unwrap_or(0))
+    }
+
+    /// Returns whether deleted messages are still sent to `peer`. This client can decrypt what is sealed for itself, and an
+    /// unblocking must not send a deleted text.
+    pub(super) fn keeps_deleted_messages(&self, peer: &Peer) -> bool {
+        peer.contact.id != self.mailbox_ids[0] && !peer.state.is_blocked
+    }
+
+    fn detach_messages(&self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) {
+        peer.conversation.outgoing.handle_deletion(is_deleted);
+        if !self.keeps_deleted_messages(peer) {
+            peer.conversation.outgoing.abandon_deleted_messages();
+        }
+    }
+
+    /// Stops sending the unsent message `id` and its file, or returns what that requires. A saved caption still arrives.
+    pub(super) fn stop_message(
+        &mut self,
+        peer: &mut Peer,
+        id: u64,
+        includes_successors: bool,
+    ) -> Result<Result<Cancellation, CancelScope>> {
+        let result = if self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent()) {
+            self.detach_messages(peer, |other_id| other_id == id);
+            Ok(Cancellation { outbox_ids: vec![id], may_arrive: true })
+        } else {
+            peer.conversation.outgoing.handle_cancellation(id, includes_successors)
+        };
+        result
+            .iter()
+            .flat_map(|cancellation| &cancellation.outbox_ids)
+            .try_for_each(|&id| self.cancel_file(peer, id))?;
+        Ok(result)
     }
 
     /// Returns whether `payload` repeats a text of `peer` that may have been deleted.
@@ -65,40 +99,36 @@ impl Transaction<'_> {
         if !record.state.is_unsent() {
             return Err(ClientError::NotCancellable { id, state: record.state });
         }
-        let cancellation = self.update_peer(record.to_id, |records, Peer { conversation, state, .. }| {
-            let cancellation = match conversation.outgoing.handle_cancellation(id, includes_successors) {
+        let cancellation = self.update_peer(record.to_id, |records, peer| {
+            let cancellation = match records.stop_message(peer, id, includes_successors)? {
                 Ok(cancellation) => cancellation,
                 Err(CancelScope::WithSuccessors) => return Err(ClientError::HasSentSuccessors(id)),
                 Err(_) => return Err(ClientError::HasSavedSuccessor),
             };
-            records.remove_sent_messages(record.to_id, state, &cancellation.outbox_ids).map(|()| cancellation)
+            records.remove_sent_messages(peer, &cancellation.outbox_ids).map(|()| cancellation)
         })?;
         self.erase_sent_texts(record.to_id)?;
         cancellation.ok_or(ClientError::UnknownContact(record.to_id))
     }
 
     /// Applies [`Self::remove_entries`] to the messages to `peer` with `outbox_ids`.
-    pub(super) fn remove_sent_messages(
-        &mut self,
-        peer: ClientId,
-        state: &mut PeerState,
-        outbox_ids: &[u64],
-    ) -> Result<()> {
-        let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?;
+    pub(super) fn remove_sent_messages(&mut self, peer: &mut Peer, outbox_ids: &[u64]) -> Result<()> {
+        let mut entries = self.list_last_entries(peer.contact.id, 0..u64::MAX, usize::MAX)?;
         entries.retain(|entry| entry.get_outbox_id().is_some_and(|id| outbox_ids.contains(&id)));
-        self.remove_entries(peer, state, &entries)
+        self.remove_entries(peer, &entries)
     }
 
     /// Removes the messages of `entries`. The caller then erases the key of their texts.
-    fn remove_entries(&mut self, peer: ClientId, state: &mut PeerState, entries: &[TimelineEntry]) -> Result<()> {
+    fn remove_entries(&mut self, peer: &mut Peer, entries: &[TimelineEntry]) -> Result<()> {
         for entry in entries {
+            self.remove_file(peer, entry.reference)?;
             match entry.reference {
                 MessageReference::Inbox(index) => self.remove_from_inbox(index)?,
                 MessageReference::Outbox(id) => self.remove_from_outbox(id)?,
             }
-            self.remove(TIMELINE, (peer.0.into(), entry.position, 0))?;
+            self.remove(TIMELINE, (peer.contact.id.0.into(), entry.position, 0))?;
         }
-        state.deleted_count += entries.len() as u64;
+        peer.state.deleted_count += entries.len() as u64;
         Ok(())
     }
 
@@ -113,13 +143,14 @@ impl Transaction<'_> {
         }
     }
 
-    /// Erases the text key of `peer`, and keeps its remaining messages, chunks, sealed messages and draft under the next.
+    /// Erases the text key of `peer`, and keeps its remaining messages, files, chunks, sealed messages and draft under the next.
     pub(super) fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
         let (peer_key, encapsulated_keys) = (u64::from(peer.0), self.load_encapsulated_keys(peer)?);
         self.remove_sent_frames(peer, u64::MAX)?;
         self.rotate_key(peer, KeyKind::Text)?;
         self.store_encapsulated_keys(peer, &encapsulated_keys)?;
         self.reencrypt_chunks(peer)?;
+        self.reencrypt_manifests(peer)?;
         for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
             match entry.reference {
                 MessageReference::Inbox(index) => self.reencrypt_text(INBOX, (index, 0, 0), peer)?,

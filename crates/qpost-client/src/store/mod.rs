@@ -10,7 +10,9 @@ mod deletion;
 mod drafts;
 mod events;
 mod export;
+mod file_transfers;
 mod idle_messages;
+mod inbox_listing;
 mod migration;
 mod outbox;
 mod page_sessions;
@@ -37,6 +39,8 @@ use std::ops::RangeInclusive;
 pub use backlog::StoredSums;
 pub use backup_keys::BACKUP_KEY_FILE;
 pub use export::{ExportedRecord, extract_ratchets};
+pub use inbox_listing::InboxFilter;
+use inbox_listing::InboxRecord;
 pub use page_sessions::StoredSession;
 use qpost_messaging::conversation::Ratchet;
 use qpost_messaging::messages::HistoryEntry;
@@ -50,14 +54,15 @@ pub use row_writers::ROW_WRITERS;
 pub use sending::Counters;
 pub use submissions::{ADDED_MAILBOXES, PendingSubmissions};
 use task_index::{Peer, PeerState};
+pub use timeline::MessageReference;
 use timeline::{StoredSummary, TimelineEntry};
 pub use transaction::{Records, Store, Transaction};
 pub use undecryptable::RecoveryKeys;
 
+use crate::OutboxRecord;
 use crate::polling::Backlog;
 use crate::report::ReadingForecast;
 use crate::usage::UsageLog;
-use crate::{InboxMessage, OutboxRecord};
 
 // Tables 0, 1, 12 and 140 are in `migration`. Tables 15, 34, 35 and 95 are in `qpost-store`. `v1_conversations` has the
 // numbers that only earlier releases used.
@@ -71,7 +76,7 @@ const OUTBOX: Table<OutboxRecord> = Table::new(5);
 /// By outbox identifier.
 const OUTBOX_TEXTS: Table<Erasable<String>> = Table::new(6);
 /// By inbox index.
-const INBOX: Table<Erasable<InboxMessage>> = Table::new(7);
+const INBOX: Table<Erasable<InboxRecord>> = Table::new(7);
 /// By peer and message identifier, for every message that has been read.
 const HISTORY: Table<HistoryEntry> = Table::with_version(151, 1);
 /// By dropbox row and column.

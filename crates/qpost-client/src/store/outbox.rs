@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
+use qpost_messaging::messages::files::FileProgress;
 use qpost_messaging::messages::{CancelScope, Progress};
 use qpost_protocol::ClientId;
 use qpost_rounds::Directory;
@@ -11,9 +12,9 @@ use qpost_rounds::Directory;
 use super::resends::REQUEUED_MESSAGES;
 use super::sending::PART_COUNTS;
 use super::task_index::Task;
-use super::{OUTBOX, Readable, Records};
+use super::{MessageReference, OUTBOX, Readable, Records};
 use crate::error::{ClientError, Result};
-use crate::{Delivery, OutboxMessage, OutboxRecord};
+use crate::{Delivery, MessageState, OutboxMessage, OutboxRecord};
 
 /// What waits to be delivered.
 #[derive(Default)]
@@ -21,14 +22,24 @@ pub struct QueueSize {
     /// Without those of held messages.
     pub cell_count: u64,
     pub held_message_count: u64,
-    /// The messages in state `saved`, and the deleted ones that are not delivered.
+    /// The messages in state `saved`, and the deleted ones and the aborts of files that are not delivered.
     pub saved_message_count: u64,
+    /// The unsent files that wait for the receipts of earlier ones. `cell_count` omits them.
+    pub stalled_file_count: u64,
 }
 
-/// For each peer that a listing has met: whether its mail is held, and the progress by outbox identifier.
+struct PeerProgress {
+    is_held: bool,
+    /// By outbox identifier.
+    messages: BTreeMap<u64, Progress>,
+    /// By outbox identifier.
+    files: BTreeMap<u64, FileProgress>,
+}
+
+/// The progress of each peer that a listing has met.
 pub(super) struct ProgressCache<'a> {
     directory: &'a Directory,
-    peers: BTreeMap<ClientId, (bool, BTreeMap<u64, Progress>)>,
+    peers: BTreeMap<ClientId, PeerProgress>,
 }
 
 impl<'a> ProgressCache<'a> {
@@ -40,8 +51,10 @@ impl<'a> ProgressCache<'a> {
 impl<Raw: Readable> Records<Raw> {
     pub fn list_outbox(&self, directory: &Directory, ids: RangeInclusive<u64>) -> Result<Vec<OutboxMessage>> {
         let mut cache = ProgressCache::new(directory);
-        let create_message =
-            |record| Ok(OutboxMessage { delivery: self.compute_delivery(&mut cache, &record)?, record });
+        let create_message = |record: OutboxRecord| {
+            let file = self.find_file_status(MessageReference::Outbox(record.id))?;
+            Ok(OutboxMessage { delivery: self.compute_delivery(&mut cache, &record)?, record, file })
+        };
         let records = self.list_values(OUTBOX, (*ids.start(), 0, 0)..=(*ids.end(), 0, 0), usize::MAX)?;
         records.into_iter().map(create_message).collect()
     }
@@ -51,22 +64,28 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     pub(super) fn compute_delivery(&self, cache: &mut ProgressCache, record: &OutboxRecord) -> Result<Delivery> {
-        let (is_held, progress) = match cache.peers.entry(record.to_id) {
+        let PeerProgress { is_held, messages, files } = match cache.peers.entry(record.to_id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let peer = self.load_complete_peer(record.to_id)?;
                 let messages = peer.conversation.outgoing.list_progress().into_iter();
                 let messages = messages.filter_map(|message| Some((message.outbox_id?, message)));
-                entry.insert((peer.is_held(cache.directory)?, messages.collect()))
+                let files = peer.conversation.files.outgoing.list_progress().into_iter();
+                let files = files.filter_map(|file| Some((file.outbox_id?, file))).collect();
+                entry.insert(PeerProgress {
+                    is_held: peer.is_held(cache.directory)?,
+                    messages: messages.collect(),
+                    files,
+                })
             }
         };
-        let progress = progress.get(&record.id);
+        let progress = messages.get(&record.id);
         let part_count = match progress {
             Some(progress) => progress.part_count,
             None => self.get(PART_COUNTS, (record.id, 0, 0))?.unwrap_or(1),
         };
         let resends = self.get(REQUEUED_MESSAGES, (record.id, 0, 0))?.unwrap_or_default();
-        Ok(Delivery {
+        let caption = Delivery {
             part_count,
             saved_part_count: progress.map_or(part_count, |progress| progress.saved_part_count),
             is_held: *is_held && progress.is_some_and(|progress| progress.is_queued),
@@ -75,6 +94,25 @@ impl<Raw: Readable> Records<Raw> {
             is_receipt_overdue: progress.is_some_and(|progress| progress.is_suspended || resends.has_timed_out),
             resend_count: resends.resend_count,
             cancel_scope: progress.map_or(CancelScope::None, |progress| progress.cancel_scope),
+            is_awaiting_receipts: false,
+        };
+        let Some(manifest) = self.find_manifest(MessageReference::Outbox(record.id))? else { return Ok(caption) };
+        let (chunk_count, file) = (usize::from(manifest.chunk_count), files.get(&record.id));
+        let has_flag = |get_flag: fn(&FileProgress) -> bool| file.is_some_and(get_flag);
+        let is_caption_saved = progress.is_none_or(|progress| progress.is_saved);
+        Ok(Delivery {
+            part_count: caption.part_count + chunk_count,
+            saved_part_count: caption.saved_part_count + file.map_or(chunk_count, |file| file.saved_chunk_count),
+            is_held: caption.is_held || (*is_held && has_flag(|file| file.queued_chunk_count > 0)),
+            is_unconfirmed: caption.is_unconfirmed || has_flag(|file| file.is_suspended),
+            is_receipt_overdue: caption.is_receipt_overdue || has_flag(|file| file.has_timed_out),
+            cancel_scope: if is_caption_saved && record.state.is_unsent() {
+                CancelScope::Single
+            } else {
+                caption.cancel_scope
+            },
+            is_awaiting_receipts: has_flag(|file| file.is_awaiting_receipts),
+            ..caption
         })
     }
 
@@ -84,10 +122,30 @@ impl<Raw: Readable> Records<Raw> {
             let peer = self.load_complete_peer(id)?;
             let (outgoing, is_held) = (&peer.conversation.outgoing, peer.is_held(directory)?);
             size.cell_count += if is_held { 0 } else { outgoing.count_queued_cells() };
-            for message in outgoing.list_progress().iter().filter(|message| !message.is_delivered) {
-                let is_deleted = message.outbox_id.is_none();
-                size.held_message_count += u64::from(is_held && message.is_queued && !is_deleted);
-                size.saved_message_count += u64::from(if is_deleted { !is_held } else { message.is_saved });
+            let mut messages = BTreeMap::from_iter(outgoing.list_progress().into_iter().map(|message| {
+                let Progress { id, outbox_id, is_queued, is_saved, is_delivered, .. } = message;
+                (id, (outbox_id, is_queued, is_saved, is_delivered))
+            }));
+            let files = &peer.conversation.files.outgoing;
+            for file in files.list_progress() {
+                let (_, is_queued, is_saved, is_delivered) =
+                    messages.entry(file.id).or_insert((file.outbox_id, false, true, true));
+                *is_queued |= file.queued_chunk_count > 0;
+                *is_saved &= !file.state.is_unsent();
+                *is_delivered &= file.state == MessageState::Delivered;
+                match file.is_awaiting_receipts {
+                    _ if is_held => {}
+                    true => size.stalled_file_count += 1,
+                    false => size.cell_count += file.queued_chunk_count as u64,
+                }
+            }
+            size.saved_message_count += if is_held { 0 } else { files.count_undelivered_aborts() as u64 };
+            for (outbox_id, is_queued, is_saved, _) in
+                messages.into_values().filter(|&(.., is_delivered)| !is_delivered)
+            {
+                let is_deleted = outbox_id.is_none();
+                size.held_message_count += u64::from(is_held && is_queued && !is_deleted);
+                size.saved_message_count += u64::from(if is_deleted { !is_held } else { is_saved });
             }
         }
         Ok(size)

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Elements;
 use qpost_messaging::envelope::MessageSecret;
-use qpost_messaging::messages::{Action, History, IdleScope, ReceivedPayload, ShownMessage};
+use qpost_messaging::messages::files::Files;
+use qpost_messaging::messages::{Action, History, IdleScope, Message, ReceivedPayload, ShownMessage};
 use qpost_messaging::{Arrival, UnreadCells, Watermark};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::position::Position;
@@ -15,7 +16,9 @@ use super::approvals::FIRST_HIDDEN_INDICES;
 use super::chunks::StoredChunk;
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, DEFERRED_CELLS, HISTORY, INBOX, Key, Readable, Records, SINGLE_KEY, Table, Transaction};
+use super::{
+    ALL_KEYS, DEFERRED_CELLS, HISTORY, INBOX, InboxRecord, Key, Readable, Records, SINGLE_KEY, Table, Transaction,
+};
 use crate::error::Result;
 use crate::polling::Backlog;
 use crate::{Event, InboxMessage};
@@ -49,7 +52,7 @@ impl<Raw: Readable> Records<Raw> {
             blocked_ids.extend(self.get_peer_state(id)?.is_blocked.then_some(id));
         }
         messages.retain(|message| !blocked_ids.contains(&message.from_id));
-        Ok(messages)
+        messages.into_iter().map(|record| self.load_inbox_message(record)).collect()
     }
 
     /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for `messages`, the list from `start_index`.
@@ -75,7 +78,7 @@ impl<Raw: Readable> Records<Raw> {
         let mut indices = BTreeMap::new();
         for &InboxMessage { index: listed_index, .. } in messages {
             if next_index < listed_index {
-                for InboxMessage { from_id, index, .. } in
+                for InboxRecord { from_id, index, .. } in
                     self.list_erasable(INBOX, (next_index, 0, 0)..=(listed_index - 1, 0, 0))?
                 {
                     if self.get(FIRST_HIDDEN_INDICES, (from_id.0.into(), 0, 0))?.is_none_or(|first| index < first) {
@@ -132,7 +135,7 @@ impl Transaction<'_> {
     pub(super) fn record_payload(
         &mut self,
         sender: ClientId,
-        payload: ReceivedPayload,
+        mut payload: ReceivedPayload,
         arrival: Arrival,
     ) -> Result<()> {
         let mut history = History::new();
@@ -140,9 +143,10 @@ impl Transaction<'_> {
             history.extend(self.get(HISTORY, (sender.0.into(), id.0, 0))?.map(|entry| (id, entry)));
         }
         let scope = self.get_peer(sender)?.conversation.outgoing.get_payload_scope(&payload);
-        self.update_peer_in_scope(sender, scope, |records, Peer { conversation, state, .. }| {
-            state.has_answered |= payload.is_answer;
-            let (transitions, actions) = conversation.handle_payload(payload, arrival, &history);
+        self.update_peer_in_scope(sender, scope, |records, peer| {
+            records.record_file_items(peer, &mut payload, arrival)?;
+            peer.state.has_answered |= payload.is_answer;
+            let (transitions, actions) = peer.conversation.handle_payload(payload, arrival, &history);
             records.apply_transitions(transitions)?;
             records.apply_actions(sender, actions)
         })?;
@@ -163,8 +167,12 @@ impl Transaction<'_> {
                 |records, Peer { contact, conversation, .. }| {
                     let (messages, actions) = conversation.poll_messages(unread_cells.get_watermark(id));
                     for message in messages {
-                        records.append_to_inbox(secret, contact, is_revoked(id)?, message)?;
+                        records.append_to_inbox(secret, contact, is_revoked(id)?, message, &mut conversation.files)?;
                     }
+                    records.apply_file_actions(
+                        id,
+                        conversation.files.incoming.poll_files(unread_cells.get_watermark(id)),
+                    )?;
                     records.apply_actions(id, actions)
                 },
             )?;
@@ -176,9 +184,9 @@ impl Transaction<'_> {
     pub fn reveal_messages(&mut self, secret: &MessageSecret, sender: ClientId, is_revoked: bool) -> Result<()> {
         self.update_peer(sender, |records, Peer { contact, conversation, .. }| {
             let (messages, actions) = conversation.handle_reveal();
-            messages
-                .into_iter()
-                .try_for_each(|message| records.append_to_inbox(secret, contact, is_revoked, message))?;
+            messages.into_iter().try_for_each(|message| {
+                records.append_to_inbox(secret, contact, is_revoked, message, &mut conversation.files)
+            })?;
             records.apply_actions(sender, actions)
         })?;
         Ok(())
@@ -200,10 +208,13 @@ impl Transaction<'_> {
         sender: &Contact,
         is_sender_revoked: bool,
         ShownMessage { chunks, sent_unix_millis, missing_count }: ShownMessage,
+        files: &mut Files,
     ) -> Result<()> {
         let bytes = self.take_chunks(sender.id, chunks)?;
         // Only a deviating sender writes a malformed message. The user sees that it has sent one.
-        let text = secret.open_message(sender, chunks, &bytes).unwrap_or_else(|| char::REPLACEMENT_CHARACTER.into());
+        let Message { text, file } = secret
+            .open_content(sender, chunks, &bytes)
+            .unwrap_or_else(|| Message::from_text(char::REPLACEMENT_CHARACTER));
         let index = self.allocate_inbox_index()?;
         self.remove(PENDING_INDEX_RAISE, SINGLE_KEY)?;
         self.update_counters(|counters| counters.inbox_count += 1)?;
@@ -212,10 +223,10 @@ impl Transaction<'_> {
         }
         self.append_to_timeline(sender, MessageReference::Inbox(index))?;
         let (from, from_id) = (sender.name.clone(), sender.id);
-        let message = InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
+        let message = InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert_text(INBOX, (index, 0, 0), from_id, &message)?;
         self.events.push(Event::Read { from: from_id, text: message.text, missing_count });
-        Ok(())
+        file.map_or(Ok(()), |manifest| self.record_caption(from_id, files, chunks.id, index, &manifest))
     }
 
     pub(super) fn allocate_inbox_index(&mut self) -> Result<u64> {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use qpost_keystore::Identity;
-use qpost_messaging::messages::ResendTimeouts;
+use qpost_messaging::messages::{Conversation, ResendTimeouts};
 use qpost_protocol::{ClientId, Round};
 use qpost_rounds::PublicFiles;
 use serde::{Deserialize, Serialize};
@@ -68,9 +68,10 @@ impl Transaction<'_> {
                 }
                 if peer.is_held(&directory)? {
                     // Whoever has a revoked device can decrypt the messages that are sealed for it.
-                    peer.conversation.outgoing.abandon_deleted_messages();
+                    peer.conversation.abandon_deleted_messages();
                     return Ok(());
                 }
+                peer.conversation.files.outgoing.handle_timeouts(round, timeouts);
                 records.apply_transitions(peer.conversation.outgoing.handle_timeouts(round, timeouts))
             })?;
         }
@@ -107,7 +108,8 @@ impl Transaction<'_> {
         let directory = files.open_directory()?;
         for (id, first_lost_row) in rollbacks {
             let peer = self.get_peer(id)?;
-            if peer.conversation.outgoing.list_progress().is_empty() || !peer.is_held(&directory)? {
+            let Conversation { outgoing, files, .. } = &peer.conversation;
+            if (outgoing.list_progress().is_empty() && files.outgoing.is_empty()) || !peer.is_held(&directory)? {
                 self.remove(PENDING_ROLLBACKS, (id.0.into(), 0, 0))?;
                 self.update_conversation(id, |conversation| conversation.handle_rollback(first_lost_row))?;
                 if self.load_ratchet(id)?.has_request() {
@@ -129,6 +131,7 @@ impl Transaction<'_> {
                     }
                 }
                 outgoing.handle_restore();
+                peer.conversation.files.outgoing.handle_restore();
                 Ok(())
             })?;
         }

@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_messaging::messages::{CompressedContent, EncapsulatedKey, MessageId, Outgoing, SealedMessage};
+use qpost_messaging::messages::{CompressedContent, EncapsulatedKey, Message, MessageId, Outgoing, SealedMessage};
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
 use qpost_store::Erasable;
 
 use super::task_index::Peer;
-use super::{OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
+use super::{MessageReference, OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::{ClientError, Result};
 
 /// By peer and message identifier: the recipient's message key, and the ciphertext.
@@ -67,8 +67,11 @@ impl Transaction<'_> {
                 (Some(sealed), _) => sealed,
                 (None, Some(outbox_id)) => {
                     let text = self.get_erasable(OUTBOX_TEXTS, (outbox_id, 0, 0))?;
-                    let content = CompressedContent::from_text(&text.ok_or(ClientError::UnknownMessage(outbox_id))?);
-                    self.seal_message(&peer.contact, id, &content)?
+                    let message = Message {
+                        text: text.ok_or(ClientError::UnknownMessage(outbox_id))?,
+                        file: self.find_manifest(MessageReference::Outbox(outbox_id))?,
+                    };
+                    self.seal_message(&peer.contact, id, &CompressedContent::from_message(&message))?
                 }
                 (None, None) => {
                     outgoing.abandon_message(id);

@@ -2,6 +2,7 @@
 
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
+use qpost_messaging::messages::files::EncryptedFile;
 use qpost_messaging::messages::{CompressedContent, IdleScope, Transition, TransitionKind};
 use qpost_messaging::{CellOutcome, SubmittedPayload};
 use qpost_protocol::contact::Contact;
@@ -43,8 +44,20 @@ impl Transaction<'_> {
         Ok(output)
     }
 
-    /// Appends `text`, which compresses to `content`, to the outbox, and returns its outbox identifier.
+    /// Calls [`Self::queue_message_with_file`] without one.
+    #[cfg(test)]
     pub fn queue_message(&mut self, to: Contact, text: String, content: &CompressedContent) -> Result<u64> {
+        self.queue_message_with_file(to, text, content, None)
+    }
+
+    /// Appends `text` to the outbox, and returns its outbox identifier. `content` has the text and the manifest of `file`.
+    pub fn queue_message_with_file(
+        &mut self,
+        to: Contact,
+        text: String,
+        content: &CompressedContent,
+        file: Option<&EncryptedFile>,
+    ) -> Result<u64> {
         let (local_unix_millis, unix_millis) = (self.local_unix_millis, self.unix_millis);
         let id = self.update_counters(|counters| {
             counters.unsent_count += 1;
@@ -57,7 +70,7 @@ impl Transaction<'_> {
             let message_id = peer.conversation.outgoing.allocate_id(local_unix_millis, records.run_id as u32);
             let sealed = records.seal_message(&peer.contact, message_id, content)?;
             peer.conversation.outgoing.handle_new_message(message_id, id, unix_millis, &sealed);
-            Ok(())
+            file.map_or(Ok(()), |file| records.queue_file(peer, message_id, id, file))
         })?;
         self.append_to_timeline(&to, MessageReference::Outbox(id))?;
         let (state, byte_count) = (MessageState::Queued, text.len());
@@ -85,7 +98,7 @@ impl Transaction<'_> {
     }
 
     /// Returns what to submit in `submission`. A due session request or receipt for `slot_owner` goes first, so
-    /// that other mail never moves it. Otherwise it is the next peer's queued parts.
+    /// that other mail never moves it. Otherwise it is the next peer's queued parts, and only without any, a file's chunk.
     ///
     /// Every real cell comes from here, and none goes to a peer that is blocked, or that `directory` revokes or replaces.
     pub fn take_frame(
@@ -112,23 +125,27 @@ impl Transaction<'_> {
             }
         }
         if recipient.is_none() {
-            recipient = self.select_next_peer(directory, round)?;
+            recipient = self.select_next_peer(Task::SendPart, directory, round)?;
+        }
+        if recipient.is_none() {
+            recipient = self.select_next_peer(Task::SendFileItem, directory, round)?;
         }
         let Some(id) = recipient else { return Ok(None) };
         self.record_withdrawal_submission(id, submission)?;
         self.update_peer_in_scope(id, IdleScope::Neighbors(Vec::new()), |records, peer| {
             let sealed_messages = records.load_next_messages(peer)?;
-            let payload = peer.conversation.poll_payload(submission, &sealed_messages);
+            let chunk = records.load_next_chunk(peer)?;
+            let payload = peer.conversation.poll_payload_with_chunk(submission, &sealed_messages, chunk);
             let submitted_payload =
                 SubmittedPayload { peer: id, part_keys: payload.list_part_keys(), is_request: false };
             Ok((peer.contact.clone(), records.encrypt_payload(secret, &peer.contact, payload)?, submitted_payload))
         })
     }
 
-    /// Returns the peer with a queued part whose previous cell is the oldest, and moves it behind the others.
-    fn select_next_peer(&mut self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
+    /// Returns the peer with `task` whose previous cell is the oldest, and moves it behind the others.
+    fn select_next_peer(&mut self, task: Task, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
         let mut candidates = Vec::new();
-        for id in self.list_due_peers(Task::SendPart, u64::MAX)? {
+        for id in self.list_due_peers(task, u64::MAX)? {
             candidates.push((id, self.get_peer_state(id)?));
         }
         // The sort is stable, so peers without a previous cell stay in send order.
@@ -173,7 +190,9 @@ impl Transaction<'_> {
 
     pub(super) fn apply_transitions(&mut self, transitions: Vec<Transition>) -> Result<()> {
         for Transition { outbox_id: id, kind } in transitions {
+            let is_file = matches!(kind, TransitionKind::File(_));
             let (state, event) = match kind {
+                TransitionKind::File(state) => (state, Event::FileProgressed { id, state }),
                 TransitionKind::Resending => (MessageState::Resending, Event::Resend { id }),
                 TransitionKind::Saved(submissions) => (MessageState::Saved, Event::Saved { id, submissions }),
                 TransitionKind::Delivered => (MessageState::Delivered, Event::Delivered { id }),
@@ -184,7 +203,7 @@ impl Transaction<'_> {
                     (MessageState::Read, Event::Receipted { id })
                 }
             };
-            let mut message = self.get_outbox_record(id)?;
+            let (state, mut message) = (self.combine_states(id, state, is_file)?, self.get_outbox_record(id)?);
             let was_unsent = std::mem::replace(&mut message.state, state).is_unsent();
             self.insert(OUTBOX, (id, 0, 0), &message)?;
             self.update_counters(|counters| {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::deletion::HIGHEST_DELETED_IDS;
 use super::{Key, PEER_STATES, PEERS, Readable, Records, SINGLE_KEY, SLOT_OWNERS, TASK_INDEX, Transaction};
+use crate::MessageState;
 use crate::error::{ClientError, Result};
 
 /// A verified contact and the conversation with it.
@@ -43,12 +44,14 @@ pub enum Task {
     SendPart = 0,
     /// By the round from which the first timeout counts, without the messages that are backing off.
     CheckTimeouts = 1,
-    /// A message is backing off or deleted. It is checked only a few times in a retention period.
+    /// A message is backing off or deleted, or a file has no receipt. It is checked only a few times in a retention period.
     ScanOutbox = 2,
     /// A received message waits for a part or a predecessor.
     CheckGaps = 3,
     /// A message is not delivered.
     AwaitDelivery = 5,
+    /// A chunk of a file, a query or an abort may be sent.
+    SendFileItem = 6,
 }
 
 impl Peer {
@@ -72,16 +75,24 @@ impl Peer {
     }
 
     fn list_task_keys(&self) -> Vec<Key> {
-        let Conversation { outgoing, incoming, .. } = &self.conversation;
+        let Conversation { outgoing, incoming, files, .. } = &self.conversation;
         let messages = outgoing.list_progress();
         let first_queued = messages.iter().find(|message| message.is_queued);
-        let needs_scan = outgoing.is_backing_off() || messages.iter().any(|message| message.outbox_id.is_none());
+        let is_sending_files = files.outgoing.count_undelivered_aborts() > 0
+            || files.outgoing.list_progress().iter().any(|file| file.state != MessageState::Delivered);
+        let needs_scan = !files.outgoing.is_empty()
+            || outgoing.is_backing_off()
+            || messages.iter().any(|message| message.outbox_id.is_none());
         let tasks = [
             (Task::SendPart, first_queued.map(|message| message.outbox_id.unwrap_or(0))),
             (Task::CheckTimeouts, outgoing.find_timeout_start()),
             (Task::ScanOutbox, needs_scan.then_some(0)),
-            (Task::CheckGaps, incoming.has_messages().then_some(0)),
-            (Task::AwaitDelivery, messages.iter().any(|message| !message.is_delivered).then_some(0)),
+            (Task::CheckGaps, (incoming.has_messages() || files.incoming.needs_poll()).then_some(0)),
+            (
+                Task::AwaitDelivery,
+                (is_sending_files || messages.iter().any(|message| !message.is_delivered)).then_some(0),
+            ),
+            (Task::SendFileItem, files.outgoing.has_queued_item().then_some(0)),
         ];
         tasks.into_iter().filter_map(|(task, due)| Some((task as u64, due?, self.contact.id.0.into()))).collect()
     }
@@ -153,9 +164,11 @@ impl Transaction<'_> {
         let (old_keys, was_accepted) = (peer.list_task_keys(), peer.is_accepted());
         let output = function(self, &mut peer)?;
         self.apply_transitions(peer.conversation.outgoing.poll_transitions())?;
+        self.apply_transitions(peer.conversation.files.outgoing.poll_transitions())?;
         if peer.conversation != old_conversation || peer.state != old_state {
             old_keys.into_iter().try_for_each(|key| self.remove(TASK_INDEX, key))?;
             self.erase_sealed_messages(id, &old_conversation.outgoing, &peer.conversation.outgoing)?;
+            self.store_file_changes(&old_conversation.files, &peer)?;
             self.store_idle_messages(&mut peer, idle_messages)?;
             self.store_peer(&peer)?;
         }

@@ -9,12 +9,13 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 use super::chunks::CHUNKS;
+use super::file_transfers::MANIFESTS;
 use super::v1_conversations::V1_FRAGMENTS;
 use super::{DRAFTS, INBOX, Key, OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::Result;
 
 /// The tables whose records are encrypted again at each rotation of the text key.
-pub(super) const TEXT_TABLES: [u8; 5] = [DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, CHUNKS.0, V1_FRAGMENTS.0];
+pub(super) const TEXT_TABLES: &[u8] = &[DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, CHUNKS.0, V1_FRAGMENTS.0, MANIFESTS.0];
 
 impl<Raw: Readable> Records<Raw> {
     /// See [`Self::list_erasable`].
@@ -41,6 +42,11 @@ impl<Raw: Readable> Records<Raw> {
             }
         }
         Ok(values)
+    }
+
+    /// Decrypts a record of one of the [`TEXT_TABLES`].
+    pub(super) fn decrypt_text<Value: DeserializeOwned>(&self, erasable: &Erasable<Value>) -> Result<Value> {
+        Ok(decode_value(&self.tables.decrypt_record(erasable)?.ok_or(StoreError::MismatchedKeyFile)?)?)
     }
 
     fn has_texts(&self, peer: ClientId) -> Result<bool> {

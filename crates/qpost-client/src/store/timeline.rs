@@ -9,18 +9,47 @@ use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
 
 use super::outbox::ProgressCache;
-use super::{ALL_KEYS, DRAFTS, INBOX, OUTBOX_TEXTS, Readable, Records, SUMMARIES, TIMELINE, Transaction};
+use super::{
+    ALL_KEYS, DRAFTS, INBOX, InboxRecord, Key, OUTBOX_TEXTS, Readable, Records, SUMMARIES, TIMELINE, Transaction,
+};
 use crate::contacts::SearchQuery;
 use crate::error::Result;
-use crate::{ConversationMessage, ConversationSummary, Direction, InboxMessage, SearchResult};
+use crate::{ConversationMessage, ConversationSummary, Direction, SearchResult};
 
 const PREVIEW_CHARACTERS: usize = 100;
 
 /// A reference to a message of the inbox or the outbox.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MessageReference {
+    /// A received message, by its inbox index.
     Inbox(u64),
+    /// A sent message, by its outbox identifier.
     Outbox(u64),
+}
+
+impl MessageReference {
+    pub(super) fn get_key(self) -> Key {
+        match self {
+            Self::Inbox(index) => (0, index, 0),
+            Self::Outbox(id) => (1, id, 0),
+        }
+    }
+}
+
+impl std::fmt::Display for MessageReference {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Inbox(index) => write!(formatter, "received message {index}"),
+            Self::Outbox(id) => write!(formatter, "sent message {id}"),
+        }
+    }
+}
+
+/// A received message that is not marked as read.
+pub(super) struct UnreadEntry {
+    pub peer: ClientId,
+    pub position: u64,
+    pub index: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -144,6 +173,19 @@ impl<Raw: Readable> Records<Raw> {
         entries.into_iter().filter_map(|(summary, entry)| load_result(summary, entry).transpose()).take(limit).collect()
     }
 
+    /// Returns the unread messages, by conversation and position.
+    pub(super) fn list_unread_entries(&self) -> Result<Vec<UnreadEntry>> {
+        let (summaries, mut unread) = (self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)?, Vec::new());
+        for StoredSummary { peer_id: peer, first_unread_position, .. } in summaries {
+            for entry in self.list_last_entries(peer, first_unread_position..u64::MAX, usize::MAX)?.iter().rev() {
+                if let MessageReference::Inbox(index) = entry.reference {
+                    unread.push(UnreadEntry { peer, position: entry.position, index });
+                }
+            }
+        }
+        Ok(unread)
+    }
+
     pub fn get_recipient_id(&self, outbox_id: u64) -> Result<ClientId> {
         Ok(self.get_outbox_record(outbox_id)?.to_id)
     }
@@ -163,13 +205,19 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self.tables.iter_values(TIMELINE, keys)?.rev().take(limit).collect::<Result<_, _>>()?)
     }
 
-    /// Returns a message's text, and the time at which it was written. A sender cannot claim a time after the arrival.
+    /// Returns a message's text after its file's name, and the time at which it was written. A sender cannot claim a time after the arrival.
     fn load_text_and_time(&self, entry: TimelineEntry) -> Result<Option<(String, u64)>> {
-        Ok(match entry.reference {
+        let fields = match entry.reference {
             MessageReference::Inbox(index) => self
                 .get_erasable(INBOX, (index, 0, 0))?
                 .map(|message| (message.text, message.sent_unix_millis.min(entry.unix_millis))),
             MessageReference::Outbox(id) => self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.zip(Some(entry.unix_millis)),
+        };
+        Ok(match (fields, self.find_manifest(entry.reference)?) {
+            (Some((text, unix_millis)), Some(file)) => {
+                Some((format!("{} {text}", file.name).trim_end().into(), unix_millis))
+            }
+            (fields, _) => fields,
         })
     }
 
@@ -177,7 +225,7 @@ impl<Raw: Readable> Records<Raw> {
         let TimelineEntry { position, unix_millis, reference } = entry;
         let content = match reference {
             MessageReference::Inbox(index) => self.get_erasable(INBOX, (index, 0, 0))?.map(|message| {
-                let InboxMessage { missing_count, is_sender_revoked, sent_unix_millis, .. } = message;
+                let InboxRecord { missing_count, is_sender_revoked, sent_unix_millis, .. } = message;
                 (message.text, Direction::Incoming { index, missing_count, is_sender_revoked, sent_unix_millis })
             }),
             MessageReference::Outbox(id) => {
@@ -188,7 +236,15 @@ impl<Raw: Readable> Records<Raw> {
             }
         };
         let copies = entry.get_outbox_id().map(|id| self.load_copies(cache, id)).transpose()?.unwrap_or_default();
-        Ok(content.map(|(text, direction)| ConversationMessage { position, unix_millis, text, direction, copies }))
+        let file = self.find_file_status(reference)?;
+        Ok(content.map(|(text, direction)| ConversationMessage {
+            position,
+            unix_millis,
+            text,
+            direction,
+            copies,
+            file,
+        }))
     }
 }
 

@@ -1,6 +1,6 @@
 // The local API. docs/local-api.md describes its routes and types.
 
-import { sendRequest } from "./session.js";
+import { fetchBytes, sendRequest } from "./session.js";
 
 /**
  * @typedef {object} Contact
@@ -33,12 +33,25 @@ import { sendRequest } from "./session.js";
  * @typedef {{direction: "incoming", missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
  * @typedef {{is_held: boolean, is_receipt_overdue: boolean, resend_count: number, cancel_scope: string}} Delivery
  * @typedef {{id: number, to: string, state: MessageState} & Delivery} Copy
- * @typedef {{part_count: number, saved_part_count: number, copies?: Copy[]} & Delivery} Progress
+ * @typedef {{part_count: number, saved_part_count: number, is_awaiting_receipts: boolean, copies?: Copy[]} & Delivery} Progress
  * @typedef {{direction: "outgoing", id: number, state: MessageState} & Progress} Outgoing
- * @typedef {{position: number, unix_millis: number, text: string} & (Incoming | Outgoing)} Message
+ * @typedef {{position: number, unix_millis: number, text: string, file?: FileStatus} & (Incoming | Outgoing)} Message
  * @typedef {{start: number, end: number}} Range
  * @typedef {{position: number, match_range: Range | null}} Match
  * @typedef {{peer_id: number, name: string} & Match & Message} SearchResult
+ *
+ * @typedef {object} FileStatus
+ * @property {number} id
+ * @property {string} name
+ * @property {number} bytes
+ * @property {boolean} is_complete
+ * @property {number} part_count
+ * @property {number} stored_part_count
+ * @property {boolean} is_cancelled
+ * @property {boolean} is_damaged
+ *
+ * @typedef {{name: string, content: string, original: boolean}} FileUpload
+ * @typedef {{name: string, content: string, bytes: number, part_count: number, is_reduced: boolean}} FilePreview
  *
  * @typedef {object} BackupStatus
  * @property {{id: number, created_unix_millis: number, is_confirmed: boolean}[]} keys
@@ -57,6 +70,7 @@ import { sendRequest } from "./session.js";
  * @property {number} held_message_count
  * @property {number} withheld_message_count
  * @property {number} queued_cell_count
+ * @property {number} stalled_file_count
  * @property {number} cells_per_round
  * @property {string} mailbox_request
  * @property {number | null} round_millis
@@ -93,6 +107,15 @@ export const searchMessages = (query, limit) =>
 /** @type {(id: number, draft: Draft) => Promise<unknown>} */
 export const queueMessage = (id, draft) =>
   sendRequest("POST", `conversations/${id}/messages`, { ...draft, is_draft: true });
+
+/** @type {(file: FileUpload) => Promise<FilePreview>} */
+export const previewFile = (file) => sendRequest("POST", "files/preview", file);
+
+/** @type {(id: number, draft: Draft, file: FileUpload) => Promise<unknown>} */
+export const queueFile = (id, draft, file) => sendRequest("POST", `conversations/${id}/files`, { ...draft, file });
+
+/** @param {string} messageRoute */
+export const loadFileContent = (messageRoute) => fetchBytes(`${messageRoute}/file/content`);
 
 /** @type {(id: number) => Promise<(Message & Outgoing)[]>} */
 export const listUnsentMessages = (id) => sendRequest("GET", `conversations/${id}/unsent`);

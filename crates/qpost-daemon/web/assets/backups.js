@@ -7,6 +7,7 @@ import {
   formatFullTime,
   getElement,
   getTypedElement,
+  readBase64,
   setText,
   showDialog,
   updateChildren,
@@ -48,19 +49,6 @@ export function renderUndecryptableMail({ undecryptable_mail: mail }) {
     "undecryptable-text",
     mail ? `${count} of mail could not be read, the latest on ${formatFullTime(mail.last_unix_millis)}.` : "",
   );
-}
-
-/**
- * @param {File} file
- * @returns {Promise<string>}
- */
-function readBase64(file) {
-  return new Promise((resolve, reject) => {
-    const reader = new FileReader();
-    reader.onload = () => resolve(String(reader.result).split(",").at(-1) ?? "");
-    reader.onerror = () => reject(reader.error);
-    reader.readAsDataURL(file);
-  });
 }
 
 async function recoverFromFile() {

@@ -1,5 +1,6 @@
 // The message editor.
 
+import { listenToAttachments } from "./attachment.js";
 import { formatCount, getTypedElement, setText } from "./dom.js";
 import { changeDraft, describeDraftProblem, getCurrentDraft, listenToDrafts, loadDraft, queueDraft } from "./drafts.js";
 import { areNamesLoaded, listenToRecipients, loadNames, renderFurtherRecipients } from "./recipients.js";
@@ -70,6 +71,7 @@ function updateEditor() {
   renderFurtherRecipients(furtherIds);
   setText("draft-error", describeDraftProblem(recipientId));
   sendButton.disabled = isSending || !isRecipientAllowed || !text.trim() || !areNamesLoaded(furtherIds);
+  getTypedElement("attach", HTMLButtonElement).disabled = isSending || !isRecipientAllowed;
   editor.readOnly = isSending;
   renderEstimate();
 }
@@ -118,6 +120,10 @@ export const canLeaveConversation = async () => !isSending || sendResult;
 /** @param {() => Promise<void>} onQueued */
 export function listenToComposer(onQueued) {
   listenToDrafts(updateEditor);
+  listenToAttachments(
+    () => (isRecipientAllowed && !isSending && form.checkVisibility() ? recipientId : undefined),
+    (isQueued) => (isQueued ? onQueued() : updateEditor()),
+  );
   listenToRecipients((id, isRecipient) => {
     if (recipientId === undefined || isSending) return;
     const otherIds = listFurtherRecipients().filter((otherId) => otherId !== id);

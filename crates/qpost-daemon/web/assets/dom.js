@@ -149,6 +149,25 @@ export function formatCount(count, noun) {
   return `${count} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/**
+ * @param {File} file
+ * @returns {Promise<string>}
+ */
+export function readBase64(file) {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(String(reader.result).split(",").at(-1) ?? "");
+    reader.onerror = () => reject(reader.error);
+    reader.readAsDataURL(file);
+  });
+}
+
+/** @param {number} byteCount */
+export function formatSize(byteCount) {
+  if (byteCount < 1000) return formatCount(byteCount, "byte");
+  return byteCount < 999_500 ? `${Math.round(byteCount / 1e3)} kB` : `${(byteCount / 1e6).toFixed(1)} MB`;
+}
+
 /** @param {number} millis */
 export function formatDuration(millis) {
   const seconds = Math.ceil(millis / 1000);

@@ -14,6 +14,7 @@ import {
 import { compareFingerprints } from "./contact.js";
 import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText, showDialog } from "./dom.js";
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
+import { listenToFiles } from "./files.js";
 import { listenToFlooders, renderFlooders } from "./floods.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
 import { renderMailboxes } from "./mailboxes.js";
@@ -327,8 +328,10 @@ listenToButton("notice-action", (contact) => {
 });
 listenToButton("reveal-messages", (contact) => api.revealMessages(contact.id));
 getElement("messages").addEventListener("click", ({ target }) => {
-  if (target instanceof HTMLButtonElement) runThreadAction(() => cancelMessage(Number(target.value)));
+  if (target instanceof HTMLButtonElement && target.id.startsWith("cancel-"))
+    runThreadAction(() => cancelMessage(Number(target.value)));
 });
+listenToFiles(runThreadAction);
 getElement("history").addEventListener("scroll", () => thread?.recordSeenMessages());
 getElement("own-contact").addEventListener("click", () => compareFingerprints(ownId).catch(reportError));
 window.addEventListener("hashchange", startSession);

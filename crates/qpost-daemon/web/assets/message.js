@@ -1,6 +1,7 @@
 // One message of a conversation.
 
 import { createElement, createTime, formatCount, markRange } from "./dom.js";
+import { createFile } from "./files.js";
 
 /** @typedef {import("./api.js").Copy} Copy */
 
@@ -58,24 +59,25 @@ function groupByState(copies) {
  * @param {import("./api.js").Outgoing} message
  * @param {Copy[]} copies All copies of its text, including itself.
  */
-function createProgress({ id, is_held, part_count, saved_part_count }, copies) {
+function createProgress({ id, is_held, is_awaiting_receipts, part_count, saved_part_count }, copies) {
   const nodes = groupByState(copies)
     .slice(0, 1)
     .map(({ state, label, title }) => createElement("span", { class: "state", "data-state": state, title }, label));
   if (!copies.some(isUnsent)) return nodes;
   const hasProgress = part_count > 1 && !is_held && copies.length === 1;
-  const progress = hasProgress ? ` · ${saved_part_count} of ${part_count} parts saved` : "";
+  let progress = hasProgress ? ` · ${saved_part_count} of ${part_count} parts saved` : "";
+  if (is_awaiting_receipts && !is_held) progress = " · waits until the recipient confirms earlier files";
   const attributes = { id: `cancel-${id}`, type: "button", class: "link", value: String(id) };
   return [...nodes, `${progress} · `, createElement("button", attributes, "Cancel sending")];
 }
 
 /**
  * @param {import("./api.js").Message} message
- * @param {string} peerName
+ * @param {import("./api.js").Contact} peer
  * @param {string} [marker] The text of a line above the message.
  * @param {import("./api.js").Range | null} [matchRange]
  */
-export function createMessage(message, peerName, marker, matchRange) {
+export function createMessage(message, peer, marker, matchRange) {
   const isSent = message.direction === "outgoing";
   const item = createElement("li", {
     id: `message-${message.position}`,
@@ -83,7 +85,7 @@ export function createMessage(message, peerName, marker, matchRange) {
   });
   if (marker) item.append(createElement("p", { class: "marker" }, marker));
   const details = createElement("p", { class: "details" });
-  const copies = isSent ? [{ ...message, to: peerName }, ...(message.copies ?? [])] : [];
+  const copies = isSent ? [{ ...message, to: peer.name }, ...(message.copies ?? [])] : [];
   if (isSent) {
     details.append(createTime(message.unix_millis, "full"), " · ", ...createProgress(message, copies));
   } else {
@@ -100,6 +102,7 @@ export function createMessage(message, peerName, marker, matchRange) {
     createElement(
       "p",
       { class: "text", dir: "auto" },
+      ...createFile(message, peer.is_revoked),
       ...(matchRange ? markRange(message.text, matchRange) : [message.text]),
     ),
     details,

@@ -30,6 +30,13 @@ export async function loadNames(ids) {
 }
 
 /** @param {number[]} ids */
+export function describeFurtherRecipients(ids) {
+  // The isolates keep a right-to-left name from reordering its neighbors.
+  const names = ids.map((id) => `\u2068${namesById.get(id) ?? "…"}\u2069`);
+  return ids.length > 0 ? `Also to ${new Intl.ListFormat("en").format(names)}.` : "";
+}
+
+/** @param {number[]} ids */
 export function renderFurtherRecipients(ids) {
   const buttons = ids.map((id) => {
     const attributes = { id: `recipient-${id}`, type: "button", value: String(id), title: "Remove this recipient" };

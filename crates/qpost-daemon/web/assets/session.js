@@ -40,6 +40,9 @@ async function fetchJson(method, route, body, headers = {}) {
   try {
     // Under the page's no-referrer policy, a browser may send `Origin: null`, which the daemon refuses.
     const response = await fetch(`/v1/${route}`, { ...options, referrerPolicy: "same-origin" });
+    if (response.ok && response.headers.get("Content-Type") === "application/octet-stream") {
+      return new Uint8Array(await response.arrayBuffer());
+    }
     const value = response.status === 204 ? undefined : await response.json();
     if (!response.ok) throw new ApiError(response.status, value.error);
     return value;
@@ -68,6 +71,9 @@ export async function sendRequest(method, route, body) {
     throw new ConnectionError("the client did not answer");
   }
 }
+
+/** @type {(route: string) => Promise<Uint8Array<ArrayBuffer>>} */
+export const fetchBytes = (route) => sendRequest("GET", route);
 
 /** @param {string} code The one-time code of a page link. */
 export async function logIn(code) {

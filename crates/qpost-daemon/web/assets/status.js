@@ -65,6 +65,8 @@ function describeQueue(status) {
   const { is_revoked: isRevoked, undelivered_message_count: count, held_message_count: heldCount, network } = status;
   if (isRevoked) return "The organizer has revoked this device";
   if (count === 0) return heldCount > 0 ? "Nothing more can be sent" : "Safe to go offline";
+  const files = formatCount(status.stalled_file_count, "file");
+  if (status.stalled_file_count > 0) return `Stay online: ${files} waiting until earlier ones are confirmed`;
   return `Stay online${network?.problem ? "" : describeSendDuration(0)}: ${formatCount(count, "message")} not delivered yet`;
 }
 
@@ -76,6 +78,13 @@ export function describeSendDuration(addedCellCount) {
   if (!latestStatus?.round_millis) return "";
   const roundCount = Math.ceil((latestStatus.queued_cell_count + addedCellCount) / latestStatus.cells_per_round);
   return ` for about ${formatDuration((roundCount + DELIVERY_ROUNDS) * latestStatus.round_millis)}`;
+}
+
+/** @param {number} partCount The missing parts of a file. */
+export function describeReceiveDuration(partCount) {
+  if (latestStatus?.is_revoked) return "This device is revoked.";
+  if (!latestStatus?.round_millis) return "";
+  return `About ${formatDuration(partCount * latestStatus.round_millis)} more if the sender stays online.`;
 }
 
 /** @param {string} problem Why the status is unknown. */

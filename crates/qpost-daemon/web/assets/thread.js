@@ -129,8 +129,8 @@ export class Thread {
       list,
       this.#messages.map((message) =>
         message === target
-          ? createMessage(message, this.contact.name, marker, this.#target?.range)
-          : createMessage(message, this.contact.name),
+          ? createMessage(message, this.contact, marker, this.#target?.range)
+          : createMessage(message, this.contact),
       ),
     );
 

@@ -99,7 +99,7 @@ export async function checkView(page, name) {
 export function checkErrorsAndRequests() {
   assert.deepEqual(pageErrors, []);
   assert.deepEqual(
-    requestedUrls.filter((url) => url.hostname !== "127.0.0.1" || url.pathname === "/absent"),
+    requestedUrls.filter((url) => new URL(url.origin).hostname !== "127.0.0.1" || url.pathname === "/absent"),
     [],
   );
 }

@@ -4,7 +4,9 @@
 //! holds only the messages that are on their way. The caller stores texts, chunks and the history, and passes in those that
 //! an event names.
 
+mod compression;
 mod content;
+pub mod files;
 mod id;
 mod incoming;
 mod kem;
@@ -25,7 +27,7 @@ use qpost_protocol::contact::Contact;
 use qpost_protocol::{Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-pub use content::{CompressedContent, Content};
+pub use content::{CompressedContent, Content, Message};
 pub use id::MessageId;
 pub use incoming::{Action, ChunkSet, History, HistoryEntry, Incoming, ShownMessage};
 pub use outgoing::{CancelScope, Cancellation, IdleMessage, IdleScope, Outgoing, Progress};
@@ -37,6 +39,7 @@ pub use unconfirmed::{Transition, TransitionKind};
 
 use crate::envelope::MessageSecret;
 use crate::{Arrival, CellOutcome, Watermark};
+use files::{FileAction, FileChunk, FileHistory, FileItem, Files};
 use receipts::Receipts;
 
 /// The payload of a cell of any release.
@@ -69,6 +72,16 @@ impl ReceivedPayload {
         self.payload.parts.iter().map(|part| part.id)
     }
 
+    /// Iterates over the files whose entries [`Conversation::handle_file_items`] needs.
+    pub fn iter_file_ids(&self) -> impl Iterator<Item = MessageId> {
+        self.payload.file_items.iter().filter_map(FileItem::find_incoming_id)
+    }
+
+    /// Drops the chunks of files. The answer to their sender's next query reports them as missing.
+    pub fn discard_file_chunks(&mut self) {
+        self.payload.file_items.retain(|item| !matches!(item, FileItem::Chunk(_)));
+    }
+
     /// Iterates over the identifiers whose entries of the history [`Conversation::handle_payload`] needs.
     pub fn iter_named_ids(&self) -> impl Iterator<Item = MessageId> {
         self.iter_part_ids().chain(self.payload.parts.iter().filter_map(|part| part.header.as_ref()?.previous_id))
@@ -83,33 +96,69 @@ pub struct Conversation {
     /// The messages from the peer.
     pub incoming: Incoming,
     receipts: Receipts,
+    /// The files of the messages.
+    pub files: Files,
 }
 
 impl Conversation {
     /// Returns whether the receipts may take a cell of their own in `round`.
     pub fn is_receipt_due(&self, round: Round) -> bool {
         self.receipts.due_round.is_some_and(|due_round| due_round <= round)
+            || (self.files.incoming.has_queued_reply() && self.receipts.min_due_round <= round)
     }
 
-    /// Returns the payload of `submission`: as many of the first queued parts as fit, and then of the receipts.
-    /// `sealed_messages` must leave [`Outgoing::poll_required_message`] no result.
+    /// Calls [`Self::poll_payload_with_chunk`] without one.
     pub fn poll_payload(
         &mut self,
         submission: SubmissionId,
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
     ) -> Payload {
+        self.poll_payload_with_chunk(submission, sealed_messages, None)
+    }
+
+    /// Returns the payload of `submission`: as many of the first queued parts as fit, then of the file items, and then of the
+    /// receipts. `sealed_messages` must leave [`Outgoing::poll_required_message`] no result. `chunk` is that of
+    /// [`files::OutgoingFiles::find_next_chunk`].
+    pub fn poll_payload_with_chunk(
+        &mut self,
+        submission: SubmissionId,
+        sealed_messages: &BTreeMap<MessageId, SealedMessage>,
+        chunk: Option<FileChunk>,
+    ) -> Payload {
         let parts = self.outgoing.poll_parts(submission, sealed_messages);
-        let payload =
-            Payload { round: submission.round, floor: self.outgoing.get_floor(), receipts: Vec::new(), parts };
-        let receipts =
-            self.receipts.poll_receipts(submission, payload.count_fitting_receipts(), payload.parts.is_empty());
+        parts.iter().for_each(|part| self.files.outgoing.handle_sent_part(part.id));
+        let mut payload =
+            Payload { round: submission.round, floor: self.outgoing.get_floor(), parts, ..Payload::default() };
+        // No chunk precedes its caption.
+        let chunk = chunk.filter(|_| !self.outgoing.has_queued_part());
+        payload.file_items = self.files.poll_items(submission, chunk, payload.count_free_file_bytes());
+        let is_standalone = payload.list_part_keys().is_empty();
+        let receipts = self.receipts.poll_receipts(submission, payload.count_fitting_receipts(), is_standalone);
         Payload { receipts, ..payload }
     }
 
     /// Records what became of `submission`.
     pub fn handle_outcome(&mut self, submission: SubmissionId, outcome: CellOutcome) -> Vec<Transition> {
         self.receipts.handle_outcome(submission, outcome);
+        self.files.handle_outcome(submission, outcome);
         self.outgoing.handle_outcome(submission, outcome)
+    }
+
+    /// Applies and removes the file items of `received`.
+    pub fn handle_file_items(
+        &mut self,
+        received: &mut ReceivedPayload,
+        arrival: Arrival,
+        history: &FileHistory,
+    ) -> (Vec<Transition>, Vec<FileAction>) {
+        let items = std::mem::take(&mut received.payload.file_items);
+        self.files.handle_items(items, received.payload.round, arrival, history)
+    }
+
+    /// Stops sending the deleted messages and files.
+    pub fn abandon_deleted_messages(&mut self) {
+        self.outgoing.abandon_deleted_messages();
+        self.files.outgoing.abandon_deleted_files();
     }
 
     /// Applies the receipts of `received`, and records its parts. Payloads may repeat, and come in any order.
@@ -119,6 +168,9 @@ impl Conversation {
         arrival: Arrival,
         history: &History,
     ) -> (Vec<Transition>, Vec<Action>) {
+        for receipt in &received.payload.receipts {
+            self.files.outgoing.handle_caption_receipt(receipt.id, arrival.round);
+        }
         let mut transitions = self.outgoing.handle_receipts(&received.payload.receipts);
         if received.is_answer {
             transitions.extend(self.outgoing.handle_answer());
@@ -130,12 +182,14 @@ impl Conversation {
     /// Queues every message and receipt again, because the peer could not decrypt a cell.
     pub fn handle_session_request(&mut self, round: Round) -> Vec<Transition> {
         self.receipts.handle_session_request(round);
+        self.files.handle_session_request();
         self.outgoing.handle_session_request()
     }
 
     /// Queues the messages and receipts again that can have been in a row from `first_lost_row` on.
     pub fn handle_rollback(&mut self, first_lost_row: u64) -> Vec<Transition> {
         self.receipts.handle_rollback(first_lost_row);
+        self.files.handle_rollback(first_lost_row);
         self.outgoing.handle_rollback(first_lost_row)
     }
 

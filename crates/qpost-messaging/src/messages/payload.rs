@@ -4,6 +4,7 @@ use qpost_protocol::Round;
 use qpost_protocol::codec::{decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::files::FileItem;
 use super::id::{IdRange, MessageId};
 use super::sealing::{MAX_SEALED_BYTES, Sealing};
 
@@ -68,17 +69,25 @@ pub struct Payload {
     pub floor: MessageId,
     pub(super) receipts: Vec<Receipt>,
     pub(super) parts: Vec<Part>,
+    /// They follow the encoding of the other fields, unless there are none.
+    #[serde(skip)]
+    pub(super) file_items: Vec<FileItem>,
 }
 
 impl Payload {
     /// Returns at most [`MAX_PAYLOAD_BYTES`].
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(VERSION_MARKER, PAYLOAD_VERSION, self))
+        let file_bytes = if self.file_items.is_empty() { Vec::new() } else { encode(&self.file_items) };
+        [encode(&(VERSION_MARKER, PAYLOAD_VERSION, self)), file_bytes].concat()
     }
 
     /// Returns the payload of `bytes`, which follow the [`VERSION_MARKER`], if it is well-formed.
     pub(super) fn from_versioned_bytes(bytes: &[u8]) -> Option<Self> {
-        let payload: Self = decode(bytes.strip_prefix(&[PAYLOAD_VERSION])?).ok()?;
+        let (mut payload, file_bytes): (Self, _) =
+            postcard::take_from_bytes(bytes.strip_prefix(&[PAYLOAD_VERSION])?).ok()?;
+        if !file_bytes.is_empty() {
+            payload.file_items = decode(file_bytes).ok()?;
+        }
         let is_well_formed = |part: &Part| {
             matches!(part.sealing, Sealing::Hpke(_))
                 && part.index < part.count
@@ -86,17 +95,29 @@ impl Payload {
                 && part.chunk.len() <= CHUNK_BYTES
                 && part.header.as_ref().is_none_or(|header| header.cancelled_ids.len() <= MAX_CANCELLED_RANGES)
         };
-        payload.parts.iter().all(is_well_formed).then_some(payload)
+        (payload.parts.iter().all(is_well_formed) && payload.file_items.iter().all(FileItem::is_well_formed))
+            .then_some(payload)
     }
 
     /// Returns all but the round.
     pub fn get_content(&self) -> impl Serialize {
-        (self.floor, &self.receipts, &self.parts)
+        (self.floor, &self.receipts, &self.parts, &self.file_items)
     }
 
-    /// Returns the value of the message's identifier, and the index, of each part.
+    /// Returns the value of the message's identifier, and the index, of each part. A file's chunk has a key that
+    /// follows those of all messages, and that the floor never passes.
     pub fn list_part_keys(&self) -> Vec<(u64, u16)> {
-        self.parts.iter().map(|part| (part.id.0, part.index)).collect()
+        let chunk_keys = self.file_items.iter().filter_map(|item| match item {
+            FileItem::Chunk(chunk) => Some((u64::MAX - 2, chunk.index.into())),
+            _ => None,
+        });
+        self.parts.iter().map(|part| (part.id.0, part.index)).chain(chunk_keys).collect()
+    }
+
+    /// Returns the space for file items in this payload, which has none yet, and no receipts. Two of those still fit.
+    pub(super) fn count_free_file_bytes(&self) -> usize {
+        // The length of each list can take a second byte.
+        MAX_PAYLOAD_BYTES.saturating_sub(self.to_bytes().len() + 2 * RECEIPT_BYTES + 3)
     }
 
     /// Returns the number of receipts that fit into this payload, which has none yet.

@@ -11,7 +11,7 @@ use qpost_protocol::codec::encode;
 use qpost_protocol::contact::Contact;
 use serde::{Deserialize, Serialize};
 
-use super::content::{CompressedContent, Content, MAX_CONTENT_BYTES};
+use super::content::{CompressedContent, Content, MAX_CONTENT_BYTES, Message};
 use super::id::MessageId;
 use super::incoming::ChunkSet;
 use super::kem::{PrivateKey, PublicKey, RistrettoKem};
@@ -20,7 +20,7 @@ use crate::Rng;
 use crate::envelope::{MessageSecret, decode_point};
 use crate::rules::is_rule_enabled;
 
-const AEAD_TAG_BYTES: usize = 16;
+pub(super) const AEAD_TAG_BYTES: usize = 16;
 pub(super) const MAX_SEALED_BYTES: usize = size_of::<EncapsulatedKey>() + 1 + MAX_CONTENT_BYTES + AEAD_TAG_BYTES;
 
 /// Nobody can decrypt a sealed message without it.
@@ -106,10 +106,15 @@ impl SealedMessage {
 }
 
 impl MessageSecret {
-    /// Returns the text from `sender` whose `chunks` form `bytes`, or `None` if they are malformed or for another client.
+    /// Returns the text of [`Self::open_content`].
     pub fn open_message(&self, sender: &Contact, chunks: ChunkSet, bytes: &[u8]) -> Option<String> {
+        Some(self.open_content(sender, chunks, bytes)?.text)
+    }
+
+    /// Returns the message from `sender` whose `chunks` form `bytes`, or `None` if they are malformed or for another client.
+    pub fn open_content(&self, sender: &Contact, chunks: ChunkSet, bytes: &[u8]) -> Option<Message> {
         if chunks.sealing == Sealing::V1Text {
-            return Some(String::from_utf8_lossy(bytes).into_owned());
+            return Some(Message::from_text(String::from_utf8_lossy(bytes)));
         }
         let (key, ciphertext) = bytes.split_at_checked(size_of::<EncapsulatedKey>())?;
         let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, RistrettoKem>(
@@ -120,9 +125,12 @@ impl MessageSecret {
             ciphertext,
             &[],
         );
-        Some(match CompressedContent(plaintext.ok()?.into()).to_content()? {
-            Content::Text(text) => text,
-            Content::V1SealedText(text) => String::from_utf8_lossy(&text.decrypt_bytes(self, sender, 0)).into_owned(),
-        })
+        match CompressedContent(plaintext.ok()?.into()).to_content()? {
+            Content::Text(text) => Some(Message::from_text(text)),
+            Content::V1SealedText(text) => {
+                Some(Message::from_text(String::from_utf8_lossy(&text.decrypt_bytes(self, sender, 0))))
+            }
+            Content::Message(message) => message.validate_fields(),
+        }
     }
 }

@@ -9,7 +9,7 @@ use super::sealing::Layout;
 use super::transmission::{Stage, Transmission};
 
 /// The resends for lack of a receipt for which a silent recipient waits. Further ones back off exponentially.
-const MAX_AWAITED_RESENDS: u8 = 2;
+pub(super) const MAX_AWAITED_RESENDS: u8 = 2;
 
 /// A change that the user sees in the outbox.
 #[derive(Debug, PartialEq, Eq)]
@@ -34,6 +34,8 @@ pub enum TransitionKind {
         /// The number of its parts.
         part_count: usize,
     },
+    /// The chunks of its file have this state. The other kinds concern only its caption.
+    File(crate::MessageState),
 }
 
 /// Whether the header of a message has left.

@@ -41,6 +41,9 @@ enum Command {
     Inbox(mail::InboxArgs),
     /// Show the state of each sent message
     Outbox(mail::OutboxArgs),
+    /// Save a received photo or file
+    #[command(subcommand)]
+    File(mail::FileCommand),
     /// Cancel a message that the servers have not saved yet
     Cancel(mail::CancelArgs),
     /// Find sent and received messages by their words
@@ -77,6 +80,7 @@ pub fn run_command(cli: Cli) -> Result<()> {
         Command::Send(args) => mail::run_send(args),
         Command::Inbox(args) => mail::run_inbox(args),
         Command::Outbox(args) => mail::run_outbox(args),
+        Command::File(command) => mail::run_file(command),
         Command::Cancel(args) => mail::run_cancel(args),
         Command::Search(args) => mail::run_search(args),
         Command::Contacts(args) => contacts::run_contacts(args),

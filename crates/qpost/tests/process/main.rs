@@ -5,6 +5,7 @@ mod command_line;
 mod copies;
 mod demo;
 mod device_faults;
+mod files;
 mod guides;
 mod hangup;
 mod localnet;

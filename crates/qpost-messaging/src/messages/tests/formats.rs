@@ -26,7 +26,7 @@ fn largest_part_fits_with_two_receipts() {
     });
     let part =
         Part { id, sealing: Sealing::Hpke([0; 4]), index: 999, count: 1000, header, chunk: vec![0; CHUNK_BYTES] };
-    let payload = Payload { round: u64::MAX, floor: id, receipts: Vec::new(), parts: vec![part] };
+    let payload = Payload { round: u64::MAX, floor: id, parts: vec![part], ..Payload::default() };
     assert_eq!(payload.count_fitting_receipts(), 2);
     let payload = Payload { receipts: vec![Receipt { id, follows_gap: true }; 2], ..payload };
     assert_eq!((payload.to_bytes().len(), MAX_PAYLOAD_BYTES), (3749, 3750));

@@ -66,6 +66,7 @@ impl Party {
             transitions.into_iter().chain(self.conversation.outgoing.poll_transitions())
         {
             self.outbox[outbox_id as usize].1 = match kind {
+                TransitionKind::File(state) => state,
                 TransitionKind::Resending => MessageState::Resending,
                 TransitionKind::Saved(_) => MessageState::Saved,
                 TransitionKind::Delivered => MessageState::Delivered,

@@ -130,7 +130,7 @@ impl V1Conversation {
         self.outgoing.messages.append(&mut additions.sealed.messages);
         let (incoming, receipts) = (self.convert_incoming(&additions, tables), self.convert_receipts(tables));
         let (outgoing, transitions) = convert_outgoing(self.outgoing, tables);
-        (Conversation { outgoing, incoming, receipts }, transitions)
+        (Conversation { outgoing, incoming, receipts, ..Conversation::default() }, transitions)
     }
 
     fn convert_incoming(&self, additions: &V1Additions, tables: &V1Tables) -> Incoming {

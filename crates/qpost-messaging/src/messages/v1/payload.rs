@@ -162,5 +162,9 @@ pub fn convert_payload(bytes: &[u8], secret: &MessageSecret, sender: &Contact) -
     }
     let convert_receipt = |receipt: V1Receipt| Receipt { id: MessageId(receipt.id), follows_gap: false };
     let receipts = receipts.into_iter().flatten().map(convert_receipt).collect();
-    Some(ReceivedPayload { payload: Payload { round, floor, receipts, parts }, is_answer, is_floor_exact: false })
+    Some(ReceivedPayload {
+        payload: Payload { round, floor, receipts, parts, ..Payload::default() },
+        is_answer,
+        is_floor_exact: false,
+    })
 }

@@ -9,10 +9,13 @@ use anyhow::Result;
 use clap::Args;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use qpost_client::{Direction, InboxMessage, SearchQuery, SearchResult, Trust};
+use qpost_client::{
+    Direction, FileStatus, InboxFilter, InboxMessage, MessageReference, SearchQuery, SearchResult, Trust,
+};
 use qpost_daemon::LocalClient;
 use serde::Serialize;
 
+use super::file::describe_file;
 use super::{escape_line, wait_until};
 use crate::arguments::parse_seconds;
 use crate::commands::passphrase::open_client;
@@ -33,6 +36,15 @@ pub struct InboxArgs {
     /// Show only the senders whose names contain these words
     #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
     from: String,
+    /// Show only the latest COUNT of the messages
+    #[arg(long, short = 'n', value_name = "COUNT")]
+    limit: Option<usize>,
+    /// Show only the messages that neither the page nor --mark-read has marked as read
+    #[arg(long)]
+    unread: bool,
+    /// Show the unread messages, and mark them as read
+    #[arg(long, conflicts_with_all = ["limit", "follow"])]
+    mark_read: bool,
     /// Keep running, and print each new message
     #[arg(long, short, conflicts_with_all = ["wait_count", "timeout"])]
     follow: bool,
@@ -67,10 +79,15 @@ struct InboxEntry {
     is_sender_accepted: bool,
 }
 
-/// Returns the messages of `senders` from `next_index` on, and advances it. Deletions leave gaps between indices.
-fn read_inbox(client: &LocalClient, senders: &SearchQuery, next_index: &mut u64) -> Result<Vec<InboxEntry>> {
-    let messages = client.list_inbox(*next_index)?;
-    *next_index = messages.last().map_or(*next_index, |message| message.index + 1);
+/// Returns the messages of `filter`, and advances it past them. Deletions leave gaps between indices.
+fn read_inbox(client: &LocalClient, senders: &SearchQuery, filter: &mut InboxFilter) -> Result<Vec<InboxEntry>> {
+    let messages = client.filter_inbox(filter.clone())?;
+    filter.start_index = messages.last().map_or(filter.start_index, |message| message.index + 1);
+    create_entries(client, senders, messages)
+}
+
+/// Returns the entries of those `messages` that are from `senders`.
+fn create_entries(client: &LocalClient, senders: &SearchQuery, messages: Vec<InboxMessage>) -> Result<Vec<InboxEntry>> {
     let names = BTreeMap::from_iter(messages.iter().map(|message| (message.from_id, &message.from)));
     let ids = Vec::from_iter(names.into_iter().filter(|(_, name)| senders.matches_text(name)).map(|(id, _)| id));
     let cards = BTreeMap::from_iter(client.list_contacts(&ids)?.into_iter().map(|card| (card.id, card)));
@@ -108,25 +125,49 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
     }
     notices.iter().filter_map(crate::commands::backup::describe_undecryptable_mail).for_each(print_remark);
     let senders = SearchQuery::new(&args.from);
-    if args.follow {
-        return follow_inbox(&client, &senders, args.json);
+    let mut filter = InboxFilter { is_unread: args.unread || args.mark_read, ..InboxFilter::default() };
+    // A wait counts the messages beyond the limit too.
+    if args.limit.is_some() && args.wait_count.is_none() {
+        (filter.limit, filter.from) = (args.limit, args.from.clone());
     }
-    let (expected_count, mut entries, mut next_index) = (args.wait_count.unwrap_or(0), Vec::new(), 0);
+    if args.follow {
+        return follow_inbox(&client, &senders, filter, args.json);
+    }
+    let (expected_count, mut entries) = (args.wait_count.unwrap_or(0), Vec::new());
     wait_until(&client, args.timeout, || {
-        entries.extend(read_inbox(&client, &senders, &mut next_index)?);
+        entries.extend(read_inbox(&client, &senders, &mut filter)?);
         let count = entries.len();
         Ok((count < expected_count).then(|| format!("the inbox has {count} of {expected_count} messages")))
     })?;
+    if args.mark_read {
+        entries = create_entries(&client, &senders, client.take_unread_messages(&args.from)?)?;
+    }
+    entries.drain(..entries.len().saturating_sub(args.limit.unwrap_or(usize::MAX)));
+    // A file can have progressed during the wait.
+    for file in entries.iter_mut().filter_map(|entry| entry.message.file.as_mut()).filter(|file| !file.is_complete) {
+        if let Ok(status) = client.get_file_status(MessageReference::Inbox(file.id)) {
+            *file = status;
+        }
+    }
     if args.json { print_json(&entries) } else { print_messages(&entries) }
 }
 
-fn follow_inbox(client: &LocalClient, senders: &SearchQuery, is_json: bool) -> Result<()> {
+fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFilter, is_json: bool) -> Result<()> {
     if client.get_status()?.network.is_none() {
         print_remark("The client is not running, so no mail arrives until `qpost client run` starts.");
     }
-    let mut next_index = 0;
+    // Otherwise a limit that selects no message would not advance the filter.
+    let end_index = match filter.limit {
+        Some(_) => client
+            .filter_inbox(InboxFilter { limit: Some(1), ..InboxFilter::default() })?
+            .pop()
+            .map(|last| last.index + 1),
+        None => None,
+    };
     loop {
-        let entries = read_inbox(client, senders, &mut next_index)?;
+        let entries = read_inbox(client, senders, &mut filter)?;
+        let start_index = filter.start_index.max(end_index.unwrap_or(0));
+        filter = InboxFilter { start_index, is_unread: filter.is_unread, ..InboxFilter::default() };
         match is_json {
             true => entries
                 .iter()
@@ -154,12 +195,25 @@ fn write_message(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> 
         (false, false) if !entry.is_sender_accepted => " (not accepted)",
         (false, false) => "",
     };
-    write_text(output, &format!("From {sender}{warning}"), message.sent_unix_millis, &message.text)
+    write_text(
+        output,
+        &format!("From {sender}{warning}"),
+        message.sent_unix_millis,
+        &message.text,
+        message.file.as_ref(),
+    )
 }
 
 /// Indents every line of the text, so that a sender cannot imitate the heading of another message.
-fn write_text(output: &mut impl Write, heading: &str, unix_millis: u64, text: &str) -> io::Result<()> {
+fn write_text(
+    output: &mut impl Write,
+    heading: &str,
+    unix_millis: u64,
+    text: &str,
+    file: Option<&FileStatus>,
+) -> io::Result<()> {
     writeln!(output, "{heading}, {}:", format_time(unix_millis))?;
+    file.iter().try_for_each(|file| writeln!(output, "  [{}]", describe_file(file)))?;
     text.lines().try_for_each(|line| writeln!(output, "    {}", escape_line(line)))?;
     writeln!(output)
 }
@@ -210,7 +264,7 @@ fn write_search_result(output: &mut impl Write, result: SearchResult, is_key_cha
         Direction::Incoming { sent_unix_millis, .. } => (format!("From {name}"), sent_unix_millis),
         Direction::Outgoing { .. } => (format!("To {name}"), message.unix_millis),
     };
-    write_text(output, &escape_line(&heading), unix_millis, &message.text)
+    write_text(output, &escape_line(&heading), unix_millis, &message.text, message.file.as_ref())
 }
 
 #[cfg(test)]
@@ -230,6 +284,7 @@ mod tests {
                 text: "text".to_owned(),
                 direction,
                 copies: Vec::new(),
+                file: None,
             };
             let (result, mut output) =
                 (SearchResult { peer_id: ClientId(1), name: "ben".to_owned(), match_range: None, message }, Vec::new());
@@ -248,6 +303,7 @@ mod tests {
             missing_count: 2,
             is_sender_revoked: false,
             sent_unix_millis: u64::MAX,
+            file: None,
         };
         let mut output = Vec::new();
         write_message(&mut output, &InboxEntry { message, is_sender_key_changed: false, is_sender_accepted: true })

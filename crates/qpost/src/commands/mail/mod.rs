@@ -1,5 +1,6 @@
 //! The commands that write and read messages.
 
+mod file;
 mod inbox;
 mod outbox;
 mod send;
@@ -12,6 +13,7 @@ use anyhow::{Result, bail};
 use qpost_client::escape_line;
 use qpost_daemon::LocalClient;
 
+pub use file::{FileCommand, run_file};
 pub use inbox::{InboxArgs, SearchArgs, format_time, run_inbox, run_search};
 pub use outbox::{CancelArgs, OutboxArgs, describe_queue, run_cancel, run_outbox};
 pub use send::{SendArgs, run_send};

@@ -9,6 +9,7 @@ use indicatif::HumanDuration;
 use qpost_client::{Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord};
 
 use super::escape_line;
+use super::file::describe_file;
 use crate::commands::passphrase::open_client;
 use crate::output::{print_json, print_line, print_remark};
 
@@ -52,7 +53,8 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
     for message in &messages {
         let OutboxRecord { id, state, byte_count, to, .. } = &message.record;
         let details = describe_delivery(message).map(|details| format!("  ({details})")).unwrap_or_default();
-        writeln!(output, "{id:>id_width$}  {state:<9}  {byte_count:>5}  {}{details}", escape_line(to))?;
+        let file = message.file.as_ref().map(|file| format!("  [{}]", describe_file(file))).unwrap_or_default();
+        writeln!(output, "{id:>id_width$}  {state:<9}  {byte_count:>5}  {}{file}{details}", escape_line(to))?;
     }
     writeln!(output, "Outbox: {}.", describe_queue(&client.get_status()?))?;
     Ok(output.flush()?)
@@ -70,9 +72,14 @@ pub fn run_cancel(CancelArgs { directory, id, with_successors, all_copies }: Can
         ensure!(failures.is_empty(), "not cancelled for {}", failures.join(", "));
         return Ok(());
     }
-    let copies = client.list_copies(id)?;
+    let (copies, has_file) = (client.list_copies(id)?, client.get_outbox_message(id)?.file.is_some());
     let Cancellation { outbox_ids, may_arrive } = client.cancel_messages(id, with_successors)?;
     print_cancellation(&outbox_ids, may_arrive)?;
+    if has_file && may_arrive {
+        print_remark(
+            "No further part of its file is sent. The recipient can have the caption, the name and the parts that have left.",
+        );
+    }
     for copy in &copies {
         print_remark(format!(
             "Its copy for {} is not cancelled: message {} is {}.",
@@ -103,6 +110,9 @@ pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
     let Delivery { part_count, saved_part_count, is_held, is_receipt_overdue, .. } = message.delivery;
     Some(match message.state {
         _ if is_held => "HELD, because the recipient is revoked or blocked; `qpost cancel` removes it".to_owned(),
+        _ if message.delivery.is_awaiting_receipts => {
+            "waits until the recipient confirms earlier files, which it does only once it has accepted you".to_owned()
+        }
         _ if is_receipt_overdue => {
             "unconfirmed: it may have expired unread; the client resends it unless the recipient is revoked or blocked"
                 .to_owned()
@@ -123,6 +133,10 @@ pub fn describe_queue(status: &ClientStatus) -> String {
         }
         0 if status.held_message_count > 0 => "nothing more can be sent".to_owned(),
         0 => "all delivered, so it is safe to go offline".to_owned(),
+        count if status.stalled_file_count > 0 => format!(
+            "{count} not delivered yet, so {action}; {} file(s) wait until their recipients confirm earlier ones",
+            status.stalled_file_count
+        ),
         count => format!("{count} not delivered yet, so {action}{}", duration.unwrap_or_default()),
     };
     match status.held_message_count {

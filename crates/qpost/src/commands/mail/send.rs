@@ -1,7 +1,7 @@
 //! `qpost send`.
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,6 +10,7 @@ use qpost_client::{ClientError, MessageState, OutboxMessage};
 use qpost_daemon::LocalClient;
 use qpost_protocol::admission::MAX_NAME_BYTES;
 
+use super::file::read_new_file;
 use super::outbox::describe_delivery;
 use super::terminal_input::TerminalInput;
 use super::unused_input::has_unused_input;
@@ -29,6 +30,12 @@ pub struct SendArgs {
     recipient: String,
     /// The text, of at most 64 KiB, or - for standard input [default: standard input]
     text: Option<String>,
+    /// Send this file, of at most 512 KiB, with the text as its caption; a photo is reduced and stripped of its metadata
+    #[arg(long, value_name = "PATH")]
+    file: Option<PathBuf>,
+    /// Send a photo as it is, with its location and other metadata
+    #[arg(long, requires = "file")]
+    original: bool,
     /// Send a copy to this contact too; may be repeated, and no recipient sees the others
     #[arg(long, value_name = "RECIPIENT")]
     also: Vec<String>,
@@ -53,19 +60,33 @@ enum AwaitedState {
 /// Queues a message for each recipient, prints their identifiers, and waits for the requested state.
 pub fn run_send(args: SendArgs) -> Result<()> {
     let client = open_client(&args.directory);
-    let text = read_message_text(&client, &args)?;
-    if text.trim().is_empty() {
-        return Err(ClientError::EmptyText.into());
-    }
-    let ids = client.queue_messages(&args.recipient, &args.also, &text)?;
+    let ids = match &args.file {
+        Some(path) => {
+            let (file, remark) = read_new_file(path, args.original)?;
+            let ids = client.queue_file(&args.recipient, &args.also, &read_caption(&client, &args)?, file)?;
+            print_remark(remark);
+            ids
+        }
+        None => {
+            let text = read_message_text(&client, &args)?;
+            ensure!(!text.trim().is_empty(), ClientError::EmptyText);
+            client.queue_messages(&args.recipient, &args.also, &text)?
+        }
+    };
     ids.iter()
         .try_for_each(print_line)
         .with_context(|| format!("the text is queued, but its ids {ids:?} cannot be printed"))?;
     // The messages are queued, so a missing status must not look like a failure to send.
-    if io::stderr().is_terminal()
+    if (args.file.is_some() || io::stderr().is_terminal())
         && let Ok(status) = client.get_status()
     {
         print_remark(format!("Outbox: {}.", describe_queue(&status)));
+    }
+    if args.file.is_none()
+        && io::stderr().is_terminal()
+        && args.text.as_ref().is_some_and(|text| Path::new(text).is_file())
+    {
+        print_remark("The text is the name of a file, and only that name is sent. `--file PATH` sends a file.");
     }
     let Some(awaited_state) = args.wait else { return Ok(()) };
     let spinner = start_spinner("");
@@ -90,6 +111,14 @@ pub fn run_send(args: SendArgs) -> Result<()> {
     })
 }
 
+/// Without a text argument, the caption is empty unless standard input has data.
+fn read_caption(client: &LocalClient, args: &SendArgs) -> Result<String> {
+    match args.text.is_some() || has_unused_input(|| false).context("cannot inspect standard input")? {
+        true => read_message_text(client, args),
+        false => Ok(String::new()),
+    }
+}
+
 fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
     if let Some(text) = args.text.as_ref().filter(|text| *text != "-") {
         let is_text_a_name = || text.len() <= MAX_NAME_BYTES && client.resolve_contact(text).is_ok();
@@ -104,7 +133,10 @@ fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
         // A revocation or a wrong name must fail before the user types a long text.
         ensure!(!client.get_status()?.is_revoked, ClientError::RevokedDevice);
         let names = std::iter::once(&args.recipient).chain(&args.also);
-        let names = names.map(|name| Ok(client.resolve_contact(name)?.name)).collect::<Result<Vec<_>>>()?;
+        let results = Vec::from_iter(names.map(|name| client.resolve_contact(name)));
+        let errors = Vec::from_iter(results.iter().filter_map(|result| Some(result.as_ref().err()?.to_string())));
+        ensure!(errors.is_empty(), errors.join("; "));
+        let names = Vec::from_iter(results.into_iter().flatten().map(|card| card.name));
         let input = TerminalInput::open()?;
         print_remark(format!(
             "Type the message to {}, and then press Ctrl+D on an empty line.",

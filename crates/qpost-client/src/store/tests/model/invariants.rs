@@ -53,6 +53,12 @@ pub enum Invariant {
     CopyRepeatsNoKey,
     /// A contact that has read a cell from after a withdrawal encrypts to no withdrawn key.
     WithdrawnKeyIsUnused,
+    /// A complete file is the one that was sent with its caption, and one copy of a client completes it once.
+    AuthenticFile,
+    /// A confirmed file has been complete, or its recipient has deleted it. Only a restore of that client lets one expire.
+    TrueFileReceipt,
+    /// A client stores the chunks of no file that it has deleted and no longer sends.
+    NoLeftoverChunk,
 }
 
 /// What has happened to one text in any copy of its clients. Its index is its position in the order of writing.
@@ -68,6 +74,7 @@ pub struct Text {
     pub cannot_arrive: bool,
     pub was_suspended: bool,
     pub was_shown: bool,
+    pub file: Option<super::files::SentFile>,
 }
 
 /// A text in the outbox of one copy of its sender.
@@ -124,6 +131,8 @@ pub struct DeviceLog {
     pub has_undecryptable_cell: bool,
     /// The texts that were fetched and not shown before a recovery. Their cells may have been undecryptable until then.
     pub recovered_texts: BTreeSet<usize>,
+    /// The texts whose files are complete.
+    pub complete_files: BTreeSet<usize>,
 }
 
 impl DeviceLog {
@@ -187,7 +196,7 @@ impl Simulation<'_> {
                     shown_texts.extend(index.zip(Some(missing_count)));
                 }
                 Event::CellsMissed => self.logs[side].has_undecryptable_cell = true,
-                _ => {}
+                event => self.check_file_event(side, event),
             }
         }
         let timeout_rounds = self.scenario.get_retention_rounds() + EXTRA_WAIT_ROUNDS;

@@ -3,6 +3,7 @@
 //! `MODEL_SEEDS=1000..11000 cargo test -p qpost-client model::seeds` runs other seeds.
 
 mod backups;
+mod files;
 mod invariants;
 mod network;
 mod scenario;
@@ -85,14 +86,35 @@ fn reduce_scenario(mut scenario: Scenario, removed_rule: Option<Rule>, invariant
 
 #[test]
 fn seeds_violate_no_invariant() {
-    let range = std::env::var("MODEL_SEEDS").unwrap_or_else(|_| "0..80".to_owned());
+    check_seeds("0..80", Scenario::generate);
+}
+
+#[test]
+fn seeds_with_files_violate_no_invariant() {
+    check_seeds("0..40", Scenario::generate_with_files);
+}
+
+#[test]
+fn removing_a_rule_of_files_violates_an_invariant() {
+    for rule in [Rule::ResendMissingChunks, Rule::QueryAfterTimeout, Rule::ExpireFileWithoutCaption] {
+        let is_detected = |&seed: &u64| {
+            find_violation(&Scenario::generate_with_files(seed), Some(rule)) == Some(Invariant::AllConfirmed)
+        };
+        let seed = (0..200).find(is_detected);
+        println!("{rule:?} {seed:?}");
+        assert!(seed.is_some(), "{rule:?}");
+    }
+}
+
+fn check_seeds(default_range: &str, generate_scenario: fn(u64) -> Scenario) {
+    let range = std::env::var("MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("MODEL_SEEDS has the form START..END");
     let seeds = (start.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
     let failures: Vec<_> =
-        seeds.filter_map(|seed| Some((seed, find_violation(&Scenario::generate(seed), None)?))).collect();
+        seeds.filter_map(|seed| Some((seed, find_violation(&generate_scenario(seed), None)?))).collect();
     for (index, &(seed, invariant)) in failures.iter().enumerate() {
         if failures[..index].iter().all(|earlier| earlier.1 != invariant) {
-            let scenario = reduce_scenario(Scenario::generate(seed), None, invariant);
+            let scenario = reduce_scenario(generate_scenario(seed), None, invariant);
             println!("{invariant:?} fails for {scenario}");
             let mut simulation = Simulation::new(&scenario);
             simulation.is_traced = true;

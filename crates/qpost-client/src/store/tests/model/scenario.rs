@@ -33,6 +33,12 @@ pub enum Action {
     Write {
         byte_count: usize,
     },
+    /// Writes a short caption with a file.
+    WriteFile {
+        byte_count: usize,
+    },
+    /// Cancels the newest unsent file whose caption is saved.
+    CancelFile,
     /// `age` counts the unsent messages from the newest.
     Cancel {
         age: usize,

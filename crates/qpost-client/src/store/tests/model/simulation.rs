@@ -8,7 +8,8 @@ use std::rc::Rc;
 use parking_lot::Mutex;
 use qpost_messaging::MessageEvent;
 use qpost_messaging::conversation::{Frame, Ratchet};
-use qpost_messaging::messages::{MessageId, Progress};
+use qpost_messaging::messages::files::EncryptedFile;
+use qpost_messaging::messages::{Message, MessageId, Progress};
 use rand::seq::IteratorRandom;
 
 use super::backups::BackupLog;
@@ -98,6 +99,7 @@ impl<'a> Simulation<'a> {
             }
             if self.round >= EVENT_ROUNDS && self.is_idle() {
                 self.check_losses();
+                (0..2).for_each(|side| self.check_leftover_chunks(side));
                 (0..2).for_each(|side| self.recover_mail(side));
                 self.check_access_of_copy();
                 break;
@@ -126,11 +128,12 @@ impl<'a> Simulation<'a> {
             self.unconfirmed[side].is_empty()
                 && self.logs[side].pending_rows.is_empty()
                 && self.logs[side].unresolved_cells.is_empty()
+                && !self.is_sending_files(side)
         };
         self.network.is_idle() && (0..2).all(is_client_idle)
     }
 
-    fn get_peer_id(&self, side: usize) -> ClientId {
+    pub fn get_peer_id(&self, side: usize) -> ClientId {
         self.parties[1 - side].contact.id
     }
 
@@ -167,8 +170,12 @@ impl<'a> Simulation<'a> {
         let mut rng = self.scenario.create_rng(&format!("{action:?}"), self.round, side);
         match action {
             Action::Write { byte_count } => {
-                self.update_client(side, |this, records| this.write_text(records, side, byte_count))
+                self.update_client(side, |this, records| this.write_text(records, side, byte_count, None))
             }
+            Action::WriteFile { byte_count } => {
+                self.update_client(side, |this, records| this.write_file(records, side, byte_count))
+            }
+            Action::CancelFile => self.update_client(side, |this, records| this.cancel_file(records, side)),
             Action::Cancel { age, includes_successors } => {
                 self.update_client(side, |this, records| this.cancel_text(records, side, age, includes_successors))
             }
@@ -226,11 +233,28 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn write_text(&mut self, records: &mut Transaction, side: usize, byte_count: usize) -> Result<()> {
+    pub fn write_text(
+        &mut self,
+        records: &mut Transaction,
+        side: usize,
+        byte_count: usize,
+        file: Option<&EncryptedFile>,
+    ) -> Result<()> {
         let (index, content) = (self.texts.len(), create_random_text(self.texts.len(), byte_count));
         let compress_text = || Arc::new(CompressedContent::from_text(&content));
-        let compressed = COMPRESSED_TEXTS.lock().entry(content.clone()).or_insert_with(compress_text).clone();
-        let outbox_id = records.queue_message(self.parties[1 - side].contact.clone(), content.clone(), &compressed)?;
+        let compressed = match file {
+            Some(file) => Arc::new(CompressedContent::from_message(&Message {
+                file: Some(file.manifest.clone()),
+                ..Message::from_text(&content)
+            })),
+            None => COMPRESSED_TEXTS.lock().entry(content.clone()).or_insert_with(compress_text).clone(),
+        };
+        let outbox_id = records.queue_message_with_file(
+            self.parties[1 - side].contact.clone(),
+            content.clone(),
+            &compressed,
+            file,
+        )?;
         let Progress { id, part_count, .. } = self.list_progress(records, side)?.pop().unwrap();
         self.text_indices.insert((side, id), index);
         self.texts.push(Text { sender: side, content, written_round: self.round, part_count, ..Text::default() });
@@ -265,6 +289,7 @@ impl<'a> Simulation<'a> {
 
     fn delete_conversation(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
         records.delete_conversation(self.get_peer_id(side), u64::MAX)?;
+        self.record_deleted_files(side);
         self.check_outbox(side, &self.list_progress(records, side)?);
         self.logs[side].sent.retain(|&index, sent| {
             let is_cancelled = !sent.was_saved && !sent.is_deleted && !self.unconfirmed[side].contains(&index);
@@ -401,7 +426,11 @@ impl<'a> Simulation<'a> {
         let party = self.parties[side].clone();
         let mail = records.take_frame(&party.secret, &party.client.open_directory()?, submission, slot_owner)?;
         let messages = self.list_progress(records, side)?;
-        let is_used = mail.as_ref().is_some_and(|(.., payload)| payload.is_request || !payload.part_keys.is_empty());
+        // A file's chunk does not count, because texts overtake files.
+        let is_text_part = |key: &&(u64, u16)| key.0 < u64::MAX - 2;
+        let is_used = mail
+            .as_ref()
+            .is_some_and(|(.., payload)| payload.is_request || payload.part_keys.iter().any(|key| is_text_part(&key)));
         self.check_invariant(Invariant::NoIdleCell, is_used || messages.iter().all(|message| !message.is_queued));
         let Some((_, frame, payload)) = mail else { return Ok(()) };
         // A cell that only a backup's keys decrypt changes no list, and causes a request instead.
@@ -409,7 +438,11 @@ impl<'a> Simulation<'a> {
             self.check_withdrawal(side, &frame);
         }
         let parts = Vec::from_iter(
-            payload.part_keys.iter().map(|&(id, part)| (self.text_indices[&(side, MessageId(id))], part)),
+            payload
+                .part_keys
+                .iter()
+                .filter(is_text_part)
+                .map(|&(id, part)| (self.text_indices[&(side, MessageId(id))], part)),
         );
         let cell_index = self.network.cells.len();
         self.print_trace(

@@ -1,0 +1,87 @@
+//! The listing of a part of the inbox. Its work follows the length of the result, not that of the inbox.
+
+use std::collections::BTreeSet;
+
+use qpost_protocol::ClientId;
+use serde::{Deserialize, Serialize};
+
+use super::timeline::MessageReference;
+use super::{ALL_KEYS, INBOX, Readable, Records, Transaction};
+use crate::InboxMessage;
+use crate::contacts::SearchQuery;
+use crate::error::{ClientError, Result};
+
+/// The stored part of an [`InboxMessage`], which describes the fields.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InboxRecord {
+    pub index: u64,
+    pub from: String,
+    pub from_id: ClientId,
+    pub text: String,
+    pub missing_count: u64,
+    pub is_sender_revoked: bool,
+    pub sent_unix_millis: u64,
+}
+
+/// Selects messages of the inbox. The default selects all.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct InboxFilter {
+    /// The lowest index.
+    pub start_index: u64,
+    /// Words that the sender's name must contain.
+    pub from: String,
+    /// Whether to omit the messages that are marked as read.
+    #[serde(rename = "unread")]
+    pub is_unread: bool,
+    /// Only the latest this many of the others are listed.
+    pub limit: Option<usize>,
+}
+
+impl<Raw: Readable> Records<Raw> {
+    /// Adds the fields of other tables to `record`.
+    pub(super) fn load_inbox_message(&self, record: InboxRecord) -> Result<InboxMessage> {
+        let InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis } = record;
+        let file = self.find_file_status(MessageReference::Inbox(index))?;
+        Ok(InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis, file })
+    }
+
+    /// Returns the messages that `filter` selects, except those of blocked contacts, in reading order.
+    pub fn filter_inbox(&self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
+        let erasables: Box<dyn Iterator<Item = Result<_>>> = if filter.is_unread {
+            let unread_indices = BTreeSet::from_iter(self.list_unread_entries()?.into_iter().map(|entry| entry.index));
+            let indices = unread_indices.into_iter().rev().take_while(|&index| index >= filter.start_index);
+            Box::new(indices.filter_map(|index| self.get(INBOX, (index, 0, 0)).transpose()))
+        } else {
+            let erasables = self.tables.iter_values(INBOX, (filter.start_index, 0, 0)..=*ALL_KEYS.end())?;
+            Box::new(erasables.rev().map(|erasable| erasable.map_err(ClientError::from)))
+        };
+        let (senders, mut messages) = (SearchQuery::new(&filter.from), Vec::new());
+        for erasable in erasables {
+            if filter.limit == Some(messages.len()) {
+                break;
+            }
+            let record = self.decrypt_text(&erasable?)?;
+            if senders.matches_text(&record.from) && !self.get_peer_state(record.from_id)?.is_blocked {
+                messages.push(self.load_inbox_message(record)?);
+            }
+        }
+        messages.reverse();
+        Ok(messages)
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the unread messages of the senders whose names contain the words of `from`, and marks them as read.
+    pub fn take_unread_messages(&mut self, from: String) -> Result<Vec<InboxMessage>> {
+        let messages = self.filter_inbox(&InboxFilter { from, is_unread: true, ..InboxFilter::default() })?;
+        let mut indices = BTreeSet::from_iter(messages.iter().map(|message| message.index));
+        // A conversation is read up to one position, so a message of another sender in a group ends the marking.
+        for entries in self.list_unread_entries()?.chunk_by(|left, right| left.peer == right.peer) {
+            if let Some(last) = entries.iter().take_while(|entry| indices.remove(&entry.index)).last() {
+                self.mark_read(last.peer, last.position + 1)?;
+            }
+        }
+        Ok(messages)
+    }
+}

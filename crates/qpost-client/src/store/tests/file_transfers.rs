@@ -1,0 +1,251 @@
+//! Files between whole stores.
+
+use qpost_messaging::messages::Message;
+use qpost_messaging::messages::files::{EncryptedFile, MAX_FILE_BYTES};
+use rand::Rng as _;
+
+use super::ratchets::{can_decrypt, create_answered_pair, restore_from_backup};
+use super::resends::run_timeouts;
+use super::*;
+use crate::store::file_transfers::{FILE_CHUNKS, MANIFESTS, MAX_UNACCEPTED_CHUNKS, UNACCEPTED_CHUNK_COUNTS};
+use crate::{CancelScope, FileStatus};
+
+pub(super) fn create_random_bytes(seed: u64, byte_count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; byte_count];
+    Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+impl Party {
+    /// Returns the outbox identifier.
+    pub(super) fn queue_file(&self, to: &Party, name: &str, content: &[u8]) -> u64 {
+        let file =
+            EncryptedFile::encrypt_content(name, content, &mut self.client.environment.entropy.create_rng()).unwrap();
+        self.queue_encrypted_file(to, &file)
+    }
+
+    fn queue_encrypted_file(&self, to: &Party, file: &EncryptedFile) -> u64 {
+        let message = Message { file: Some(file.manifest.clone()), ..Message::from_text("caption") };
+        let content = CompressedContent::from_message(&message);
+        self.update(|records| records.queue_message_with_file(to.contact.clone(), message.text, &content, Some(file)))
+    }
+
+    /// Returns the latest received file.
+    pub(super) fn get_last_file(&self) -> FileStatus {
+        run_call(self.client.list_inbox(0)).into_iter().rev().find_map(|message| message.file).unwrap()
+    }
+
+    fn load_last_file(&self) -> Vec<u8> {
+        run_call(self.client.load_file_content(MessageReference::Inbox(self.get_last_file().id))).to_vec()
+    }
+
+    pub(super) fn count_file_chunks(&self) -> usize {
+        self.update(|records| records.list_values(FILE_CHUNKS, ALL_KEYS, usize::MAX)).len()
+    }
+}
+
+/// Delivers the cells of `sender` in `rounds`, and returns them.
+pub(super) fn transfer_cells(sender: &Party, recipient: &Party, rounds: std::ops::Range<Round>) -> Vec<Cell> {
+    let cells = Vec::from_iter(rounds.filter_map(|round| sender.submit_cell(round, DELIVERED)));
+    cells.iter().for_each(|cell| recipient.receive_cell(sender, cell, None));
+    cells
+}
+
+#[test]
+fn longest_file_takes_one_cell_per_chunk_and_its_estimate_is_exact() {
+    let ((alice, bob), content) = ((Party::create(0), Party::create(1)), create_random_bytes(0, MAX_FILE_BYTES));
+    alice.queue_file(&bob, "map.pdf", &content);
+    assert_eq!(run_call(alice.client.get_status()).queued_cell_count, 147);
+    transfer_cells(&alice, &bob, 0..100);
+    let (status, sent) = (run_call(alice.client.get_status()), run_call(alice.client.get_outbox_message(0)));
+    assert_eq!((status.queued_cell_count, status.undelivered_message_count), (47, 1));
+    assert_eq!(
+        (sent.state, sent.delivery.saved_part_count, sent.delivery.part_count),
+        (MessageState::Queued, 100, 147)
+    );
+    assert_eq!((bob.get_last_file().stored_part_count, bob.get_last_file().is_complete), (99, false));
+
+    let [alice, bob] = [alice, bob].map(|party| Party::open(party.disk.copy_contents(), 7));
+    assert_eq!(transfer_cells(&alice, &bob, 100..200).len(), 47);
+    assert!(bob.load_last_file() == content && alice.list_states() == [MessageState::Delivered]);
+    assert_eq!(run_call(alice.client.get_status()).undelivered_message_count, 0);
+}
+
+#[test]
+fn small_or_compressible_file_shares_the_cell_of_its_caption() {
+    for content in [Vec::new(), create_random_bytes(0, 3000), "time,place\n".repeat(40_000).into_bytes()] {
+        let (alice, bob) = (Party::create(0), Party::create(1));
+        alice.queue_file(&bob, "table.csv", &content);
+        assert_eq!(transfer_cells(&alice, &bob, 0..5).len(), 1);
+        assert!(bob.load_last_file() == content);
+    }
+}
+
+#[test]
+fn texts_to_anybody_overtake_a_file_and_do_not_wait_for_its_state() {
+    let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
+    let id = alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 50_000));
+    transfer_cells(&alice, &bob, 100..103);
+    carol.receive_cell(&alice, &alice.send_message(&carol, "to another", 103), None);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "to the same", 104), None);
+    assert_eq!(
+        (carol.list_texts().pop().unwrap(), bob.list_texts().pop().unwrap()),
+        ("to another".into(), "to the same".into())
+    );
+    assert_eq!(
+        alice.list_states()[id as usize..],
+        [MessageState::Queued, MessageState::Delivered, MessageState::Delivered]
+    );
+    // A chunk fits beside the short text.
+    assert_eq!(bob.get_last_file().stored_part_count, 3);
+}
+
+#[test]
+fn absent_recipient_gets_one_mebibyte_and_the_rest_after_its_receipts() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    (0..3).for_each(|seed| _ = alice.queue_file(&bob, "part", &create_random_bytes(seed, MAX_FILE_BYTES)));
+    assert_eq!(transfer_cells(&alice, &bob, 0..310).len(), 1 + 2 * 146);
+    let status = run_call(alice.client.get_status());
+    assert_eq!((status.stalled_file_count, status.undelivered_message_count, status.queued_cell_count), (1, 1, 0));
+    assert!(run_call(alice.client.get_outbox_message(2)).delivery.is_awaiting_receipts);
+    bob.accept_contact(&alice);
+    exchange_cells(&alice, &bob, 310..490);
+    assert!(alice.is_everything_read() && bob.load_last_file() == create_random_bytes(2, MAX_FILE_BYTES));
+}
+
+#[test]
+fn timeout_sends_one_query_and_then_only_the_expired_chunks() {
+    let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 70_000));
+    alice.queue_file(&bob, "photo.jpg", &content);
+    transfer_cells(&alice, &bob, 100..118);
+    let expired_cells = Vec::from_iter((118..121).filter_map(|round| alice.submit_cell(round, DELIVERED)));
+    transfer_cells(&bob, &alice, 121..130);
+    let queries = run_timeouts(&alice, 130..140);
+    assert_eq!((expired_cells.len(), queries.len()), (3, 1));
+    bob.receive_cell(&alice, &queries[0], None);
+    transfer_cells(&bob, &alice, 140..160);
+    assert_eq!(alice.list_states().pop(), Some(MessageState::Resending));
+    assert_eq!(transfer_cells(&alice, &bob, 160..200).len(), 3);
+    assert!(bob.load_last_file() == content);
+}
+
+#[test]
+fn restored_sender_skips_the_chunks_that_its_original_has_sent() {
+    let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 360_000));
+    alice.queue_file(&bob, "scan.pdf", &content);
+    let backup = alice.write_backup();
+    transfer_cells(&alice, &bob, 100..190);
+    let alice = restore_from_backup(&backup, 7);
+    assert!(exchange_cells(&alice, &bob, 190..300) < 50);
+    assert!(bob.load_last_file() == content && alice.is_everything_read());
+}
+
+#[test]
+fn cancelled_file_stops_and_its_recipient_is_told() {
+    let (alice, bob) = create_answered_pair();
+    let id = alice.queue_file(&bob, "wrong.jpg", &create_random_bytes(0, 50_000));
+    transfer_cells(&alice, &bob, 100..105);
+    assert_eq!(run_call(alice.client.get_outbox_message(id)).delivery.cancel_scope, CancelScope::Single);
+    assert!(run_call(alice.client.cancel_message(id)));
+    assert_eq!(transfer_cells(&alice, &bob, 105..130).len(), 1);
+    assert!(bob.get_last_file().is_cancelled);
+    assert_eq!([&alice, &bob].map(Party::count_file_chunks), [0, 0]);
+
+    let id = alice.queue_file(&bob, "never.jpg", &create_random_bytes(0, 50_000));
+    assert!(!run_call(alice.client.cancel_message(id)));
+    assert!(transfer_cells(&alice, &bob, 130..140).is_empty());
+}
+
+#[test]
+fn deletion_erases_the_key_at_both_ends_and_a_saved_file_is_still_resent() {
+    let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 10_000));
+    let backup = bob.write_backup();
+    exchange_cells(&alice, &bob, 90..100);
+    alice.queue_file(&bob, "secret-name.jpg", &content);
+    let cells = transfer_cells(&alice, &bob, 100..103);
+    alice.submit_cell(103, DELIVERED).unwrap();
+    let list_manifests = |party: &Party| party.update(|records| records.list_values(MANIFESTS, ALL_KEYS, usize::MAX));
+    let check_erasure = |party: &Party, peer: &Party| {
+        let old_record = list_manifests(party).pop().unwrap();
+        party.delete_conversation(peer);
+        assert!(party.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none());
+        let exported = party.update(|records| Ok(encode(&records.export_records()?)));
+        assert!(
+            [&b"secret-name"[..], &content[..16]]
+                .iter()
+                .all(|part| !exported.windows(part.len()).any(|window| window == *part))
+        );
+    };
+    check_erasure(&alice, &bob);
+    transfer_cells(&bob, &alice, 104..115);
+    run_timeouts(&alice, 115..125).iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    exchange_cells(&alice, &bob, 125..170);
+    assert!(bob.load_last_file() == content);
+    check_erasure(&bob, &alice);
+    assert_eq!([&alice, &bob].map(Party::count_file_chunks), [0, 0]);
+    assert!(!cells.iter().any(|cell| can_decrypt(&bob, &alice, cell)));
+
+    let restored = restore_from_backup(&backup, 7);
+    cells.iter().for_each(|cell| restored.receive_cell(&alice, cell, None));
+    check_erasure(&restored, &alice);
+    assert!(!restored.update(|records| records.has_backup_secret()));
+}
+
+#[test]
+fn file_that_its_recipient_deletes_halfway_stays_deleted_and_is_not_sent_further() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_file(&bob, "long.pdf", &create_random_bytes(0, 360_000));
+    transfer_cells(&alice, &bob, 100..110);
+    bob.delete_conversation(&alice);
+    assert!(exchange_cells(&alice, &bob, 110..250) < 25);
+    assert!(bob.list_texts().is_empty() && bob.count_file_chunks() == 0 && alice.is_everything_read());
+}
+
+#[test]
+fn file_survives_a_block_and_the_deletion_of_other_messages() {
+    let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 10_000));
+    bob.update(|records| records.set_blocked(&alice.contact, true));
+    alice.queue_file(&bob, "kept", &content);
+    transfer_cells(&alice, &bob, 100..102);
+    bob.update(|records| records.set_blocked(&alice.contact, false));
+    bob.update(|records| records.delete_conversation(alice.contact.id, 1));
+    transfer_cells(&alice, &bob, 102..110);
+    assert!(bob.load_last_file() == content);
+}
+
+#[test]
+fn file_to_a_revoked_recipient_is_held() {
+    let (alice, bob) = create_answered_pair();
+    let id = alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 50_000));
+    transfer_cells(&alice, &bob, 100..103);
+    qpost_rounds::Directory::replace(&alice.client.environment, &[], [bob.contact.id].into_iter().collect()).unwrap();
+    assert!(run_timeouts(&alice, 103..150).is_empty());
+    let status = run_call(alice.client.get_status());
+    assert_eq!((status.held_message_count, status.undelivered_message_count, status.queued_cell_count), (1, 0, 0));
+    assert!(run_call(alice.client.get_outbox_message(id)).delivery.is_held);
+}
+
+#[test]
+fn deviating_manifest_gives_a_safe_name_and_a_damaged_file_that_is_not_resent() {
+    let (alice, bob) = create_answered_pair();
+    let mut file =
+        EncryptedFile::encrypt_content("", &create_random_bytes(0, 5000), &mut Rng::seed_from_u64(0)).unwrap();
+    (file.manifest.name, file.manifest.byte_count) = ("../../.ssh/\u{202e}gpj.sh".into(), 1);
+    alice.queue_encrypted_file(&bob, &file);
+    exchange_cells(&alice, &bob, 100..130);
+    let status = bob.get_last_file();
+    assert_eq!((status.name.as_str(), status.is_damaged, status.is_complete), ("_gpj.sh", true, false));
+    assert!(alice.is_everything_read() && bob.count_file_chunks() == 0);
+}
+
+#[test]
+fn chunks_beyond_the_quota_of_strangers_arrive_after_the_acceptance() {
+    let ((alice, bob), content) = ((Party::create(0), Party::create(1)), create_random_bytes(0, 20_000));
+    bob.update(|records| records.insert(UNACCEPTED_CHUNK_COUNTS, (9, 0, 0), &(MAX_UNACCEPTED_CHUNKS - 2)));
+    alice.queue_file(&bob, "photo.jpg", &content);
+    transfer_cells(&alice, &bob, 0..10);
+    assert_eq!(bob.get_last_file().stored_part_count, 2);
+    bob.accept_contact(&alice);
+    exchange_cells(&alice, &bob, 10..70);
+    assert!(bob.load_last_file() == content);
+}

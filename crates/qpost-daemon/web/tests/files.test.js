@@ -1,0 +1,112 @@
+// Photos and files, in a real browser and on real processes.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { before, test } from "node:test";
+import { checkErrorsAndRequests, checkView, network, openClientPage, PHONE, retryUntilSuccess } from "./browser.js";
+
+const LOCATION = "50.4501N 30.5234E";
+
+/** @type {import("playwright-core").Page} */
+let sender;
+/** @type {import("playwright-core").Page} */
+let recipient;
+
+before(async () => {
+  await network.startWithClients({ ana: "Ana" });
+  await retryUntilSuccess(() => network.runQpost("contacts --dir ana --accept client0"));
+  sender = await openClientPage("ana", PHONE);
+  await sender.getByRole("searchbox").fill("client0");
+  await sender.getByRole("button", { name: /^client0/ }).click();
+  recipient = await openClientPage("net/clients/client0", PHONE);
+});
+
+/** Returns a JPEG of 1,600 by 1,200 pixels, which a viewer rotates, and which has a location. */
+async function createPhoto() {
+  const base64 = await sender.evaluate(() => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 1600, height: 1200 });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    for (let index = 0; index < 8; index++) {
+      context.fillStyle = `hsl(${200 - 20 * index} 50% 60%)`;
+      context.fillRect(200 * index, 0, 200, 1200);
+    }
+    return canvas.toDataURL("image/jpeg", 1).split(",")[1] ?? "";
+  });
+  const exif = `Exif\0\0II*\0\x08\0\0\0\x01\0\x12\x01\x03\0\x01\0\0\0\x06\0\0\0\0\0\0\0${LOCATION}`;
+  const segment = Buffer.from(`\xff\xd8\xff\xe1\0${String.fromCharCode(exif.length + 2)}${exif}`, "latin1");
+  return Buffer.concat([segment, Buffer.from(base64, "base64").subarray(2), Buffer.alloc(600_000)]);
+}
+
+/**
+ * @param {string} name
+ * @param {Buffer} buffer
+ */
+async function chooseFile(name, buffer) {
+  const chooser = sender.waitForEvent("filechooser");
+  await sender.getByRole("button", { name: "Send a photo or file" }).click();
+  await (await chooser).setFiles({ name, mimeType: "application/octet-stream", buffer });
+}
+
+/** @param {import("playwright-core").Locator} file */
+async function saveFile(file) {
+  const download = recipient.waitForEvent("download");
+  await file.getByRole("button", { name: "Save" }).click();
+  return { name: (await download).suggestedFilename(), bytes: await readFile(await (await download).path()) };
+}
+
+test("a photo is previewed, and arrives upright, with its caption and without its location", async () => {
+  await sender.getByRole("textbox", { name: "Message" }).fill("The bridge");
+  await chooseFile("IMG_1.JPG", await createPhoto());
+  await sender.getByText(/Reduced from \d+ kB to \d+ kB/).waitFor();
+  await sender.getByText(/parts\. After sending, stay online for about \d+ seconds/).waitFor();
+  await checkView(sender, "attachment");
+  await sender.getByLabel("Send the original").check();
+  await sender.getByText(/cannot be sent: the file has \d+ bytes, and the limit is 524288/).waitFor();
+  await sender.getByLabel("Send the original").uncheck();
+  await sender.getByLabel("Caption").fill("The bridge at noon");
+  await sender.getByRole("button", { name: "Send file" }).click();
+  await sender.locator(".sent .text", { hasText: /IMG_1.JPG.*The bridge at noon/ }).waitFor();
+  assert.equal(await sender.getByRole("textbox", { name: "Message" }).inputValue(), "");
+
+  await recipient.getByRole("button", { name: /Ana.*IMG_1.JPG The bridge at noon/ }).click();
+  await recipient.getByRole("button", { name: "Show photo" }).click();
+  const getSize = async (/** @type {HTMLImageElement} */ image) =>
+    image.decode().then(() => [image.naturalWidth, image.naturalHeight]);
+  assert.deepEqual(await recipient.getByRole("img", { name: "IMG_1.JPG" }).evaluate(getSize), [1200, 1600]);
+  await checkView(recipient, "photo");
+  const { name, bytes } = await saveFile(recipient.locator(".file"));
+  assert.deepEqual([name, bytes.includes(LOCATION), bytes.includes("Exif")], ["IMG_1.JPG", false, false]);
+});
+
+test("an unsupported photo is explained, and a cancelled file shows its progress and its end", async () => {
+  await chooseFile("IMG_2.HEIC", Buffer.from("\0\0\0\x18ftypheic\0\0\0\0mif1heic"));
+  await sender.getByText(/HEIC image cannot be reduced .* export it as JPEG/).waitFor();
+  await sender.getByLabel("Send the original").waitFor();
+  await sender.keyboard.press("Escape");
+  await chooseFile("report.pdf", randomBytes(400_000));
+  await sender.getByText(/sent as it is, with any metadata/).waitFor();
+  await sender.getByRole("button", { name: "Send file" }).click();
+  await recipient.getByText(/[1-9]\d* of 112 parts received\. About \d minutes more/).waitFor();
+  await sender.getByText(/Stay online for about \d minutes: 1 message/).waitFor();
+  await checkView(sender, "file-sending");
+  await checkView(recipient, "file-receiving");
+  await sender.getByRole("button", { name: "Cancel sending" }).click();
+  await sender.getByRole("button", { name: "Cancel and delete" }).click();
+  await recipient.getByText("The sender cancelled this file.").waitFor();
+});
+
+test("neither the name nor the content of a file runs in the page", async () => {
+  const [name, content] = [
+    "<img src=absent>.png",
+    '<svg xmlns="http://www.w3.org/2000/svg" onload="fetch(`/absent`)"/>',
+  ];
+  await writeFile(join(network.directory, name), content);
+  await network.runQpost("send --dir ana client0 --file", name);
+  const file = recipient.locator(".file", { hasText: "_img src=absent_.png" });
+  await file.getByRole("button", { name: "Show photo" }).click();
+  await recipient.getByText("despite its name, this file is not a photo").waitFor();
+  assert.equal((await saveFile(file)).bytes.toString(), content);
+  checkErrorsAndRequests();
+});

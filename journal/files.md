@@ -1,0 +1,41 @@
+# Files
+
+A model designed and built this, and another model reviewed the design.
+
+## The problem
+
+No photo could be sent. As Base64 text, 300 KB took 99 cells, and every later text to that recipient waited behind them. A client
+sends one cell a minute and is often online for ten, so a transfer must resume, yield to texts, and never repeat what has arrived.
+
+## How chunks travel
+
+| option | for | against |
+|---|---|---|
+| One long sealed message without a header | Reuses the parts of texts | Texts are resent whole: one lost row costs 146 rounds. The floor, the idle messages and the cancellation would each need a case for it. A deletion encrypts every stored chunk of the conversation again. |
+| One message per chunk, in a second conversation with each peer | Receipts per chunk for free | 140 bytes of header and sealing in each cell, and 146 receipts per file. Every table is keyed by peer. |
+| **Items of their own, under one key per file** | The rules of texts are untouched. A deletion erases 32 bytes. | A second, smaller state machine |
+
+The first two were rejected on paper, and not built.
+
+## What is resent
+
+Resending a whole file at each timeout, as for texts, would send up to 7 copies to a recipient that has read it and has not accepted
+its sender. A query of 12 bytes does the same job, at the price of one more exchange after a real loss.
+
+The first draft queued all chunks again at a session request. The review found that a recipient could then keep its sender
+transmitting at will, and watch the gaps for its texts to others. A request now causes a query, at most three times per file, and a
+report counts once.
+
+The first draft also resent for ever to a recipient that was restored from before a confirmed caption: its chunks expired, the next
+report lacked them, and they were sent again. A report now says whether the caption is shown, and such a file expires.
+
+## Who gets a file
+
+The first plan gave files only to contacts that have answered. A reporter's first photo to a desk would then wait, without a reason
+that she can influence. The limit of 1 MiB without a receipt already bounds what an absent recipient must fetch, and the quota of
+senders that are not accepted bounds its disk.
+
+## The size of a photo
+
+120 KiB are 35 chunks. With the wait for the next round, the caption, the commit and the fetch, that leaves no round of the 40 for a
+text, a receipt or a failed cell. 100,000 bytes leave about six.
