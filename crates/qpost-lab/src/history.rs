@@ -64,6 +64,12 @@ pub enum Entry {
     Withdrawn { round: u64, id: u64, may_arrive: bool },
     /// The recipient's client returned a text with the hash `sha256`.
     Read { round: u64, from: usize, to: usize, sha256: String },
+    /// The sender stored a file, of which message `id` is the caption.
+    FileQueued { round: u64, id: u64, from: usize, to: usize, bytes: usize, sha256: String },
+    /// The sender has learned that the ledger has committed every chunk of the file.
+    FileDelivered { round: u64, id: u64 },
+    /// The recipient's client has the whole file of message `id`, with the hash `sha256`.
+    FileRead { round: u64, id: u64, from: usize, to: usize, sha256: String },
     /// What a client that was online throughout the round sent, with the bytes at its sockets.
     Traffic {
         round: u64,
@@ -101,6 +107,9 @@ impl Entry {
             | Self::Missed { round, .. }
             | Self::Withdrawn { round, .. }
             | Self::Read { round, .. }
+            | Self::FileQueued { round, .. }
+            | Self::FileDelivered { round, .. }
+            | Self::FileRead { round, .. }
             | Self::Traffic { round, .. }
             | Self::Round { round, .. }
             | Self::Failure { round, .. }

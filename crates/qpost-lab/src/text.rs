@@ -21,8 +21,16 @@ pub fn generate_text(seed: u64, id: u64, byte_count: usize) -> String {
     text
 }
 
+/// Returns the file of message `id`, which does not compress.
+pub fn generate_file(seed: u64, id: u64, byte_count: usize) -> Vec<u8> {
+    let (mut rng, mut bytes) = (ChaCha8Rng::seed_from_u64(!seed), vec![0; byte_count]);
+    rng.set_stream(id);
+    rng.fill(&mut bytes[..]);
+    bytes
+}
+
 /// Returns the SHA-256 hash of `text` in lowercase hexadecimal.
-pub fn hash_text(text: &str) -> String {
+pub fn hash_text(text: impl AsRef<[u8]>) -> String {
     Sha256::digest(text).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 

@@ -66,6 +66,38 @@ fn seeds_that_once_failed_keep_every_promise() {
     std::thread::scope(|scope| entries.for_each(|entry| _ = scope.spawn(|| replay_file(entry.unwrap().path()))));
 }
 
+#[test]
+fn photo_arrives_within_40_rounds_and_files_survive_an_outage_a_crash_and_restores() {
+    let photo = [
+        r#"{"type":"header","servers":10,"clients":3,"rounds":12}"#,
+        r#"{"type":"send_file","from":0,"to":1,"bytes":100000,"round":0}"#,
+        r#"{"type":"send","from":0,"to":2,"bytes":4000,"round":5}"#,
+        r#"{"type":"send","from":1,"to":0,"bytes":40,"round":9}"#,
+    ];
+    let faults = [
+        r#"{"type":"header","servers":10,"clients":4,"rounds":22}"#,
+        r#"{"type":"send_file","from":0,"to":1,"bytes":40000,"round":0}"#,
+        r#"{"type":"send_file","from":2,"to":3,"bytes":40000,"round":0}"#,
+        r#"{"type":"client_backup","client":0,"round":3}"#,
+        r#"{"type":"client_backup","client":3,"round":3}"#,
+        r#"{"type":"network_partition","servers":[0,1,2,3,4],"round":5,"offset":0.5}"#,
+        r#"{"type":"network_heal","round":9}"#,
+        r#"{"type":"client_crash","client":2,"round":11,"offset":0.6}"#,
+        r#"{"type":"client_online","client":2,"round":13}"#,
+        r#"{"type":"client_restore","client":0,"round":14}"#,
+        r#"{"type":"client_restore","client":3,"round":14}"#,
+        r#"{"type":"client_online","client":0,"round":15}"#,
+        r#"{"type":"client_online","client":3,"round":15}"#,
+    ];
+    for lines in [&photo[..], &faults] {
+        let history = simulate_lines(lines).assemble_history();
+        let verdict = check_history(&history);
+        assert!(verdict.violations.is_empty() && verdict.files_read == verdict.files_queued, "{verdict:#?}");
+        let mut reads = history.entries.iter().filter(|entry| matches!(entry, Entry::FileRead { .. }));
+        assert!(reads.next().is_some_and(|entry| entry.get_round() <= 40));
+    }
+}
+
 /// Nobody can resend the message. The checker exempts it only if its recipient reports the loss.
 #[test]
 fn recipient_reports_a_message_that_expired_after_its_sender_was_restored_without_it() {

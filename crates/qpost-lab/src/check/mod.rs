@@ -1,5 +1,6 @@
 //! Checks a history against the network's promises.
 
+mod files;
 mod health;
 mod messages;
 mod presence;
@@ -27,6 +28,8 @@ use crate::history::{Entry, History};
 pub const MAX_DELIVERY_ROUNDS: u64 = 5;
 /// The most rounds from `delivered` to `read` in a healthy network, for an online recipient without a backlog.
 pub const MAX_READ_ROUNDS: u64 = 4;
+/// The most rounds from the queueing of a reduced photo to its completion, in a healthy network.
+pub const MAX_PHOTO_ROUNDS: u64 = 40;
 /// The most deadlines from a failure of up to 20% of the servers to a commit.
 pub const MAX_RECOVERY_ROUNDS: u64 = 3;
 /// The most rounds from a crash of up to 30% of the servers until every online client sends and reads new mail again.
@@ -91,6 +94,10 @@ pub struct Verdict {
     pub messages_unrepeated_recipient_restored: usize,
     /// Unread messages that are retrievable, and follow such an unsaved message of the same pair.
     pub messages_delivered_after_gap: usize,
+    /// All files. Their captions count as messages.
+    pub files_queued: usize,
+    /// The files that were complete at their recipients.
+    pub files_read: usize,
     /// The pairs of client and round in which an injected outage kept the client from sending.
     pub client_rounds_unreachable: usize,
     /// The rounds in which injected faults suspend the latency promise.
@@ -121,6 +128,9 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} of {} messages read", self.messages_read, self.messages_queued)?;
+        if self.files_queued > 0 {
+            write!(formatter, ", {} of {} files complete", self.files_read, self.files_queued)?;
+        }
         for (count, label) in [
             (self.messages_withdrawn, "withdrawn before they were saved"),
             (self.messages_delivered_recipient_absent, "delivered to an absent recipient"),
@@ -149,6 +159,8 @@ pub(crate) fn is_drained(history: &History, message_count: u64) -> bool {
     let mut verdict = Verdict::default();
     let conversations = match_messages(history, &mut verdict);
     messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
+    let files = files::match_files(history, &mut verdict);
+    files::check_file_loss(history, &files, &conversations, &presence, &mut verdict);
     verdict.messages_queued as u64 == message_count && !verdict.violations.contains_key(&Promise::NoLoss)
 }
 
@@ -165,7 +177,10 @@ pub fn check_history(history: &History) -> Verdict {
     let conversations = match_messages(history, &mut verdict);
     messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
     messages::check_latency(&conversations, &health, &mut verdict);
-    reading::check_read_latency(history, &conversations, &health, &presence, &mut verdict);
+    let files = files::match_files(history, &mut verdict);
+    files::check_file_loss(history, &files, &conversations, &presence, &mut verdict);
+    files::check_photo_latency(&files, &conversations, &health, &presence, &mut verdict);
+    reading::check_read_latency(history, &conversations, &files, &health, &presence, &mut verdict);
     resends::check_resends(history, &conversations, &mut verdict);
     resends::check_saved_resends(history, &health, &presence, &mut verdict);
     recovery::check_recovery(history, &health, &mut verdict);

@@ -12,6 +12,7 @@ use qpost_protocol::poll::FetchScheme;
 use qpost_protocol::window::{Levels, PASS_ROUNDS};
 use statrs::distribution::{Binomial, DiscreteCDF};
 
+use super::files::File;
 use super::messages::{Conversations, Message};
 use super::{Health, MAX_READ_ROUNDS, Presence, Promise, Verdict};
 use crate::history::{Entry, Header, History};
@@ -39,7 +40,7 @@ pub(super) fn compute_upper_quantile(trial_count: u64, probability: f64) -> u64 
     (mean..trial_count).find(|&count| distribution.sf(count) <= TAIL_PROBABILITY).unwrap_or(trial_count)
 }
 
-fn count_cells(message: &Message) -> u64 {
+pub(super) fn count_cells(message: &Message) -> u64 {
     message.byte_count.div_ceil(CELL_TEXT_BYTES).clamp(1, u16::MAX.into()) as u64
 }
 
@@ -60,6 +61,8 @@ struct Inbox<'a> {
     conversations: Vec<&'a [Message<'a>]>,
     /// The round of each resend of one of `messages`, with the duplicate cells that it can cause.
     resends: Vec<(u64, u64)>,
+    /// The files, whose chunks take polls from their queueing to their completion.
+    files: Vec<&'a File<'a>>,
     /// By round: the peers whose receipts the client read.
     receipt_counts: BTreeMap<u64, u64>,
     /// By round: the client's fetches, which is one for each of its mailboxes.
@@ -192,7 +195,10 @@ impl<'a> Deadlines<'a> {
             round <= delivered
                 && (round >= oldest_round || self.count_fetch_rounds(client, round..start) < duplicate_rounds)
         });
-        let overhead_cell_count = duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
+        let files =
+            inbox.files.iter().filter(|file| file.queued <= read && file.read.is_none_or(|round| round >= start));
+        let overhead_cell_count = files.map(|file| file.count_cells().min(read + 1 - file.queued)).sum::<u64>()
+            + duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
             + inbox.receipt_counts.range(start + 1..=read).map(|(_, count)| count).sum::<u64>();
         let overtaking_count =
             if is_overflowed { 0 } else { inbox.count_overtaking_cells(conversation, [delivered, start, read]) };
@@ -244,13 +250,15 @@ impl<'a> Deadlines<'a> {
 pub(super) fn check_read_latency(
     history: &History,
     conversations: &Conversations,
+    files: &BTreeMap<u64, File>,
     health: &Health,
     presence: &Presence,
     verdict: &mut Verdict,
 ) {
     let restores = history.iter_events().filter(|event| matches!(event.action, Action::ClientRestore { .. }));
     let restored: BTreeSet<usize> = restores.filter_map(|event| event.action.get_client()).collect();
-    let deadlines = Deadlines::new(history, conversations, health, presence);
+    let mut deadlines = Deadlines::new(history, conversations, health, presence);
+    files.values().for_each(|file| deadlines.inboxes.entry(file.to).or_default().files.push(file));
     let retention_rounds = history.header.retention_rounds.unwrap_or(u64::MAX);
     let pairs = conversations.iter().filter(|((from, to), _)| !restored.contains(from) && !restored.contains(to));
     for (&(_, to), messages) in pairs {

@@ -547,3 +547,32 @@ fn mail_must_flow_within_six_rounds_of_a_crash_of_30_percent() {
         assert_eq!(list_broken_promises(&history), expected, "{failure_count} failures, read in round {read_round}");
     }
 }
+
+#[test]
+fn file_must_be_complete_once_unaltered_and_a_photo_within_40_rounds() {
+    let create_read = |round, sha256: &str| Entry::FileRead { round, id: 0, from: 0, to: 1, sha256: sha256.to_owned() };
+    let delivery = Entry::FileDelivered { round: 30, id: 0 };
+    let withdrawal = Entry::Withdrawn { round: 9, id: 0, may_arrive: true };
+    let cases = [
+        (vec![create_read(41, "file")], vec![]),
+        (vec![create_read(42, "file")], vec![Promise::ReadLatency]),
+        (vec![create_read(30, "file"), create_read(31, "file")], vec![Promise::ExactlyOnce]),
+        (vec![create_read(30, "other")], vec![Promise::NoLoss, Promise::Authenticity]),
+        (vec![], vec![Promise::NoLoss]),
+        (vec![withdrawal.clone()], vec![]),
+        (vec![delivery, withdrawal], vec![Promise::NoLoss]),
+    ];
+    for (entries, expected) in cases {
+        let mut history = build_history(&["caption"], &["caption"]);
+        history.entries.push(Entry::FileQueued {
+            round: 1,
+            id: 0,
+            from: 0,
+            to: 1,
+            bytes: 100_000,
+            sha256: "file".into(),
+        });
+        history.entries.extend(entries.into_iter().chain((20..50).flat_map(build_round)));
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}

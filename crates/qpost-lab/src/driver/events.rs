@@ -61,7 +61,7 @@ impl<F: Cluster> Driver<'_, F> {
     pub(super) fn apply_event(&mut self, index: usize, event: &Event) -> Result<()> {
         let id = self.next_message_id;
         match event.action {
-            Action::Send { .. } => self.next_message_id += 1,
+            _ if event.action.is_send() => self.next_message_id += 1,
             Action::ServerJoin { server } => self.admit_server(server)?,
             _ => {}
         }
@@ -74,6 +74,9 @@ impl<F: Cluster> Driver<'_, F> {
         match event.action {
             Action::Send { from, to, bytes } => {
                 return self.cluster.command_client(from, ClientCommand::Send { id, to, bytes });
+            }
+            Action::SendFile { from, to, bytes } => {
+                return self.cluster.command_client(from, ClientCommand::SendFile { id, to, bytes });
             }
             Action::ClientOffline { client } if self.offline_clients.insert(client) => {
                 let previous_round = self.record.timeline.first_round + event.get_time() as u64 - 1;

@@ -235,7 +235,11 @@ impl<F: Cluster> Driver<'_, F> {
         let (mut send_count, mut kill_count) = (0_usize, 0_usize);
         for event in &self.workload.events {
             match event.action {
-                Action::Send { from, .. } if self.options.shard.clients.contains_node(from) => send_count += 1,
+                Action::Send { from, .. } | Action::SendFile { from, .. }
+                    if self.options.shard.clients.contains_node(from) =>
+                {
+                    send_count += 1
+                }
                 Action::ServerKill { server, phase: Some(_) } if self.options.shard.servers.contains_node(server) => {
                     kill_count += 1
                 }

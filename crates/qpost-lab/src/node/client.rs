@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::Either;
 use qpost_admin::format_client_name;
-use qpost_client::{Client, ClientError, Event, KeyApproval};
+use qpost_client::{Client, ClientError, Event, KeyApproval, MessageState, NewFile, Recipients};
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::Environment;
 use qpost_server::ByteCounts;
@@ -18,13 +18,17 @@ use tokio::sync::watch;
 use super::Sink;
 use super::instrumentation::Instrumentation;
 use crate::record::Observation;
-use crate::text::{generate_text, hash_text};
+use crate::text::{generate_file, generate_text, hash_text};
+
+const CAPTION_BYTES: usize = 40;
 
 /// An instruction of the driver.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum ClientCommand {
     /// Queues the workload's message `id`.
     Send { id: u64, to: usize, bytes: usize },
+    /// Queues a file of `bytes` bytes, whose caption is the workload's message `id`.
+    SendFile { id: u64, to: usize, bytes: usize },
     /// Goes online.
     Start,
     /// Goes offline once the client has reported the traffic of `previous_round`, or after `timeout_millis`.
@@ -47,6 +51,7 @@ struct Message {
     id: u64,
     to: usize,
     bytes: usize,
+    file_bytes: Option<usize>,
 }
 
 #[derive(Default)]
@@ -80,7 +85,10 @@ impl ClientNode {
 
     pub fn apply_command(&self, command: ClientCommand) {
         self.state.send_modify(|state| match command {
-            ClientCommand::Send { id, to, bytes } => state.messages.push(Message { id, to, bytes }),
+            ClientCommand::Send { id, to, bytes } => state.messages.push(Message { id, to, bytes, file_bytes: None }),
+            ClientCommand::SendFile { id, to, bytes } => {
+                state.messages.push(Message { id, to, bytes: CAPTION_BYTES, file_bytes: Some(bytes) })
+            }
             ClientCommand::Withdraw(withdrawal) => state.withdrawals.push_back((state.messages.len(), withdrawal)),
             ClientCommand::Start => state.stop = None,
             ClientCommand::Stop { previous_round, timeout_millis } => {
@@ -138,8 +146,8 @@ impl ClientNode {
                 _ => state.messages.get(index).copied().map(Either::Left),
             };
             match self.wait_for_state(select_command).await {
-                Either::Left(Message { id, to, bytes }) => {
-                    client.queue_message(&format_client_name(to), &generate_text(self.text_seed, id, bytes)).await?;
+                Either::Left(message) => {
+                    self.queue_message(client, message).await?;
                     index += 1;
                 }
                 Either::Right(withdrawal) => {
@@ -148,6 +156,14 @@ impl ClientNode {
                 }
             }
         }
+    }
+
+    /// A file's name is the identifier of its caption.
+    async fn queue_message(&self, client: &Client, Message { id, to, bytes, file_bytes }: Message) -> Result<()> {
+        let (name, text) = (format_client_name(to), generate_text(self.text_seed, id, bytes));
+        let Some(byte_count) = file_bytes else { return Ok(client.queue_message(&name, &text).await.map(drop)?) };
+        let file = NewFile { name: id.to_string(), content: generate_file(self.text_seed, id, byte_count).into() };
+        Ok(client.queue_file(Recipients::Names(vec![name]), &text, file).await.map(drop)?)
     }
 
     /// Applies `withdrawal` to the first `message_count` messages, and reports each that it erases.
@@ -208,8 +224,12 @@ impl ClientNode {
         (self.sink)(match event {
             Event::Queued { id: index, .. } => {
                 self.state.send_modify(|state| state.queued_count += 1);
-                convert_message_event(index, &|Message { id, to, bytes }| {
-                    let sha256 = hash_text(&generate_text(self.text_seed, id, bytes));
+                convert_message_event(index, &|Message { id, to, bytes, file_bytes }| {
+                    if let Some(bytes) = file_bytes {
+                        let sha256 = hash_text(generate_file(self.text_seed, id, bytes));
+                        (self.sink)(Observation::FileQueued { id, from: self.index, to, bytes, sha256 });
+                    }
+                    let sha256 = hash_text(generate_text(self.text_seed, id, bytes));
                     Observation::Queued { id, from: self.index, to, bytes, sha256 }
                 })
             }
@@ -221,6 +241,13 @@ impl ClientNode {
             }),
             Event::Read { from, text, .. } => {
                 Observation::Read { from: from.0 as usize, to: self.index, sha256: hash_text(&text) }
+            }
+            Event::FileProgressed { id, state: MessageState::Delivered } => {
+                convert_message_event(id, &|message| Observation::FileDelivered { id: message.id })
+            }
+            Event::FileRead { from, name, content } => {
+                let id = name.parse().unwrap_or(u64::MAX);
+                Observation::FileRead { id, from: from.0 as usize, to: self.index, sha256: hash_text(&*content) }
             }
             Event::CellsMissed => {
                 self.state.send_modify(|state| state.missed_count += 1);

@@ -99,6 +99,13 @@ impl Record {
             Observation::Missed { client } => Entry::Missed { round, client },
             Observation::Saved { id, .. } => Entry::Saved { round, id },
             Observation::Read { from, to, ref sha256 } => Entry::Read { round, from, to, sha256: sha256.clone() },
+            Observation::FileQueued { id, from, to, bytes, ref sha256 } => {
+                Entry::FileQueued { round, id, from, to, bytes, sha256: sha256.clone() }
+            }
+            Observation::FileDelivered { id } => Entry::FileDelivered { round, id },
+            Observation::FileRead { id, from, to, ref sha256 } => {
+                Entry::FileRead { round, id, from, to, sha256: sha256.clone() }
+            }
             Observation::Traffic { round, client, cells_sent, polls_sent, bytes } => Entry::Traffic {
                 round: self.timeline.to_workload_round(round)?,
                 client,

@@ -182,6 +182,22 @@ pub(crate) enum Observation {
         count: usize,
         last_unix_millis: u64,
     },
+    FileQueued {
+        id: u64,
+        from: usize,
+        to: usize,
+        bytes: usize,
+        sha256: String,
+    },
+    FileDelivered {
+        id: u64,
+    },
+    FileRead {
+        id: u64,
+        from: usize,
+        to: usize,
+        sha256: String,
+    },
 }
 
 /// An observation and its Unix time.

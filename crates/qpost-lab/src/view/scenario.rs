@@ -42,7 +42,7 @@ const FAULTS: [Fault; 9] = [
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Mail {
     None,
-    /// A message in one of 10 rounds, to random recipients.
+    /// A message in one of 10 rounds, to random recipients. Every other client starts with a file of 2 to 9 cells.
     Light,
     /// A message of up to 2 cells in every round, half of them to one recipient.
     Heavy,
@@ -137,6 +137,12 @@ impl Scenario {
             if rng.random_bool(send_probability) && to != from {
                 events.push(create_send(round, from, to, rng.random_range(1..=max_bytes)));
             }
+        }
+        // In heavy mail, texts would leave a file no cell.
+        for from in (0..self.honest_count - 1).step_by(2).filter(|_| matches!(mail, Mail::Light)) {
+            let action =
+                Action::SendFile { from, to: from + 1, bytes: rng.random_range(CELL_TEXT_BYTES..8 * CELL_TEXT_BYTES) };
+            events.push(Event { action, round: 0, offset: 0.0 });
         }
         workload.insert_events(events);
         workload

@@ -76,6 +76,8 @@ pub struct Partition {
 pub enum Action {
     /// The client queues a random text of `bytes` bytes, whether it is online or not.
     Send { from: usize, to: usize, bytes: usize },
+    /// Likewise, a random file of `bytes` bytes with a short caption.
+    SendFile { from: usize, to: usize, bytes: usize },
     /// The client shuts down.
     ClientOffline { client: usize },
     /// The client starts.
@@ -162,10 +164,16 @@ impl Action {
         }
     }
 
+    /// Returns whether the action queues a message, which takes the next identifier.
+    pub fn is_send(&self) -> bool {
+        matches!(self, Self::Send { .. } | Self::SendFile { .. })
+    }
+
     /// Returns the client that performs the action.
     pub fn get_client(&self) -> Option<usize> {
         match *self {
             Self::Send { from: client, .. }
+            | Self::SendFile { from: client, .. }
             | Self::ClientOffline { client }
             | Self::ClientOnline { client }
             | Self::CommitteeKill { client, .. }

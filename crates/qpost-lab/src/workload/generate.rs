@@ -18,6 +18,7 @@ const READ_RATE: usize = FETCH_CELLS - 2;
 /// The rounds of unread cells at which a recipient gets no further message, so that the workload drains.
 const MAX_BACKLOG_ROUNDS: usize = 4;
 const MULTI_CELL_PROBABILITY: f64 = 0.03;
+const PHOTO_BYTES: usize = 100_000;
 const RECIPIENT_DRAW_LIMIT: usize = 1000;
 
 /// The share of cells that are real.
@@ -53,6 +54,9 @@ pub struct GeneratorOptions {
     /// The probability that a round has a burst of messages to one recipient
     #[arg(long, default_value_t = 0.1)]
     pub burst_probability: f64,
+    /// The probability that a message has a photo of 100,000 bytes, whose cells the load does not count
+    #[arg(long, default_value_t = 0.0)]
+    pub photo_probability: f64,
     /// The fraction of clients that go offline once and return
     #[arg(long, default_value_t = 0.1)]
     pub absent_fraction: f64,
@@ -99,6 +103,7 @@ impl GeneratorOptions {
             load: Load::Typical,
             zipf_exponent: 1.0,
             burst_probability: 0.1,
+            photo_probability: 0.0,
             absent_fraction: 0.1,
             online_fraction: 1.0,
             session_rounds: 10,
@@ -129,6 +134,7 @@ impl GeneratorOptions {
         for (name, value, limit) in [
             ("--zipf-exponent", self.zipf_exponent, 10.0),
             ("--burst-probability", self.burst_probability, 1.0),
+            ("--photo-probability", self.photo_probability, 1.0),
             ("--absent-fraction", self.absent_fraction, 1.0),
             ("--online-fraction", self.online_fraction, 1.0),
             ("--churn-per-hour", self.churn_per_hour, 60.0),
@@ -227,7 +233,11 @@ fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<
                     1
                 };
                 let bytes = rng.random_range(1..=(cell_limit * CELL_TEXT_BYTES).min(MAX_TEXT_BYTES));
-                add_event(Action::Send { from, to, bytes });
+                // Without photos, nothing more is drawn, so that a seed keeps its workload.
+                match options.photo_probability > 0.0 && rng.random_bool(options.photo_probability) {
+                    true => add_event(Action::SendFile { from, to, bytes: PHOTO_BYTES }),
+                    false => add_event(Action::Send { from, to, bytes }),
+                }
                 backlogs[to] += bytes.div_ceil(CELL_TEXT_BYTES);
                 cell_budget -= bytes.div_ceil(CELL_TEXT_BYTES) as f64;
             }
@@ -235,7 +245,7 @@ fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<
         events.append(&mut ramp_events);
     }
     let correspondents = events.iter().filter_map(|event| match event.action {
-        Action::Send { from, to, .. } => Some([from, to]),
+        Action::Send { from, to, .. } | Action::SendFile { from, to, .. } => Some([from, to]),
         _ => None,
     });
     for &client in BTreeSet::from_iter(correspondents.flatten()).intersection(&offline_clients) {

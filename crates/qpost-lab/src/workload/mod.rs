@@ -14,6 +14,7 @@ use std::num::NonZeroU8;
 
 use anyhow::{Context, Result, ensure};
 use qpost_admin::ParameterChanges;
+use qpost_client::MAX_FILE_BYTES;
 use qpost_protocol::parameters::{COMMITTEE_SIZE, MAX_TEXT_BYTES, MIN_SERVERS};
 use serde::{Deserialize, Serialize};
 
@@ -95,7 +96,7 @@ impl Header {
         ensure!((0.0..=1.0).contains(offset), "offset is {offset}, expected 0 to 1");
         // The start of the drain is the end of the last round, so absences and faults may end there.
         let is_in_range = match action {
-            Action::Send { .. } => *round < self.rounds,
+            _ if action.is_send() => *round < self.rounds,
             _ => event.get_time() <= self.rounds as f64,
         };
         ensure!(is_in_range, "round is {round}, but the header declares {} rounds", self.rounds);
@@ -104,6 +105,10 @@ impl Header {
         match action {
             Action::Send { to, bytes, .. } => {
                 ensure!((1..=MAX_TEXT_BYTES).contains(bytes), "bytes is {bytes}, expected 1 to {MAX_TEXT_BYTES}");
+                clients.push(*to);
+            }
+            Action::SendFile { to, bytes, .. } => {
+                ensure!(*bytes <= MAX_FILE_BYTES, "bytes is {bytes}, expected at most {MAX_FILE_BYTES}");
                 clients.push(*to);
             }
             Action::NetworkPartition(partition) => {
@@ -175,7 +180,7 @@ impl Workload {
                 line.number,
                 event.round
             );
-            if matches!(event.action, Action::Send { .. }) {
+            if event.action.is_send() {
                 // File order is send order, whatever the offsets are.
                 if event.offset >= 0.0 && event.get_time() < last_send_time {
                     event.offset = last_send_time - event.round as f64;
