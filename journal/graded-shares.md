@@ -33,6 +33,11 @@ would cause the spare gateways, and 44 KB of the client's upload. The gateway se
 what replicas did. The first design left it half of the timeout, after which spare gateways would have tripled the load on links that were already slow.
 The review found that, and `members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spare_gateway` tests it.
 
+**Lateness alone raises no grade.** At first, any submission that was not saved in time was completed, and its spare gateways relayed grade 7.
+Runs near the links' capacity had shown that late acknowledgements triple the relayed replicas. From grade 2, that would have been 42 uploads
+in place of 4. Now a completion needs 11 acknowledgements, and spare gateways relay the current grade, which makes 12. Only if the round has no time
+left for a completion do they relay grade 7.
+
 ## The search
 
 Ten members can send wrong pieces, so a holder tries sets of members: 15 + 105 + 455 + 1,365. A budget like that of the plain pieces

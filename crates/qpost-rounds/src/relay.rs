@@ -54,7 +54,7 @@ impl SubmissionFrames {
     }
 
     /// Returns the request that makes the gateway raise those shares to the highest grade.
-    pub fn encode_completion(&self) -> Vec<u8> {
+    fn encode_completion(&self) -> Vec<u8> {
         encode(&Request::CompleteRelay { round: self.id.round })
     }
 
@@ -75,12 +75,32 @@ impl SubmissionFrames {
 /// A submission whose shares depend on its gateway.
 pub struct PendingRelay {
     pub frames: SubmissionFrames,
-    pub gateway: Option<ServerId>,
+    /// Those that have been sent the upload.
+    pub gateways: Vec<ServerId>,
     /// They get the upload if the submission is not saved in time. Only an epoch with graded shares has any.
     pub spare_gateways: Vec<ServerId>,
-    /// The grade that the gateway relays at first.
+    /// The grade that the members expect.
     pub grade: Grade,
     pub max_grade: Grade,
+}
+
+impl PendingRelay {
+    /// Returns the requests that raise the members' shares to the highest grade, unless they have it.
+    pub fn complete_shares(&mut self) -> Vec<(ServerId, Vec<u8>)> {
+        if std::mem::replace(&mut self.grade, self.max_grade) == self.max_grade {
+            return Vec::new();
+        }
+        let completions = self.gateways.iter().map(|&gateway| (gateway, self.frames.encode_completion()));
+        completions.chain(self.frames.iter_relayed_submits(self.max_grade)).collect()
+    }
+
+    /// Returns the requests that make the spare gateways relay the shares too, at the highest grade if `is_final`.
+    pub fn add_spare_gateways(&mut self, is_final: bool) -> Vec<(ServerId, Vec<u8>)> {
+        let mut frames = if is_final { self.complete_shares() } else { Vec::new() };
+        frames.extend(self.spare_gateways.iter().map(|&gateway| (gateway, self.frames.encode_relay(self.grade))));
+        self.gateways.append(&mut self.spare_gateways);
+        frames
+    }
 }
 
 /// Predicts which members acknowledge the next submission in time.

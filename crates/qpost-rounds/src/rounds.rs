@@ -514,41 +514,59 @@ impl RoundLoop {
         self.acknowledgements.as_ref().is_some_and(|acknowledgements| !acknowledgements.is_saved())
     }
 
-    /// Has the gateway complete the shares of a submission that is not saved after half of `timeout` rounds. After all
-    /// of them, it turns to the spare gateways, or sends its share to each member that has not answered.
-    async fn supervise_relay(&mut self, round: Round, timeout: f64, relay: PendingRelay) {
-        let PendingRelay { frames, gateway, spare_gateways, grade, max_grade } = relay;
+    fn needs_higher_grade(&self) -> bool {
+        self.acknowledgements.as_ref().is_some_and(AcknowledgementSet::needs_higher_grade)
+    }
+
+    fn has_all_answers(&self) -> bool {
+        self.acknowledgements.as_ref().is_none_or(AcknowledgementSet::has_all_answers)
+    }
+
+    fn send_frames(&self, frames: Vec<(ServerId, Vec<u8>)>) {
+        frames.into_iter().for_each(|(server, frame)| _ = self.send_frame(server, frame));
+    }
+
+    /// Escalates a submission that is not saved in time, and sends its share to each member that has not answered a saved one.
+    ///
+    /// Only enough acknowledgements of too low a grade raise the grade. Congestion, which delays all of them, thus adds just
+    /// the spare gateways after `timeout` rounds.
+    async fn supervise_relay(&mut self, round: Round, timeout: f64, mut relay: PendingRelay) {
         let start_time = self.get_round_fraction(round);
         let end_time = (start_time + timeout).min(ClientTimeline::LAST_SEND_TIME);
-        let has_all_answers =
-            |state: &Self| state.acknowledgements.as_ref().is_none_or(AcknowledgementSet::has_all_answers);
-        self.process_events(round, start_time.midpoint(end_time), has_all_answers).await;
+        self.process_events(round, start_time.midpoint(end_time), Self::has_all_answers).await;
         let sizes = self.view.epoch.get_committee_sizes();
         self.forecast.record_timeout(sizes.member_count - sizes.save_count);
-        if grade < max_grade && self.is_submission_unsaved() {
-            let completion = gateway.map(|gateway| (gateway, frames.encode_completion()));
-            for (server, frame) in completion.into_iter().chain(frames.iter_relayed_submits(max_grade)) {
-                self.send_frame(server, frame);
-            }
+        if !self.needs_higher_grade() {
+            self.process_events(round, end_time, Self::has_all_answers).await;
         }
-        let completion_end_time = (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME);
+        if self.needs_higher_grade() {
+            self.send_frames(relay.complete_shares());
+            let completion_end_time = (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME);
+            self.process_events(round, completion_end_time, |state| !state.needs_higher_grade()).await;
+        }
         self.wait_until(round, end_time).await;
-        // The gateway works, so the completion gets a whole timeout. Spare gateways would only add to the load.
-        let is_grade_settled =
-            |state: &Self| !state.acknowledgements.as_ref().is_some_and(AcknowledgementSet::needs_higher_grade);
-        self.process_events(round, completion_end_time, is_grade_settled).await;
-        let further_frames = if max_grade > 1 && self.is_submission_unsaved() {
-            // Plain shares cannot save it.
-            Vec::from_iter(spare_gateways.into_iter().map(|server| (server, frames.encode_relay(max_grade))))
-        } else {
+        if relay.max_grade == 1 || !self.is_submission_unsaved() {
             let members = self.acknowledgements.iter().flat_map(AcknowledgementSet::iter_members);
             let silent =
                 ServerSet::from_iter(members.filter(|&(_, has_answered)| !has_answered).map(|(server, _)| server));
-            Vec::from_iter(frames.iter_attached_submits().filter(|&(server, _)| silent.contains(server)))
-        };
-        for (server, frame) in further_frames {
-            self.send_frame(server, frame);
-            self.upload_start = Instant::now();
+            if !silent.is_empty() {
+                self.send_frames(
+                    relay.frames.iter_attached_submits().filter(|&(server, _)| silent.contains(server)).collect(),
+                );
+                self.upload_start = Instant::now();
+            }
+            return;
+        }
+        // Plain shares cannot save it. A completion must start within this round.
+        let completion_time = self.get_round_fraction(round) + timeout / 2.0;
+        self.send_frames(relay.add_spare_gateways(completion_time >= 1.0));
+        self.upload_start = Instant::now();
+        self.process_events(round, completion_time.min(1.0), Self::has_all_answers).await;
+        if !self.needs_higher_grade() {
+            self.process_events(round, 1.0, Self::has_all_answers).await;
+        }
+        if self.needs_higher_grade() {
+            self.send_frames(relay.complete_shares());
         }
     }
 
@@ -577,7 +595,16 @@ impl RoundLoop {
         };
         let recipients =
             submits.into_iter().filter_map(|(member, frame)| self.send_frame(member, frame).then_some(member));
-        (recipients.collect(), is_relayed.then_some(PendingRelay { frames, gateway, spare_gateways, grade, max_grade }))
+        (
+            recipients.collect(),
+            is_relayed.then_some(PendingRelay {
+                frames,
+                gateways: Vec::from_iter(gateway),
+                spare_gateways,
+                grade,
+                max_grade,
+            }),
+        )
     }
 
     fn send_requests(&mut self, round: Round, requests: Requests) -> Option<PendingRelay> {

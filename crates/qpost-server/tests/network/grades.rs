@@ -28,6 +28,21 @@ impl Observer for RelayFilter {
     }
 }
 
+/// Counts what a gateway relays, and discards it if `is_withheld`.
+struct RelayMeter {
+    is_withheld: bool,
+    byte_count: Arc<AtomicUsize>,
+}
+
+impl Observer for RelayMeter {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "relay" {
+            self.byte_count.fetch_add(payload.len(), Ordering::Relaxed);
+            payload.retain(|_| !self.is_withheld);
+        }
+    }
+}
+
 /// Alters every element in the last 24 bytes of each batch that has elements, and keeps it decodable.
 struct TailCorrupter;
 
@@ -52,6 +67,21 @@ fn saved_cell_is_reconstructed_from_four_members_with_shares_of_the_lowest_grade
     cluster.run_rounds(2);
     assert_eq!(cluster.clients[1].1.lock().read_texts, [""; 0]);
     cluster.assert_all_read(5);
+}
+
+/// To the client, congestion looks like gateways that relay nothing.
+#[test]
+fn missing_acknowledgements_only_triple_the_relayed_bytes() {
+    let mut cluster = Cluster::start_network(3, 25, ParameterChanges::default());
+    let [healthy_bytes, late_bytes] = [false, true].map(|is_withheld| {
+        let byte_count = Arc::new(AtomicUsize::new(0));
+        for server in &cluster.servers {
+            *server.interceptor.lock() = Some(Box::new(RelayMeter { is_withheld, byte_count: byte_count.clone() }));
+        }
+        cluster.simulation.run_for(ROUND).unwrap();
+        byte_count.load(Ordering::Relaxed)
+    });
+    assert!(healthy_bytes > 0 && late_bytes == 3 * healthy_bytes, "{healthy_bytes} bytes grow to {late_bytes}");
 }
 
 /// The links carry 14 whole uploads in about 0.8 of the relay timeout.
