@@ -17,7 +17,7 @@ use qpost_runtime::Disk;
 use twox_hash::XxHash3_64;
 
 use super::message::{Span, get_chunk_rows};
-use super::{Context, RepairView};
+use super::{Context, DecoderSlots, RepairView};
 use crate::DropboxError;
 use crate::store::split_rows;
 
@@ -28,9 +28,15 @@ const CACHE_VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = 8;
 const PRUNE_INTERVAL_ROUNDS: u32 = 16;
 
-/// Returns the decoders of `chunk` in order of preference. Rendezvous hashing moves only the chunks of the server that
-/// joins or leaves.
-pub(super) fn select_decoders(members: &ServerSet, chunk: u64) -> Vec<ServerId> {
+/// Returns the decoders of `chunk` in order of preference: the owner of its slot, and then the spare ones.
+pub(super) fn list_decoders(view: &RepairView, chunk: u64) -> Vec<ServerId> {
+    let owner = view.slots.find_owner(chunk).filter(|&owner| view.members.contains(owner));
+    let spare_decoders = select_decoders(&view.members, chunk).into_iter().filter(|&server| Some(server) != owner);
+    owner.into_iter().chain(spare_decoders).take(DECODERS_PER_CHUNK).collect()
+}
+
+/// Returns the spare decoders of `chunk`. Rendezvous hashing moves only the chunks of the server that joins or leaves.
+fn select_decoders(members: &ServerSet, chunk: u64) -> Vec<ServerId> {
     let seed = XxHash3_64::oneshot(&chunk.to_le_bytes());
     let compute_score = |server: ServerId| XxHash3_64::oneshot_with_seed(seed, &u64::from(server.0).to_le_bytes());
     let mut scores: Vec<(u64, ServerId)> = members.iter().map(|server| (compute_score(server), server)).collect();
@@ -46,7 +52,7 @@ pub(super) fn select_decoders(members: &ServerSet, chunk: u64) -> Vec<ServerId> 
 pub(super) fn is_decoder(view: &RepairView, server: ServerId, code: Code, chunk: u64) -> bool {
     view.codes.stored_lanes.contains(&code.get_lanes())
         && chunk >= view.rows.start / get_chunk_rows(code)
-        && select_decoders(&view.members, chunk).contains(&server)
+        && list_decoders(view, chunk).contains(&server)
 }
 
 fn get_file_name(code: Code, span: Span) -> String {
@@ -93,6 +99,7 @@ pub(super) fn load_share(disk: &dyn Disk, code: Code, span: Span, server: Server
 pub(super) fn save_lane_values(disk: &dyn Disk, code: Code, span: Span, lane_values: &Matrix) -> io::Result<()> {
     let (rows, chunk_start) = (span.get_rows(), span.get_chunk(code) * get_chunk_rows(code));
     let mut content = [rows.start, rows.end].map(|row| ((row - chunk_start) as u16).to_le_bytes()).concat();
+    content.reserve_exact(lane_values.iter_rows().map(|values| size_of_val(values) + CHECKSUM_BYTES).sum());
     for (lane, values) in lane_values.iter_rows().enumerate() {
         let start = content.len();
         encode_elements(values, &mut content);
@@ -101,18 +108,18 @@ pub(super) fn save_lane_values(disk: &dyn Disk, code: Code, span: Span, lane_val
     disk.replace_file(&get_file_name(code, span), &content)
 }
 
-/// Caches the chunks of `rows` whose first decoder among `decoders` is `own_id`, as earlier newcomers would have caused.
+/// Caches the chunks of `rows` that belong to the `slots` of `own_id`, as earlier newcomers would have caused.
 /// `decode_rows` returns the lanes x codewords matrix of its rows.
 pub fn prefill_cache(
     disk: &dyn Disk,
     code: Code,
     rows: Range<u64>,
-    decoders: &ServerSet,
+    slots: &DecoderSlots,
     own_id: ServerId,
     decode_rows: impl Fn(Range<u64>) -> Result<Matrix, DropboxError>,
 ) -> Result<(), DropboxError> {
     for (chunk, rows) in split_rows(rows, get_chunk_rows(code)) {
-        if select_decoders(decoders, chunk).first() == Some(&own_id) {
+        if slots.find_owner(chunk) == Some(own_id) {
             save_lane_values(disk, code, Span::from_rows(rows.clone()), &decode_rows(rows)?)?;
         }
     }
@@ -195,8 +202,7 @@ mod tests {
         for chunk in 0..100 {
             let name = save_rows(&disk, Code::from_lanes(2), 2 * chunk + 1..2 * chunk + 2);
             save_rows(&disk, Code::from_lanes(1), chunk..chunk + 1);
-            expected
-                .extend((chunk >= 40 && select_decoders(&view.members, chunk).contains(&ServerId(3))).then_some(name));
+            expected.extend((chunk >= 40 && list_decoders(&view, chunk).contains(&ServerId(3))).then_some(name));
         }
         disk.replace_file(&format!("{NAME_PREFIX}000000000090"), b"a cache file of 0.1.0").unwrap();
         prune_cache(&disk, &view, ServerId(3)).unwrap();

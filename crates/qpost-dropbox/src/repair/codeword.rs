@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::{
-    Elements, Fp, Matrix, Prf, add_scaled, compute_interpolation_matrix, dot_product, get_lane_point, get_party_point,
-    locate_errors, multiply_matrices,
+    Elements, Fp, Matrix, Prf, add_assign, add_scaled, compute_interpolation_matrix, dot_product, get_lane_point,
+    get_party_point, locate_errors, multiply_matrices,
 };
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::BODY_ELEMENTS;
 
 use super::message::Span;
@@ -34,7 +35,7 @@ impl Codewords {
     }
 
     /// Returns the share of `server` in the same encoding.
-    fn interpolate_share(&self, server: ServerId) -> Vec<Fp> {
+    pub fn interpolate_share(&self, server: ServerId) -> Vec<Fp> {
         compute_interpolation_matrix(&self.points, &[get_party_point(server.0)]).multiply(&self.shares).into_vec()
     }
 
@@ -156,6 +157,47 @@ impl Challenge {
     }
 }
 
+/// The random linear forms that reduce the shares of all spans of a batch, in one code, to one fingerprint. Every row has
+/// its own weights, so a wrong share passes as rarely as under a [`Challenge`].
+pub(super) struct BatchChallenge {
+    /// Yields the weights of the rows, in the order of the spans.
+    prf: Prf,
+    /// The weights of a row's elements in each repetition.
+    element_weights: [Vec<Fp>; REPETITION_COUNT],
+}
+
+impl BatchChallenge {
+    /// The length of a fingerprint.
+    pub const FINGERPRINT_ELEMENTS: usize = REPETITION_COUNT;
+
+    /// Returns the challenge of `seed` for shares of `spans` in `code`.
+    pub fn from_seed(seed: &[u8; 32], code: Code, spans: &[Span]) -> Self {
+        let mut prf = Prf::new(seed, &hash_value("dropbox batch fingerprint", &(code, spans)));
+        Self { element_weights: std::array::from_fn(|_| prf.take_elements(code.get_row_elements())), prf }
+    }
+
+    /// Returns the fingerprint of the `shares` of the spans, or `None` if one is missing.
+    pub fn compute_fingerprint(mut self, shares: impl Iterator<Item = Option<impl AsRef<[Fp]>>>) -> Option<Vec<Fp>> {
+        let row_elements = self.element_weights[0].len();
+        let mut sums = vec![Fp::ZERO; REPETITION_COUNT * row_elements];
+        let mut products = sums.clone();
+        for share in shares {
+            let share = share?;
+            let row_count = share.as_ref().len() / row_elements;
+            let row_weights = self.prf.take_elements(REPETITION_COUNT * row_count);
+            multiply_matrices(&row_weights, share.as_ref(), &mut products, REPETITION_COUNT, row_count, row_elements);
+            add_assign(&mut sums, &products);
+        }
+        Some(
+            self.element_weights
+                .iter()
+                .zip(sums.chunks(row_elements))
+                .map(|(weights, sum)| dot_product(weights, sum))
+                .collect(),
+        )
+    }
+}
+
 /// Returns codewords of `code_lanes` lanes on which at least `quorum` of the `fingerprints` lie, and the servers whose
 /// fingerprints do not. With at most `quorum - code_lanes` wrong fingerprints, those codewords are the true ones, and
 /// they are found as soon as `quorum` correct fingerprints are present. All must have the same length.
@@ -236,6 +278,33 @@ mod tests {
                 let mut wrong_share = share.clone();
                 wrong_share[index] += Fp::ONE;
                 assert!(!challenge.verify_share(&fingerprints, span, owner, &wrong_share));
+            }
+        }
+    }
+
+    #[test]
+    fn batch_fingerprints_form_codewords_and_reveal_errors_in_any_span_even_if_they_cancel() {
+        let spans = [Span::from_rows(3..6), Span::from_rows(0..3)];
+        let cells = Prf::new(&[3; 32], b"").take_elements(6 * COLUMN_COUNT * BODY_ELEMENTS);
+        for code in [3, 72].map(Code::from_lanes) {
+            let span_elements = 3 * code.get_row_elements();
+            let compute_fingerprint = |shares: &[Fp]| {
+                let shares = shares.chunks(span_elements).map(Some);
+                BatchChallenge::from_seed(&[5; 32], code, &spans).compute_fingerprint(shares).unwrap()
+            };
+            let points = Vec::from_iter((0..code.get_lanes() as u16).map(get_party_point));
+            let stored = code.encode_cells(&cells, &points);
+            let fingerprints = stored.iter_rows().map(|shares| compute_fingerprint(shares).into());
+            let expected =
+                Codewords::new(&Vec::from_iter((0..).map(ServerId).zip(fingerprints))).interpolate_share(ServerId(400));
+            let correct = code.encode_cells(&cells, &[get_party_point(400)]).into_vec();
+            assert!(compute_fingerprint(&correct) == expected);
+            for errors in [[Fp::ONE, Fp::ZERO], [Fp::ZERO, Fp::ONE], [Fp::ONE, -Fp::ONE]] {
+                let mut shares = correct.clone();
+                shares.chunks_mut(span_elements).zip(errors).for_each(|(share, error)| share[5] += error);
+                assert!(
+                    compute_fingerprint(&shares).iter().zip(&expected).all(|(actual, expected)| actual != expected)
+                );
             }
         }
     }

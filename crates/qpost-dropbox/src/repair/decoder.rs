@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -24,7 +25,9 @@ use super::schedule::{get_first_recent_row, is_reencoded, list_sources};
 use super::{Context, MAX_DECODER_REQUESTS};
 use crate::Encoding;
 
-const MAX_CONCURRENT_SPANS: usize = 4;
+/// The spans that are decoded at a time. Each takes twice the memory of its k shares, 8 MB at k = 72.
+const CONCURRENT_SPANS: RangeInclusive<usize> = 2..=4;
+const MAX_CONCURRENT_SHARES: usize = 144;
 /// Each pass replaces the shares that were wrong or did not arrive.
 const MAX_PASSES: usize = 6;
 
@@ -48,7 +51,8 @@ pub(super) async fn decode_requested_spans(
     let mut limiter = RateLimiter::default();
     let mut decodings = FuturesUnordered::new();
     loop {
-        while decodings.len() < MAX_CONCURRENT_SPANS
+        let span_count = MAX_CONCURRENT_SHARES / context.view.borrow().codes.polled_lanes.max(1);
+        while decodings.len() < span_count.clamp(*CONCURRENT_SPANS.start(), *CONCURRENT_SPANS.end())
             && let Some((span, code)) = queued_spans.pop_last()
         {
             decodings.push(async move { (span, code, obtain_lane_values(context, span, code).await) });
@@ -59,7 +63,7 @@ pub(super) async fn decode_requested_spans(
             Some(ShareRequest { key, span, code }) = requests.recv(), if has_capacity => {
                 if !waiting.contains_key(&(span, code)) {
                     if !charge_decoding(context, &mut limiter, span, code) {
-                        context.channel.send_response(key, &Response::Unavailable);
+                        context.channel.send_response(key, &Response::Busy);
                         continue;
                     }
                     queued_spans.insert((span, code));
@@ -87,12 +91,9 @@ fn charge_decoding(context: &Context, limiter: &mut RateLimiter, span: Span, cod
     let burst_rounds = if span.get_rows().start >= get_first_recent_row(&view, code) { RECENT_BURST_ROUNDS } else { 1 };
     let is_allowed = limiter.get_delay(round_duration * burst_rounds).is_zero();
     if is_allowed {
-        // The oldest row is repaired last.
-        let is_newcomer =
-            !context.dropbox.open_code(code).find_missing_rows(view.rows.start..view.rows.start + 1).is_empty();
+        let decoding_rate = get_decoding_rate(&view, context.config.own_id, context.get_link_rate());
         // The k shares of a span make as many chunks as it has rows.
-        limiter
-            .charge_cost(round_duration.mul_f64(span.get_row_count() as f64 / get_decoding_rate(&view, is_newcomer)));
+        limiter.charge_cost(round_duration.mul_f64(span.get_row_count() as f64 / decoding_rate));
     }
     is_allowed
 }
@@ -106,6 +107,7 @@ async fn obtain_lane_values(context: &Context, span: Span, code: Code) -> Option
         let disk = context.environment.disk.clone();
         let decode_span = move || {
             let lane_values = codewords.decode_lane_values(source, code, span, BODY_ELEMENTS);
+            drop(codewords);
             if is_cached && let Err(error) = save_lane_values(&*disk, code, span, &lane_values) {
                 tracing::debug!(?span, %error, "cannot cache decoded dropbox rows");
             }
@@ -116,7 +118,7 @@ async fn obtain_lane_values(context: &Context, span: Span, code: Code) -> Option
     None
 }
 
-/// Puts the `sources` that claim the lowest `uploads` first, which evens out the decoders' uneven ones. Later passes keep
+/// Puts the `sources` that claim the lowest `uploads` first, which evens out the servers' total traffic. Later passes keep
 /// their order, since Byzantine servers that claim 0 could otherwise spoil every pass.
 fn sort_by_upload(sources: &mut [ServerId], uploads: &BTreeMap<ServerId, u32>, pass_index: usize) {
     if pass_index == 0 {

@@ -11,18 +11,43 @@ use super::channel::RequestSet;
 use super::message::{Query, Response};
 use crate::Encoding;
 
+/// When a download moves on from its first candidate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Escalation {
+    /// Also if the candidate is busy or silent.
+    Always,
+    /// Only if the candidate refuses.
+    OnRefusal,
+    /// The same, and the candidate has been asked.
+    AwaitingRefusal,
+    /// The same, but no timeout waits for the answer any longer.
+    Abandoned,
+}
+
 /// One share to download.
 pub(super) struct Download {
     query: Query,
     /// The servers that have not been asked yet, in order of preference.
     candidates: std::vec::IntoIter<ServerId>,
     pending_count: usize,
+    escalation: Escalation,
     result: Option<(ServerId, Elements)>,
 }
 
 impl Download {
     pub fn new(query: Query, candidates: Vec<ServerId>) -> Self {
-        Self { query, candidates: candidates.into_iter(), pending_count: 0, result: None }
+        Self {
+            query,
+            candidates: candidates.into_iter(),
+            pending_count: 0,
+            escalation: Escalation::Always,
+            result: None,
+        }
+    }
+
+    /// Makes the download fail if its first candidate is busy or silent.
+    pub fn without_hedging(self) -> Self {
+        Self { escalation: Escalation::OnRefusal, ..self }
     }
 
     fn count_share_elements(&self, encoding: Encoding) -> usize {
@@ -30,11 +55,19 @@ impl Download {
     }
 
     fn is_active(&self) -> bool {
-        self.result.is_none() && self.pending_count > 0
+        self.result.is_none() && self.pending_count > 0 && self.escalation != Escalation::Abandoned
     }
 
     /// Returns whether a request was sent.
     fn ask_next_candidate(&mut self, tag: usize, requests: &mut RequestSet<'_>) -> bool {
+        self.escalation = match self.escalation {
+            Escalation::Always => Escalation::Always,
+            Escalation::OnRefusal => Escalation::AwaitingRefusal,
+            Escalation::AwaitingRefusal | Escalation::Abandoned => Escalation::Abandoned,
+        };
+        if self.escalation == Escalation::Abandoned {
+            return false;
+        }
         let Some(server) = self.candidates.next().filter(|_| self.result.is_none()) else { return false };
         requests.send_request(tag, server, &self.query);
         self.pending_count += 1;
@@ -80,7 +113,11 @@ pub(super) async fn fetch_shares(
                 Response::Share(share) if share.len() == download.count_share_elements(encoding) => {
                     _ = download.result.get_or_insert((server, share))
                 }
-                _ => _ = download.ask_next_candidate(tag, &mut requests),
+                Response::Busy => _ = download.ask_next_candidate(tag, &mut requests),
+                _ => {
+                    download.escalation = Escalation::Always;
+                    download.ask_next_candidate(tag, &mut requests);
+                }
             }
             // While shares keep arriving and over a third are outstanding, the bottleneck is this server's link, and
             // further requests would only add to its load.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use tokio::time::Instant;
 
@@ -10,7 +11,7 @@ use super::message::{Query, Request};
 
 /// A requester downloads all retained rows and the k shares of each of its own chunks in this many rounds. At 10%
 /// churn an hour, 90% of the members then hold every row. Polls need 85.5% to do so while 20% are down.
-const FULL_REPAIR_ROUNDS: f64 = 57.0;
+const FULL_REPAIR_ROUNDS: f64 = 55.0;
 const MIN_CHUNKS_PER_ROUND: f64 = 70.0;
 /// The factor by which the download rate rises for rows that too few members hold.
 pub(super) const URGENT_RATE_FACTOR: f64 = 4.0;
@@ -20,6 +21,13 @@ const MIN_PEER_CHUNKS_PER_ROUND: f64 = 16.0;
 /// The part of the download rate that a decoder may use. Decoding costs the network k times the data, so without this
 /// limit one newcomer to cold caches would load every server with k / n of its own download.
 const DECODING_RATE_FRACTION: f64 = 1.0 / 32.0;
+/// The part of the download rate with which a member fills its cache after it has received slots. Nobody else has them.
+const FILL_RATE_FRACTION: f64 = 0.75;
+/// The part of the download rate that all those members together may cost the mean server.
+const TOTAL_FILL_RATE_FRACTION: f64 = 1.0 / 40.0;
+/// The part of the download rate that the link of a slot's owner must allow. At 10% churn an hour, its slots then take at
+/// most a fifth of its uplink.
+const MIN_OWNER_RATE_FRACTION: f64 = 0.25;
 const MIN_DECODING_CHUNKS_PER_ROUND: f64 = 40.0;
 /// The part of its link that a requester may use.
 const LINK_FRACTION: f64 = 0.5;
@@ -50,11 +58,19 @@ pub(super) fn get_link_download_rate(bytes_per_second: u64, round_duration: Dura
     (LINK_FRACTION * bytes_per_second as f64 * round_duration.as_secs_f64() / chunk_bytes).max(1.0)
 }
 
-/// Returns the stored shares of chunks that a decoder downloads per round. A newcomer fills its cache during its
-/// repair, because the previous decoders of its chunks carry its upload until then.
-pub(super) fn get_decoding_rate(view: &RepairView, is_newcomer: bool) -> f64 {
-    let rate_fraction = DECODING_RATE_FRACTION + if is_newcomer { get_cache_fraction(view) } else { 0.0 };
-    (rate_fraction * get_download_rate(view)).max(MIN_DECODING_CHUNKS_PER_ROUND)
+/// Returns whether a server whose link allows `link_rate` chunks per round serves the chunks of its slots.
+pub(super) fn is_link_sufficient(view: &RepairView, link_rate: f64) -> bool {
+    link_rate >= MIN_OWNER_RATE_FRACTION * get_download_rate(view)
+}
+
+/// Returns the stored shares of chunks that `decoder` downloads per round, if its link allows `link_rate`.
+pub(super) fn get_decoding_rate(view: &RepairView, decoder: ServerId, link_rate: f64) -> f64 {
+    let download_rate = get_download_rate(view);
+    let fill_rate = view.slots.find_recipient_count(decoder).map_or(0.0, |recipient_count| {
+        let total_rate = TOTAL_FILL_RATE_FRACTION * download_rate * view.members.len() as f64;
+        (FILL_RATE_FRACTION * download_rate.min(link_rate)).min(total_rate / recipient_count as f64)
+    });
+    fill_rate.max(DECODING_RATE_FRACTION * download_rate).max(MIN_DECODING_CHUNKS_PER_ROUND)
 }
 
 /// Returns the chunks per round that a server sends to all peers together.
@@ -67,19 +83,28 @@ pub(super) fn get_peer_upload_rate(view: &RepairView) -> f64 {
     (PEER_RATE_FACTOR * get_upload_rate(view) / view.members.len().max(1) as f64).max(MIN_PEER_CHUNKS_PER_ROUND)
 }
 
-/// The chunks that this server has sent, each weighted by a factor that decays with its age.
-#[derive(Default)]
-pub(super) struct UploadHistory(Option<(Instant, f64)>);
+/// The mean rate at which this server sends, for repair and all other work. Older bytes have less weight.
+pub(super) struct UploadHistory {
+    time: Instant,
+    total_bytes: u64,
+    weighted_bytes: f64,
+    weighted_rounds: f64,
+}
 
 impl UploadHistory {
-    /// Adds `chunk_count`, and returns the new sum.
-    pub fn record_upload(&mut self, chunk_count: f64, round_duration: Duration) -> u32 {
-        let decay_sum = |(time, sum): (Instant, f64)| {
-            sum / (1.0 + time.elapsed().div_duration_f64(round_duration) / UPLOAD_HISTORY_ROUNDS)
-        };
-        let sum = chunk_count + self.0.map_or(0.0, decay_sum);
-        self.0 = Some((Instant::now(), sum));
-        sum as u32
+    /// `total_bytes` is the count of the bytes that the server has sent so far.
+    pub fn new(total_bytes: u64) -> Self {
+        Self { time: Instant::now(), total_bytes, weighted_bytes: 0.0, weighted_rounds: 0.0 }
+    }
+
+    /// Records the current `total_bytes`, and returns the mean kilobytes per round.
+    pub fn measure_rate(&mut self, total_bytes: u64, round_duration: Duration) -> u32 {
+        let round_count = std::mem::replace(&mut self.time, Instant::now()).elapsed().div_duration_f64(round_duration);
+        let byte_count = total_bytes.saturating_sub(std::mem::replace(&mut self.total_bytes, total_bytes));
+        let decay = 1.0 + round_count / UPLOAD_HISTORY_ROUNDS;
+        self.weighted_bytes = (self.weighted_bytes + byte_count as f64) / decay;
+        self.weighted_rounds = (self.weighted_rounds + round_count) / decay;
+        (self.weighted_bytes / self.weighted_rounds.max(1.0) / 1000.0) as u32
     }
 }
 
@@ -89,24 +114,46 @@ pub(super) fn get_request_cost(request: &Request) -> f64 {
         request.query.get_spans().iter().map(|span| span.count_chunks(request.encoding).max(1.0)).sum();
     match request.query {
         Query::Inventory(_) => SMALL_RESPONSE_COST,
-        Query::Fingerprints { .. } => SMALL_RESPONSE_COST * (1.0 + chunk_count),
+        Query::Fingerprints { .. } | Query::BatchFingerprint { .. } => SMALL_RESPONSE_COST * (1.0 + chunk_count),
         Query::StoredShare(_) | Query::RepairedShare(_) => chunk_count,
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use qpost_protocol::ServerId;
+    use std::sync::Arc;
+
     use qpost_protocol::code::DropboxCodes;
 
     use super::*;
 
     #[test]
     fn newcomer_to_the_reference_network_uses_its_hour_and_fills_its_cache_within_it() {
-        let view = RepairView::new(0..4_200_000, (0..500).map(ServerId).collect(), 100, DropboxCodes::from_lanes(72));
+        let mut view =
+            RepairView::new(0..4_200_000, (0..500).map(ServerId).collect(), 100, DropboxCodes::from_lanes(72));
         let (stored_chunks, cached_chunks) = (4.2e6 / 72.0, 4.2e6 / 500.0);
-        assert!((55.0..60.0).contains(&((stored_chunks + cached_chunks) / get_download_rate(&view))));
-        assert!(cached_chunks / get_decoding_rate(&view, true) < 50.0);
-        assert_eq!(get_decoding_rate(&view, false), MIN_DECODING_CHUNKS_PER_ROUND);
+        assert!((54.0..59.0).contains(&((stored_chunks + cached_chunks) / get_download_rate(&view))));
+        let mut replace_members = |ids: std::ops::Range<u16>| {
+            view.members = ids.map(ServerId).collect();
+            Arc::make_mut(&mut view.slots).update_owners(&view.members);
+            Vec::from_iter(view.members.iter().map(|server| get_decoding_rate(&view, server, f64::MAX)))
+        };
+        let rates = replace_members(1..501);
+        assert!(cached_chunks / rates[499] < 10.0);
+        assert_eq!(rates[0], MIN_DECODING_CHUNKS_PER_ROUND);
+        // The survivors of an outage all receive slots, and none decodes faster for it.
+        assert!(replace_members(101..501).into_iter().all(|rate| rate == MIN_DECODING_CHUNKS_PER_ROUND));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_rate_depends_neither_on_the_uptime_nor_on_the_interval_of_the_samples() {
+        for (sample_count, round_count) in [(1, 2), (100, 2), (3, 50)] {
+            let (mut history, round_duration) = (UploadHistory::new(7), Duration::from_secs(60));
+            for index in 1..=sample_count {
+                tokio::time::sleep(round_duration * round_count).await;
+                let total_bytes = 7 + index * u64::from(round_count) * 20_000_500;
+                assert_eq!(history.measure_rate(total_bytes, round_duration), 20_000);
+            }
+        }
     }
 }

@@ -12,11 +12,12 @@ use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::parameters::COLUMN_COUNT;
 use serde::{Deserialize, Serialize};
 
+use super::runs;
 use crate::Encoding;
 
 /// The most spans that one request may name. Their shares, 14 MB, are in memory until they are verified.
 pub(super) const MAX_BATCH_SPANS: usize = 256;
-const MAX_REQUEST_BYTES: usize = 128 + 12 * MAX_BATCH_SPANS;
+const MAX_REQUEST_BYTES: usize = 128 + 13 * MAX_BATCH_SPANS;
 /// No request names a later row, so the index of a cell cannot overflow.
 const MAX_FIRST_ROW: u64 = 1 << 56;
 const REQUEST_MARKER: u8 = 0;
@@ -41,6 +42,11 @@ impl Span {
 
     pub fn get_rows(self) -> Range<u64> {
         self.first_row..self.first_row.saturating_add(self.row_count.into())
+    }
+
+    /// Returns the span of the same length that ends where this one starts.
+    pub fn find_predecessor(self) -> Option<Self> {
+        Some(Self { first_row: self.first_row.checked_sub(self.row_count.into())?, ..self })
     }
 
     pub fn get_row_count(self) -> usize {
@@ -73,19 +79,30 @@ pub(super) struct Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Query {
     /// Asks which of the spans the responder holds completely.
-    Inventory(Vec<Span>),
+    Inventory(#[serde(with = "runs::spans")] Vec<Span>),
     /// Asks for the fingerprints of the responder's shares, under the challenge of `seed` for shares in `target`.
-    Fingerprints { seed: [u8; 32], target: Encoding, spans: Vec<Span> },
+    Fingerprints {
+        seed: [u8; 32],
+        target: Encoding,
+        #[serde(with = "runs::spans")]
+        spans: Vec<Span>,
+    },
     /// Asks for the responder's share.
     StoredShare(Span),
     /// Asks a decoder for the requester's share.
     RepairedShare(Span),
+    /// Asks for one fingerprint of all the responder's shares together. It sends none if it lacks a row.
+    BatchFingerprint {
+        seed: [u8; 32],
+        #[serde(with = "runs::spans")]
+        spans: Vec<Span>,
+    },
 }
 
 impl Query {
     pub fn get_spans(&self) -> &[Span] {
         match self {
-            Self::Inventory(spans) | Self::Fingerprints { spans, .. } => spans,
+            Self::Inventory(spans) | Self::Fingerprints { spans, .. } | Self::BatchFingerprint { spans, .. } => spans,
             Self::StoredShare(span) | Self::RepairedShare(span) => std::slice::from_ref(span),
         }
     }
@@ -93,13 +110,15 @@ impl Query {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Response {
-    /// Whether each requested span is held, and the chunks that the responder has uploaded recently.
-    Inventory(Vec<bool>, u32),
+    /// Whether each requested span is held, and the kilobytes per round that the responder has recently sent in all.
+    Inventory(#[serde(with = "runs::flags")] Vec<bool>, u32),
     /// Whether each requested span is held, and the concatenated fingerprints of those that are.
-    Fingerprints(Vec<bool>, Elements),
+    Fingerprints(#[serde(with = "runs::flags")] Vec<bool>, Elements),
     Share(#[serde(with = "qpost_field::dense")] Elements),
     /// The responder cannot supply the share.
     Unavailable,
+    /// The decoder has used up its rate, and will decode the span at a later request.
+    Busy,
 }
 
 /// A received message. The body of a response is not parsed yet.
@@ -127,14 +146,14 @@ pub(super) fn parse_message(payload: &Bytes) -> Option<Message> {
             let request: Request = decode(body).ok()?;
             let (spans, is_valid) =
                 (request.query.get_spans(), |span: &Span| span.row_count > 0 && span.first_row <= MAX_FIRST_ROW);
-            (spans.len() <= MAX_BATCH_SPANS && spans.iter().all(is_valid)).then_some(Message::Request { id, request })
+            spans.iter().all(is_valid).then_some(Message::Request { id, request })
         }
         RESPONSE_MARKER => Some(Message::Response { id, body: payload.slice_ref(body) }),
         _ => None,
     }
 }
 
-/// Returns `None` if `body` is malformed. The result takes no more memory than `body`.
+/// Returns `None` if `body` is malformed. The result takes about the memory of `body`, and one flag per span of a batch.
 pub(super) fn parse_response(body: &[u8]) -> Option<Response> {
     decode(body).ok()
 }
@@ -163,6 +182,21 @@ mod tests {
                 parse_message(&encode_request(9, &request)),
                 is_valid.then_some(Message::Request { id: 9, request })
             );
+        }
+    }
+
+    #[test]
+    fn consecutive_spans_and_equal_flags_take_a_few_bytes_and_never_exceed_a_batch() {
+        let encoding = Encoding::Striped(Code::from_lanes(72));
+        let chunks = (0..=MAX_BATCH_SPANS as u64).rev().filter(|&chunk| chunk != 100);
+        let spans = chunks.map(|chunk| Span::from_rows(72 * chunk..72 * chunk + 72)).collect();
+        let request = Request { encoding, query: Query::Inventory(spans) };
+        let frame = encode_request(9, &request);
+        assert!(frame.len() < 30 && parse_message(&frame) == Some(Message::Request { id: 9, request }));
+        for (span_count, is_valid) in [(MAX_BATCH_SPANS, true), (MAX_BATCH_SPANS + 1, false)] {
+            let response = Response::Inventory((0..span_count).map(|index| index != 7).collect(), 0);
+            let body = encode(&response);
+            assert!(body.len() < 12 && parse_response(&body) == is_valid.then_some(response));
         }
     }
 

@@ -14,17 +14,20 @@ mod message;
 mod quorum;
 mod requester;
 mod responder;
+mod runs;
 mod schedule;
+mod slots;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qpost_net::{Mesh, Topic};
+use qpost_net::{Mesh, Topic, Traffic};
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::{Environment, RateLimiter, Rng};
@@ -35,8 +38,9 @@ use tokio::time::Instant;
 pub use self::cache::prefill_cache;
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
-use self::limits::{get_download_rate, get_link_download_rate};
+use self::limits::{get_download_rate, get_link_download_rate, is_link_sufficient};
 pub use self::responder::MAX_REPAIR_PAYLOAD_BYTES;
+pub use self::slots::DecoderSlots;
 use crate::{Dropbox, DropboxError, Encoding, V1Code};
 
 /// The number of rounds for which a server that sent wrong data is not asked again.
@@ -53,6 +57,10 @@ pub struct RepairView {
     pub rows: Range<u64>,
     /// The current membership.
     pub members: ServerSet,
+    /// The first decoder of each chunk.
+    pub slots: Arc<DecoderSlots>,
+    /// The members that have long been absent, or are excluded. No chunk waits for them.
+    pub failed_members: ServerSet,
     /// The number of members that may send wrong data.
     pub threshold: usize,
     /// The codes in use.
@@ -66,7 +74,8 @@ pub struct RepairView {
 impl RepairView {
     #[cfg(test)]
     fn new(rows: Range<u64>, members: ServerSet, threshold: usize, codes: DropboxCodes) -> Self {
-        Self { rows, members, threshold, codes, v1_codes: Vec::new(), voided_rows: Vec::new() }
+        let (slots, failed_members) = (Arc::new(DecoderSlots::new(&members)), ServerSet::default());
+        Self { rows, members, slots, failed_members, threshold, codes, v1_codes: Vec::new(), voided_rows: Vec::new() }
     }
 
     /// Returns the encodings in which servers keep rows.
@@ -81,8 +90,10 @@ impl RepairView {
 pub struct NetworkLoad {
     /// Whether a round is past its deadline and not committed. All but the newest rows wait meanwhile.
     pub is_round_active: bool,
-    /// The members with the slowest links. They are asked last.
+    /// The members with the slowest links. They are asked last, except for the chunks of their slots.
     pub light_servers: ServerSet,
+    /// Whether this server must save traffic. It then leaves the chunks of its slots to their next decoders.
+    pub prefers_light_work: bool,
 }
 
 /// The fixed settings of repair.
@@ -95,6 +106,8 @@ pub struct RepairConfig {
     pub round_duration: Duration,
     /// The rate of this server's link.
     pub link_bytes_per_second: u64,
+    /// Counts all bytes at this server's sockets.
+    pub traffic: Traffic,
     /// Returns the current load.
     pub get_load: Box<dyn Fn() -> NetworkLoad + Send + Sync>,
 }
@@ -122,6 +135,7 @@ pub async fn run_repair(
         rng: rng.into(),
         excluded: Mutex::default(),
         download_limiter: Mutex::default(),
+        batch_failure_time: Mutex::default(),
     };
     let (decoder_sender, decoder_receiver) = mpsc::channel(MAX_DECODER_REQUESTS);
     tokio::select! {
@@ -145,6 +159,8 @@ struct Context {
     excluded: Mutex<BTreeMap<ServerId, Instant>>,
     /// Counts the downloads of the requester and the decoder. Only the requester waits for it.
     download_limiter: Mutex<RateLimiter>,
+    /// When the fingerprint of a whole batch last failed to verify it.
+    batch_failure_time: Mutex<Option<Instant>>,
 }
 
 impl Context {
@@ -165,6 +181,21 @@ impl Context {
         connected.difference(&excluded.keys().copied().collect())
     }
 
+    fn is_excluded(&self, server: ServerId) -> bool {
+        self.excluded.lock().get(&server).is_some_and(|&end| end > Instant::now())
+    }
+
+    /// Returns whether this server serves the chunks of its slots.
+    fn is_serving_slots(&self) -> bool {
+        let is_link_sufficient = is_link_sufficient(&self.view.borrow(), self.get_link_rate());
+        is_link_sufficient && !(self.config.get_load)().prefers_light_work
+    }
+
+    /// Returns the most chunks per round that this server's link downloads.
+    fn get_link_rate(&self) -> f64 {
+        get_link_download_rate(self.config.link_bytes_per_second, self.config.round_duration)
+    }
+
     /// Returns the servers that are asked last, because they have not responded in time.
     fn find_slow_servers(&self) -> ServerSet {
         self.channel.find_slow_peers(self.get_hedge_delay() * 2, self.config.round_duration * SLOW_SERVER_ROUNDS)
@@ -179,8 +210,7 @@ impl Context {
 
     /// Returns the chunks per round that this server downloads at `rate_factor` times the normal rate.
     fn get_download_rate(&self, rate_factor: f64) -> f64 {
-        let link_rate = get_link_download_rate(self.config.link_bytes_per_second, self.config.round_duration);
-        link_rate.min(rate_factor * get_download_rate(&self.view.borrow()))
+        self.get_link_rate().min(rate_factor * get_download_rate(&self.view.borrow()))
     }
 
     fn charge_download(&self, chunk_count: f64, rate_factor: f64) {

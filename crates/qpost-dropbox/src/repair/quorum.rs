@@ -3,20 +3,21 @@
 use std::collections::BTreeMap;
 
 use qpost_field::Elements;
+use qpost_protocol::code::Code;
 use qpost_protocol::{ServerId, ServerSet};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::Context;
 use super::channel::RequestSet;
-use super::codeword::{Challenge, Codewords, decode_fingerprints};
+use super::codeword::{BatchChallenge, Challenge, Codewords, decode_fingerprints};
 use super::message::{Query, Response, Span};
+use super::{Context, EXCLUSION_ROUNDS};
 use crate::Encoding;
 
 /// The result of [`find_holders`].
 pub(super) struct Inventory {
-    /// The servers that answered, each with the chunks that it claims to have uploaded recently.
+    /// The servers that answered, each with the rate at which it claims to have sent recently.
     pub responders: BTreeMap<ServerId, u32>,
     /// The responders that claim to hold each span.
     pub holders: Vec<ServerSet>,
@@ -88,7 +89,45 @@ pub(super) async fn verify_shares(
     shares
 }
 
-/// The fingerprints of one span's shares.
+/// Returns whether one fingerprint proves all of this server's `shares` of `spans` correct. It costs each holder a few bytes
+/// instead of 8 per span, but names no wrong share. After a failure it is not tried for [`EXCLUSION_ROUNDS`], so that
+/// Byzantine servers cannot have many batches read twice.
+///
+/// The `holders` have claimed all spans. The challenge is drawn here, after the shares have arrived.
+pub(super) async fn verify_batch(
+    context: &Context,
+    code: Code,
+    spans: &[Span],
+    holders: &ServerSet,
+    shares: &[UnverifiedShare],
+) -> bool {
+    let (encoding, pause) = (Encoding::Striped(code), context.config.round_duration * EXCLUSION_ROUNDS);
+    let is_paused = context.batch_failure_time.lock().is_some_and(|time| time.elapsed() < pause);
+    // The inventory ends at its quorum, so further holders are likely.
+    if is_paused || spans.len() < 2 || 8 * holders.len() < 7 * context.get_quorum(encoding) {
+        return false;
+    }
+    let (seed, mut check): ([u8; 32], _) = (context.rng.lock().random(), SpanCheck::default());
+    let query = Query::BatchFingerprint { seed, spans: spans.to_vec() };
+    query_servers(context, encoding, &query, holders, |server, response| match response {
+        Response::Fingerprints(_, elements) if elements.len() == BatchChallenge::FINGERPRINT_ELEMENTS => {
+            check.fingerprints.push((server, elements));
+            check.decode_codewords(context, encoding).is_some()
+        }
+        _ => false,
+    })
+    .await;
+    let expected = check.codewords.map(|codewords| codewords.interpolate_share(context.config.own_id));
+    let own_shares = shares.iter().map(|share| Some(&share.elements[..]));
+    let is_correct =
+        expected.is_some() && expected == BatchChallenge::from_seed(&seed, code, spans).compute_fingerprint(own_shares);
+    if !is_correct {
+        *context.batch_failure_time.lock() = Some(Instant::now());
+    }
+    is_correct
+}
+
+/// The fingerprints of one span's shares, or of one batch's.
 #[derive(Default)]
 struct SpanCheck {
     fingerprints: Vec<(ServerId, Elements)>,

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::cache::{is_decoder, load_share};
 use super::channel::{QueuedRequest, RequestKey};
-use super::codeword::Challenge;
+use super::codeword::{BatchChallenge, Challenge};
 use super::decoder::ShareRequest;
 use super::limits::{SMALL_RESPONSE_COST, UploadHistory, get_peer_upload_rate, get_request_cost, get_upload_rate};
 use super::message::{Query, Request, Response, Span};
@@ -26,7 +26,8 @@ const MAX_RESPONSE_ELEMENTS: usize = MAX_REPAIR_PAYLOAD_BYTES / size_of::<u32>()
 /// decoded first to `decoder`, so that it never waits for another server.
 pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<ShareRequest>) -> Infallible {
     let round_duration = context.config.round_duration;
-    let (mut total_limiter, mut upload_history) = (RateLimiter::default(), UploadHistory::default());
+    let count_sent_bytes = || context.config.traffic.get_totals().bytes_sent;
+    let (mut total_limiter, mut upload_history) = (RateLimiter::default(), UploadHistory::new(count_sent_bytes()));
     let mut peer_limiters: BTreeMap<ServerId, RateLimiter> = BTreeMap::new();
     loop {
         let peers = context.channel.list_waiting_peers().into_iter();
@@ -54,7 +55,7 @@ pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<Shar
         let cost = request.as_ref().map_or(SMALL_RESPONSE_COST, get_request_cost);
         total_limiter.charge_cost(round_duration.mul_f64(cost / get_upload_rate(&view)));
         peer_limiters.entry(peer).or_default().charge_cost(round_duration.mul_f64(cost / get_peer_upload_rate(&view)));
-        let recent_upload = upload_history.record_upload(cost, round_duration);
+        let recent_upload = upload_history.measure_rate(count_sent_bytes(), round_duration);
         let response = match request {
             Some(request) => compute_response(context, &decoder, key, request, recent_upload).await,
             None => Some(Response::Unavailable),
@@ -71,10 +72,16 @@ fn is_request_valid(view: &RepairView, Request { encoding, query }: &Request) ->
         Query::Fingerprints { target, .. } => target == encoding,
         Query::RepairedShare(span) => span.get_row_count() <= encoding.get_lanes(),
         Query::StoredShare(span) => encoding.get_share_elements(span.get_rows()) <= MAX_RESPONSE_ELEMENTS,
-        Query::Inventory(_) => true,
+        Query::Inventory(_) | Query::BatchFingerprint { .. } => true,
     };
     let are_spans_valid = query.get_spans().iter().all(|span| span.get_row_count() <= max_row_count);
     encodings.contains(encoding) && is_query_valid() && are_spans_valid
+}
+
+/// Returns whether this server owns `chunk`, and leaves it to the spare decoders.
+fn is_slot_refused(context: &Context, chunk: u64) -> bool {
+    let owner = context.view.borrow().slots.find_owner(chunk);
+    owner == Some(context.config.own_id) && !context.is_serving_slots()
 }
 
 /// Returns `None` if `decoder` will respond instead.
@@ -105,10 +112,24 @@ async fn compute_response(
             };
             return Some(environment.run_blocking(compute_fingerprints).await);
         }
+        (Query::BatchFingerprint { seed, spans }, Encoding::Striped(code)) => {
+            let compute_fingerprint = move || {
+                spans.iter().all(|span| dropbox.has_rows(encoding, span.get_rows())).then_some(())?;
+                let shares = spans.iter().map(|span| dropbox.read_share(encoding, span.get_rows()));
+                BatchChallenge::from_seed(&seed, code, &spans).compute_fingerprint(shares)
+            };
+            let fingerprint = environment.run_blocking(compute_fingerprint).await;
+            return Some(Response::Fingerprints(vec![fingerprint.is_some()], fingerprint.unwrap_or_default().into()));
+        }
         (Query::StoredShare(span), _) => {
             environment.run_blocking(move || dropbox.read_share(encoding, span.get_rows()).map(Into::into)).await
         }
-        (Query::RepairedShare(_), Encoding::V1(_)) => None,
+        (Query::RepairedShare(_) | Query::BatchFingerprint { .. }, Encoding::V1(_)) => None,
+        (Query::RepairedShare(span), Encoding::Striped(code))
+            if key.peer != context.config.own_id && is_slot_refused(context, span.get_chunk(code)) =>
+        {
+            None
+        }
         (Query::RepairedShare(span), Encoding::Striped(code)) => {
             let (disk, own_id) = (environment.disk.clone(), context.config.own_id);
             let share = environment.run_blocking(move || load_share(&*disk, code, span, key.peer)).await;

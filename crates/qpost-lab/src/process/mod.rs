@@ -44,9 +44,6 @@ pub struct RunOptions {
     /// Start with the prefilled rows under the steady repair of 10% churn an hour
     #[arg(long)]
     pub steady_repair: bool,
-    /// The entries of --hosts with the slowest links. With --steady-repair, their servers cache no rows
-    #[arg(long, value_delimiter = ',', requires_all = ["hosts", "steady_repair"])]
-    pub light_hosts: Vec<String>,
     /// The uplink speed to which each server of this machine paces its messages [default: the server's]
     #[arg(long)]
     pub upload_mbit_per_second: Option<NonZeroU32>,
@@ -124,9 +121,6 @@ impl RunOptions {
             ensure!(BTreeSet::from_iter(hosts).len() == hosts.len(), "{option} has a repeated entry");
         }
         ensure!(!self.steady_repair || prefill_days > 0.0, "--steady-repair needs --prefill-days above 0");
-        for host in &self.light_hosts {
-            ensure!(self.hosts.contains(host), "--light-hosts has {host}, which is not in --hosts");
-        }
         Ok(())
     }
 

@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
 use qpost_admin::NetworkLayout;
-use qpost_dropbox::{Dropbox, prefill_cache};
+use qpost_dropbox::{DecoderSlots, Dropbox, prefill_cache};
 use qpost_field::{Matrix, Prf};
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
@@ -24,6 +25,8 @@ use super::RunOptions;
 
 /// The members that are younger than an hour at 10% churn an hour, and so still repair: 1 - exp(-0.1).
 const NEWCOMER_FRACTION: f64 = 0.095;
+/// The chunks that no decoder has cached at that churn: a departed server's stay so for 7 rounds on average.
+const UNCACHED_FRACTION: f64 = 7.0 / 600.0;
 /// A day is counted in 60 s rounds, so that short test rounds do not inflate the dropbox.
 const ROUNDS_PER_DAY: f64 = 1440.0;
 /// The days with every client online that the default storage budget holds.
@@ -41,6 +44,17 @@ fn select_newcomers(founder_count: usize) -> BTreeMap<usize, f64> {
     let newcomer_count = (NEWCOMER_FRACTION * founder_count as f64).round() as usize;
     let servers = sample(&mut ChaCha8Rng::seed_from_u64(0), founder_count, newcomer_count);
     servers.into_iter().zip((0..).map(|rank| (f64::from(rank) + 0.5) / newcomer_count as f64)).collect()
+}
+
+/// Returns the rows that `server` has not cached. Decoding them stands in for the slots that changed their owners before
+/// the run, and declines as those of the run's own departures take over.
+fn select_uncached_rows(server: usize, founder_count: usize, row_count: u64) -> Range<u64> {
+    if !server.is_multiple_of(3) {
+        return 0..0;
+    }
+    // Every third server lacks between none and 6 times the mean.
+    let fraction = 6.0 * UNCACHED_FRACTION * (server as f64 + 0.5) / founder_count as f64;
+    row_count / 2..row_count / 2 + (fraction * row_count as f64) as u64
 }
 
 /// Stores the `row_count` rows of the genesis on `servers`, which are this machine's among `founder_count`.
@@ -62,14 +76,15 @@ pub(super) fn prefill_servers(
     }
     let (newcomers, store) =
         (select_newcomers(founder_count), Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code));
-    let is_light = |server| options.light_hosts.iter().any(|host| host == options.get_host(server));
-    let decoders = (0..founder_count).filter(|&server| !newcomers.contains_key(&server) && !is_light(server));
-    let decoders = decoders.map(|server| ServerId(server as u16)).collect();
+    let slots = DecoderSlots::new(&(0..founder_count).map(|server| ServerId(server as u16)).collect());
     servers.par_iter().try_for_each(|&server| {
-        let disk = DirectoryDisk::open(&get_directory(server))?;
-        prefill_cache(&disk, code, 0..row_count, &decoders, ServerId(server as u16), |rows| {
-            let share = store.read_rows(rows)?;
-            Ok(Matrix::from_vec(code.get_lanes(), share.len(), share.repeat(code.get_lanes())))
+        let (disk, uncached) =
+            (DirectoryDisk::open(&get_directory(server))?, select_uncached_rows(server, founder_count, row_count));
+        [0..uncached.start, uncached.end..row_count].into_iter().try_for_each(|rows| {
+            prefill_cache(&disk, code, rows, &slots, ServerId(server as u16), |rows| {
+                let share = store.read_rows(rows)?;
+                Ok(Matrix::from_vec(code.get_lanes(), share.len(), share.repeat(code.get_lanes())))
+            })
         })
     })?;
     for (&server, missing_fraction) in newcomers.iter().filter(|(server, _)| servers.contains(server)) {

@@ -51,7 +51,7 @@ impl Manifest {
 /// Provisions this machine's nodes, unless the same distributed run has already done so.
 pub(super) fn prepare_directory(workload: &Workload, options: &RunOptions, shard: Shard) -> Result<Manifest> {
     let RunOptions { directory, round_seconds, base_port, prefill_days, seed, start_unix_millis, .. } = options;
-    let prefill = (prefill_days, options.steady_repair, &options.light_hosts);
+    let prefill = (prefill_days, options.steady_repair);
     let base = (round_seconds, base_port, prefill, seed, start_unix_millis);
     let settings = serde_json::to_vec(&(base, options.get_hosts(), shard, &workload.header, workload.count_servers()))?;
     let settings_hash = hash_value("lab settings", &settings);

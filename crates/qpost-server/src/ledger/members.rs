@@ -261,6 +261,8 @@ impl LedgerState {
         }
         self.record_member_peak();
         self.remove_silent_members();
+        let members = self.get_member_set();
+        Arc::make_mut(&mut self.decoder_slots).update_owners(&members);
         let first_retained_round =
             self.get_retention_round(self.round).saturating_sub(self.get_parameters().retention_rounds);
         let departure_rounds = &mut self.departures.retention_rounds;

@@ -56,9 +56,12 @@ impl LedgerState {
     /// Returns what repair needs to know.
     pub fn build_repair_view(&self) -> RepairView {
         let (rows, codes, v1_codes) = (self.rows.clone(), self.codes.clone(), self.v1_codes.clone());
+        let silent_members = self.members.iter().filter(|(_, member)| member.is_silent()).map(|(&id, _)| id);
         RepairView {
             rows,
             members: self.get_member_set(),
+            slots: self.decoder_slots.clone(),
+            failed_members: self.exclusions.get_excluded().union(&silent_members.collect()),
             threshold: self.threshold,
             codes,
             v1_codes,

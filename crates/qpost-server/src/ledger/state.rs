@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_consensus::Validators;
-use qpost_dropbox::V1Code;
+use qpost_dropbox::{DecoderSlots, V1Code};
 use qpost_mpc::{BodyLayout, get_commit_quorum};
 use qpost_protocol::admission::{Genesis, Order, ServerAdmission};
 use qpost_protocol::chain::ChainElement;
@@ -87,6 +87,7 @@ pub struct LedgerState {
     pub retention: Retention,
     pub budget: Budget,
     pub row_holders: RowHolders,
+    pub decoder_slots: Arc<DecoderSlots>,
 
     // Recovery
     pub stalls: Stalls,
@@ -115,6 +116,7 @@ impl LedgerState {
                 members.keys().copied().collect(),
                 0,
             ),
+            decoder_slots: Arc::new(DecoderSlots::new(&members.keys().copied().collect())),
             members,
             member_peak: MemberPeak::default(),
             departures: Departures::default(),

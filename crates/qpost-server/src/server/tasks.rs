@@ -166,11 +166,18 @@ pub(super) async fn start_tasks(
             // A round commits during the period of the next one.
             is_round_active: context.get_view().state.get_committed_round() + 1 < context.get_round(),
             light_servers: context.progress.lock().light_servers.clone(),
+            prefers_light_work: context.prefers_light_work.load(std::sync::atomic::Ordering::Relaxed),
         })
     };
     let link_bytes_per_second = pacing.bytes_per_second;
-    let repair_config =
-        RepairConfig { own_id: id, topic: Topic::Repair as u8, round_duration, link_bytes_per_second, get_load };
+    let repair_config = RepairConfig {
+        own_id: id,
+        topic: Topic::Repair as u8,
+        round_duration,
+        link_bytes_per_second,
+        traffic: context.traffic.clone(),
+        get_load,
+    };
     let repair = run_repair(environment, repair_config, dropbox.clone(), mesh, repair_inbox, repair_view.clone());
     let upgrade = Arc::new(SetOnce::new());
 

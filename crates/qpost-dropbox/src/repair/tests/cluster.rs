@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_field::{Fp, Matrix, Prf, get_party_point};
+use qpost_field::{Fp, Matrix, Prf, get_lane_points, get_party_point};
 use qpost_net::{Credentials, Mesh, Topic, Traffic, TrafficTotals};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::code::{Code, DropboxCodes};
@@ -20,7 +20,9 @@ use qpost_simulation::{HostId, Options, Simulation};
 use tokio::sync::watch;
 
 use crate::repair::message::{Message, Response, encode_response, parse_message, parse_response};
-use crate::{CodeStore, Dropbox, NetworkLoad, RepairConfig, RepairView, create_repair_channel, run_repair};
+use crate::{
+    CodeStore, DecoderSlots, Dropbox, NetworkLoad, RepairConfig, RepairView, create_repair_channel, run_repair,
+};
 
 pub const TOPIC: Topic = 9;
 
@@ -36,6 +38,10 @@ pub enum Fault {
     /// Answers only the small requests.
     DroppedShares,
     DroppedResponses,
+    /// Answers that it is busy in place of each share.
+    BusyResponses,
+    /// Claims to have sent nothing, and then sends no share and no fingerprint.
+    IdleClaims,
 }
 
 /// Returns what the receiver gets in place of `payload`.
@@ -44,6 +50,9 @@ fn apply_fault(fault: Fault, payload: Bytes) -> Option<Bytes> {
     let mut response = parse_response(&body).unwrap();
     match (fault, &mut response) {
         (Fault::DroppedResponses, _) | (Fault::DroppedShares, Response::Share(_)) => return None,
+        (Fault::IdleClaims, Response::Share(_) | Response::Fingerprints(..)) => return None,
+        (Fault::IdleClaims, Response::Inventory(_, recent_upload)) => *recent_upload = 0,
+        (Fault::BusyResponses, Response::Share(_)) => response = Response::Busy,
         (Fault::MalformedResponses, _) => return Some(payload.slice(..payload.len() - 1)),
         (Fault::WrongShares | Fault::WrongResponses, Response::Share(share)) => {
             let index = id as usize % share.len();
@@ -117,6 +126,7 @@ impl Cluster {
         let mut cluster =
             Self { simulation, parameters, view, zero_cells: Vec::new(), servers: Vec::new(), state: Arc::default() };
         (0..server_count).for_each(|_| _ = cluster.add_server());
+        cluster.view.slots = Arc::new(DecoderSlots::new(&cluster.view.members));
         cluster.run_rounds(3);
         cluster.commit_rows(row_count, &cluster.view.members.clone());
         cluster
@@ -147,7 +157,7 @@ impl Cluster {
             )
         });
         self.view.members.insert(own_id);
-        self.publish_view();
+        self.update_slots();
         own_id
     }
 
@@ -158,6 +168,12 @@ impl Cluster {
         disk.list_files("").unwrap().iter().for_each(|name| disk.remove_file(name).unwrap());
         self.state.lock().processes.remove(&server);
         self.view.members.remove(server);
+        self.update_slots();
+    }
+
+    /// Reassigns the decoder slots, as a commit does.
+    pub fn update_slots(&mut self) {
+        Arc::make_mut(&mut self.view.slots).update_owners(&self.view.members);
         self.publish_view();
     }
 
@@ -214,6 +230,13 @@ impl Cluster {
         self.state.lock().processes.values().for_each(|(dropbox, _)| dropbox.remove_other_codes(encodings).unwrap());
     }
 
+    /// Returns what a decoder of `rows` caches.
+    pub fn compute_lane_values(&self, rows: Range<u64>) -> Matrix {
+        let indices = rows.start * COLUMN_COUNT as u64..rows.end * COLUMN_COUNT as u64;
+        let (cells, code) = (Vec::from_iter(indices.flat_map(|index| generate_cell(index, 0))), self.get_code());
+        code.encode_cells(&cells, &get_lane_points(code.get_lanes()))
+    }
+
     /// Returns one matrix row with the shares of each of `servers`.
     fn encode_rows(&self, servers: &ServerSet, code: Code, rows: Range<u64>, variant: u8) -> Matrix {
         let points: Vec<Fp> = servers.iter().map(|server| get_party_point(server.0)).collect();
@@ -233,6 +256,7 @@ impl Cluster {
         self.get_code().get_row_bytes()
     }
 
+    /// Only the light servers get the `prefers_light_work` of `load`.
     pub fn set_load(&self, load: NetworkLoad) {
         *self.state.lock().load.lock() = load;
     }
@@ -341,13 +365,17 @@ async fn run_server(
         payload.into_iter().for_each(|payload| handle.deliver_message(from, payload));
     });
     let (mesh, _inbound_queue) =
-        Mesh::start(&environment, credentials, own_id, "0.0.0.0:7000", handler, traffic).await?;
+        Mesh::start(&environment, credentials, own_id, "0.0.0.0:7000", handler, traffic.clone()).await?;
     mesh.set_peers(state.lock().peers.clone());
     state.lock().processes.insert(own_id, (dropbox.clone(), mesh.clone()));
     let load = state.lock().load.clone();
     let config = RepairConfig {
         link_bytes_per_second: state.lock().link_bytes_per_second.unwrap_or(u64::MAX),
-        get_load: Box::new(move || load.lock().clone()),
+        get_load: Box::new(move || {
+            let load = load.lock().clone();
+            NetworkLoad { prefers_light_work: load.prefers_light_work && load.light_servers.contains(own_id), ..load }
+        }),
+        traffic,
         own_id,
         topic: TOPIC,
         round_duration: parameters.get_round_duration(),

@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 
 use super::cluster::{Cluster, create_set};
 use crate::repair::cache::{load_share, save_lane_values};
-use crate::repair::codeword::Challenge;
+use crate::repair::codeword::{BatchChallenge, Challenge};
 use crate::repair::message::Span;
 use crate::{Dropbox, Encoding};
 
@@ -93,10 +93,16 @@ fn measure_responder_time() {
             &dropbox.read_share(encoding, span.get_rows()).unwrap(),
         ));
     });
+    let batch_time = measure_fastest(&spans[..1], &|_| {
+        let shares = spans.iter().map(|span| dropbox.read_share(encoding, span.get_rows()));
+        black_box(BatchChallenge::from_seed(&[1; 32], code, &spans).compute_fingerprint(shares));
+    }) / CHUNK_COUNT as u32;
     let share_time = measure_fastest(&spans[..30], &|span| {
         black_box(load_share(&*environment.disk, code, span, ServerId(1)).unwrap());
     });
-    println!("per chunk: fingerprint {fingerprint_time:?}, repaired share {share_time:?}");
+    println!(
+        "per chunk: fingerprint {fingerprint_time:?}, within a batch {batch_time:?}, repaired share {share_time:?}"
+    );
 }
 
 /// Replaces 10% of the servers in 60 rounds.
@@ -114,7 +120,10 @@ fn measure_churn_at_60_servers() {
             cluster.remove_server(cluster.view.members.iter().choose(&mut rng).unwrap());
             cluster.add_server();
             let totals: BTreeMap<_, _> = cluster.view.members.iter().map(|id| (id, cluster.get_traffic(id))).collect();
-            cluster.run_rounds(PERIOD_ROUNDS);
+            for _ in 0..PERIOD_ROUNDS {
+                cluster.run_rounds(1);
+                cluster.update_slots();
+            }
             for (&server, before) in &totals {
                 let after = cluster.get_traffic(server);
                 peak_bytes = peak_bytes.max(after.bytes_sent - before.bytes_sent);

@@ -3,6 +3,7 @@
 mod cluster;
 mod measurements;
 mod reencoding;
+mod slots;
 
 use std::time::Duration;
 
@@ -74,7 +75,7 @@ fn shares_of_a_batch_arrive_at_the_rate_of_the_link() {
 #[test]
 fn old_rows_wait_for_the_round_and_light_servers_send_none() {
     let mut cluster = Cluster::start(15, 30, 600);
-    cluster.set_load(NetworkLoad { is_round_active: true, light_servers: create_set(0..3) });
+    cluster.set_load(NetworkLoad { is_round_active: true, light_servers: create_set(0..3), prefers_light_work: true });
     let newcomer = cluster.add_server();
     cluster.run_rounds(4);
     // The newest 64 chunks do not wait, and one batch of 35 starts after 2 rounds.
@@ -82,7 +83,7 @@ fn old_rows_wait_for_the_round_and_light_servers_send_none() {
     let sum_light_bytes =
         |cluster: &Cluster| -> u64 { (0..3).map(|id| cluster.get_traffic(ServerId(id)).bytes_sent).sum() };
     let bytes_before = sum_light_bytes(&cluster);
-    cluster.set_load(NetworkLoad { is_round_active: false, light_servers: create_set(0..3) });
+    cluster.set_load(NetworkLoad { is_round_active: false, light_servers: create_set(0..3), prefers_light_work: true });
     cluster.wait_for_repair(&create_set(30..31), 4.0);
     assert!(sum_light_bytes(&cluster) - bytes_before < 3 * cluster.get_row_bytes());
 }

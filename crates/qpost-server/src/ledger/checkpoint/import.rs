@@ -144,6 +144,8 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
             earlier_lanes: activation.earlier_budgets.clone(),
         },
         row_holders: import_row_holders(old),
+        // The first commit deals the slots. The spare decoders have the caches of earlier releases.
+        decoder_slots: Default::default(),
         stalls: Stalls { probe_rounds: activation.probe_rounds, outage_stage: activation.outage_stage },
         restarts: import_restarts(old),
     };
