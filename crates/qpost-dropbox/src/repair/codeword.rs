@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::{
-    Elements, Fp, Matrix, Prf, add_assign, add_scaled, compute_interpolation_matrix, dot_product, get_lane_point,
-    get_party_point, locate_errors, multiply_matrices,
+    Elements, Fp, Matrix, Prf, add_scaled, compute_interpolation_matrix, dot_product, get_lane_point, get_party_point,
+    locate_errors, multiply_matrices,
 };
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
@@ -180,13 +180,11 @@ impl BatchChallenge {
     pub fn compute_fingerprint(mut self, shares: impl Iterator<Item = Option<impl AsRef<[Fp]>>>) -> Option<Vec<Fp>> {
         let row_elements = self.element_weights[0].len();
         let mut sums = vec![Fp::ZERO; REPETITION_COUNT * row_elements];
-        let mut products = sums.clone();
         for share in shares {
             let share = share?;
             let row_count = share.as_ref().len() / row_elements;
             let row_weights = self.prf.take_elements(REPETITION_COUNT * row_count);
-            multiply_matrices(&row_weights, share.as_ref(), &mut products, REPETITION_COUNT, row_count, row_elements);
-            add_assign(&mut sums, &products);
+            multiply_matrices(&row_weights, share.as_ref(), &mut sums, REPETITION_COUNT, row_count, row_elements);
         }
         Some(
             self.element_weights
