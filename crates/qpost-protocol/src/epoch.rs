@@ -3,6 +3,7 @@
 mod encoding;
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::lineage::Ancestry;
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
 use crate::rendezvous::Rendezvous;
 use crate::submission::SaveRule;
-use crate::{ClientId, ClientSet, Digest, Round, ServerId};
+use crate::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet};
 
 /// The entry committees that a client may use in one epoch. It tries them cyclically.
 pub const COMMITTEE_CHOICES: u8 = 4;
@@ -123,7 +124,8 @@ impl Epoch {
         ring.sort_by_cached_key(|id| hash_value("committee ring", &(self.committee_coin, id)));
         let ring_indexes = ring.iter().copied().zip(0..).collect();
         let member_count = self.get_committee_sizes().member_count;
-        let mut committees = Committees { ring, ring_indexes, member_count, lowest_clients: Vec::new() };
+        let mut committees =
+            Committees { ring, ring_indexes, member_count, lowest_clients: Vec::new(), sets: OnceLock::new() };
         let mut lowest_clients: Vec<_> = (0..self.holders.len() as u32).map(ClientId).collect();
         lowest_clients.sort_by_key(|&client| committees.get_start_index(client, 0));
         committees.lowest_clients = lowest_clients;
@@ -140,6 +142,8 @@ pub struct Committees {
     member_count: usize,
     /// For each ring index, the lowest client whose first committee starts there.
     lowest_clients: Vec<ClientId>,
+    /// The committee that starts at each ring index. Only servers need them.
+    sets: OnceLock<Vec<ServerSet>>,
 }
 
 /// Some clients of one committee member, with one bit for each client that it may serve.
@@ -161,6 +165,12 @@ impl Committees {
     /// Returns the entry committee of `client` for `choice`, modulo [`COMMITTEE_CHOICES`].
     pub fn get_committee(&self, client: ClientId, choice: u8) -> Vec<ServerId> {
         self.get_members_from(self.get_start_index(client, choice))
+    }
+
+    /// Returns all committees of `client`, in the order of its choices.
+    pub fn get_committee_sets(&self, client: ClientId) -> [&ServerSet; COMMITTEE_CHOICES as usize] {
+        let sets = self.sets.get_or_init(|| self.list_committees().into_iter().map(ServerSet::from_iter).collect());
+        std::array::from_fn(|choice| &sets[self.get_start_index(client, choice as u8)])
     }
 
     fn get_members_from(&self, start_index: usize) -> Vec<ServerId> {

@@ -135,6 +135,11 @@ impl<Id: DenseId> IdSet<Id> {
         self.combine_bytes(other, |left, right| left & right)
     }
 
+    /// Returns the number of identifiers in both sets.
+    pub fn count_common(&self, other: &Self) -> usize {
+        self.bitmap.iter().zip(&other.bitmap).map(|(left, right)| (left & right).count_ones() as usize).sum()
+    }
+
     /// Returns the identifiers in either set.
     pub fn union(&self, other: &Self) -> Self {
         self.combine_bytes(other, |left, right| left | right)

@@ -24,12 +24,12 @@ pub(super) fn are_listings_sufficient(
     state: &LedgerState,
     epoch: &Epoch,
     id: SubmissionId,
-    committees: &[ServerSet],
+    committees: &[&ServerSet],
     members: &ServerSet,
 ) -> bool {
     let min_count = epoch.get_committee_sizes().get_honest_save_count(epoch.threshold);
     epoch.has_graded_shares()
-        && committees.iter().any(|committee| committee.intersection(members).len() >= min_count)
+        && committees.iter().any(|committee| committee.count_common(members) >= min_count)
         && id.round >= state.get_overdue_end_round()
         && state.find_revoked_client(id.client).is_none()
         && !state.is_storage_full()

@@ -1,7 +1,7 @@
 //! Reconstructs a submission's share within each of its client's committees, so that the Byzantine servers of all four do not add up.
 
+use std::borrow::Borrow;
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use qpost_field::Fp;
 use qpost_protocol::parameters::CommitteeSizes;
@@ -33,15 +33,21 @@ pub(super) struct Listings {
 impl Listings {
     /// Returns `None` if none of `committees` has enough `members`. `senders` have forwarded a batch.
     pub fn new(
-        committees: &[ServerSet],
+        committees: &[impl Borrow<ServerSet>],
         members: &ServerSet,
         senders: &ServerSet,
         sizes: CommitteeSizes,
     ) -> Option<Self> {
         let save_count = sizes.save_count;
-        let has_enough_senders = committees.iter().all(|committee| committee.intersection(senders).len() >= save_count);
-        let listings = BTreeSet::from_iter(committees.iter().map(|committee| committee.intersection(members)));
-        let committees = Vec::from_iter(listings.into_iter().filter(|listed| listed.len() >= sizes.reconstruct_count));
+        let has_enough_senders =
+            committees.iter().all(|committee| committee.borrow().count_common(senders) >= save_count);
+        let listing = committees
+            .iter()
+            .map(Borrow::borrow)
+            .filter(|committee| committee.count_common(members) >= sizes.reconstruct_count);
+        let mut committees = Vec::from_iter(listing.map(|committee| committee.intersection(members)));
+        committees.sort_unstable();
+        committees.dedup();
         (!committees.is_empty()).then_some(Self { committees, save_count, has_enough_senders })
     }
 

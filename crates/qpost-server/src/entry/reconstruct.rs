@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_protocol::codec::encode;
-use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::submission::{
     CellShare, get_part_length, get_piece_length, open_part, reconstruct_graded_pieces, reconstruct_pieces,
 };
@@ -157,9 +157,9 @@ fn open_batches(
         for (id, Received { members, parts, mut pieces, mut graded_pieces }) in submissions {
             // Honest members have cut the shares of an overdue submission.
             graded_pieces.retain(|_| id.round >= overdue_end_round);
-            let get_committee = |choice| assignment.get_committee(id.client, choice).into_iter().collect();
-            let committees = Vec::from_iter((0..COMMITTEE_CHOICES).map(get_committee));
-            let members = members.into_iter().collect();
+            let committees = assignment.get_committee_sets(id.client);
+            // The highest identifier is first, so the set is allocated once.
+            let members = members.into_iter().rev().collect();
             let listings = Listings::new(&committees, &members, &senders, sizes);
             let needs_listings = parts.is_empty() && graded_pieces.is_empty();
             if listings.is_none()
@@ -183,7 +183,7 @@ fn open_batches(
             });
             if !matches!(outcome, Outcome::Reconstructed(_)) && !graded_pieces.is_empty() {
                 let mut rng = entry.context.environment.entropy.create_rng();
-                let share = committees.iter().find_map(|committee: &ServerSet| {
+                let share = committees.iter().find_map(|committee| {
                     let own = Vec::from_iter(graded_pieces.iter().copied().filter(|piece| committee.contains(piece.0)));
                     reconstruct_graded_pieces(epoch, id, holder_index, &link_key, &own, &mut rng)
                 });
