@@ -157,13 +157,11 @@ impl Challenge {
     }
 }
 
-/// The random linear forms that reduce the shares of all spans of a batch, in one code, to one fingerprint. Every row has
-/// its own weights, so a wrong share passes as rarely as under a [`Challenge`].
+/// The random linear forms that reduce the shares of all spans of a batch, in one code, to one fingerprint. An element's
+/// weight is the product of two, as in a [`Challenge`], so a wrong share passes as rarely.
 pub(super) struct BatchChallenge {
-    /// Yields the weights of the rows, in the order of the spans.
-    prf: Prf,
-    /// The weights of a row's elements in each repetition.
-    element_weights: [Vec<Fp>; REPETITION_COUNT],
+    /// The weights of the spans and of a share's elements in each repetition.
+    weights: [(Vec<Fp>, Vec<Fp>); REPETITION_COUNT],
 }
 
 impl BatchChallenge {
@@ -173,26 +171,20 @@ impl BatchChallenge {
     /// Returns the challenge of `seed` for shares of `spans` in `code`.
     pub fn from_seed(seed: &[u8; 32], code: Code, spans: &[Span]) -> Self {
         let mut prf = Prf::new(seed, &hash_value("dropbox batch fingerprint", &(code, spans)));
-        Self { element_weights: std::array::from_fn(|_| prf.take_elements(code.get_row_elements())), prf }
+        let share_length = spans.iter().map(|span| span.get_row_count()).max().unwrap_or(0) * code.get_row_elements();
+        Self { weights: std::array::from_fn(|_| (prf.take_elements(spans.len()), prf.take_elements(share_length))) }
     }
 
     /// Returns the fingerprint of the `shares` of the spans, or `None` if one is missing.
-    pub fn compute_fingerprint(mut self, shares: impl Iterator<Item = Option<impl AsRef<[Fp]>>>) -> Option<Vec<Fp>> {
-        let row_elements = self.element_weights[0].len();
-        let mut sums = vec![Fp::ZERO; REPETITION_COUNT * row_elements];
-        for share in shares {
-            let share = share?;
-            let row_count = share.as_ref().len() / row_elements;
-            let row_weights = self.prf.take_elements(REPETITION_COUNT * row_count);
-            multiply_matrices(&row_weights, share.as_ref(), &mut sums, REPETITION_COUNT, row_count, row_elements);
+    pub fn compute_fingerprint(&self, shares: impl Iterator<Item = Option<impl AsRef<[Fp]>>>) -> Option<Vec<Fp>> {
+        let mut fingerprint = vec![Fp::ZERO; REPETITION_COUNT];
+        for (index, share) in shares.enumerate() {
+            let share = share.as_ref()?.as_ref();
+            for (sum, (span_weights, element_weights)) in fingerprint.iter_mut().zip(&self.weights) {
+                *sum += span_weights[index] * dot_product(&element_weights[..share.len()], share);
+            }
         }
-        Some(
-            self.element_weights
-                .iter()
-                .zip(sums.chunks(row_elements))
-                .map(|(weights, sum)| dot_product(weights, sum))
-                .collect(),
-        )
+        Some(fingerprint)
     }
 }
 

@@ -77,8 +77,9 @@ impl Segment {
     pub fn visit_slots(&self, rows: Range<u64>, mut visit: impl FnMut(u64, Option<&[u8]>)) {
         let (slot_bytes, row_bytes) =
             (self.geometry.get_slot_bytes(), self.geometry.get_row_elements() * size_of::<Fp>());
-        let mut buffer = Vec::new();
-        for (_, part) in split_rows(rows, (READ_BYTES / slot_bytes).max(1) as u64) {
+        let (mut buffer, part_rows) = (Vec::new(), (READ_BYTES / slot_bytes).max(1) as u64);
+        for start in rows.clone().step_by(part_rows as usize) {
+            let part = start..rows.end.min(start + part_rows);
             buffer.resize(part.clone().count() * slot_bytes, 0);
             let is_read = self.file.read_at(self.get_slot_offset(part.start), &mut buffer).is_ok();
             for (row, slot) in part.zip(buffer.chunks_mut(slot_bytes)) {
