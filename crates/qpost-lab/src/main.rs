@@ -90,6 +90,9 @@ enum Command {
         /// The file of faults that were injected from outside the lab
         #[arg(long)]
         faults: Option<PathBuf>,
+        /// Report the costs and round figures of the range A..B without B; the checker covers all [default: the workload's]
+        #[arg(long, value_parser = parse_range)]
+        measured_rounds: Option<Range<u64>>,
         /// The history file to write
         #[arg(long)]
         history: PathBuf,
@@ -115,7 +118,7 @@ enum Command {
     /// Run the real servers and clients on virtual time under random faults, and check the promises
     Simulate {
         /// One seed, or the range A..B without B
-        #[arg(long, value_parser = parse_seeds)]
+        #[arg(long, value_parser = parse_range)]
         seeds: Range<u64>,
         /// Replay this workload instead of a generated one; random faults are added only with --faults
         #[arg(long)]
@@ -154,13 +157,13 @@ enum Command {
     Child { config: String },
 }
 
-fn parse_seeds(text: &str) -> Result<Range<u64>> {
-    let seeds = match text.split_once("..") {
+fn parse_range(text: &str) -> Result<Range<u64>> {
+    let range = match text.split_once("..") {
         Some((start, end)) => start.parse()?..end.parse()?,
         None => text.parse()?..text.parse::<u64>()?.saturating_add(1),
     };
-    ensure!(!seeds.is_empty(), "the range is empty");
-    Ok(seeds)
+    ensure!(!range.is_empty(), "the range is empty");
+    Ok(range)
 }
 
 fn write_json(writer: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
@@ -176,16 +179,21 @@ fn print_verdict(verdict: &Verdict) -> io::Result<()> {
     writeln!(output, "{verdict}")
 }
 
-fn write_results(record: &Record, history_path: &Path, report_path: &Path) -> Result<Report> {
+fn write_results(
+    record: &Record,
+    rounds: Option<Range<u64>>,
+    history_path: &Path,
+    report_path: &Path,
+) -> Result<Report> {
     let history = record.assemble_history();
-    let report = Report::from_run(record, &history);
+    let report = rounds
+        .map_or_else(|| Report::from_run(record, &history), |rounds| Report::from_rounds(record, &history, rounds));
     write_file(history_path, |writer| history.write_lines(writer))?;
     write_file(report_path, |writer| write_json(writer, &report))?;
     Ok(report)
 }
 
-fn finish_run(record: &Record, history_path: &Path, report_path: &Path, is_json: bool) -> Result<()> {
-    let report = write_results(record, history_path, report_path)?;
+fn finish_run(report: Report, is_json: bool) -> Result<()> {
     if is_json { write_json(&mut io::stdout(), &report) } else { print_verdict(&report.verdict) }?;
     report.verdict.require_success()
 }
@@ -198,7 +206,7 @@ fn run_soak(sizes: &GeneratorOptions, options: &RunOptions, is_json: bool) -> Re
     ensure!(options.hosts.is_empty(), "soak runs on one machine, but --hosts is given");
     let record = run_workload(&generate_scenario(Scenario::Soak, sizes)?, options)?;
     let [history_path, report_path] = ["history.jsonl", "report.json"].map(|name| options.directory.join(name));
-    let Report { trend, period_seconds, verdict, .. } = write_results(&record, &history_path, &report_path)?;
+    let Report { trend, period_seconds, verdict, .. } = write_results(&record, None, &history_path, &report_path)?;
     let growth = Growth::from_trend(&trend, period_seconds);
     if is_json {
         write_json(&mut io::stdout(), &serde_json::json!({ "growth": growth, "verdict": verdict }))?;
@@ -225,7 +233,7 @@ fn run_simulations(
             write_file(&path, |writer| write!(writer, "{:#}", RoundTable::from_records(&[record])))?;
         }
         let verdict = record.and_then(|record| match get_path("history.jsonl").zip(get_path("report.json")) {
-            Some((history_path, report_path)) => Ok(write_results(&record, &history_path, &report_path)?.verdict),
+            Some((history_path, report_path)) => Ok(write_results(&record, None, &history_path, &report_path)?.verdict),
             None => Ok(check_history(&record.assemble_history())),
         });
         let result = verdict.and_then(|verdict| verdict.require_success().map(|()| verdict));
@@ -264,7 +272,7 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             let record = run_workload(&read_file(&workload, Workload::parse_bytes)?, &options)?;
             let record_path = options.get_record_path();
             match history.zip(report) {
-                Some((history, report)) => finish_run(&record, &history, &report, is_json),
+                Some((history, report)) => finish_run(write_results(&record, None, &history, &report)?, is_json),
                 None if is_json => Ok(write_json(&mut io::stdout(), &serde_json::json!({ "record": record_path }))?),
                 None => Ok(writeln!(io::stdout(), "wrote {}", record_path.display())?),
             }
@@ -274,10 +282,11 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             &options,
             is_json,
         ),
-        Command::Merge { records, faults, history, report } => {
+        Command::Merge { records, faults, measured_rounds, history, report } => {
             let parts = records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<_>>()?;
             let faults = faults.map(|path| read_file(&path, ExternalFault::parse_bytes)).transpose()?;
-            finish_run(&Record::merge_parts(parts, &faults.unwrap_or_default())?, &history, &report, is_json)
+            let record = Record::merge_parts(parts, &faults.unwrap_or_default())?;
+            finish_run(write_results(&record, measured_rounds, &history, &report)?, is_json)
         }
         Command::Summarize { records, waits } => {
             let records =

@@ -1,6 +1,7 @@
 //! The servers' traffic and CPU time per round.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use qpost_server::ByteCounts;
 use serde::Serialize;
@@ -15,7 +16,9 @@ pub struct GroupCosts {
     pub server_count: usize,
     /// At the sockets, with repair.
     pub socket_bytes: Spread,
-    /// The same without the payloads of repair.
+    /// The mean of those over the servers.
+    pub mean_socket_bytes: f64,
+    /// At the sockets, without the payloads of repair.
     pub socket_bytes_without_repair: Spread,
     /// With the TCP and IP headers, acknowledgements and retransmissions. 0 in a simulation.
     pub ip_bytes: Spread,
@@ -35,6 +38,9 @@ impl GroupCosts {
         Self {
             server_count: servers.clone().count(),
             socket_bytes: Spread::from_samples(servers.clone().map(ServerCosts::get_bytes_per_round)),
+            mean_socket_bytes: (servers.clone().map(ServerCosts::get_bytes_per_round).sum::<f64>()
+                / servers.clone().count().max(1) as f64)
+                .round(),
             socket_bytes_without_repair: summarize_counts(ServerCosts::count_bytes_without_repair),
             ip_bytes: summarize_counts(|server| server.ip_bytes.sent.max(server.ip_bytes.received)),
             sent_packets: summarize_counts(|server| server.sent_packets),
@@ -98,11 +104,15 @@ impl ServerCosts {
     }
 }
 
-/// Sums each server's counters from the middle of round 0 to the middle of the round after the
-/// last. That interval holds the submissions and the computation of exactly the workload's rounds.
+/// Sums each server's counters from the middle of the first of the network's `rounds` to the middle of the round after the
+/// last. That interval holds the submissions and the computation of exactly those rounds.
 /// The time between two samples counts only if `is_included` holds for the first.
-pub(super) fn sum_server_costs(record: &Record, is_included: fn(&Usage) -> bool) -> Vec<ServerCosts> {
-    let measured_rounds = record.timeline.first_round..=record.timeline.first_round + record.header.rounds;
+pub(super) fn sum_server_costs(
+    record: &Record,
+    rounds: &Range<u64>,
+    is_included: fn(&Usage) -> bool,
+) -> Vec<ServerCosts> {
+    let measured_rounds = rounds.start..=rounds.end;
     let mut previous_samples: BTreeMap<usize, Usage> = BTreeMap::new();
     let mut costs: BTreeMap<usize, ServerCosts> = BTreeMap::new();
     for (_, observation) in &record.observations {
@@ -168,5 +178,7 @@ mod tests {
         };
         assert_eq!(list_maxima(&report.established_servers), [350.0, 100.0, 400.0, 7.0]);
         assert_eq!(list_maxima(&report.newcomers), [580.0, 80.0, 0.0, 0.0]);
+        let later_report = Report::from_rounds(&record, &record.assemble_history(), 2..4);
+        assert_eq!(later_report.established_servers.mean_socket_bytes, 90.0);
     }
 }

@@ -8,6 +8,7 @@ mod rounds;
 mod trend;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_server::AttemptTrace;
@@ -165,11 +166,17 @@ fn list_attempts(record: &Record) -> Vec<AttemptTrace> {
 impl Report {
     /// Measures and checks a run. `history` is that of `record`.
     pub fn from_run(record: &Record, history: &History) -> Self {
+        Self::from_rounds(record, history, 0..record.header.rounds)
+    }
+
+    /// Like [`Self::from_run`], with the costs and round figures of only the `selected_rounds` of the workload.
+    pub fn from_rounds(record: &Record, history: &History, selected_rounds: Range<u64>) -> Self {
         let (timeline, rounds) = (record.timeline, record.header.rounds);
-        let measured_rounds = timeline.first_round..timeline.first_round + rounds;
+        let measured_rounds = timeline.first_round.saturating_add(selected_rounds.start)
+            ..timeline.first_round.saturating_add(selected_rounds.end);
         let mut outcomes = Vec::new();
         let mut client_totals: BTreeMap<usize, (u64, u64)> = BTreeMap::new();
-        for entry in history.entries.iter().filter(|entry| entry.get_round() < rounds) {
+        for entry in history.entries.iter().filter(|entry| selected_rounds.contains(&entry.get_round())) {
             match *entry {
                 Entry::Round { outcome, .. } => outcomes.push(outcome),
                 Entry::Traffic { client, bytes_sent, bytes_received, .. } => {
@@ -189,7 +196,7 @@ impl Report {
             }
         }
         let commits = record.group_commits();
-        let commits = commits.range(measured_rounds);
+        let commits = commits.range(measured_rounds.clone());
         let round_seconds = BTreeMap::from_iter(commits.clone().map(|(round, reports)| {
             let deadline = timeline.to_unix_millis((round - timeline.first_round + 1) as f64);
             (round - timeline.first_round, reports[reports.len() / 2].0.saturating_sub(deadline) as f64 / 1000.0)
@@ -197,7 +204,7 @@ impl Report {
         let conversations = match_messages(history, &mut Verdict::default());
         let messages = conversations.values().flatten();
         let presence = Presence::from_events(history.iter_events());
-        let costs = sum_server_costs(record, |_| true);
+        let costs = sum_server_costs(record, &measured_rounds, |_| true);
         let [latencies_without_backlog, single_cell_latencies] = [FETCH_CELLS, 1]
             .map(|max_cells| backlog::list_latencies_without_backlog(&conversations, &presence, max_cells));
         let summarize_delays =
@@ -225,7 +232,9 @@ impl Report {
             privacy_threshold: commits.map(|(_, reports)| reports[0].1.threshold).min().unwrap_or(0),
             server_bytes_per_round: Spread::from_samples(costs.iter().map(ServerCosts::get_bytes_per_round)),
             established_servers: GroupCosts::from_servers(costs.iter().filter(|server| !server.was_newcomer)),
-            newcomers: GroupCosts::from_servers(sum_server_costs(record, |start| start.is_newcomer).iter()),
+            newcomers: GroupCosts::from_servers(
+                sum_server_costs(record, &measured_rounds, |start| start.is_newcomer).iter(),
+            ),
             client_bytes_per_round: Spread::from_samples(
                 client_totals.values().map(|(byte_count, round_count)| (byte_count / round_count) as f64),
             ),
