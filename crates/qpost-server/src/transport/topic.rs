@@ -63,8 +63,9 @@ impl Topic {
     /// Returns the priority of the topic's messages. The round that the ledger waits for has the highest.
     pub fn get_priority(self) -> Priority {
         match self {
-            Self::Rows | Self::Reply => Priority::Bulk,
-            Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,
+            Self::Reply => Priority::Bulk,
+            // Polls, mailboxes and the next commit wait for the rows, so those must not wait for the polls.
+            Self::Rows | Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,
             _ => Priority::Normal,
         }
     }

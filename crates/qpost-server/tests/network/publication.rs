@@ -1,10 +1,15 @@
 //! Saved cells reach the dropbox exactly once, although servers withhold shares or stop around the commit.
 
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
 use qpost_protocol::ServerId;
 use qpost_server::{Observer, Phase};
 
-use crate::cluster::{Cluster, ROUND};
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
 /// Discards the payloads of the given steps.
 struct StepEraser(&'static [&'static str]);
@@ -81,4 +86,41 @@ fn no_round_commits_before_the_rows_of_the_previous_one_are_stored() {
     assert_eq!(cluster.servers[0].log.lock().commits.len(), commit_count + 1);
     withhold_steps(&cluster, 2..10, &[]);
     cluster.assert_all_read(6);
+}
+
+/// A receiver and a message.
+type RowPayload = (ServerId, Vec<u8>);
+
+/// Counts the shares of rows that a server sends.
+#[derive(Clone, Default)]
+struct RowCounter(Arc<Mutex<BTreeMap<RowPayload, usize>>>);
+
+impl Observer for RowCounter {
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "rows" {
+            *self.0.lock().entry((to, payload.clone())).or_default() += 1;
+        }
+    }
+}
+
+#[test]
+fn shares_of_rows_are_not_sent_again_while_they_are_queued() {
+    let options = ClusterOptions { client_count: 24, has_jitter: false, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(6, 10, ParameterChanges::default(), options);
+    let counters = Vec::from_iter(cluster.servers.iter().map(|server| {
+        let counter = RowCounter::default();
+        *server.interceptor.lock() = Some(Box::new(counter.clone()));
+        counter
+    }));
+    cluster.send_text(0, 1);
+    let log = cluster.servers[0].log.clone();
+    log.lock().phase = None;
+    cluster.simulation.run_until(ROUND, || log.lock().phase == Some(Phase::Commit)).unwrap();
+    for bits_per_second in [NonZeroU64::new(1_000_000), None] {
+        cluster.servers.iter().for_each(|server| cluster.simulation.set_host_bandwidth(server.host, bits_per_second));
+        cluster.run_rounds(1);
+    }
+    cluster.assert_all_read(6);
+    let counts = Vec::from_iter(counters.iter().flat_map(|counter| Vec::from_iter(counter.0.lock().values().copied())));
+    assert_eq!(counts.iter().max(), Some(&1));
 }

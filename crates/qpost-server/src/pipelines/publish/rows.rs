@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use qpost_field::Elements;
+use qpost_field::{Elements, Fp};
 use qpost_mpc::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
@@ -138,6 +139,8 @@ async fn send_shares(
 pub async fn run_row_sender(publisher: &Publisher) -> Result<Infallible, ServerError> {
     let (context, inbox) = (&publisher.context, &publisher.row_inbox);
     let (initial_stage, mut held): (_, Option<(u64, Arc<Elements>)>) = (context.get_view().state.stage, None);
+    // By code and receiver, the connection and the time of the latest shares of the held commit.
+    let mut served = BTreeMap::<_, (Option<u64>, Instant)>::new();
     loop {
         let view = context.get_view();
         let (state, codes) = (&view.state, view.state.codes.list_stored_codes());
@@ -147,6 +150,7 @@ pub async fn run_row_sender(publisher: &Publisher) -> Result<Infallible, ServerE
             let mut receivers = BTreeMap::new();
             if held.as_ref().is_none_or(|&(held_stage, _)| held_stage != stage) {
                 held = publisher.results.load_round_shares(state).await.map(|shares| (stage, Arc::new(shares.bodies)));
+                served.clear();
                 if held.is_some() && stage >= initial_stage {
                     context.report_phase(round, Phase::Publish);
                     let members = list_first_receivers(state, context.id);
@@ -157,8 +161,19 @@ pub async fn run_row_sender(publisher: &Publisher) -> Result<Infallible, ServerE
                     );
                 }
             }
-            receivers.extend(requests.map(|(_, code, receiver)| ((code, receiver), false)));
+            // A copy of shares that are still queued would only delay them. If a full queue or a lagging receiver has dropped
+            // them, other holders can answer, and this one does a round later.
+            let may_be_queued = |key: &(Code, ServerId)| {
+                served.get(key).is_some_and(|&(connection_id, time)| {
+                    connection_id == context.mesh.get_connection_id(key.1)
+                        && time.elapsed() < context.parameters.get_round_duration()
+                })
+            };
+            let requests = requests.map(|(_, code, receiver)| (code, receiver)).filter(|key| !may_be_queued(key));
+            receivers.extend(requests.map(|key| (key, false)));
             if let Some((_, bodies)) = held.as_ref().filter(|_| !receivers.is_empty()) {
+                let keys = receivers.iter().filter(|&(_, is_checksum)| !is_checksum).map(|(&key, _)| key);
+                served.extend(keys.map(|key| (key, (context.mesh.get_connection_id(key.1), Instant::now()))));
                 send_shares(publisher, (stage, layout), bodies, receivers).await;
             }
         }
@@ -179,7 +194,10 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
     let (context, threshold, store) = (&publisher.context, state.threshold, publisher.dropbox.open_code(code));
     let (first_row, quorum) = (state.rows.end - layout.get_row_count(), get_dealer_quorum(threshold, layout.degree));
     let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), 0);
-    let mut request_interval = context.mesh.get_timeout_factor() * context.timeouts.message;
+    let expected_bytes = quorum * layout.get_message_elements(code) * size_of::<Fp>();
+    let transfer_time = Duration::from_secs_f64(expected_bytes as f64 / context.link_bytes_per_second as f64);
+    let min_request_interval = context.timeouts.message + transfer_time.min(context.timeouts.step / 2);
+    let mut request_interval = context.mesh.get_timeout_factor() * min_request_interval;
     let mut request_time = Instant::now() + request_interval;
     let mut traffic_sample = TrafficSample::new(&context.traffic);
     while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
@@ -205,7 +223,7 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
             // Under overload, the earlier requests and their answers are still queued.
             request_interval = match context.mesh.is_overloaded() {
                 true => (2 * request_interval).min(context.timeouts.attempt),
-                false => context.timeouts.message,
+                false => min_request_interval,
             };
             (request_time, required_count) = (Instant::now() + request_interval, 0);
             if traffic_sample
