@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
+#[cfg(unix)]
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -110,7 +111,7 @@ impl OutputFile {
         let temporary_file = NamedTempFile::new_in(parent).with_path("create", path)?;
         Ok(Self {
             temporary_file,
-            directory: File::open(parent).with_path("open directory", parent)?,
+            directory: qpost_runtime::platform::open_directory(parent).with_path("open directory", parent)?,
             path: path.to_owned(),
             is_new: false,
         })
@@ -119,6 +120,7 @@ impl OutputFile {
     /// Writes and fsyncs `content`, gives the file its name, and fsyncs its directory. A failure removes a new file.
     pub fn commit_content(mut self, content: &str) -> Result<(), AdminError> {
         self.temporary_file.write_all(content.as_bytes()).with_path("write", &self.path)?;
+        #[cfg(unix)]
         if !self.is_new
             && let Ok(owner) = self.path.metadata().or_else(|_| self.directory.metadata())
         {

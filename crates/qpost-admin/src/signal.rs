@@ -2,26 +2,34 @@
 
 use std::io::{self, IsTerminal};
 
-use tokio::signal::unix::{Signal, SignalKind, signal};
+#[cfg(unix)]
+use tokio::signal::unix::{Signal as Terminate, Signal as Interrupt, Signal as Hangup, SignalKind, signal};
+#[cfg(windows)]
+use tokio::signal::windows::{self, CtrlBreak as Terminate, CtrlC as Interrupt, CtrlClose as Hangup};
 
-/// The handlers of SIGTERM, SIGINT and SIGHUP.
+/// The handlers of SIGTERM, SIGINT and SIGHUP. On Windows, those are Ctrl+Break, Ctrl+C and the closing of the console.
 ///
 /// SIGHUP counts only if the process prints to a terminal, which it does not under `nohup` or log rotation. It never counts
 /// after another signal, because the end of one session can send it several times, and after SIGTERM.
 pub struct SignalListener {
-    terminate: Signal,
-    interrupt: Signal,
-    hangup: Signal,
+    terminate: Terminate,
+    interrupt: Interrupt,
+    hangup: Hangup,
     accepts_hangup: bool,
 }
 
 impl SignalListener {
     /// Installs the handlers. Must be called inside a Tokio runtime.
     pub fn install_handlers() -> io::Result<Self> {
+        #[cfg(unix)]
+        let (terminate, interrupt, hangup) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?, signal(SignalKind::hangup())?);
+        #[cfg(windows)]
+        let (terminate, interrupt, hangup) = (windows::ctrl_break()?, windows::ctrl_c()?, windows::ctrl_close()?);
         Ok(Self {
-            terminate: signal(SignalKind::terminate())?,
-            interrupt: signal(SignalKind::interrupt())?,
-            hangup: signal(SignalKind::hangup())?,
+            terminate,
+            interrupt,
+            hangup,
             accepts_hangup: io::stdout().is_terminal() || io::stderr().is_terminal(),
         })
     }

@@ -266,7 +266,7 @@ impl LocalClient {
     fn find_endpoint(&self) -> io::Result<Option<ApiEndpoint>> {
         let path = self.directory.join(API_FILE);
         let read_endpoint = || match File::open(&path) {
-            Ok(file) if is_acquired(file.try_lock_shared())? => Ok(None),
+            Ok(file) if is_acquired(qpost_runtime::platform::try_lock_file(&file, true))? => Ok(None),
             Ok(file) => Ok(Some(serde_json::from_reader(BufReader::new(file))?)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),

@@ -1,10 +1,9 @@
 //! The process that runs a client's rounds and serves its local API.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::future::ready;
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -17,7 +16,7 @@ use qpost_client::{
     enable_reserve, remove_empty_mirrors,
 };
 use qpost_protocol::keys::Secret;
-use qpost_runtime::{Environment, has_file};
+use qpost_runtime::{Environment, has_file, platform};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
@@ -232,10 +231,11 @@ fn publish_endpoint(directory: &Path, endpoint: &ApiEndpoint) -> io::Result<File
     let write_and_lock = |path: &Path| {
         let mut file = open_private_file(path)?;
         // A copied file may have another mode. FAT has none, and refuses this.
-        let _ = file.set_permissions(Permissions::from_mode(0o600));
+        #[cfg(unix)]
+        let _ = file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600));
         file.write_all(&content)?;
         file.set_len(content.len() as u64)?;
-        file.lock().map(|()| file)
+        platform::lock_file(&file).map(|()| file)
     };
     let temporary_path = directory.join(TEMPORARY_API_FILE);
     write_and_lock(&temporary_path)

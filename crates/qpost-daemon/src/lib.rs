@@ -16,10 +16,9 @@ mod page_session;
 mod tests;
 mod write_timeout;
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 pub use access::LocalClient;
@@ -30,7 +29,7 @@ pub use files::{PreparedFile, prepare_file};
 pub use http::serve_connections;
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
 pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;
-use qpost_runtime::Environment;
+use qpost_runtime::{Environment, platform};
 use serde::{Deserialize, Serialize};
 
 const DAEMON_LOCK_FILE: &str = "daemon.lock";
@@ -66,7 +65,7 @@ fn open_identity_environment(directory: &Path) -> Result<Environment> {
 
 fn has_linked_identity(directory: &Path) -> io::Result<bool> {
     let path = directory.join(IDENTITY_FILE);
-    Ok(path.metadata().map_err(|error| add_path(error, &path))?.nlink() > 1)
+    Ok(platform::count_links(&path).map_err(|error| add_path(error, &path))? > 1)
 }
 
 /// Calls [`change_passphrase`] for the client in `directory`. Returns whether the identity file had other hard
@@ -84,12 +83,11 @@ pub fn change_directory_passphrase(
 
 /// Opens or creates a file that only its owner can read.
 fn open_private_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new()
+    platform::create_private_options()
         .read(true)
         .write(true)
         .create(true)
         .truncate(false)
-        .mode(0o600)
         .open(path)
         .map_err(|error| add_path(error, path))
 }

@@ -5,6 +5,7 @@ mod clock;
 mod database;
 mod disk;
 mod entropy;
+pub mod platform;
 mod rate_limiter;
 mod sockets;
 mod wakeups;
@@ -14,8 +15,6 @@ use std::path::Path;
 use std::sync::Arc;
 #[cfg(feature = "test-util")]
 use std::{cell::Cell, time::Duration};
-
-use rustix::io::Errno;
 
 pub use backoff::Backoff;
 pub use clock::Clock;
@@ -110,6 +109,7 @@ fn run_on_idle_thread<T: Send>(builder: std::thread::Builder, function: impl FnO
     // A thread cannot raise its priority again, so it must not return to the pool.
     let output = std::thread::scope(|scope| {
         let thread = builder.spawn_scoped(scope, || {
+            #[cfg(unix)]
             if let Err(error) = rustix::process::setpriority_process(None, IDLE_NICENESS) {
                 tracing::warn!(%error, "cannot set the niceness of a thread to {IDLE_NICENESS}");
             }
@@ -120,15 +120,13 @@ fn run_on_idle_thread<T: Send>(builder: std::thread::Builder, function: impl FnO
     output.or_else(|| function.map(|function| function())).expect("one of the two threads takes the function")
 }
 
+#[cfg(unix)]
 const IDLE_NICENESS: i32 = 19;
 
 /// Prefixes the message of `error` with `context`, and keeps its kind. A lack of file descriptors, which has none, gets
 /// [`io::ErrorKind::ResourceBusy`].
 fn add_context(error: io::Error, context: impl std::fmt::Display) -> io::Error {
-    let kind = match Errno::from_io_error(&error) {
-        Some(Errno::MFILE | Errno::NFILE) => io::ErrorKind::ResourceBusy,
-        _ => error.kind(),
-    };
+    let kind = if platform::is_descriptor_shortage(&error) { io::ErrorKind::ResourceBusy } else { error.kind() };
     io::Error::new(kind, format!("{context}: {error}"))
 }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::sync::Once;
 use std::time::Duration;
 
@@ -125,7 +124,8 @@ async fn open_socket<T, F: Future<Output = io::Result<T>>>(
         attempts.push(async move {
             let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             // Also set on outbound sockets: otherwise their ephemeral ports block a restarting listener.
-            socket.set_reuseaddr(true)?;
+            // On Windows, the option would let two processes listen on one port.
+            socket.set_reuseaddr(cfg!(unix))?;
             open(socket, resolved).await
         });
     }
@@ -171,7 +171,10 @@ impl Sockets for TcpSockets {
 
 /// Keeps the last quarter of the file descriptors for files and outbound connections. A new descriptor is always the
 /// lowest unused one.
+#[cfg(unix)]
 fn check_inbound_descriptor(stream: &TcpStream) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
     let descriptor_limit = rlimit::Resource::NOFILE.get_soft()?;
     if u64::from(stream.as_raw_fd().unsigned_abs()) < descriptor_limit / 4 * 3 {
         return Ok(());
@@ -183,6 +186,7 @@ impl Listener for TcpListener {
     fn accept_stream(&mut self) -> BoxFuture<'_, io::Result<(Stream, SocketAddr)>> {
         Box::pin(async move {
             let (stream, source) = self.accept().await?;
+            #[cfg(unix)]
             check_inbound_descriptor(&stream)?;
             Ok((split_stream(stream)?, source))
         })

@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+#[cfg(unix)]
 mod account;
 mod arguments;
 mod commands;
@@ -39,9 +40,12 @@ fn main() -> ExitCode {
             return ExitCode::from(USAGE_EXIT_CODE);
         }
     };
-    let result = match account::find_directory(&command, &matches) {
-        Some(directory) => account::run_as_owner(directory, || commands::run_command(cli)),
-        None => commands::run_command(cli),
+    let result = match &matches {
+        #[cfg(unix)]
+        matches if let Some(directory) = account::find_directory(&command, matches) => {
+            account::run_as_owner(directory, || commands::run_command(cli))
+        }
+        _ => commands::run_command(cli),
     };
     let Err(error) = result else { return ExitCode::SUCCESS };
     // A reader such as `head` closes the pipe on purpose.

@@ -3,13 +3,11 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::{Signal, kill};
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, Signal, System, UpdateKind};
 
 use crate::error::{AdminError, IoContext};
 
@@ -37,7 +35,9 @@ impl Daemon {
         let (log_path, pid_path) = (self.directory.join(LOG_FILE), self.directory.join(PID_FILE));
         let open_log = || File::options().create(true).append(true).open(&log_path).with_path("open", &log_path);
         let mut command = Command::new(program);
-        command.args(&self.arguments).stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?).process_group(0);
+        command.args(&self.arguments).stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
+        #[cfg(unix)]
+        std::os::unix::process::CommandExt::process_group(&mut command, 0);
         let mut child = command.spawn().with_path("run", program)?;
         if let Err(error) = fs::write(&pid_path, format!("{}\n", child.id())) {
             // Without a pid file, no later command could stop the process.
@@ -50,11 +50,16 @@ impl Daemon {
     /// Returns the pid in the pid file if that process is alive and has this daemon's arguments.
     /// After an exit or a reboot, the same pid can belong to an unrelated process.
     pub fn find_pid(&self) -> Option<u32> {
+        self.inspect_process(|process| process.pid().as_u32())
+    }
+
+    fn inspect_process<T>(&self, function: impl FnOnce(&sysinfo::Process) -> T) -> Option<T> {
         let pid: u32 = fs::read_to_string(self.directory.join(PID_FILE)).ok()?.trim().parse().ok()?;
         let (mut system, pids) = (System::new(), [sysinfo::Pid::from_u32(pid)]);
         let refresh_kind = ProcessRefreshKind::nothing().without_tasks().with_cmd(UpdateKind::Always);
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, refresh_kind);
-        (system.process(pids[0])?.cmd().get(1..)? == self.arguments).then_some(pid)
+        let process = system.process(pids[0])?;
+        (process.cmd().get(1..)? == self.arguments).then(|| function(process))
     }
 
     /// Describes an exit by the last line of the log, which is the program's error message.
@@ -71,10 +76,8 @@ impl Daemon {
     }
 
     fn send_signal(&self, signal: Signal) {
-        if let Some(pid) = self.find_pid().and_then(|pid| i32::try_from(pid).ok()) {
-            // A failure shows as a process that does not exit.
-            let _ = kill(nix::unistd::Pid::from_raw(pid), signal);
-        }
+        // A failure shows as a process that does not exit. Windows has no signal but `Kill`.
+        self.inspect_process(|process| process.kill_with(signal).unwrap_or_else(|| process.kill()));
     }
 }
 
@@ -95,11 +98,11 @@ pub(super) fn stop_daemons(daemons: &[Daemon], mode: StopMode) -> Result<usize, 
     let running_count = running.len();
     // A suspended process handles a signal only after it is resumed.
     let first_step: Option<(&[Signal], Duration)> = match mode {
-        StopMode::Graceful => Some((&[Signal::SIGTERM, Signal::SIGCONT], LEAVE_TIMEOUT)),
-        StopMode::Immediate => Some((&[Signal::SIGTERM, Signal::SIGINT, Signal::SIGCONT], EXIT_TIMEOUT)),
+        StopMode::Graceful => Some((&[Signal::Term, Signal::Continue], LEAVE_TIMEOUT)),
+        StopMode::Immediate => Some((&[Signal::Term, Signal::Interrupt, Signal::Continue], EXIT_TIMEOUT)),
         StopMode::Kill => None,
     };
-    for (signals, timeout) in first_step.into_iter().chain([([Signal::SIGKILL].as_slice(), EXIT_TIMEOUT)]) {
+    for (signals, timeout) in first_step.into_iter().chain([([Signal::Kill].as_slice(), EXIT_TIMEOUT)]) {
         for daemon in &running {
             signals.iter().for_each(|&signal| daemon.send_signal(signal));
         }
@@ -144,11 +147,11 @@ mod tests {
 
         let other_daemon = create_daemon(directory.path(), &["21"]);
         assert_eq!(other_daemon.find_pid(), None);
-        other_daemon.send_signal(Signal::SIGKILL);
+        other_daemon.send_signal(Signal::Kill);
 
-        daemon.send_signal(Signal::SIGSTOP);
+        daemon.send_signal(Signal::Stop);
         assert_eq!(stop_daemons(std::slice::from_ref(&daemon), StopMode::Graceful).unwrap(), 1);
-        assert_eq!(child.wait().unwrap().signal(), Some(Signal::SIGTERM as i32));
+        assert_eq!(child.wait().unwrap().signal(), Some(Signal::Term as i32));
         assert_eq!(stop_daemons(&[daemon], StopMode::Graceful).unwrap(), 0);
     }
 

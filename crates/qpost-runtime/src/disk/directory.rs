@@ -2,13 +2,12 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::volume::{MountPointTest, check_volume, create_unmounted_error, is_mount_point, parse_record_name};
 use super::{Disk, File, create_lock_error, validate_name};
-use crate::add_context;
+use crate::{add_context, platform};
 
 /// The directory of `fsck` at each mount point, which only root can read.
 const RECOVERY_DIRECTORY: &str = "lost+found";
@@ -108,14 +107,14 @@ pub(super) fn get_parent(path: &Path) -> &Path {
 }
 
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
-    fs::File::open(get_parent(path))?.sync_all()
+    platform::open_directory(get_parent(path))?.sync_all()
 }
 
 /// Durably creates `path` and its missing ancestors.
 fn create_directory(path: &Path) -> io::Result<()> {
     let missing: Vec<&Path> = path.ancestors().take_while(|ancestor| !ancestor.is_dir()).collect();
     if !missing.is_empty() {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        platform::create_private_directories(path)?;
     }
     missing.into_iter().try_for_each(sync_parent)
 }
@@ -149,21 +148,17 @@ impl Disk for DirectoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.run_on_file("open", name, |path| {
             create_directory(get_parent(path))?;
-            let mut options = fs::OpenOptions::new();
-            let (file, write_error) =
-                match options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path) {
-                    Ok(file) => (file, None),
-                    Err(error)
-                        if matches!(
-                            error.kind(),
-                            io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem
-                        ) =>
-                    {
-                        let kind = error.kind();
-                        (fs::File::open(path).or(Err(error))?, Some(kind))
-                    }
-                    Err(error) => return Err(error),
-                };
+            let mut options = platform::create_private_options();
+            let (file, write_error) = match options.read(true).write(true).create(true).truncate(false).open(path) {
+                Ok(file) => (file, None),
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem) =>
+                {
+                    let kind = error.kind();
+                    (fs::File::open(path).or(Err(error))?, Some(kind))
+                }
+                Err(error) => return Err(error),
+            };
             // An existing empty file may come from a process that was killed before it synced the directory.
             if write_error.is_none() && file.metadata()?.len() == 0 {
                 sync_parent(path)?;
@@ -185,7 +180,9 @@ impl Disk for DirectoryDisk {
                 .tempfile_in(get_parent(path))?;
             temporary.write_all(content)?;
             temporary.as_file().sync_all()?;
-            temporary.persist(path)?;
+            // On Windows, `persist` cannot replace a file that is open.
+            let temporary_path = temporary.into_temp_path().keep()?;
+            fs::rename(&temporary_path, path).inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
             sync_parent(path)
         })
     }
@@ -236,11 +233,11 @@ impl DirectoryFile {
 
 impl File for DirectoryFile {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        run_operation("read", &self.path, |_| self.file.read_exact_at(output, offset))
+        run_operation("read", &self.path, |_| platform::read_exact_at(&self.file, output, offset))
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        run_operation("write", &self.path, |_| self.get_writable_file()?.write_all_at(data, offset))
+        run_operation("write", &self.path, |_| platform::write_all_at(self.get_writable_file()?, data, offset))
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -259,13 +256,13 @@ impl File for DirectoryFile {
     fn get_identity(&self) -> io::Result<Option<super::FileIdentity>> {
         let metadata = run_operation("read the metadata of", &self.path, |_| self.file.metadata())?;
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
-        let inode = std::os::unix::fs::MetadataExt::ino(&metadata);
-        Ok(Some(birth_time.filter(|time| !time.is_zero()).map_or(inode.into(), |time| time.as_nanos())))
+        let birth_nanos = birth_time.map(|time| time.as_nanos()).filter(|&nanos| nanos > 0);
+        Ok(birth_nanos.or(platform::find_inode(&metadata).map(Into::into)))
     }
 
     fn try_lock(&self) -> io::Result<()> {
         run_operation("lock", &self.path, |_| {
-            self.file.try_lock().map_err(|error| match error {
+            platform::try_lock_file(&self.file, false).map_err(|error| match error {
                 fs::TryLockError::WouldBlock => create_lock_error(),
                 fs::TryLockError::Error(error) => error,
             })

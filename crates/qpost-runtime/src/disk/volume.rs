@@ -1,10 +1,12 @@
 //! Detects a directory whose volume is not mounted. It looks empty, and the next mount would conceal every write to it.
 
-use std::os::unix::fs::{FileExt, MetadataExt};
+#[cfg(unix)]
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use super::directory::{get_parent, ignore_absence, sync_parent};
+use crate::platform;
 
 /// A file of this name is on each volume, and one with this suffix is beside its mount point. Both hold the volume's
 /// identifier, except that those of releases up to 0.3.0 are empty.
@@ -17,6 +19,13 @@ type VolumeId = u128;
 /// Tests whether an existing directory, or the target of a link to one, is a mount point.
 pub(super) type MountPointTest = fn(&Path) -> io::Result<bool>;
 
+/// An absent drive has no directories, so it cannot look empty.
+#[cfg(windows)]
+pub(super) fn is_mount_point(path: &Path) -> io::Result<bool> {
+    path.metadata().map(|_| false)
+}
+
+#[cfg(unix)]
 pub(super) fn is_mount_point(path: &Path) -> io::Result<bool> {
     // A bind mount can have the device of its parent.
     #[cfg(target_os = "linux")]
@@ -63,16 +72,18 @@ fn is_subdirectory_mount(path: &Path) -> io::Result<bool> {
 /// Returns `None` if `marker` is empty, torn or unreadable.
 fn read_volume_id(marker: &fs::File) -> Option<VolumeId> {
     let mut bytes = [0; MARKER_PREFIX.len() + 32];
-    marker.read_exact_at(&mut bytes, 0).ok()?;
+    platform::read_exact_at(marker, &mut bytes, 0).ok()?;
     VolumeId::from_str_radix(str::from_utf8(&bytes).ok()?.strip_prefix(MARKER_PREFIX)?, 16).ok()
 }
 
+#[cfg(unix)]
 fn write_volume_id(marker: &fs::File, id: VolumeId) -> io::Result<()> {
-    marker.write_all_at(format!("{MARKER_PREFIX}{id:032x}").as_bytes(), 0).and_then(|()| marker.sync_all())
+    platform::write_all_at(marker, format!("{MARKER_PREFIX}{id:032x}").as_bytes(), 0).and_then(|()| marker.sync_all())
 }
 
 /// Creates the markers of `path` if it is a mount point. The handle keeps an unmount from redirecting the inner marker to
 /// the empty mount point, which would then pass for a copy of the volume.
+#[cfg(unix)]
 fn mark_volume(path: &Path, is_mount_point: MountPointTest) -> io::Result<()> {
     use rustix::fs::{Mode, OFlags, openat};
 
@@ -89,6 +100,11 @@ fn mark_volume(path: &Path, is_mount_point: MountPointTest) -> io::Result<()> {
     record.sync_all().and_then(|()| sync_parent(path))?;
     let id = read_volume_id(&marker).unwrap_or_else(rand::random);
     write_volume_id(&marker, id).and_then(|()| write_volume_id(&record, id))
+}
+
+#[cfg(windows)]
+fn mark_volume(_: &Path, _: MountPointTest) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 /// Fails if the subdirectory `path` is a dangling link, or was a mount point and does not have the content of that volume.

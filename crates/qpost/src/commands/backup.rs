@@ -1,8 +1,7 @@
 //! The subcommands of `qpost client` that write or read a backup.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -11,6 +10,7 @@ use qpost_client::{
     restore_backup,
 };
 use qpost_runtime::Environment;
+use qpost_runtime::platform;
 
 use super::mail::format_time;
 use super::passphrase::{open_client, read_backup_passphrase, read_passphrase};
@@ -58,9 +58,9 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
 
 /// Leaves no file if it fails.
 fn create_durable_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    let mut file = platform::create_private_options().write(true).create_new(true).open(path)?;
     // The file's sync does not cover its directory entry.
-    let sync_directory = |()| fs::File::open(path.with_file_name("."))?.sync_all();
+    let sync_directory = |()| platform::open_directory(&path.with_file_name("."))?.sync_all();
     let result = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(sync_directory);
     result.or_else(|error| fs::remove_file(path).and(Err(error)))
 }

@@ -4,7 +4,9 @@ mod file;
 mod inbox;
 mod outbox;
 mod send;
+#[cfg_attr(windows, path = "windows/terminal_input.rs")]
 mod terminal_input;
+#[cfg_attr(windows, path = "windows/unused_input.rs")]
 mod unused_input;
 
 use std::time::{Duration, Instant};

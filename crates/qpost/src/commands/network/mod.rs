@@ -6,9 +6,7 @@ mod orders;
 mod restart;
 mod status;
 
-use std::fs::File;
 use std::io::Write;
-use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -209,7 +207,7 @@ fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<
         None => {
             let text = format!("{}\n", qpost_client::escape_lines(content.trim_end()));
             // Without a buffer, the first write shows whether any token has left.
-            let stdout = std::io::stdout().as_fd().try_clone_to_owned().map(File::from);
+            let stdout = qpost_runtime::platform::duplicate_stdout();
             match stdout.and_then(|mut stdout| Ok((stdout.write(text.as_bytes())?, stdout))) {
                 Ok((byte_count, mut stdout)) => {
                     stdout.write_all(&text.as_bytes()[byte_count..]).context(
