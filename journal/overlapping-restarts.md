@@ -58,9 +58,9 @@ About 8,800 seeds ran, on three successive commits, and 11 failed. They ran with
 | H220 | 103175, and 2 of the trial | All servers of a client's epoch were revoked before they learned of the next. They agreed on an outdated status, so the client asked nobody else. | It searches for a later epoch after 4, 8, 16, ... such rounds. The first fix only asked for the current epoch, which a revoked server answered. |
 | H221 | 1 of the trial | A founder had missed its start, and the new lineage forgot it after a retention period. | Founders stay among the servers that are dialed. |
 | H222 | 101674, 102520, 103709 | A new epoch erased the record of lost disks. A waiting revocation then removed an essential mailbox holder right after the restart. | The record lasts until the next commit. |
-| H222 | 105520, 105546 | The same, if half of the members are wiped, so that no block has recorded that. | The start records the founders that have a new incarnation. |
-| Open | 105165 | Five servers are destroyed, and the other five are wiped. Only one has the genesis, which it cannot prove to the others, so too few answer the survey. | None. The checker expects a recovery whenever one server has a ledger. |
-| Open | 107815, 108495 | `OneRestartSuffices` is violated. The cause was not investigated. | None |
+| H222 | 105520, 105546, 108495 | The same, if half of the members are wiped, so that no block has recorded that. | The start records the founders that have a new incarnation. |
+| H276, open | 105165 | Five servers are destroyed, and the other five are wiped. Only one has the genesis, which it cannot prove to the others, so too few answer the survey. | None. The checker expects a recovery whenever one server has a ledger. |
+| H276, open | 107815 | One of the five founders of a restart is wiped, and the other servers are destroyed. Only four answer the survey. | None |
 | A limit | 100659, 101051 | A wiped founder and the ledger had forgotten each other's addresses. | The healing now includes the operator's `bootstrap` setting for exactly such a server. |
 
 ## Removing each rule

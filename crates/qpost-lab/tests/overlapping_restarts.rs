@@ -73,3 +73,20 @@ fn wiped_server_that_the_ledger_has_forgotten_joins_with_a_bootstrap_setting() {
 fn waiting_revocations_spare_the_mailbox_holders_of_a_restart_with_wiped_founders() {
     assert_invariants("revocations_with_wiped_founders");
 }
+
+#[test]
+fn waiting_revocations_spare_the_mailbox_holders_after_two_groups_are_wiped() {
+    assert_invariants("revocations_with_five_wiped_members");
+}
+
+#[test]
+#[should_panic(expected = "no lineage delivers")]
+fn one_server_with_the_genesis_and_four_wiped_ones_restart() {
+    assert_invariants("wiped_survivors");
+}
+
+#[test]
+#[should_panic(expected = "no lineage delivers")]
+fn five_founders_restart_again_after_one_is_wiped() {
+    assert_invariants("wiped_fifth_founder");
+}
