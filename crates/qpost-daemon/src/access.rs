@@ -231,17 +231,19 @@ impl LocalClient {
         let environment = open_environment(&self.directory)?;
         let lock_path = self.directory.join(STORE_LOCK_FILE);
         // A lock needs no write access. A read-only directory without the file has no daemon.
-        let store_lock = open_private_file(&lock_path).or_else(|error| {
-            File::open(if lock_path.exists() { &lock_path } else { &self.directory }).or(Err(error))
-        })?;
-        let mut deadline = Instant::now() + ACCESS_TIMEOUT;
+        let open_lock = || {
+            open_private_file(&lock_path).or_else(|error| {
+                File::open(if lock_path.exists() { &lock_path } else { &self.directory }).or(Err(error))
+            })
+        };
+        let (mut store_lock, mut deadline) = (open_lock()?, Instant::now() + ACCESS_TIMEOUT);
         let identity = loop {
             if is_acquired(store_lock.try_lock())? {
                 if let Some(identity) = self.identity.get() {
                     break identity.clone();
                 }
-                // A prompt must not block other processes.
-                store_lock.unlock()?;
+                // A prompt must not block other processes. Closing the file ends its lock.
+                store_lock = open_lock()?;
                 let identity = Identity::unlock(&environment, self.passphrase_source)?;
                 self.identity.get_or_init(|| Arc::new(identity));
                 deadline = Instant::now() + ACCESS_TIMEOUT;

@@ -63,6 +63,7 @@ struct CancelQuery {
 }
 
 pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
+    let address = endpoint.address;
     let guard = Guard::new(endpoint, &client);
     let token_layer = from_fn_with_state(guard.clone(), require_token);
     Router::new()
@@ -94,7 +95,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         )
         .layer(map_response(convert_rejection))
         .layer(map_response(escape_response))
-        .layer(from_fn_with_state(guard, require_own_origin))
+        .layer(from_fn_with_state(address, require_own_origin))
 }
 
 pub fn create_error_response(status: StatusCode, error: impl ToString) -> Response {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use axum::Router;
 use futures::FutureExt;
 use qpost_client::{
-    Client, ClientError, ErrorKind, IDENTITY_FILE, Identity, Passphrase, PassphraseSource, RoundsError, enable_mirrors,
+    Client, ClientError, ErrorKind, IDENTITY_FILE, Identity, KeystoreError, Passphrase, RoundsError, enable_mirrors,
     enable_reserve, remove_empty_mirrors,
 };
 use qpost_protocol::keys::Secret;
@@ -32,7 +32,7 @@ use crate::{
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An empty file that exists from the start of a run with a proxy until the store has that proxy.
-const PENDING_PROXY_FILE: &str = "pending-proxy";
+pub(crate) const PENDING_PROXY_FILE: &str = "pending-proxy";
 const TEMPORARY_API_FILE: &str = "api.tmp";
 
 /// The settings of [`run_daemon`].
@@ -48,13 +48,27 @@ pub struct DaemonOptions {
     pub identity: Option<Identity>,
 }
 
+/// Returns `address` if it has the form of [`DaemonOptions::socks5_address`].
+pub fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
+    let is_valid = address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok());
+    is_valid.then(|| address.to_owned()).ok_or("expected HOST:PORT")
+}
+
 /// Decrypts the identity of the client in `directory`. Blocks.
-pub fn unlock_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
+pub fn unlock_identity(
+    directory: &Path,
+    passphrase_source: impl FnOnce() -> Result<Passphrase, KeystoreError>,
+) -> Result<Identity> {
     Ok(Identity::unlock(&open_environment(directory)?, passphrase_source)?)
 }
 
 /// Like [`unlock_identity`], but also pads an encrypted identity that a release up to 0.2.0 wrote.
-pub fn unlock_and_pad_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
+pub fn unlock_and_pad_identity(
+    directory: &Path,
+    passphrase_source: impl FnOnce() -> Result<Passphrase, KeystoreError>,
+) -> Result<Identity> {
     match open_identity_environment(directory) {
         Ok(environment) => {
             Ok(Identity::unlock_and_pad(&environment, has_linked_identity(directory)?, passphrase_source)?)

@@ -1,6 +1,7 @@
 //! Who may use the local API: the Host, Origin and token checks, and the page's one-time login codes.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -106,24 +107,24 @@ impl Guard {
             Instant::now() < expiry && self.clock.get_unix_millis() < expiry_unix_millis
         })
     }
+}
 
-    /// The Host check stops DNS rebinding, and the Origin check stops other sites' pages.
-    fn check_origin(&self, headers: &HeaderMap) -> Result<(), &'static str> {
-        let get_header = |name| headers.get(name).map(HeaderValue::as_bytes);
-        let own_hosts = [self.endpoint.address.to_string(), format!("localhost:{}", self.endpoint.address.port())];
-        let Some(host) = own_hosts.iter().find(|host| get_header(header::HOST) == Some(host.as_bytes())) else {
-            return Err("the Host header does not name this API");
-        };
-        match get_header(header::ORIGIN).is_none_or(|origin| origin == format!("http://{host}").as_bytes()) {
-            true => Ok(()),
-            false => Err("the Origin header names another site"),
-        }
+/// The Host check stops DNS rebinding, and the Origin check stops other sites' pages.
+fn check_origin(address: SocketAddr, headers: &HeaderMap) -> Result<(), &'static str> {
+    let get_header = |name| headers.get(name).map(HeaderValue::as_bytes);
+    let own_hosts = [address.to_string(), format!("localhost:{}", address.port())];
+    let Some(host) = own_hosts.iter().find(|host| get_header(header::HOST) == Some(host.as_bytes())) else {
+        return Err("the Host header does not name this API");
+    };
+    match get_header(header::ORIGIN).is_none_or(|origin| origin == format!("http://{host}").as_bytes()) {
+        true => Ok(()),
+        false => Err("the Origin header names another site"),
     }
 }
 
 /// Refuses other sites, and adds [`RESPONSE_HEADERS`] to every response.
-pub async fn require_own_origin(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    let mut response = match guard.check_origin(request.headers()) {
+pub async fn require_own_origin(State(address): State<SocketAddr>, request: Request, next: Next) -> Response {
+    let mut response = match check_origin(address, request.headers()) {
         Ok(()) => next.run(request).await,
         Err(error) => create_error_response(StatusCode::FORBIDDEN, error),
     };

@@ -12,6 +12,7 @@ mod guard;
 mod http;
 mod page;
 mod page_session;
+mod setup;
 #[cfg(test)]
 mod tests;
 mod write_timeout;
@@ -22,7 +23,9 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 pub use access::LocalClient;
-pub use daemon::{DaemonOptions, record_pending_proxy, run_daemon, unlock_and_pad_identity, unlock_identity};
+pub use daemon::{
+    DaemonOptions, parse_proxy_address, record_pending_proxy, run_daemon, unlock_and_pad_identity, unlock_identity,
+};
 pub use error::DaemonError;
 use error::Result;
 pub use files::{PreparedFile, prepare_file};
@@ -31,6 +34,7 @@ use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_li
 pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;
 use qpost_runtime::{Environment, platform};
 use serde::{Deserialize, Serialize};
+pub use setup::{InvitationParser, run_with_setup_page};
 
 const DAEMON_LOCK_FILE: &str = "daemon.lock";
 const STORE_LOCK_FILE: &str = "store.lock";

@@ -33,6 +33,8 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("message.js", JAVASCRIPT),
     include_asset!("recipients.js", JAVASCRIPT),
     include_asset!("session.js", JAVASCRIPT),
+    include_asset!("setup.html", "text/html; charset=utf-8"),
+    include_asset!("setup.js", JAVASCRIPT),
     include_asset!("status.js", JAVASCRIPT),
     include_asset!("thread.js", JAVASCRIPT),
 ];

@@ -7,8 +7,8 @@ use clap::Subcommand;
 use qpost_admin::load_token;
 use qpost_client::{ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client};
 use qpost_daemon::{
-    DaemonOptions, change_directory_passphrase, record_pending_proxy, run_daemon, unlock_and_pad_identity,
-    unlock_identity,
+    DaemonOptions, change_directory_passphrase, parse_proxy_address, record_pending_proxy, run_daemon,
+    unlock_and_pad_identity, unlock_identity,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{Endpoint, Invitation};
@@ -193,13 +193,6 @@ fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Res
     }
     let name = escape_line(&admission.grant.value.name);
     print_line(format!("Created client {name}. Start it with: qpost client run --dir {}", directory.display()))
-}
-
-fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
-    let is_valid = address
-        .rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok());
-    is_valid.then(|| address.to_owned()).ok_or("expected HOST:PORT")
 }
 
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {

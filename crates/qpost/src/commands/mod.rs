@@ -35,6 +35,8 @@ pub struct Cli {
 enum Command {
     /// Start a temporary network, exchange messages, kill a server mid-round, and show the delivery
     Demo,
+    /// Open the web page, on which you join, choose a proxy and unlock; the client then runs until it is stopped
+    Open(web::OpenArgs),
     /// Queue a message and print its id
     Send(mail::SendArgs),
     /// Show the messages read so far
@@ -77,6 +79,7 @@ enum Command {
 pub fn run_command(cli: Cli) -> Result<()> {
     match cli.command {
         Command::Demo => localnet::run_demo(),
+        Command::Open(args) => web::run_open(args),
         Command::Send(args) => mail::run_send(args),
         Command::Inbox(args) => mail::run_inbox(args),
         Command::Outbox(args) => mail::run_outbox(args),
