@@ -56,9 +56,9 @@ struct Message {
 
 #[derive(Default)]
 struct State {
-    /// Indexed by the client's own message identifier.
     messages: Vec<Message>,
-    queued_count: usize,
+    /// The client's own identifier of each queued one of `messages`. They increase, and jump at a restore.
+    outbox_ids: Vec<u64>,
     /// The withdrawals that have not started, each with the number of messages that precede it.
     withdrawals: VecDeque<(usize, Withdrawal)>,
     /// The fields of the `Stop` command that is in effect.
@@ -113,11 +113,14 @@ impl ClientNode {
         client.set_interceptor(self.instrumentation.clone());
         // A resumed run repeats the commands of an earlier process, and a restored directory lacks later messages.
         let outbox_count = client.get_status().await?.outbox_count as usize;
+        let outbox = if outbox_count > 0 { client.list_outbox().await? } else { Vec::new() };
         self.state.send_modify(|state| {
-            if outbox_count < state.queued_count {
-                state.messages.drain(outbox_count..state.queued_count);
+            if outbox_count < state.outbox_ids.len() {
+                state.messages.drain(outbox_count..state.outbox_ids.len());
+                state.outbox_ids.truncate(outbox_count);
             }
-            state.queued_count = outbox_count;
+            let last_id = state.outbox_ids.last().copied();
+            state.outbox_ids.extend(outbox.iter().map(|message| message.record.id).filter(|&id| Some(id) > last_id));
         });
         tokio::select! {
             biased;
@@ -139,7 +142,7 @@ impl ClientNode {
     }
 
     async fn queue_messages(&self, client: &Client) -> Result<Infallible> {
-        let mut index = self.state.borrow().queued_count;
+        let mut index = self.state.borrow().outbox_ids.len();
         loop {
             let select_command = |state: &State| match state.withdrawals.front() {
                 Some(&(message_count, withdrawal)) if message_count <= index => Some(Either::Right(withdrawal)),
@@ -172,7 +175,8 @@ impl ClientNode {
         match withdrawal {
             Withdrawal::Cancel => {
                 let Some(Message { id, .. }) = messages.last().copied() else { return Ok(()) };
-                match client.cancel_message(message_count as u64 - 1).await {
+                let outbox_id = self.state.borrow().outbox_ids[message_count - 1];
+                match client.cancel_message(outbox_id).await {
                     Ok(may_arrive) => (self.sink)(Observation::Withdrawn { id, may_arrive }),
                     Err(ClientError::UnknownMessage(_) | ClientError::NotCancellable { .. }) => {}
                     Err(error) => return Err(error.into()),
@@ -216,15 +220,16 @@ impl ClientNode {
     }
 
     fn report_event(&self, event: Event) {
-        let convert_message_event = |index: u64, convert: &dyn Fn(Message) -> Observation| {
-            let message = self.state.borrow().messages.get(index as usize).copied();
-            let cause = || format!("client {} reported its message {index}, which was never sent", self.index);
+        let convert_message_event = |outbox_id: u64, convert: &dyn Fn(Message) -> Observation| {
+            let index = self.state.borrow().outbox_ids.binary_search(&outbox_id).ok();
+            let message = index.and_then(|index| self.state.borrow().messages.get(index).copied());
+            let cause = || format!("client {} reported its message {outbox_id}, which was never sent", self.index);
             message.map_or_else(|| Observation::Failure { cause: cause() }, convert)
         };
         (self.sink)(match event {
-            Event::Queued { id: index, .. } => {
-                self.state.send_modify(|state| state.queued_count += 1);
-                convert_message_event(index, &|Message { id, to, bytes, file_bytes }| {
+            Event::Queued { id: outbox_id, .. } => {
+                self.state.send_modify(|state| state.outbox_ids.push(outbox_id));
+                convert_message_event(outbox_id, &|Message { id, to, bytes, file_bytes }| {
                     if let Some(bytes) = file_bytes {
                         let sha256 = hash_text(generate_file(self.text_seed, id, bytes));
                         (self.sink)(Observation::FileQueued { id, from: self.index, to, bytes, sha256 });
