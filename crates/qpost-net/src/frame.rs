@@ -125,6 +125,7 @@ pub(crate) fn limit_length(max_bytes: usize) -> impl Fn(Topic, usize) -> Result<
 pub(crate) struct FrameDecoder {
     /// The unparsed end of the current plaintext.
     input: Bytes,
+    plaintext_bytes: usize,
     priority_index: usize,
     partial_frames: [Option<PartialFrame>; PRIORITIES.len()],
 }
@@ -132,7 +133,7 @@ pub(crate) struct FrameDecoder {
 impl FrameDecoder {
     /// Supplies the next plaintext, after [`Self::pop_frame`] returned `None`.
     pub(crate) fn push_plaintext(&mut self, plaintext: Vec<u8>) {
-        self.input = plaintext.into();
+        (self.plaintext_bytes, self.input) = (plaintext.len(), plaintext.into());
         self.priority_index = self.input.try_get_u8().unwrap_or(0).into();
     }
 
@@ -154,10 +155,15 @@ impl FrameDecoder {
                         .map_err(PeerFault::MalformedFrameHeader)?;
                     let payload = check_header(topic, length as usize)?.then(Vec::new);
                     self.input.advance(self.input.len() - rest.len());
+                    let fills_record = self.input.len() == length as usize
+                        && self.plaintext_bytes <= 1 + MAX_HEADER_BYTES + self.input.len();
+                    if fills_record && payload.is_some() {
+                        return Ok(Some((topic, std::mem::take(&mut self.input))));
+                    }
                     partial_frame.insert(PartialFrame { topic, missing_bytes: length as usize, payload })
                 }
             };
-            // The payload is copied, so that a small frame never keeps a large record alive.
+            // Any other payload is copied, so that a small frame never keeps a large record alive.
             let chunk = self.input.split_to(self.input.len().min(frame.missing_bytes));
             if let Some(payload) = &mut frame.payload {
                 if payload.capacity() - payload.len() < chunk.len() {

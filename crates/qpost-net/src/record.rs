@@ -82,38 +82,51 @@ impl RecordReader {
         max_bytes: usize,
         parse: impl FnOnce(&[u8]) -> Result<T, NetError>,
     ) -> Result<T, NetError> {
-        let end = loop {
-            if let Some((&prefix, content)) = self.buffer.split_first_chunk() {
-                let length = usize::from(u16::from_be_bytes(prefix));
-                if length > max_bytes {
-                    return Err(PeerFault::OversizedRecord(length, max_bytes).into());
-                }
-                if content.len() >= length {
-                    break LENGTH_BYTES + length;
-                }
-            }
-            poll_fn(|context| self.poll_fill_buffer(context, LENGTH_BYTES + max_bytes)).await?;
-        };
-        let parsed = parse(&self.buffer[LENGTH_BYTES..end])?;
-        self.buffer.advance(end);
-        if self.buffer.is_empty() {
-            self.buffer = BytesMut::new();
-        }
-        Ok(parsed)
+        let mut parse = Some(parse);
+        poll_fn(|context| self.poll_record(context, max_bytes, &mut parse)).await
     }
 
-    /// Reads up to `max_bytes` through the stack, so that the heap buffer only grows by bytes that have arrived.
+    /// Reads through the stack, so that the heap buffer only holds bytes that have arrived and are not parsed yet.
     #[inline(never)]
-    fn poll_fill_buffer(&mut self, context: &mut Context<'_>, max_bytes: usize) -> Poll<Result<(), NetError>> {
+    fn poll_record<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        max_bytes: usize,
+        parse: &mut Option<impl FnOnce(&[u8]) -> Result<T, NetError>>,
+    ) -> Poll<Result<T, NetError>> {
         let mut storage = [MaybeUninit::uninit(); LENGTH_BYTES + u16::MAX as usize];
-        let length = max_bytes.min(storage.len());
-        let mut chunk = ReadBuf::uninit(&mut storage[..length]);
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut chunk))?;
-        if chunk.filled().is_empty() {
-            return Poll::Ready(Err(NetError::Closed));
+        let length = (LENGTH_BYTES + max_bytes).min(storage.len());
+        let mut parse_first_record = |bytes: &[u8]| {
+            let (&prefix, content) = bytes.split_first_chunk()?;
+            let length = usize::from(u16::from_be_bytes(prefix));
+            if length > max_bytes {
+                return Some(Err(PeerFault::OversizedRecord(length, max_bytes).into()));
+            }
+            let record = content.get(..length)?;
+            Some(parse.take()?(record).map(|parsed| (parsed, LENGTH_BYTES + length)))
+        };
+        loop {
+            if let Some(result) = parse_first_record(&self.buffer) {
+                let (parsed, end) = result?;
+                self.buffer.advance(end);
+                if self.buffer.is_empty() {
+                    self.buffer = BytesMut::new();
+                }
+                return Poll::Ready(Ok(parsed));
+            }
+            let mut chunk = ReadBuf::uninit(&mut storage[..length]);
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut chunk))?;
+            let bytes = chunk.filled();
+            if bytes.is_empty() {
+                return Poll::Ready(Err(NetError::Closed));
+            }
+            self.meter.add_received(bytes.len());
+            let result = if self.buffer.is_empty() { parse_first_record(bytes) } else { None };
+            let end = if let Some(Ok((_, end))) = result { end } else { 0 };
+            self.buffer.extend_from_slice(&bytes[end..]);
+            if let Some(result) = result {
+                return Poll::Ready(result.map(|(parsed, _)| parsed));
+            }
         }
-        self.meter.add_received(chunk.filled().len());
-        self.buffer.extend_from_slice(chunk.filled());
-        Poll::Ready(Ok(()))
     }
 }

@@ -7,6 +7,7 @@ use std::task::{Poll, ready};
 
 use parking_lot::Mutex;
 use qpost_protocol::ServerId;
+use tokio::task::{JoinError, JoinSet};
 
 use super::Shared;
 use super::overload::get_max_queue_delay;
@@ -31,17 +32,28 @@ const BUSY_CHECK_PERIOD: u32 = 4;
 pub(super) async fn run_link(
     shared: &Arc<Shared>,
     peer: ServerId,
-    queue: &SendQueue,
-    (recovery, writer, receiver): (&Recovery, RecordWriter, FrameReceiver),
+    queue: &Arc<SendQueue>,
+    (recovery, writer, receiver): (&Arc<Recovery>, RecordWriter, FrameReceiver),
 ) -> NetError {
     let meter = writer.meter.clone();
-    // The reader is last: it is the only branch with which the peer can exhaust the task's budget.
+    // Each direction has its own task, so that a frame does not poll the state of all other futures.
+    let mut directions = JoinSet::new();
+    let (writer_shared, writer_queue, writer_recovery) = (shared.clone(), queue.clone(), recovery.clone());
+    directions.spawn(async move {
+        let Err(error) = write_frames(&writer_shared, peer, &writer_queue, &writer_recovery, writer).await;
+        error
+    });
+    directions.spawn(read_frames(shared.clone(), peer, receiver));
     tokio::select! {
         biased;
         error = queue.wait_for_failure() => error,
-        Err(error) = write_frames(shared, peer, queue, recovery, writer) => error,
+        Some(result) = directions.join_next() => match result.map_err(JoinError::try_into_panic) {
+            Ok(error) => error,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down.
+            Err(Err(_)) => NetError::Closed,
+        },
         error = monitor_progress(shared, peer, queue, recovery, meter) => error,
-        error = read_frames(shared, peer, receiver) => error,
     }
 }
 
@@ -90,7 +102,7 @@ async fn write_frames(
     }
 }
 
-async fn read_frames(shared: &Arc<Shared>, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
+async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
     // The topic and length of the peer's incomplete large frame.
     let (mut large_header, mut has_warned) = (None, false);
     loop {

@@ -179,7 +179,8 @@ impl Recovery {
     }
 
     fn encrypt_bytes(&self, nonce: u64, plaintext: &[u8]) -> Result<Ciphertext, NetError> {
-        let mut bytes = vec![0; plaintext.len() + TAG_BYTES];
+        // A zeroed buffer would bypass the per-thread cache of glibc's allocator.
+        let mut bytes = [plaintext, &[0; TAG_BYTES]].concat();
         self.cipher.write_message(nonce, plaintext, &mut bytes)?;
         Ok(Ciphertext { nonce, bytes: bytes.into() })
     }
@@ -187,7 +188,7 @@ impl Recovery {
 
 /// Returns the plaintext of `record`, or `None` if it fails authentication.
 pub(crate) fn decrypt_record(cipher: &StatelessTransportState, nonce: u64, record: &[u8]) -> Option<Vec<u8>> {
-    let mut plaintext = vec![0; record.len()];
+    let mut plaintext = record.to_vec();
     let length = cipher.read_message(nonce, record, &mut plaintext).ok()?;
     plaintext.truncate(length);
     Some(plaintext)

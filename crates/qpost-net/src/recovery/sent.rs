@@ -112,7 +112,9 @@ impl SentRecords {
         while self.retained.front().is_some_and(|record| record.time.elapsed() > max_age) {
             self.remove_oldest_record();
         }
-        self.retained.shrink_to_fit();
+        if self.retained.capacity() > 4 * self.retained.len() {
+            self.retained.shrink_to_fit();
+        }
     }
 
     fn remove_oldest_record(&mut self) {
