@@ -1,5 +1,7 @@
 //! Evaluation points, Lagrange interpolation and packed Shamir sharing.
 
+use std::ops::Range;
+
 use crate::kernels::{apply_and_extend_products, multiply_by_differences};
 use crate::polynomial::multiply_linear_factors;
 use crate::{Fp, Matrix, add_products, add_scaled, batch_invert, multiply_matrices};
@@ -96,10 +98,18 @@ impl PackedDealer {
     /// Returns the shares at the other points, one row per point and one column per sharing.
     /// `secrets` has one row per lane, and `seeded_shares` one per seeded point.
     pub fn deal(&self, secrets: &Matrix, seeded_shares: &Matrix) -> Matrix {
-        let mut shares = self.secret_weights.multiply(secrets);
-        let (weights, columns) = (&self.seeded_weights, secrets.column_count());
-        let (rows, inner) = (weights.row_count(), weights.column_count());
-        multiply_matrices(weights.as_slice(), seeded_shares.as_slice(), shares.as_mut_slice(), rows, inner, columns);
+        self.deal_rows(secrets, seeded_shares, 0..self.secret_weights.row_count())
+    }
+
+    /// Returns only `rows` of the result of [`PackedDealer::deal`].
+    pub fn deal_rows(&self, secrets: &Matrix, seeded_shares: &Matrix, rows: Range<usize>) -> Matrix {
+        let columns = secrets.column_count();
+        let mut shares = Matrix::zeros(rows.len(), columns);
+        for (weights, values) in [(&self.secret_weights, secrets), (&self.seeded_weights, seeded_shares)] {
+            let inner = weights.column_count();
+            let weights = &weights.as_slice()[rows.start * inner..rows.end * inner];
+            multiply_matrices(weights, values.as_slice(), shares.as_mut_slice(), rows.len(), inner, columns);
+        }
         shares
     }
 }

@@ -87,7 +87,7 @@ pub struct Session<C> {
     /// The sum of the expected transfer times of all waits so far, in milliseconds.
     pub(crate) transfer_millis: Arc<AtomicU64>,
     /// The encoders of this server's dealings, by first lane, lanes and number of seeded shares.
-    pub(crate) encoders: BTreeMap<(usize, usize, usize), PackedDealer>,
+    pub(crate) encoders: BTreeMap<(usize, usize, usize), Arc<PackedDealer>>,
 }
 
 /// What one server has learned about the others in one session.

@@ -104,7 +104,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
         let is_timely = self.reports.iter().any(|report| decision.covers_report(own_id, report, &path, depth));
         session.latest_receivers = decision.receivers.clone();
         session.finish_exchange(&decision);
-        let held = is_timely.then(|| self.received.get_dealings(&decision.dealers));
+        let held = is_timely.then(|| self.received.take_dealings(&decision.dealers));
         let create_placeholder = || assemble_dealings(&self.plan.parts, &decision.dealers, &BTreeMap::new());
         let dealings = Shared::from_option(decision.receivers.clone(), held, create_placeholder);
         Ok(Some((decision.dealers, dealings)))

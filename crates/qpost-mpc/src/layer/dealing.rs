@@ -4,6 +4,9 @@
 //! then those that follow the dealer cyclically. A message is that seed, if the receiver gets one, then the explicit
 //! shares of each part that the dealer holds, with 31 bits each.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use qpost_field::{Fp, Matrix, PackedDealer, Prf, dense, get_party_point};
 use qpost_protocol::{ServerId, ServerSet};
 use rand::RngExt;
@@ -13,6 +16,8 @@ use crate::{Channel, Session, SessionConfig};
 
 pub(super) const SEED_BYTES: usize = 16;
 pub(crate) const ELEMENT_BYTES: usize = 4;
+/// The receivers whose shares are computed together. Those of earlier groups are already being sent.
+const GROUP_RECEIVERS: usize = 48;
 /// The body of a holder that has no shares to send. No dealing or opening has this length.
 pub(super) const ABSTENTION: &[u8] = &[0];
 
@@ -81,23 +86,46 @@ pub(super) fn count_dealt_bytes(parts: &[Part], participant_count: usize) -> usi
     parts.iter().map(count_bytes).sum()
 }
 
-/// Returns each receiver and the body of its dealing. `create_secrets` returns the secrets of the part with an index.
+/// What determines this server's sharings of one part.
+struct PartSharings {
+    encoder: Arc<PackedDealer>,
+    secrets: Matrix,
+    /// One row for each seeded receiver.
+    seeded_shares: Matrix,
+}
+
+/// Returns the bodies of the dealings to the receivers with `indices`.
+fn encode_bodies(parts: &[PartSharings], seeds: &[[u8; SEED_BYTES]], indices: Range<usize>) -> Vec<Vec<u8>> {
+    // The index of the first receiver with explicit shares of each part, and one row for it and each later one.
+    let explicit_shares = Vec::from_iter(parts.iter().map(|PartSharings { encoder, secrets, seeded_shares }| {
+        let seeded_count = seeded_shares.row_count();
+        let rows = indices.start.saturating_sub(seeded_count)..indices.end.saturating_sub(seeded_count);
+        (indices.start.max(seeded_count), encoder.deal_rows(secrets, seeded_shares, rows))
+    }));
+    let encode_body = |index: usize| {
+        let rows = explicit_shares.iter().filter_map(|(first, shares)| Some(shares.row(index.checked_sub(*first)?)));
+        let explicit_bytes = dense::encode_elements(&Vec::from_iter(rows).concat());
+        match seeds.get(index) {
+            Some(seed) => [&seed[..], &explicit_bytes].concat(),
+            None => explicit_bytes,
+        }
+    };
+    indices.map(encode_body).collect()
+}
+
+/// Iterates over each receiver and the body of its dealing. `create_secrets` returns the secrets of the part with an index.
 /// If it returns `None` for a part of which this server is a holder, the server abstains from all parts.
-pub(super) fn encode_dealings<C: Channel>(
+pub(super) fn encode_dealings<C: Channel, F: FnMut(usize, &mut rand_chacha::ChaCha20Rng) -> Option<Matrix>>(
     session: &mut Session<C>,
     parts: &[Part],
-    mut create_secrets: impl FnMut(usize, &mut rand_chacha::ChaCha20Rng) -> Option<Matrix>,
-) -> Vec<(ServerId, Vec<u8>)> {
+    mut create_secrets: F,
+) -> impl Iterator<Item = (ServerId, Vec<u8>)> + use<C, F> {
     let own_id = session.config.own_id;
     let receivers = SeedOrder::new(&session.config).list_receivers(own_id);
     let points: Vec<Fp> = receivers.iter().map(|id| get_party_point(id.0)).collect();
     let seeds: Vec<[u8; SEED_BYTES]> = (0..session.config.threshold).map(|_| session.rng.random()).collect();
-    // The number of seeded receivers of each part, and one row of shares for each other receiver.
-    let mut explicit_shares = Vec::new();
-    for (part_index, part) in parts.iter().enumerate().filter(|(_, part)| part.holders.contains(own_id)) {
-        let Some(secrets) = create_secrets(part_index, &mut session.rng) else {
-            return receivers.into_iter().map(|receiver| (receiver, ABSTENTION.to_vec())).collect();
-        };
+    let create_sharings = |(part_index, part): (usize, &Part)| {
+        let secrets = create_secrets(part_index, &mut session.rng)?;
         let seeded_count = part.get_seeded_count();
         let mut seeded_shares = Matrix::zeros(seeded_count, part.sharing_count);
         for (offset, seed) in seeds[..seeded_count].iter().enumerate() {
@@ -106,21 +134,20 @@ pub(super) fn encode_dealings<C: Channel>(
         let (seeded_points, explicit_points) = points.split_at(seeded_count);
         let encoder = (session.encoders.entry((part.layout.first_lane, part.layout.lanes, seeded_count)))
             .or_insert_with(|| {
-                PackedDealer::from_lane_points(&part.layout.list_lane_points(), seeded_points, explicit_points)
+                PackedDealer::from_lane_points(&part.layout.list_lane_points(), seeded_points, explicit_points).into()
             });
-        explicit_shares.push((seeded_count, encoder.deal(&secrets, &seeded_shares)));
-    }
-    let encode_body = |index: usize| {
-        let rows = explicit_shares
-            .iter()
-            .filter_map(|(seeded_count, shares)| Some(shares.row(index.checked_sub(*seeded_count)?)));
-        let explicit_bytes = dense::encode_elements(&Vec::from_iter(rows).concat());
-        match seeds.get(index) {
-            Some(seed) => [&seed[..], &explicit_bytes].concat(),
-            None => explicit_bytes,
-        }
+        Some(PartSharings { encoder: Arc::clone(encoder), secrets, seeded_shares })
     };
-    receivers.into_iter().zip((0..).map(encode_body)).collect()
+    let own_parts = parts.iter().enumerate().filter(|(_, part)| part.holders.contains(own_id));
+    let (sharings, receiver_count) = (own_parts.map(create_sharings).collect::<Option<Vec<_>>>(), receivers.len());
+    let bodies = (0..receiver_count).step_by(GROUP_RECEIVERS).flat_map(move |start| {
+        let indices = start..receiver_count.min(start + GROUP_RECEIVERS);
+        match &sharings {
+            Some(sharings) => encode_bodies(sharings, &seeds, indices),
+            None => vec![ABSTENTION.to_vec(); indices.len()],
+        }
+    });
+    receivers.into_iter().zip(bodies)
 }
 
 #[cfg(test)]

@@ -65,9 +65,13 @@ impl<'a> ReceivedDealings<'a> {
         true
     }
 
-    /// Returns the dealings of `dealers` for each part.
-    pub fn get_dealings(&self, dealers: &ServerSet) -> Vec<Dealings> {
-        assemble_dealings(self.parts, dealers, &self.shares)
+    /// Returns the dealings of `dealers` for each part. Only a robust session, which can agree again, keeps a copy.
+    pub fn take_dealings(&mut self, dealers: &ServerSet) -> Vec<Dealings> {
+        let dealings = assemble_dealings(self.parts, dealers, &self.shares);
+        if self.keys.is_none() {
+            self.shares.clear();
+        }
+        dealings
     }
 }
 
