@@ -275,6 +275,7 @@ pub async fn serve_client(
     // The channel allocates 32 slots at once, so they are boxed.
     let (responses, mut queued_responses) = mpsc::channel::<Box<Response>>(RESPONSE_QUEUE_LENGTH);
     let (expected_share, expected_shares) = watch::channel(None);
+    // Most connections are idle, so the state of a request is on the heap only while it is served.
     let read_requests = async {
         loop {
             let request = receive_request(inbound, &mut receiver).await?;
@@ -285,9 +286,11 @@ pub async fn serve_client(
                 MAX_REQUESTS,
             )?;
             if let Some(response) =
-                handle_request(inbound, quotas, &admission, request, &responses, &expected_share).await
+                Box::pin(handle_request(inbound, quotas, &admission, request, &responses, &expected_share))
+                    .await
+                    .map(Box::new)
             {
-                _ = responses.send(response.into()).await;
+                _ = responses.send(response).await;
             }
         }
     };
@@ -295,7 +298,7 @@ pub async fn serve_client(
         while let Some(response) = queued_responses.recv().await {
             #[cfg(feature = "lab")]
             inbound.context.observer.observe_response(admission.get_id(), &response);
-            send_response(&*inbound.context.observer, &mut sender, &response).await?;
+            Box::pin(send_response(&*inbound.context.observer, &mut sender, &response)).await?;
         }
         Ok(())
     };

@@ -129,6 +129,7 @@ async fn serve_connection(
 ) -> Result<(), InboundError> {
     let network = inbound.context.identity.network;
     let InboundConnection { remote_key, hello, connection } = accepted;
+    // The other futures are boxed, so that they do not enlarge the task of each client's connection.
     match decode(&hello)? {
         // Clients choose another gateway only if they have no connection.
         Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(InboundError::Leaving),
@@ -160,24 +161,26 @@ async fn serve_connection(
         {
             Err(InboundError::Unauthorized)
         }
-        Hello::JoiningServer(server) => bootstrap::serve_joining_server(inbound, quotas, *server, connection).await,
+        Hello::JoiningServer(server) => {
+            Box::pin(bootstrap::serve_joining_server(inbound, quotas, *server, connection)).await
+        }
         Hello::Statements(server) => {
-            statements::serve_offer(inbound, quotas, server.admission.get_id(), connection).await
+            Box::pin(statements::serve_offer(inbound, quotas, server.admission.get_id(), connection)).await
         }
         Hello::Orders(orders) if orders.iter().all(|order| order.is_authentic(network)) => {
             orders.iter().for_each(|order| inbound.statements.insert_access_order(order));
-            organizer::serve_orders(inbound, orders, connection).await
+            Box::pin(organizer::serve_orders(inbound, orders, connection)).await
         }
         Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
-            organizer::serve_survey(inbound, quotas, &permit.value, connection).await
+            Box::pin(organizer::serve_survey(inbound, quotas, &permit.value, connection)).await
         }
         Hello::Restart(permit)
             if permit.value.transport_key == remote_key && permit.is_signed_by(network, &network) =>
         {
-            organizer::serve_restart(inbound, &permit.value, connection).await
+            Box::pin(organizer::serve_restart(inbound, &permit.value, connection)).await
         }
         Hello::Orders(_) | Hello::Survey(_) | Hello::Restart(_) => Err(InboundError::Unauthorized),
-        Hello::Query(query) => query::serve_query(inbound, quotas, remote_key, query, connection).await,
+        Hello::Query(query) => Box::pin(query::serve_query(inbound, quotas, remote_key, query, connection)).await,
         Hello::Introduction(member, lineage) => inbound
             .presence
             .record_introduction(network, remote_key, &member, lineage)
