@@ -6,15 +6,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use qpost_protocol::ServerSet;
-use tokio::time::{Instant, Sleep, sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::inbox::Kind;
 use crate::{Channel, Session, Step};
 
 /// The most events that are stored before a wait evaluates its condition.
 const MAX_BATCHED_EVENTS: usize = 1024;
-/// A wait collects events for one millisecond per this many participants. Waking for each costs more than handling it.
-const PARTICIPANTS_PER_BATCH_MILLI: usize = 50;
 /// The longest expected transfer of one step.
 const MAX_TRANSFER_TIME: Duration = Duration::from_secs(3600);
 /// A transfer that outlasts [`Timeouts::step`] counts this many times toward the duration of its attempt.
@@ -60,7 +58,6 @@ pub(crate) struct Wait {
     start: Instant,
     tick: Duration,
     timer: Pin<Box<Sleep>>,
-    earliest_wakeup: Instant,
     transfer_time: Duration,
     elapsed: Duration,
     /// The value of `elapsed` from which the wait counts as idle.
@@ -128,7 +125,6 @@ impl<C: Channel> Session<C> {
             start: Instant::now(),
             tick,
             timer: Box::pin(sleep(tick)),
-            earliest_wakeup: Instant::now(),
             transfer_time,
             elapsed: Duration::ZERO,
             idle_start: Duration::ZERO,
@@ -146,9 +142,6 @@ impl<C: Channel> Session<C> {
     /// A server that is overdue alone keeps waiting, since it can follow the attempt from its inbox later.
     pub(crate) async fn wait_for_wakeup(&mut self, wait: &mut Wait) -> Wakeup {
         let latest_wakeup = wait.timer.deadline().max(Instant::now());
-        if wait.earliest_wakeup > Instant::now() {
-            sleep_until(wait.earliest_wakeup.min(latest_wakeup)).await;
-        }
         tokio::select! {
             biased;
             event = self.channel.receive() => self.store_event(event),
@@ -159,8 +152,6 @@ impl<C: Channel> Session<C> {
             self.store_event(event);
         }
         let now = Instant::now();
-        wait.earliest_wakeup =
-            now + Duration::from_millis((self.config.participants.len() / PARTICIPANTS_PER_BATCH_MILLI) as u64);
         if now < wait.timer.deadline() {
             return Wakeup::Event;
         }

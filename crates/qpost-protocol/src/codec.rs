@@ -43,7 +43,10 @@ pub enum DecodeError {
 
 /// Serializes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every sequence of a protocol type has a known length")
+    // Each reallocation copies and wipes the bytes, and most values fit this capacity.
+    const INITIAL_CAPACITY: usize = 120;
+    postcard::to_extend(value, Vec::with_capacity(INITIAL_CAPACITY))
+        .expect("every sequence of a protocol type has a known length")
 }
 
 /// Deserializes a value that occupies all of `bytes`.

@@ -1,8 +1,8 @@
 //! Limits how often a runtime's thread wakes up.
 //!
 //! The frames of an all-to-all step arrive one by one. A wakeup with cold caches costs several times as much as handling
-//! a frame, so a thread that has just run sleeps for the rest of an interval, and then handles all that has arrived. An
-//! event after an idle interval is handled at once. See journal/cpu-and-memory.md.
+//! a frame, so a thread that wakes often sleeps for the rest of an interval, and then handles all that has arrived. An
+//! isolated event is handled at once. See journal/cpu-and-memory.md.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -12,6 +12,8 @@ use tokio::runtime::Builder;
 #[derive(Clone, Copy)]
 struct Wakeups {
     latest_time: Instant,
+    /// The time between the latest two.
+    latest_interval: Duration,
     min_interval: Duration,
 }
 
@@ -22,19 +24,28 @@ thread_local! {
 
 /// Returns the builder of a single-threaded runtime that obeys [`set_wakeup_interval`]. Run it on the calling thread.
 pub fn create_runtime_builder() -> Builder {
-    WAKEUPS.set(Some(Wakeups { latest_time: Instant::now(), min_interval: Duration::ZERO }));
+    let (latest_interval, min_interval) = Default::default();
+    WAKEUPS.set(Some(Wakeups { latest_time: Instant::now(), latest_interval, min_interval }));
     let sleep_until_next_interval = || {
-        if let Some(Wakeups { latest_time, min_interval }) = WAKEUPS.get() {
+        // After an isolated event, the end of the sleep would only be a further wakeup.
+        if let Some(Wakeups { latest_time, latest_interval, min_interval }) = WAKEUPS.get()
+            && latest_interval < 3 * min_interval / 2
+        {
             std::thread::sleep(min_interval.saturating_sub(latest_time.elapsed()));
         }
     };
-    let record_wakeup = || WAKEUPS.set(WAKEUPS.get().map(|last| Wakeups { latest_time: Instant::now(), ..last }));
+    let record_wakeup = || {
+        let now = Instant::now();
+        let update_times =
+            |last: Wakeups| Wakeups { latest_time: now, latest_interval: now - last.latest_time, ..last };
+        WAKEUPS.set(WAKEUPS.get().map(update_times));
+    };
     let mut builder = Builder::new_current_thread();
     builder.on_thread_park(sleep_until_next_interval).on_thread_unpark(record_wakeup);
     builder
 }
 
-/// Sets the least time between two wakeups of this thread, which delays its events and timers by up to `min_interval`.
+/// Sets the time between the wakeups of this thread while events are frequent, which delays its events and timers by up to `min_interval`.
 /// It has no effect unless the thread runs a runtime of [`create_runtime_builder`].
 pub fn set_wakeup_interval(min_interval: Duration) {
     WAKEUPS.set(WAKEUPS.get().map(|wakeups| Wakeups { min_interval, ..wakeups }));
@@ -52,14 +63,14 @@ mod tests {
     const INTERVAL: Duration = Duration::from_millis(30);
 
     #[test]
-    fn consecutive_wakeups_are_an_interval_apart() {
+    fn frequent_wakeups_are_delayed_to_the_interval() {
         create_runtime_builder().enable_time().build().unwrap().block_on(async {
             set_wakeup_interval(INTERVAL);
             let start = Instant::now();
-            for _ in 0..5 {
+            for _ in 0..6 {
                 tokio::time::sleep(Duration::from_millis(2)).await;
             }
-            assert!(start.elapsed() >= 4 * INTERVAL, "5 wakeups took {:?}", start.elapsed());
+            assert!(start.elapsed() >= 3 * INTERVAL, "6 wakeups took {:?}", start.elapsed());
         });
     }
 

@@ -47,9 +47,7 @@ pub enum MessageKind {
 }
 
 pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> Vec<u8> {
-    let mut message = encode(&(attempt, kind));
-    message.extend_from_slice(payload);
-    message
+    [&encode(&(attempt, kind)), payload].concat()
 }
 
 /// The messages of a sender's latest attempt.

@@ -10,7 +10,7 @@ const INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
 /// The intervals of both ends stay well below the age of 250 ms from which a pulled record is sent again.
 const MAX_INTERVAL: Duration = Duration::from_millis(25);
 /// Each hop waits for up to two intervals, which must stay well below a tick.
-const MIN_INTERVALS_PER_TICK: u32 = 6;
+const MIN_INTERVALS_PER_TICK: u32 = 4;
 
 /// Sets the wakeup interval of the calling thread, which must be the one that serves the sockets.
 pub fn limit_wakeups(member_count: usize, timeouts: &Timeouts) {
