@@ -269,6 +269,11 @@ impl Mesh {
         *self.0.shared.limits.write() = limits;
     }
 
+    /// Returns the largest payload of `topic` that is accepted without a permit.
+    pub fn get_frame_limit(&self, topic: Topic) -> usize {
+        self.0.shared.limits.read().frame_bytes.get(&topic).copied().unwrap_or(0)
+    }
+
     /// Lets `peer` answer a request with one frame of `topic` of up to [`Limits::large_frame_bytes`]. Only the latest
     /// eight permits are valid.
     pub fn permit_large_frame(&self, peer: ServerId, topic: Topic) {

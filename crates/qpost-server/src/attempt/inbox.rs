@@ -1,4 +1,4 @@
-//! Sorts one pipeline's incoming messages by sender and attempt, with a quota per sender.
+//! Sorts one pipeline's incoming messages by sender and attempt, within the budget of each sender.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,16 +10,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::links::{LinkStatus, Links};
-use crate::transport::DropCounter;
+use crate::transport::{DropCounter, HeldBytes};
 
-/// The unread bytes that all senders together may have queued. Each sender gets an equal part.
-const QUEUE_BUDGET_BYTES: usize = 1 << 30;
-/// The unread messages that a sender may have queued whatever their size, which the frame limits bound: those of one layer.
-const MIN_QUEUED_MESSAGES: usize = 4;
+/// The frame limits that a sender's held messages may fill, and exceed by one message. That covers the signed dealing of a
+/// robust layer, and the dealings of the next two. All other messages are decoded into copies, and then no longer count.
+const BUDGET_FRAMES: usize = 2;
 /// The size limit of a report and of a manifest. Each takes about one bit per client and pending round.
 const MAX_REPORT_BYTES: usize = 8 << 20;
-/// What a queued message costs beyond its payload.
-const MESSAGE_OVERHEAD_BYTES: usize = 64;
 
 /// Labels every message of an attempt. Later attempts compare greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,8 +63,9 @@ pub struct InboxState {
     /// entered, so those of any other attempt are useless.
     active_attempt: Option<AttemptId>,
     computation_messages: VecDeque<(ServerId, Bytes)>,
-    queued_bytes: BTreeMap<ServerId, usize>,
-    queued_counts: BTreeMap<ServerId, usize>,
+    computing_peers: ServerSet,
+    /// It includes the messages that the session has taken, and still holds.
+    held_bytes: BTreeMap<ServerId, HeldBytes>,
     drop_counter: DropCounter,
     /// Increases whenever a sender changes its attempt.
     pub attempt_change_count: u64,
@@ -86,27 +84,11 @@ impl InboxState {
 
     /// Returns the number of servers that have sent a computation message in the active attempt.
     pub fn count_computing_peers(&self) -> usize {
-        self.queued_bytes.len()
+        self.computing_peers.len()
     }
 
     pub fn pop_computation_message(&mut self) -> Option<(ServerId, Bytes)> {
-        let (from, payload) = self.computation_messages.pop_front()?;
-        *self.queued_bytes.entry(from).or_default() -= payload.len() + MESSAGE_OVERHEAD_BYTES;
-        *self.queued_counts.entry(from).or_default() -= 1;
-        Some((from, payload))
-    }
-
-    fn push_computation_message(&mut self, from: ServerId, payload: Bytes) {
-        let quota = QUEUE_BUDGET_BYTES / self.peers.len();
-        let queued_bytes = self.queued_bytes.entry(from).or_default();
-        let queued_count = self.queued_counts.entry(from).or_default();
-        if *queued_bytes < quota || *queued_count < MIN_QUEUED_MESSAGES {
-            *queued_count += 1;
-            *queued_bytes += payload.len() + MESSAGE_OVERHEAD_BYTES;
-            self.computation_messages.push_back((from, payload));
-        } else {
-            self.drop_counter.record_drop("computation", from, payload.len());
-        }
+        self.computation_messages.pop_front()
     }
 }
 
@@ -120,7 +102,8 @@ pub struct AttemptInbox {
 }
 
 impl AttemptInbox {
-    pub fn deliver_message(&self, from: ServerId, message: &Bytes) {
+    /// Stores `message`, unless its sender has used its budget. `max_frame_bytes` is the frame limit of the pipeline's topic.
+    pub fn deliver_message(&self, from: ServerId, message: &Bytes, max_frame_bytes: usize) {
         let Ok(((attempt, kind), payload)) = postcard::take_from_bytes::<(AttemptId, MessageKind)>(message) else {
             return;
         };
@@ -133,16 +116,25 @@ impl AttemptInbox {
                 .insert(from, PeerMessages { attempt, link: None, report: None, manifest: None, has_queried: false });
             state.attempt_change_count += 1;
         }
+        let mut charge_payload = || {
+            let held_bytes = state.held_bytes.entry(from).or_default();
+            let charged = held_bytes.charge_payload(payload.clone(), BUDGET_FRAMES * max_frame_bytes);
+            if charged.is_none() {
+                state.drop_counter.record_drop("attempts", from, payload.len());
+            }
+            charged
+        };
         match (kind, state.peers.get_mut(&from)) {
             (MessageKind::Report | MessageKind::Manifest, _) if payload.len() > MAX_REPORT_BYTES => {
                 state.drop_counter.record_drop("reports", from, payload.len());
             }
             (MessageKind::Ready, Some(peer)) => peer.link = decode(&payload).ok(),
-            (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
-            (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
+            (MessageKind::Report, Some(peer)) => peer.report = charge_payload().or(peer.report.take()),
+            (MessageKind::Manifest, Some(peer)) => peer.manifest = charge_payload().or(peer.manifest.take()),
             (MessageKind::Query, Some(peer)) => peer.has_queried = true,
             (MessageKind::Computation, _) if state.active_attempt == Some(attempt) => {
-                state.push_computation_message(from, payload);
+                state.computing_peers.insert(from);
+                state.computation_messages.extend(charge_payload().map(|payload| (from, payload)));
                 self.message_queued.notify_waiters();
             }
             _ => {}
@@ -157,8 +149,7 @@ impl AttemptInbox {
         let state = &mut *self.state.lock();
         state.active_attempt = attempt;
         state.computation_messages.clear();
-        state.queued_bytes.clear();
-        state.queued_counts.clear();
+        state.computing_peers = ServerSet::default();
     }
 
     /// Returns whether this server is in an attempt.
@@ -168,7 +159,9 @@ impl AttemptInbox {
 
     /// Forgets the senders that have left the membership.
     pub fn retain_peers(&self, members: &ServerSet) {
-        self.state.lock().peers.retain(|&id, _| members.contains(id));
+        let state = &mut *self.state.lock();
+        state.peers.retain(|&id, _| members.contains(id));
+        state.held_bytes.retain(|&id, _| members.contains(id));
     }
 
     /// Waits until `find` returns a value.
@@ -193,10 +186,31 @@ mod tests {
             let inbox = AttemptInbox::default();
             for kind in [MessageKind::Report, MessageKind::Manifest] {
                 let message = encode_message(AttemptId::from_round(0, 0), kind, &vec![0; byte_count]);
-                inbox.deliver_message(ServerId(1), &message.into());
+                inbox.deliver_message(ServerId(1), &message.into(), 2 * MAX_REPORT_BYTES);
             }
             let peer = &inbox.state.lock().peers[&ServerId(1)];
             assert_eq!((peer.report.is_some(), peer.manifest.is_some()), (is_stored, is_stored));
         }
+    }
+
+    #[test]
+    fn sender_may_have_three_large_messages_held_anywhere_and_its_next_attempt_frees_its_report() {
+        let (inbox, attempts) = (AttemptInbox::default(), [0, 1].map(|round| AttemptId::from_round(0, round)));
+        let deliver_message = |sender, attempt, kind| {
+            inbox.deliver_message(ServerId(sender), &encode_message(attempt, kind, &[0; 9000]).into(), 10_000);
+        };
+        let take_dealings = |sender, attempt| {
+            inbox.set_active_attempt(Some(attempt));
+            let take_dealing = || {
+                deliver_message(sender, attempt, MessageKind::Computation);
+                inbox.state.lock().pop_computation_message()
+            };
+            Vec::from_iter(std::iter::from_fn(take_dealing).take(100))
+        };
+        deliver_message(1, attempts[0], MessageKind::Report);
+        let dealings = take_dealings(1, attempts[0]);
+        assert_eq!([dealings.len(), take_dealings(2, attempts[0]).len()], [2, 3]);
+        drop(dealings);
+        assert_eq!(take_dealings(1, attempts[1]).len(), 3);
     }
 }

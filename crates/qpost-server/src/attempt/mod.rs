@@ -99,7 +99,7 @@ impl AttemptDriver {
     /// Stores a message of the driver's topic.
     pub fn deliver_message(&self, from: ServerId, message: &Bytes) {
         self.history.silent_servers.lock().remove(from);
-        self.inbox.deliver_message(from, message);
+        self.inbox.deliver_message(from, message, self.context.mesh.get_frame_limit(self.topic as u8));
     }
 
     fn get_pipeline(&self) -> Pipeline {
