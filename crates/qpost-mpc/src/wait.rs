@@ -13,6 +13,8 @@ use crate::{Channel, Session, Step};
 
 /// The most events that are stored before a wait evaluates its condition.
 const MAX_BATCHED_EVENTS: usize = 1024;
+/// The ticks before the first pull of a wait. TCP repairs a single loss sooner than a pull.
+const FIRST_PULL_TICKS: u32 = 3;
 /// The longest expected transfer of one step.
 const MAX_TRANSFER_TIME: Duration = Duration::from_secs(3600);
 /// A transfer that outlasts [`Timeouts::step`] counts this many times toward the duration of its attempt.
@@ -128,7 +130,7 @@ impl<C: Channel> Session<C> {
             transfer_time,
             elapsed: Duration::ZERO,
             idle_start: Duration::ZERO,
-            next_pull: Duration::ZERO,
+            next_pull: FIRST_PULL_TICKS * tick,
             pull_interval: tick,
             congestion_end: Duration::ZERO,
             paused_duration: Duration::ZERO,

@@ -71,7 +71,8 @@ impl Attempt<'_> {
             if missing.is_empty() || has_timed_out {
                 break;
             }
-            if tick_count.is_power_of_two() {
+            // After one tick, a message is too young to be sent again.
+            if tick_count > 1 && tick_count.is_power_of_two() {
                 missing.iter().for_each(|id: ServerId| self.context.mesh.pull_frames(id));
             }
         }
