@@ -74,8 +74,11 @@ impl LedgerState {
             self.record_seal(result.round);
         }
         self.submissions.delivered = self.submissions.delivered.union(&result.accepted);
-        self.submissions.committed_rounds.insert_submissions(&result.accepted, self.parameters.value.client_capacity);
-        self.record_cell_ids(result.accepted.iter().zip(action.cell_ids.iter().copied()));
+        self.submissions.committed_rounds.insert_submissions(
+            &result.accepted,
+            &action.cell_ids,
+            self.parameters.value.client_capacity,
+        );
         let new_rows = self.rows.end..self.rows.end.saturating_add(result.body_layout.get_row_count());
         self.rows.end = new_rows.end;
         self.expire_rows();

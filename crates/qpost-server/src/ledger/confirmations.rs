@@ -9,43 +9,85 @@ use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation};
 use qpost_protocol::lineage::Lineage;
 use qpost_protocol::restart::RestartOrder;
-use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId, SubmissionSet};
+use qpost_protocol::{ClientId, ClientSet, Round, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 
-/// The rounds of each client's latest [`CONFIRMED_SUBMISSION_COUNT`] committed submissions, as ascending runs.
+/// The latest [`CONFIRMED_SUBMISSION_COUNT`] committed submissions of one client. Each commit copies those of all clients,
+/// and each block hashes them, so they are compact.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct CommittedRounds(Arc<BTreeMap<ClientId, Box<[Range<Round>]>>>);
+struct ClientCommits {
+    /// Their rounds, ascending.
+    runs: Box<[Range<Round>]>,
+    /// Parallel to those rounds. One that its commit has omitted is zero.
+    cell_ids: Box<[Fp]>,
+}
+
+impl ClientCommits {
+    fn iter_commits(&self) -> impl Iterator<Item = (Round, Fp)> {
+        self.runs.iter().cloned().flatten().zip(self.cell_ids.iter().copied())
+    }
+
+    /// Keeps the latest of `new_commits`, and the first of those that have the same round.
+    fn from_commits(new_commits: impl Iterator<Item = (Round, Fp)>) -> Self {
+        let mut commits = Vec::with_capacity(2 * CONFIRMED_SUBMISSION_COUNT);
+        commits.extend(new_commits);
+        commits.sort_by_key(|&(round, _)| round);
+        commits.dedup_by_key(|&mut (round, _)| round);
+        let latest = &commits[commits.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT)..];
+        let runs = latest.chunk_by(|left, right| left.0 + 1 == right.0);
+        Self {
+            runs: runs.map(|run| run[0].0..run[0].0 + run.len() as Round).collect(),
+            cell_ids: latest.iter().map(|&(_, cell_id)| cell_id).collect(),
+        }
+    }
+}
+
+/// The latest committed submissions of each client.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CommittedRounds(Arc<BTreeMap<ClientId, ClientCommits>>);
 
 impl CommittedRounds {
+    /// Converts the separate `runs` and `cell_ids` of 0.3.0. A commit of an earlier release has no identifiers.
+    pub(super) fn from_v3(
+        runs: BTreeMap<ClientId, Vec<Range<Round>>>,
+        mut cell_ids: BTreeMap<ClientId, BTreeMap<Round, Fp>>,
+    ) -> Self {
+        let convert_client = |(client, runs): (_, Vec<Range<Round>>)| {
+            let cell_ids = cell_ids.remove(&client).unwrap_or_default();
+            let commits =
+                runs.into_iter().flatten().map(|round| (round, cell_ids.get(&round).copied().unwrap_or_default()));
+            (client, ClientCommits::from_commits(commits))
+        };
+        Self(Arc::new(runs.into_iter().map(convert_client).collect()))
+    }
+
+    /// `cell_ids` is parallel to the first of `submissions`.
+    ///
     /// A validator applies a proposed result before it checks its holders, and a block can name millions of `submissions`.
     /// Only `client_capacity` bounds the memory and the number of updates.
-    pub(super) fn insert_submissions(&mut self, submissions: &SubmissionSet, client_capacity: usize) {
-        let mut latest_rounds = vec![Vec::new(); client_capacity];
+    pub(super) fn insert_submissions(&mut self, submissions: &SubmissionSet, cell_ids: &[Fp], client_capacity: usize) {
+        let (mut latest_commits, mut start_index) = (vec![Vec::new(); client_capacity], submissions.len());
         for (round, clients) in submissions.iter_rounds().rev() {
-            for client in clients.iter() {
-                let Some(latest) = latest_rounds.get_mut(client.0 as usize) else { break };
-                latest.extend((latest.len() < CONFIRMED_SUBMISSION_COUNT).then_some(round));
+            start_index -= clients.len();
+            for (client, index) in clients.iter().zip(start_index..) {
+                let Some(latest) = latest_commits.get_mut(client.0 as usize) else { break };
+                let commit = (round, cell_ids.get(index).copied().unwrap_or_default());
+                latest.extend((latest.len() < CONFIRMED_SUBMISSION_COUNT).then_some(commit));
             }
         }
-        for (client, latest) in (0..).zip(latest_rounds).filter(|(_, latest)| !latest.is_empty()) {
-            self.update_rounds(ClientId(client), |rounds| rounds.extend(latest));
+        for (client, latest) in (0..).zip(latest_commits).filter(|(_, latest)| !latest.is_empty()) {
+            let stored = Arc::make_mut(&mut self.0).entry(ClientId(client)).or_default();
+            *stored = ClientCommits::from_commits(latest.into_iter().chain(stored.iter_commits()));
         }
     }
 
     pub(super) fn remove_submissions(&mut self, submissions: &SubmissionSet) {
-        submissions.iter().for_each(|id| self.update_rounds(id.client, |rounds| _ = rounds.remove(&id.round)));
-    }
-
-    fn update_rounds(&mut self, client: ClientId, update: impl FnOnce(&mut BTreeSet<Round>)) {
-        let runs = Arc::make_mut(&mut self.0).entry(client).or_default();
-        let mut rounds = runs.iter().cloned().flatten().collect();
-        update(&mut rounds);
-        let latest =
-            Vec::from_iter(rounds.iter().copied().skip(rounds.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT)));
-        *runs =
-            latest.chunk_by(|&left, &right| left + 1 == right).map(|run| run[0]..run[0] + run.len() as Round).collect();
+        for id in submissions.iter() {
+            let stored = Arc::make_mut(&mut self.0).entry(id.client).or_default();
+            *stored = ClientCommits::from_commits(stored.iter_commits().filter(|&(round, _)| round != id.round));
+        }
     }
 }
 
@@ -57,27 +99,10 @@ pub struct Submissions {
     /// The invalid and the voided submissions of the same rounds. At the size limit, the overdue ones move to `delivered`.
     pub rejected: SubmissionSet,
     pub committed_rounds: CommittedRounds,
-    /// The rounds and cell identifiers of the latest committed submissions of each client, in ascending order of round.
-    pub cell_ids: Arc<BTreeMap<ClientId, CellIds>>,
     /// The epoch number and the round at which the next selection from a backlog starts.
     pub backlog_cursor: (u64, Round),
     /// The open epochs that the backlog skips. Only a commit changes them, so all servers of an attempt have the same window.
     pub idle_epochs: BTreeSet<u64>,
-}
-
-impl LedgerState {
-    /// Records the identifiers of the cells of a commit, after its rounds. A client keeps only those of its committed rounds.
-    pub(super) fn record_cell_ids(&mut self, cells: impl Iterator<Item = (SubmissionId, Fp)>) {
-        let mut new_ids = BTreeMap::<_, Vec<_>>::new();
-        cells.for_each(|(id, cell_id)| new_ids.entry(id.client).or_default().push((id.round, cell_id)));
-        let all_ids = Arc::make_mut(&mut self.submissions.cell_ids);
-        for (client, new_ids) in new_ids {
-            let Some(runs) = self.submissions.committed_rounds.0.get(&client) else { continue };
-            let stored_ids = all_ids.entry(client).or_default();
-            let ids = BTreeMap::from_iter(stored_ids.iter().copied().chain(new_ids));
-            *stored_ids = ids.into_iter().filter(|(round, _)| runs.iter().any(|run| run.contains(round))).collect();
-        }
-    }
 }
 
 /// Which clients can have had cells before the latest reset of the mailboxes.
@@ -122,15 +147,11 @@ impl LedgerState {
     }
 }
 
-/// The rounds and the cell identifiers of one client.
-type CellIds = Box<[(Round, Fp)]>;
-
 /// The outcomes of all clients' submissions at one commit.
 pub struct Confirmations {
     commit_round: Round,
     first_pending_round: Round,
     committed_rounds: CommittedRounds,
-    cell_ids: Arc<BTreeMap<ClientId, CellIds>>,
     /// Those from `first_pending_round` on.
     rejected: SubmissionSet,
     clients_before_reset: Option<(u32, ClientSet)>,
@@ -144,22 +165,21 @@ impl Confirmations {
         let mut rejected = state.submissions.rejected.clone();
         rejected.retain_rounds(|round| round >= first_pending_round);
         let committed_rounds = state.submissions.committed_rounds.clone();
-        let cell_ids = state.submissions.cell_ids.clone();
         let (commit_round, clients_before_reset) = (state.get_committed_round(), state.find_clients_before_reset());
-        Self { commit_round, first_pending_round, committed_rounds, cell_ids, rejected, clients_before_reset }
+        Self { commit_round, first_pending_round, committed_rounds, rejected, clients_before_reset }
     }
 
     /// A rejected submission of `client` makes it resend its earlier pending ones too.
     pub fn build_confirmation(&self, client: ClientId) -> Confirmation {
         let rejected = self.rejected.iter_rounds().rfind(|(_, clients)| clients.contains(client));
         let first_pending_round = rejected.map_or(self.first_pending_round, |(round, _)| round + 1);
-        let runs = self.committed_rounds.0.get(&client).map_or(&[][..], |runs| runs);
-        let cell_ids = self.cell_ids.get(&client).map_or(&[][..], |cell_ids| cell_ids);
-        // A commit of an earlier release has no identifiers.
-        let get_cell_id = |round| cell_ids.iter().find(|entry| entry.0 == round).map_or(Fp::ZERO, |entry| entry.1);
+        let no_commits = ClientCommits::default();
+        let commits = self.committed_rounds.0.get(&client).unwrap_or(&no_commits);
+        let get_cell_id =
+            |round| commits.iter_commits().find(|entry| entry.0 == round).map_or(Fp::ZERO, |entry| entry.1);
         let is_new = (self.clients_before_reset.as_ref())
             .is_some_and(|(first_new_id, old_clients)| client.0 >= *first_new_id && !old_clients.contains(client));
-        Confirmation::new(self.commit_round, first_pending_round, runs)
+        Confirmation::new(self.commit_round, first_pending_round, &commits.runs)
             .with_admission_after_reset(is_new)
             .with_cell_ids(self.commit_round, get_cell_id)
     }

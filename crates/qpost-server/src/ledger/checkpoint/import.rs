@@ -23,7 +23,7 @@ use crate::ledger::budget_code::Budget;
 use crate::ledger::chain::ChainState;
 use crate::ledger::closing::OpenEpoch;
 use crate::ledger::commits::{Commits, CommittedRound, V1SealedRound};
-use crate::ledger::confirmations::{MailboxReset, Submissions};
+use crate::ledger::confirmations::{CommittedRounds, MailboxReset, Submissions};
 use crate::ledger::epochs::Epochs;
 use crate::ledger::exclusions::{Dispute, Exclusions};
 use crate::ledger::holders::{RowHolders, RowReport};
@@ -110,8 +110,10 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         submissions: Submissions {
             delivered: convert_value(&old.delivered),
             rejected: convert_value(&old.rejected),
-            committed_rounds: convert_value(&extension.committed_rounds),
-            cell_ids: convert_value(&activation.cell_ids),
+            committed_rounds: CommittedRounds::from_v3(
+                convert_value(&extension.committed_rounds),
+                convert_value(&activation.cell_ids),
+            ),
             backlog_cursor: activation.backlog_cursor,
             idle_epochs: Default::default(),
         },

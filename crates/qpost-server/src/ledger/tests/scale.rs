@@ -15,6 +15,7 @@ fn create_commit(state: &LedgerState, client_count: u32) -> Action {
     let mut action = state.create_action_block(&state.get_member_set()).action.unwrap();
     action.result.accepted =
         (0..client_count).map(|id| SubmissionId { round: state.round, client: ClientId(id) }).collect();
+    action.cell_ids = (0..client_count).map(qpost_field::Fp::new).collect();
     action
 }
 
