@@ -131,6 +131,12 @@ pub(super) fn sum_server_costs(
     costs.into_values().collect()
 }
 
+/// Returns the bytes that the servers sent per round, each weighted by the rounds in which it ran.
+pub(super) fn compute_mean_sent_bytes(costs: &[ServerCosts]) -> f64 {
+    let round_count: u64 = costs.iter().map(|server| server.round_count).sum();
+    (costs.iter().map(|server| server.socket_bytes.sent).sum::<u64>() as f64 / round_count.max(1) as f64).round()
+}
+
 pub(super) fn compute_step_bytes(costs: &[ServerCosts]) -> BTreeMap<String, StepBytes> {
     let busiest = costs.iter().max_by(|left, right| left.get_bytes_per_round().total_cmp(&right.get_bytes_per_round()));
     let steps: BTreeSet<&String> = costs.iter().flat_map(|server| server.bytes_by_step.keys()).collect();

@@ -15,7 +15,7 @@ use qpost_server::AttemptTrace;
 use serde::{Deserialize, Serialize};
 
 pub use self::costs::GroupCosts;
-use self::costs::{ServerCosts, compute_step_bytes, sum_server_costs};
+use self::costs::{ServerCosts, compute_mean_sent_bytes, compute_step_bytes, sum_server_costs};
 pub use self::growth::{Growth, MIN_SOAK_ROUNDS};
 pub use self::plot::{Axis, Measurement, draw_cost_plot};
 pub use self::rounds::{RoundSummary, RoundTable};
@@ -115,6 +115,8 @@ pub struct Report {
     pub privacy_threshold: usize,
     /// Each server's mean bytes sent or received at its sockets, whichever is larger.
     pub server_bytes_per_round: Spread,
+    /// The bytes that all servers sent at their sockets, per server and round. `qpost plan` predicts it.
+    pub mean_server_sent_bytes: f64,
     /// The servers that were no newcomers in any measured round.
     pub established_servers: GroupCosts,
     /// The other servers, in the rounds from the start of a process until it first has every row.
@@ -231,6 +233,7 @@ impl Report {
             rounds_aborted: outcomes.iter().filter(|&&outcome| outcome == Outcome::Aborted).count(),
             privacy_threshold: commits.map(|(_, reports)| reports[0].1.threshold).min().unwrap_or(0),
             server_bytes_per_round: Spread::from_samples(costs.iter().map(ServerCosts::get_bytes_per_round)),
+            mean_server_sent_bytes: compute_mean_sent_bytes(&costs),
             established_servers: GroupCosts::from_servers(costs.iter().filter(|server| !server.was_newcomer)),
             newcomers: GroupCosts::from_servers(
                 sum_server_costs(record, &measured_rounds, |start| start.is_newcomer).iter(),
@@ -297,6 +300,7 @@ mod tests {
         }
         let report = Report::from_run(&record, &record.assemble_history());
         assert_eq!(report.server_bytes_per_round, Spread { median: 200.0, max: 200.0 });
+        assert_eq!(report.mean_server_sent_bytes, 200.0);
         assert_eq!(report.bytes_per_step["deal"], StepBytes { mean: 20.0, busiest: 20.0 });
     }
 }
