@@ -25,8 +25,14 @@ const OTHER_MESSAGE_COUNT: f64 = 14.0;
 const MESSAGE_OVERHEAD_BYTES: f64 = 27.0;
 /// The ledger's bytes to each other server in a round. Measured at 60 and 500 servers.
 const LEDGER_BYTES_PER_PEER: f64 = 240.0;
-/// The bytes of the busiest established server relative to the mean. It leads attempts, and deals for light servers.
-const BUSIEST_SERVER_FACTOR: f64 = 1.12;
+/// The bytes of the busiest established server relative to the mean of the fast ones. Measured over 12 rounds.
+const BUSIEST_SERVER_FACTOR: f64 = 1.05;
+/// The part of the dropbox that the mean newcomer gets before it leaves.
+const COMPLETED_REPAIR_FRACTION: f64 = 0.955;
+/// How often the chunks of a departed server are decoded: by their next owner, and some by a spare decoder before that.
+const DECODINGS_PER_DEPARTURE: f64 = 1.2;
+/// The bytes that repair sends for a stored one: 31 of 32 bits, and its requests and fingerprints.
+const REPAIR_ENCODING_FACTOR: f64 = 0.975;
 const SECONDS_PER_MONTH: f64 = 30.0 * 24.0 * 3600.0;
 
 /// Returns the fraction of its stored bytes that the mean server uploads per hour: the shares of the newcomers that stay
@@ -34,9 +40,34 @@ const SECONDS_PER_MONTH: f64 = 30.0 * 24.0 * 3600.0;
 /// only the rows of one hour, and decoders fetch older chunks only for newcomers. See journal/steady-repair.md.
 fn get_hourly_repair_fraction(code: Code, servers: f64, usage: Usage, retained_hours: f64) -> f64 {
     let newcomer_fraction = 1.0 - usage.returning_fraction;
-    let decoder_fraction = code.get_lanes() as f64 * newcomer_fraction.min(1.5 / servers);
-    usage.hourly_churn
-        * (0.945 * newcomer_fraction + decoder_fraction + usage.returning_fraction / retained_hours.max(1.0))
+    let decoder_fraction = code.get_lanes() as f64 * newcomer_fraction.min(DECODINGS_PER_DEPARTURE / servers);
+    let returning_fraction = usage.returning_fraction / retained_hours.max(1.0);
+    let stored_fraction = COMPLETED_REPAIR_FRACTION * newcomer_fraction + decoder_fraction + returning_fraction;
+    usage.hourly_churn * REPAIR_ENCODING_FACTOR * stored_fraction
+}
+
+/// Returns the mean number of shares that a gateway sends to other members, if each is down with `absent_fraction`.
+fn predict_relayed_shares(committee: CommitteeSizes, threshold: usize, absent_fraction: f64) -> f64 {
+    let (rule, other_count) = (SaveRule::new(committee, threshold), committee.member_count - 1);
+    let (mut subset_count, mut share_count) = (1.0, 0.0);
+    for live_count in 0..=other_count {
+        let probability = subset_count
+            * (1.0 - absent_fraction).powi(live_count as i32)
+            * absent_fraction.powi((other_count - live_count) as i32);
+        share_count += probability * live_count as f64 * f64::from(rule.choose_grade(live_count + 1));
+        subset_count *= (other_count - live_count) as f64 / (live_count + 1) as f64;
+    }
+    share_count
+}
+
+/// Returns what the busiest established server sends, if the mean one sends `mean`, of which `dealt_bytes` are dealings.
+/// Light servers deal nothing, and newcomers answer few polls. Repair evens out the others.
+fn predict_busiest_bytes(mean: &ByteBreakdown, dealt_bytes: f64, light_fraction: f64, usage: Usage) -> u64 {
+    let reply_bytes = mean.by_step.get("poll return").copied().unwrap_or(0) as f64;
+    // A newcomer repairs a full dropbox in about an hour.
+    let established_fraction = (-usage.hourly_churn * (1.0 - usage.returning_fraction)).exp();
+    let fast_bytes = (dealt_bytes + reply_bytes / established_fraction) / (1.0 - light_fraction);
+    ((mean.total as f64 - dealt_bytes - reply_bytes + fast_bytes) * BUSIEST_SERVER_FACTOR) as u64
 }
 
 /// Bytes by protocol step.
@@ -60,7 +91,7 @@ impl ByteBreakdown {
 pub struct Cost {
     /// The bytes that the mean server sends in a round. It receives about as many.
     pub server_bytes_per_round: ByteBreakdown,
-    /// Their total for the busiest server that is no newcomer.
+    /// Their total for the busiest server that is no newcomer, as its mean over a dozen rounds.
     pub busiest_server_bytes_per_round: u64,
     /// The bytes that this server sends and receives in 30 days.
     pub server_bytes_per_month: u64,
@@ -98,9 +129,10 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let (servers, clients) = (server_count as f64, presence.online_count as f64);
     let cell_rows = parameters.get_cell_layout().get_element_count().div_ceil(input_lanes);
     let upload_bytes = predict_upload_bytes(scheme, cell_rows, SUBMISSION_MAC_ELEMENTS);
-    let grade = SaveRule::new(committee, threshold).choose_grade(committee.member_count);
-    let relayed_bytes = f64::from(grade) * upload_bytes / reconstruct_count;
-    let relay_bytes = (member_count - 1.0) * (relayed_bytes + MESSAGE_OVERHEAD_BYTES);
+    // Key holders that have left stay in their committees until the epoch ends.
+    let epoch_hours = parameters.epoch_rounds as f64 * parameters.get_round_duration().as_secs_f64() / 3600.0;
+    let share_count = predict_relayed_shares(committee, threshold, (usage.hourly_churn * epoch_hours / 2.0).min(0.1));
+    let relay_bytes = share_count * upload_bytes / reconstruct_count + (member_count - 1.0) * MESSAGE_OVERHEAD_BYTES;
     let part_bytes = count_dense_bytes(NONCE_ELEMENTS) + upload_bytes / servers;
     let round_seconds = parameters.get_round_duration().as_secs_f64();
     let repair_fraction =
@@ -122,7 +154,9 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let mut steps = StepBytes { server: server_steps, client: client_steps };
     add_fetch_steps(&mut steps, scheme, &fetches);
     let (server, client) = (ByteBreakdown::from_steps(&steps.server), ByteBreakdown::from_steps(&steps.client));
-    let busiest_server_bytes_per_round = (server.total as f64 * BUSIEST_SERVER_FACTOR) as u64;
+    let dealt_bytes = traffic.share_bytes.values().sum::<usize>() as f64;
+    let light_fraction = usage.slow_fraction.min(threshold as f64 / servers);
+    let busiest_server_bytes_per_round = predict_busiest_bytes(&server, dealt_bytes, light_fraction, usage);
     let scale_to_month = |bytes: u64| (bytes as f64 * SECONDS_PER_MONTH / round_seconds) as u64;
     Cost {
         server_bytes_per_month: scale_to_month(2 * busiest_server_bytes_per_round),

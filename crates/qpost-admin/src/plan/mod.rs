@@ -32,11 +32,19 @@ pub struct Usage {
     pub hourly_churn: f64,
     /// The fraction of those that returns with its disk after an hour, from 0 to 1. New servers replace the others.
     pub returning_fraction: f64,
+    /// The fraction of the servers whose links have under half the median rate, from 0 to 1. The others deal for them.
+    pub slow_fraction: f64,
 }
 
 impl Default for Usage {
     fn default() -> Self {
-        Self { online_fraction: 1.0, extra_mailboxes: 0, hourly_churn: 0.1, returning_fraction: 0.0 }
+        Self {
+            online_fraction: 1.0,
+            extra_mailboxes: 0,
+            hourly_churn: 0.1,
+            returning_fraction: 0.0,
+            slow_fraction: 0.1,
+        }
     }
 }
 
@@ -278,7 +286,18 @@ mod tests {
         let default_bytes = predict_bytes((0.1, 0.0)) as f64;
         let percentages = [(0.0, 0.0), (0.2, 0.0), (0.1, 0.5), (0.1, 1.0)]
             .map(|churn| (100.0 * predict_bytes(churn) as f64 / default_bytes).round());
-        assert_eq!(percentages, [0.0, 200.0, 60.0, 0.0]);
+        assert_eq!(percentages, [0.0, 200.0, 58.0, 0.0]);
+    }
+
+    #[test]
+    fn slow_servers_raise_only_the_busiest_and_at_most_a_fifth_of_them_do() {
+        let costs = [0.0, 0.1, 0.2, 1.0].map(|slow_fraction| {
+            compute_plan(500, 5000, ROUND_DURATION, Usage { slow_fraction, ..Usage::default() }).unwrap().cost
+        });
+        let mean_bytes = costs[0].server_bytes_per_round.total;
+        assert!(costs.iter().all(|cost| cost.server_bytes_per_round.total == mean_bytes));
+        let [none, tenth, fifth, all] = costs.map(|cost| cost.busiest_server_bytes_per_round);
+        assert!(mean_bytes < none && none < tenth && tenth < fifth && fifth == all);
     }
 
     #[test]

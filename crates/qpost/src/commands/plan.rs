@@ -33,6 +33,9 @@ pub struct PlanArgs {
     /// The fraction of those that returns with its disk after an hour, from 0 to 1. New servers replace the others
     #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
     returning_fraction: f64,
+    /// The fraction of the servers with under half the median link rate, from 0 to 1. The others do most of their work
+    #[arg(long, value_name = "FRACTION", default_value_t = Usage::default().slow_fraction, value_parser = parse_fraction)]
+    slow_fraction: f64,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -43,8 +46,8 @@ fn parse_fraction(text: &str) -> Result<f64, &'static str> {
 }
 
 pub fn run_plan(args: PlanArgs) -> Result<()> {
-    let PlanArgs { online_fraction, extra_mailboxes, hourly_churn, returning_fraction, .. } = args;
-    let usage = Usage { online_fraction, extra_mailboxes, hourly_churn, returning_fraction };
+    let PlanArgs { online_fraction, extra_mailboxes, hourly_churn, returning_fraction, slow_fraction, .. } = args;
+    let usage = Usage { online_fraction, extra_mailboxes, hourly_churn, returning_fraction, slow_fraction };
     let plan = compute_plan(args.servers, args.clients, args.round_seconds, usage)?;
     if args.json { print_json(&plan) } else { print_plan(&plan) }
 }
@@ -92,12 +95,14 @@ fn print_plan(plan: &Plan) -> Result<()> {
         ("committee members, after saving", failures.committee_after_save.to_string()),
     ])?;
 
-    let (cost, Usage { online_fraction, extra_mailboxes, hourly_churn, returning_fraction }) = (&plan.cost, plan.usage);
-    let [online_percent, churn_percent, returning_percent] =
-        [online_fraction, hourly_churn, returning_fraction].map(|fraction| 100.0 * fraction);
+    let (cost, Usage { online_fraction, extra_mailboxes, hourly_churn, returning_fraction, slow_fraction }) =
+        (&plan.cost, plan.usage);
+    let [online_percent, churn_percent, returning_percent, slow_percent] =
+        [online_fraction, hourly_churn, returning_fraction, slow_fraction].map(|fraction| 100.0 * fraction);
     print_line(format!(
         "\nPredicted cost with {online_percent:.0}% of the clients online and {extra_mailboxes} extra mailboxes,\n\
-         if {churn_percent:.1}% of the servers stop in an hour and {returning_percent:.0}% of those return with their disks"
+         if {churn_percent:.1}% of the servers stop in an hour and {returning_percent:.0}% of those return with their disks,\n\
+         and {slow_percent:.0}% of the servers have slow links"
     ))?;
     print_breakdown("sent per server and round", &cost.server_bytes_per_round)?;
     print_byte_row("sent per round by the busiest server", cost.busiest_server_bytes_per_round)?;
