@@ -55,7 +55,6 @@ A server computes about 17,000 fingerprints and 105 shares per round, so repair 
 | Skip rows that expire before a newcomer reaches them | 0.3% | Newest first already does. |
 | Repair old rows only up to the reply quorum | 0.5 MB | With 20% down, 358 servers hold every row, with a deviation of 6, and 342 are needed. |
 | k = 120 for rows older than a day | 1.6 MB | Only narrow fetches could read them, at 6 times the selectors, and they would correct 81 wrong shares instead of t. |
-| Decoder slots on the ledger, which move only at a departure | 0.4 MB | New ledger state, and members without a slot would upload nothing. |
 | One cyclic order of rows for all newcomers | 95% of the disk reads | A decoder would send 45 shares of a chunk at once, so uploads become uneven. |
 
-The mean is within 27% of the floor for an hour's repair. The rest follows from publishing every cell and keeping it for 7 days.
+[Decoder slots](decoder-slots.md) followed these changes. The floor follows from publishing every cell and keeping it for 7 days.

@@ -23,8 +23,10 @@ const SUBMIT_BYTES: f64 = 46.0;
 const OTHER_MESSAGE_COUNT: f64 = 14.0;
 /// The attempt header, frame header and authentication tag of one message. Measured.
 const MESSAGE_OVERHEAD_BYTES: f64 = 27.0;
-/// The ledger's bytes to each other server in a round. Measured at 60 and 500 servers.
-const LEDGER_BYTES_PER_PEER: f64 = 240.0;
+/// The ledger's bytes to each other server in a round. Measured at 100 servers under churn.
+const LEDGER_BYTES_PER_PEER: f64 = 320.0;
+/// What a server sends beyond the modelled messages, such as keep-alives and handshakes, per other server. Measured likewise.
+const OTHER_BYTES_PER_PEER: f64 = 470.0;
 /// The bytes of the busiest established server relative to the mean of the fast ones. Measured over 12 rounds.
 const BUSIEST_SERVER_FACTOR: f64 = 1.05;
 /// The part of the dropbox that the mean newcomer gets before it leaves.
@@ -37,7 +39,7 @@ const SECONDS_PER_MONTH: f64 = 30.0 * 24.0 * 3600.0;
 
 /// Returns the fraction of its stored bytes that the mean server uploads per hour: the shares of the newcomers that stay
 /// long enough to get them, and k shares for each chunk whose decoder changes. A server that returns with its disk needs
-/// only the rows of one hour, and decoders fetch older chunks only for newcomers. See journal/steady-repair.md.
+/// only the rows of one hour, and decoders fetch older chunks only for newcomers. See journal/decoder-slots.md.
 fn get_hourly_repair_fraction(code: Code, servers: f64, usage: Usage, retained_hours: f64) -> f64 {
     let newcomer_fraction = 1.0 - usage.returning_fraction;
     let decoder_fraction = code.get_lanes() as f64 * newcomer_fraction.min(DECODINGS_PER_DEPARTURE / servers);
@@ -143,6 +145,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
         ("relay", clients / servers * relay_bytes),
         ("forward", clients * (part_bytes + 2.0 * member_count / 8.0) + servers * BATCH_HEADER_BYTES),
         ("ledger", servers * LEDGER_BYTES_PER_PEER),
+        ("connections", servers * OTHER_BYTES_PER_PEER),
         ("repair", server_storage_bytes as f64 * repair_fraction * round_seconds / 3600.0),
         ("framing", traffic.get_overhead_bytes() as f64 + message_count * MESSAGE_OVERHEAD_BYTES),
     ];

@@ -1,7 +1,7 @@
 //! The ledger's assignment of chunks to their first decoders.
 //!
 //! A chunk that changes its decoder costs k shares, so a slot moves when its owner leaves, and rarely otherwise. Servers
-//! that join wait for those slots. See journal/steady-repair.md.
+//! that join wait for those slots. See journal/decoder-slots.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
