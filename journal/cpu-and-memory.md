@@ -59,11 +59,11 @@ after about 350 ms, and a pull needs an age of 250 ms and four hops.
 | After 3 ticks | 6,529 | 13.3, 15.3 s |
 
 A third of the 9,922 were for `ready`, whose first pull then moved to the second tick. With both changes, 40 servers and 30 broken connections, the 15 commits after the
-break took 13.2 s on average instead of 13.0, and at worst 14.1 instead of 14.3. The gain is under one frame per peer and round, and its CPU time was not measured.
+break took 13.2 s on average instead of 13.1, and at worst 14.1 instead of 14.3. The gain is under one frame per peer and round, and its CPU time was not measured.
 
 ## Memory
 
-Together, the first three changes lowered the highest peak from 89.4 to 68 MB, in separate runs with rounds of 30 s.
+Together, the first three changes lowered the highest peak from 89.4 to 68 MB, in separate runs with rounds of 30 s. The second was sampled four rounds earlier.
 
 | heap at its peak, 100 servers and 1,500 clients, 20% killed | before, MB | after | change |
 |---|---|---|---|
