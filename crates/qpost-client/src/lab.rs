@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::window::{MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES};
 use qpost_rounds::Rounds;
@@ -23,17 +22,16 @@ impl Client {
 }
 
 pub(crate) fn weaken_header(rounds: &Rounds, mut header: FetchHeader, backlog: &Backlog) -> FetchHeader {
-    let end = header.window.end;
-    let positions = backlog.list_cells(end.saturating_sub(MAX_LAGGING_ENTRIES)..end);
-    let Some(oldest) = positions.first() else { return header };
-    if rounds.has_weakness(Weakness::WindowsByMail) || rounds.has_weakness(Weakness::ColumnsByMail) {
-        header.is_upper_half = oldest.column >= FETCH_CELLS;
+    let end = if header.is_mailbox_only { u64::MAX } else { header.window.end };
+    let positions =
+        backlog.list_cells(if header.is_mailbox_only { 0 } else { end.saturating_sub(MAX_LAGGING_ENTRIES) }..end);
+    if positions.is_empty() {
+        return header;
     }
-    if rounds.has_weakness(Weakness::WindowsByMail) {
+    header.is_mailbox_only &= !rounds.has_weakness(Weakness::PollsByMail);
+    if rounds.has_weakness(Weakness::WindowsByMail) && !header.is_mailbox_only {
         header.window.lagging_ranges.clear();
-        let columns = header.get_columns();
-        for position in positions.iter().filter(|position| columns.contains(&position.column)).take(MAX_LAGGING_RANGES)
-        {
+        for position in positions.iter().take(MAX_LAGGING_RANGES) {
             header.window = header.window.with_lagging_rows(position.row..position.row + 1, 0);
         }
     }

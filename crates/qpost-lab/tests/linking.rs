@@ -75,9 +75,9 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     let report = parse_report(&output);
     assert!(output.status.success() && report["difference_count"] == 0, "{report:#}");
     let expected_differences = [
-        ("columns_by_mail", "header"),
+        ("polls_by_mail", "request"),
         ("dropped_dummies", "request"),
-        ("content_retries", "header"),
+        ("content_retries", "poll forward"),
         ("no_shuffle", "positions follow from their slots"),
         ("pair_tag", "tags occur in several entries"),
         ("early_entries", "tags are opened before their commit"),
@@ -86,6 +86,8 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
         ("zero_dummy_tag", "tags"),
         ("tag_in_body", "bodies contain their tag"),
         ("sums_by_mail", "header"),
+        ("second_part_by_mail", "has_second_part"),
+        ("canary_with_mail", "header"),
     ];
     for (index, (name, expected)) in expected_differences.into_iter().enumerate() {
         let control = &report["controls"][index];

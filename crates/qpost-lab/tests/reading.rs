@@ -8,6 +8,7 @@ use qpost_lab::check::check_history;
 use qpost_lab::history::{Entry, History};
 use qpost_lab::simulate::{ReadTrace, SimulationOptions, TracedFetch, simulate_seeds, simulate_traced_workload};
 use qpost_lab::workload::Workload;
+use qpost_protocol::poll::FetchWidth;
 use serde_json::{Value, json};
 
 use self::read_model::{FetchFault, assert_timely_reads};
@@ -185,14 +186,15 @@ fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_
     for seed in 0..2 {
         let (history, trace) = simulate_byzantine_servers(30, "second_half", seed);
         // Servers 0 to 5 do not corrupt their own share as gateways, so they decode a wide fetch.
+        let is_narrow = |fetch: &TracedFetch| fetch.header.max_width == FetchWidth::Narrow;
         let is_undecodable =
-            |fetch: &TracedFetch| fetch.round >= 3 && !fetch.header.is_narrow && fetch.has_only_gateways(6..30);
+            |fetch: &TracedFetch| fetch.round >= 3 && !is_narrow(fetch) && fetch.has_only_gateways(6..30);
         let mut scores = [0_u64; 3];
-        for fetch in &trace.fetches {
+        for fetch in trace.fetches.iter().filter(|fetch| !fetch.header.is_mailbox_only) {
             // An undecodable reply outweighs three decoded ones, and an excess of over two makes every later fetch narrow.
             let score = &mut scores[fetch.client];
-            assert_eq!(fetch.header.is_narrow, *score > 6, "seed {seed}: {fetch:?}");
-            if !fetch.header.is_narrow {
+            assert_eq!(is_narrow(fetch), *score > 6, "seed {seed}: {fetch:?}");
+            if !is_narrow(fetch) {
                 *score = if is_undecodable(fetch) { *score + 3 } else { score.saturating_sub(1) };
             }
         }

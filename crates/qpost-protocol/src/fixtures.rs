@@ -10,7 +10,7 @@ use crate::admission::Endpoint;
 use crate::code::Code;
 use crate::epoch::{Epoch, KeyHolder};
 use crate::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
-use crate::parameters::{FETCH_CELLS, Parameters, get_degree, get_input_lanes, get_threshold};
+use crate::parameters::{COLUMN_COUNT, Parameters, get_degree, get_input_lanes, get_threshold};
 use crate::poll::{FetchHeader, PollTarget, Window};
 use crate::table::{Page, PageShape};
 use crate::window::PageWindow;
@@ -70,16 +70,26 @@ impl Fixture {
 
 pub fn create_short_header() -> FetchHeader {
     let pages = PageWindow { end_line: 900, slice_count: 2, legacy_rows: (0, 2000), ..PageWindow::default() };
-    FetchHeader { window: Window { pages, ..Window::from_end(6000) }, is_upper_half: true, ..FetchHeader::default() }
+    FetchHeader {
+        window: Window { pages, ..Window::from_end(6000) },
+        max_width: crate::poll::FetchWidth::Whole,
+        ..FetchHeader::default()
+    }
 }
 
-pub const TARGETS: [Option<PollTarget>; FETCH_CELLS] = [
+pub const TARGETS: [Option<PollTarget>; COLUMN_COUNT] = [
     Some(PollTarget::Cell(4500)),
     Some(PollTarget::Cell(5999)),
     None,
     Some(PollTarget::IndexPage(1)),
     Some(PollTarget::Page(Page { shape: PageShape::Short, block: 49, slice: 1 })),
     Some(PollTarget::Cell(5000)),
+    None,
+    Some(PollTarget::Cell(5999)),
+    None,
+    Some(PollTarget::Cell(4000)),
+    None,
+    Some(PollTarget::Cell(5001)),
 ];
 
 pub fn generate_elements(rng: &mut ChaCha8Rng, count: usize) -> Vec<Fp> {

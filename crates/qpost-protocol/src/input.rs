@@ -94,6 +94,9 @@ impl InputSharing<'_> {
         let ranked_holders = self.epoch.holders.iter().zip(keys).cycle().skip(self.get_first_index()).take(keys.len());
         let (points, keys): (Vec<Fp>, Vec<&LinkKey>) =
             ranked_holders.map(|(holder, key)| (get_party_point(holder.id.0), key)).unzip();
+        if self.row_count == 0 {
+            return keys.iter().flat_map(|key| labels.compute_mac(key, &[], self.mac_length)).collect();
+        }
         let seeded_count = self.get_seeded_count();
 
         let mut envelopes = Vec::with_capacity(self.get_total_length());

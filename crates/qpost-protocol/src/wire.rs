@@ -80,7 +80,7 @@ pub enum Request {
         share: ShareSource,
     },
     /// To one of the [gateways](crate::poll::list_gateways), before the round's deadline. After the deadline it sends
-    /// [`Response::Polls`] and one or two [`Response::Mailbox`], unless the servers fail.
+    /// one or two [`Response::Mailbox`] and, if the fetch has polls, [`Response::Polls`], unless the servers fail.
     Fetch {
         /// The number of the epoch among whose key holders the polls are shared.
         epoch: u64,
@@ -225,6 +225,14 @@ pub enum Response {
     DirectoryDigest(Digest),
     /// Answers [`Request::GetRetiredClients`].
     RetiredClients(RetiredClients),
+    /// Follows a [`Response::Polls`] with cells, one round after the deadline, if the upload asks for it.
+    SecondPart {
+        /// The round of the fetch.
+        round: Round,
+        /// The [`PollReply::second_part`].
+        #[serde(with = "qpost_field::dense")]
+        values: qpost_field::Elements,
+    },
 }
 
 /// The clients that must get no mail, according to one server.

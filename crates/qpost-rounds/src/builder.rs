@@ -28,6 +28,8 @@ pub struct Requests {
     pub submission: Option<SubmissionFrames>,
     /// For the first and the second gateway.
     pub fetch: [Vec<u8>; 2],
+    /// The parts with cells that the fetch asks for, of which one arrives per round.
+    pub part_count: u64,
     pub needs_other_committee: bool,
 }
 
@@ -36,6 +38,7 @@ pub struct Plan {
     view: Arc<View>,
     id: SubmissionId,
     inputs: PublicInputs,
+    canary_index: Option<usize>,
     pub fetch: FetchPlan,
     /// Whether the following rounds should use the next committee.
     pub needs_other_committee: bool,
@@ -53,7 +56,7 @@ pub struct Fetch {
     inputs: PublicInputs,
     /// By the device's clock.
     built_unix_millis: u64,
-    /// The poll that is a dummy whatever the worker has chosen.
+    /// The pair of polls that are dummies whatever the worker has chosen.
     canary_index: Option<usize>,
     /// What opens its replies. Only the worker may open the polls.
     pub secrets: FetchSecrets,
@@ -98,8 +101,8 @@ pub struct Builder {
     committed_revoked_count: u32,
     /// The time of that reply's fetch, unless its commit was old. The next plan takes it.
     revocation_check_millis: Option<u64>,
-    /// Each recent fetch, and whether a reply to it had cells.
-    fetches: BTreeMap<SubmissionId, (Arc<Fetch>, bool)>,
+    /// Each recent fetch, and the most parts with cells that a reply to it had.
+    fetches: BTreeMap<SubmissionId, (Arc<Fetch>, usize)>,
 }
 
 impl Builder {
@@ -130,9 +133,10 @@ impl Builder {
                     let header = *plan.fetch.scans.get_header();
                     #[cfg(feature = "lab")]
                     let header = content.weakened_header.unwrap_or(header);
+                    let part_count = u64::from(!header.is_mailbox_only) + u64::from(plan.fetch.scans.has_second_part);
                     let fetch = self.build_fetch(rounds, *plan, header, content.polls);
                     // If the round loop has ended, the next session resends the cell.
-                    let _ = response.send(Requests { submission, fetch, needs_other_committee });
+                    let _ = response.send(Requests { submission, fetch, part_count, needs_other_committee });
                 }
             }
             BuilderJob::RecordSaved(id) => self.state.get_mailbox(id.client).is_admitted = true,
@@ -156,17 +160,18 @@ impl Builder {
     fn plan_round(&mut self, rounds: &Rounds, view: Arc<View>, id: SubmissionId) -> Option<Plan> {
         self.state.clock_offset_millis = rounds.clock.get_offset_millis();
         let mut inputs = PublicInputs {
-            round: id.round,
-            mailbox: id.client,
             mailbox_index: self.state.mailboxes.range(..id.client).count(),
             mailbox_count: 1 + self.state.mailboxes.keys().filter(|&&other| other != id.client).count(),
-            scheme: FetchScheme::from_epoch(&view.epoch),
-            is_narrow: false,
+            ..PublicInputs::new(id.round, id.client, FetchScheme::from_epoch(&view.epoch))
         };
         let mailbox = self.state.get_mailbox(id.client);
         mailbox.reserve_round(id.round).then_some(())?;
         let needs_other_committee = mailbox.take_committee_change(id.round);
-        inputs.is_narrow = mailbox.width.choose_narrow();
+        let canary = mailbox.schedule.has_polls(id).then(|| {
+            inputs.max_width = mailbox.width.choose_width();
+            mailbox.width.choose_canary(inputs.max_width, &mut rounds.environment.entropy.create_rng())
+        });
+        inputs.has_routine_canary = canary.flatten().is_some_and(|canary| canary.is_routine);
         let header = mailbox.schedule.choose_header(&inputs);
         let scans = mailbox.schedule.forecast_scans(&inputs, header);
         self.fetches.retain(|other, _| other.round.abs_diff(id.round) <= REPLY_ROUNDS);
@@ -178,6 +183,7 @@ impl Builder {
             view,
             id,
             inputs,
+            canary_index: canary.flatten().map(|canary| canary.pair_index),
             fetch: FetchPlan { scans, rows, lineage: self.state.row_writers.get_lineage(), first_dense_row },
             committed_revoked_count: self.committed_revoked_count,
             revocation_check_millis: self.revocation_check_millis.take(),
@@ -215,17 +221,19 @@ impl Builder {
         header: FetchHeader,
         polls: Private<PollTargets>,
     ) -> [Vec<u8>; 2] {
-        let Plan { view, id, inputs, .. } = plan;
+        let (has_second_part, Plan { view, id, inputs, canary_index, .. }) = (plan.fetch.scans.has_second_part, plan);
         let (epoch, keys, mut rng) = (&view.epoch, &view.keys[&id.client], rounds.environment.entropy.create_rng());
-        let canary_index =
-            self.state.get_mailbox(id.client).width.choose_canary(&mut rng).filter(|_| !header.is_narrow);
-        let (upload, secrets) = polls.insert_canary(canary_index).split_fetch(&view, id, header, &mut rng);
+        #[cfg(feature = "lab")]
+        let mut polls = polls;
+        #[cfg(feature = "lab")]
+        let has_second_part = has_second_part && !rounds.omits_second_part(&mut polls);
+        let (mut upload, secrets) = polls.insert_canary(canary_index).split_fetch(&view, id, header, &mut rng);
+        upload.has_second_part = has_second_part;
         let second_upload = secrets.build_second_upload(epoch, keys, &upload);
         let encode_fetch = |upload| encode(&Request::Fetch { epoch: epoch.number, round: id.round, upload });
         let frames = [upload, second_upload].map(encode_fetch);
         let built_unix_millis = rounds.environment.clock.get_unix_millis();
-        self.fetches
-            .insert(id, (Arc::new(Fetch { view, id, inputs, built_unix_millis, canary_index, secrets }), false));
+        self.fetches.insert(id, (Arc::new(Fetch { view, id, inputs, built_unix_millis, canary_index, secrets }), 0));
         frames
     }
 
@@ -254,24 +262,32 @@ impl Builder {
 
     #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only the lab's hook uses `rounds`"))]
     fn verify_polls(&mut self, rounds: &Rounds, id: SubmissionId, reply: PollReply) -> Option<RoundEvent> {
-        let (fetch, is_answered) = self.fetches.get_mut(&id)?;
-        let (Fetch { view, inputs, canary_index, secrets, .. }, is_repeated) = (&**fetch, *is_answered);
-        let mailbox = self.state.get_mailbox(id.client);
-        let is_canary_altered = canary_index
-            .and_then(|index| secrets.is_canary_altered(&view.epoch, &view.keys[&id.client], &reply, index));
-        mailbox.width.record_reply(secrets.get_context(), reply.outcome, is_canary_altered);
-        let has_cells = secrets.is_reply_well_formed(&view.epoch, &reply);
-        #[cfg(feature = "lab")]
-        let has_cells = has_cells
-            && !rounds.needs_content_retry(|| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply));
-        let summary = ReplySummary {
-            has_cells,
-            is_failure: reply.outcome.classify_fetch(&inputs.scheme, inputs.is_narrow).is_failure(),
-            has_few_repliers: reply.outcome.has_few_repliers(&inputs.scheme, inputs.is_narrow),
-            priority_limit: reply.priority_limit,
-        };
-        mailbox.schedule.record_reply(inputs, summary);
-        *is_answered |= has_cells;
+        let (fetch, max_part_count) =
+            self.fetches.get_mut(&id).filter(|(fetch, _)| !fetch.secrets.get_context().header.is_mailbox_only)?;
+        let Fetch { view, inputs, canary_index, secrets, .. } = &**fetch;
+        let (has_cells, part_count) =
+            (secrets.is_reply_well_formed(&view.epoch, &reply), 1 + usize::from(reply.second_part.is_some()));
+        // Only a client with two real polls in a pair needs the second part, so it must shape no request.
+        if reply.second_part.is_none() {
+            let (mailbox, width) = (self.state.get_mailbox(id.client), secrets.get_reply_width(&reply));
+            #[cfg(feature = "lab")]
+            let canary_index = canary_index.or(rounds.has_weakness(crate::lab::Weakness::CanaryWithMail).then_some(0));
+            let is_canary_altered = canary_index
+                .and_then(|index| secrets.is_canary_altered(&view.epoch, &view.keys[&id.client], &reply, index));
+            mailbox.width.record_reply(secrets.get_context(), width, reply.outcome, is_canary_altered);
+            #[cfg(feature = "lab")]
+            let has_cells = has_cells
+                && !rounds.needs_content_retry(|| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply));
+            let summary = ReplySummary {
+                has_cells,
+                is_failure: reply.outcome.classify_fetch(&inputs.scheme, width).is_failure(),
+                has_few_repliers: reply.outcome.has_few_repliers(&inputs.scheme, width),
+                priority_limit: reply.priority_limit,
+            };
+            mailbox.schedule.record_reply(inputs, summary);
+        }
+        let is_repeated = part_count <= *max_part_count;
+        *max_part_count = (part_count * usize::from(has_cells)).max(*max_part_count);
         Some(RoundEvent::PollReply { fetch: fetch.clone(), reply: has_cells.then_some(reply), is_repeated })
     }
 }

@@ -60,7 +60,8 @@ pub enum RoundEvent {
     Conflict(SubmissionId),
     /// A reply has the mailbox of `fetch`. `sums` is `None` unless it is authentic.
     MailboxReply { fetch: Arc<Fetch>, format: MailboxFormat, sums: Option<Vec<Fp>> },
-    /// A reply answers the polls of `fetch`. `reply` is `None` if it has no cells. It `is_repeated` if an earlier one had cells.
+    /// A reply answers the polls of `fetch`. `reply` is `None` if it has no cells. It is sent again with
+    /// its second part. It `is_repeated` if an earlier one had as many parts.
     PollReply { fetch: Arc<Fetch>, reply: Option<PollReply>, is_repeated: bool },
     /// `round` has ended, and the client ran since its first half. Bytes are counted at the sockets.
     Traffic {

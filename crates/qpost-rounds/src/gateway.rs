@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use qpost_net::{Connection, FrameReceiver};
 use qpost_protocol::codec::decode;
 use qpost_protocol::poll::list_gateways;
-use qpost_protocol::reply::PollOutcome;
+use qpost_protocol::reply::{PollOutcome, PollReply};
 use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Response};
 use qpost_protocol::{ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot};
@@ -21,8 +21,8 @@ use crate::view::View;
 
 /// The fraction of a round after which the next candidate is tried beside those that have not connected.
 const CANDIDATE_DELAY: f64 = 0.125;
-/// One notice of a conflict, and up to two replies each for the polls and the mailbox.
-const MAX_REPLIES: usize = 5;
+/// One notice of a conflict, up to two replies each for the polls and the mailbox, and a second part.
+const MAX_REPLIES: usize = 6;
 
 /// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
 /// Dropping it closes the connection.
@@ -126,7 +126,8 @@ impl Exchange {
 
     async fn receive_replies(&self, mut receiver: FrameReceiver) -> Option<()> {
         let &Self { ref session, id, ref jobs, .. } = self;
-        let (mut has_polls, mut has_cells) = (false, false);
+        // Only this gateway's second part fits its first.
+        let (mut has_polls, mut has_cells, mut first_part) = (false, false, None);
         for _ in 0..MAX_REPLIES {
             let Ok(Ok(response)) = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map(|frame| decode(&frame)) else {
                 break;
@@ -140,6 +141,12 @@ impl Exchange {
                         session.health.lock().record_reply();
                     }
                     session.health.lock().record_outcome(reply.outcome);
+                    first_part = has_cells.then(|| reply.clone());
+                    jobs.send(BuilderJob::VerifyPolls { id, reply }).ok()?;
+                }
+                Response::SecondPart { round, values } if round == id.round => {
+                    let Some(first_part) = first_part.take() else { continue };
+                    let reply = PollReply { second_part: Some(values), ..first_part };
                     jobs.send(BuilderJob::VerifyPolls { id, reply }).ok()?;
                 }
                 Response::Mailbox { round, reply } if round == id.round => {

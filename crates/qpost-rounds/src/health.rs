@@ -41,6 +41,11 @@ impl Health {
         self.previous_upload_duration = std::mem::replace(&mut self.upload_duration, duration);
     }
 
+    /// Returns the longer of the last two uploads, of which at least one had polls.
+    pub fn get_max_upload_duration(&self) -> f64 {
+        self.upload_duration.max(self.previous_upload_duration)
+    }
+
     pub fn record_conflict(&mut self, round: Round, source: ConflictSource) {
         self.conflict_weights.retain(|other, _| other.abs_diff(round) <= CONFLICT_ROUNDS);
         let weight = self.conflict_weights.entry(round).or_default();

@@ -3,19 +3,23 @@
 use std::sync::Arc;
 
 use qpost_field::Fp;
-use qpost_protocol::parameters::FETCH_CELLS;
-use qpost_protocol::reply::Polled;
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::reply::{Polled, get_partner_column};
 use qpost_protocol::{ClientId, SubmissionId};
 
 pub use crate::directory::IndexCache;
-use crate::{Cell, Private, Rounds};
+use crate::{Cell, PollTargets, Private, Rounds};
 
 /// A way in which a weakened client lets its requests depend on its mail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weakness {
-    /// A fetch reads the columns of the oldest waiting cell.
-    ColumnsByMail,
-    /// Its lagging ranges are also the rows of the waiting cells in those columns.
+    /// Every fetch has polls while cells wait.
+    PollsByMail,
+    /// A fetch asks for the second part of its reply only if a pair has two real polls.
+    SecondPartByMail,
+    /// Every fetch has a canary, which leaves the real polls of its pair in place.
+    CanaryWithMail,
+    /// The lagging ranges of a fetch are the rows of the waiting cells.
     WindowsByMail,
     /// A dummy is not submitted.
     DroppedDummies,
@@ -81,9 +85,16 @@ impl Rounds {
         (!is_dropped).then_some(cell)
     }
 
+    /// Returns whether a fetch with `polls` omits a second part that it should ask for.
+    pub(crate) fn omits_second_part(&self, polls: &mut Private<PollTargets>) -> bool {
+        let polls = polls.expose_value();
+        self.has_weakness(Weakness::SecondPartByMail)
+            && (0..FETCH_CELLS).all(|column| polls[column].is_none() || polls[get_partner_column(column)].is_none())
+    }
+
     pub(crate) fn needs_content_retry(
         &self,
-        open_polls: impl FnOnce() -> Option<[Option<Polled>; FETCH_CELLS]>,
+        open_polls: impl FnOnce() -> Option<[Option<Polled>; COLUMN_COUNT]>,
     ) -> bool {
         let Some(hooks) = self.hooks.get().filter(|_| self.has_weakness(Weakness::ContentRetries)) else {
             return false;

@@ -68,6 +68,7 @@ pub use session::RoundTasks;
 pub use status::{NetworkStatus, ProblemSource, RunningGuard, StatusReporter};
 pub use usage::UsageMeter;
 pub use view::{EpochError, View, verify_proof};
+pub use width::CANARY_PERIOD;
 
 /// The state of the round loop that outlives a run of its [`RoundTasks`].
 pub struct Rounds {

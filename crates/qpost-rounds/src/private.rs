@@ -2,8 +2,9 @@
 
 use qpost_field::Fp;
 use qpost_protocol::cell::build_cell;
-use qpost_protocol::parameters::FETCH_CELLS;
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::poll::{FetchHeader, FetchSecrets, FetchUpload, Nonce, PollTarget, split_fetch};
+use qpost_protocol::reply::get_partner_column;
 use qpost_protocol::submission::{SubmissionUpload, split_submission_with_nonce};
 use qpost_protocol::{ClientId, SubmissionId};
 use qpost_runtime::Rng;
@@ -23,7 +24,7 @@ pub struct Cell {
 }
 
 /// The content of a fetch, by column. `None` is a dummy.
-pub type PollTargets = [Option<PollTarget>; FETCH_CELLS];
+pub type PollTargets = [Option<PollTarget>; COLUMN_COUNT];
 
 impl<T> Private<T> {
     /// Wraps `value` for good.
@@ -52,9 +53,9 @@ impl Private<Cell> {
 }
 
 impl Private<PollTargets> {
-    /// Replaces the poll at `canary_index` with a dummy.
-    pub(crate) fn insert_canary(mut self, canary_index: Option<usize>) -> Self {
-        canary_index.inspect(|&index| self.0[index] = None);
+    /// Replaces both polls of the pair at `pair_index` with dummies.
+    pub(crate) fn insert_canary(mut self, pair_index: Option<usize>) -> Self {
+        pair_index.inspect(|&index| (self.0[index], self.0[get_partner_column(index)]) = (None, None));
         self
     }
 

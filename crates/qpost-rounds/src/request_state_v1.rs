@@ -74,8 +74,7 @@ mod tests {
 
         let parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
         let scheme = FetchScheme::from_parameters(&parameters, 500);
-        let inputs =
-            PublicInputs { round: 20_001, mailbox, mailbox_index: 0, mailbox_count: 1, scheme, is_narrow: false };
+        let inputs = PublicInputs::new(20_001, mailbox, scheme);
         let window = state.schedule.choose_header(&inputs).window;
         let mut rows = (1_000_000..5_000_000).step_by(997);
         assert!(rows.all(|row| window.find_row_entry(&scheme.levels, inputs.round, row).is_some()));

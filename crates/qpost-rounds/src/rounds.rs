@@ -96,6 +96,8 @@ struct RoundLoop {
     forecast: MemberForecast,
     /// The connection of each recent fetch.
     gateways: BTreeMap<Round, GatewayConnection>,
+    /// The rounds whose cells the latest polls have asked for.
+    polled_rounds: std::ops::Range<Round>,
     meter: TrafficMeter,
 }
 
@@ -145,6 +147,7 @@ pub async fn run_rounds(
         upload_start: Instant::now(),
         forecast: MemberForecast::default(),
         gateways,
+        polled_rounds: 0..0,
         meter,
     };
     loop {
@@ -250,7 +253,7 @@ impl RoundLoop {
     }
 
     fn compute_timeline(&self) -> ClientTimeline {
-        ClientTimeline::from_upload_duration(self.get_client_id(), self.session.health.lock().upload_duration)
+        ClientTimeline::from_upload_duration(self.get_client_id(), self.session.health.lock().get_max_upload_duration())
     }
 
     fn get_round_fraction(&self, round: Round) -> f64 {
@@ -608,7 +611,7 @@ impl RoundLoop {
     }
 
     fn send_requests(&mut self, round: Round, requests: Requests) -> Option<PendingRelay> {
-        let Requests { submission, fetch, needs_other_committee } = requests;
+        let Requests { submission, fetch, part_count, needs_other_committee } = requests;
         self.needs_other_committee = needs_other_committee;
         let sent_unix_millis = self.session.get_local_time();
         self.upload_start = Instant::now();
@@ -618,14 +621,17 @@ impl RoundLoop {
         // The fetch is first, because only a submission is accepted after the end of its round.
         let is_fetch_sent =
             self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch, is_duplicated));
-        self.session.health.lock().record_fetch();
+        if part_count > 0 {
+            self.session.health.lock().record_fetch();
+            self.polled_rounds = round..round + part_count;
+        }
         let (recipients, relay) = submission.map(|frames| self.send_submission(round, frames)).unwrap_or_default();
         let (sizes, rule) = (self.view.epoch.get_committee_sizes(), self.view.epoch.get_save_rule());
         self.acknowledgements =
             Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, &recipients).with_save_rule(rule));
         if self.meter.round == round {
             self.meter.cells_sent += SEND_CELLS * usize::from(!recipients.is_empty());
-            self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent);
+            self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent && self.polled_rounds.contains(&round));
         }
         let connected_count = self.count_members(ConnectionState::Connected);
         self.session.rounds.status.update_status(|status| status.connected_count = connected_count);

@@ -1,17 +1,17 @@
-//! The choice between wide and narrow fetches, and of the *canaries* that detect altered replies.
+//! The choice of the widest batches that a fetch allows, and of the *canaries* that detect altered replies.
 //!
-//! A canary is a poll that is a dummy whatever mail waits in its column. This file must import nothing from its crate. Its
+//! A canary is a pair of polls that are dummies whatever mail waits in their columns. This file must import nothing from its crate. Its
 //! inputs are gateways' reports and the errors in canaries, which depend on no mail. See `journal/bug-h178-altered-replies.md`.
 
 use qpost_protocol::Round;
 use qpost_protocol::parameters::FETCH_CELLS;
-use qpost_protocol::poll::FetchContext;
+use qpost_protocol::poll::{FetchContext, FetchWidth};
 use qpost_protocol::reply::{FetchClass, PollOutcome};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 /// What a suspect reply or an altered canary adds to the score. An intact canary subtracts 1, so the score also rises if
-/// only one of the six columns is altered.
+/// only one of the six pairs is altered.
 const EVIDENCE_SCORE: u8 = 12;
 /// What a verified reply subtracts. The score falls if a fifth of the gateways forge evidence, and rises if every second
 /// reply is altered.
@@ -22,52 +22,110 @@ const MAX_WIDE_SCORE: u8 = 2 * EVIDENCE_SCORE;
 const MAX_SCORE: u8 = MAX_WIDE_SCORE + 32;
 /// The exposure from which fetches have canaries. A short outage of some servers does not reach it.
 const MIN_CANARY_EXPOSURE: u8 = 16;
-/// One in this many fetches then has a canary, or every fetch while the score is positive.
-const CANARY_PERIOD: u32 = 16;
+/// One in this many fetches then has a *routine* canary, or every fetch has one after evidence.
+pub const CANARY_PERIOD: u32 = 16;
+/// A failure of whole rows raises the backoff level by 2, and a success lowers it by 1. Level l > 0 suspends them for 2^(l - 1) fetches.
+const MAX_BACKOFF_LEVEL: u8 = 8;
+/// The intact canaries of whole rows that must follow an altered one. They miss a single altered pair with probability 1.3%.
+const PROBATION_CANARY_COUNT: u8 = 24;
 
-/// The evidence that one mailbox's wide fetches are altered.
+/// The canary of one fetch. It must stay secret from the key holders until the reply has arrived.
+#[derive(Clone, Copy)]
+pub struct Canary {
+    /// The lower column of its pair.
+    pub pair_index: usize,
+    /// Whether it follows no evidence. The next round then polls again, so that it delays a cell by only one round.
+    pub is_routine: bool,
+}
+
+/// The evidence that one mailbox's replies are altered, or that too few servers answer whole rows.
 #[derive(Default, Serialize, Deserialize)]
 pub struct WidthSelector {
+    /// The evidence against half rows. That against whole ones never counts, since far fewer servers can cause it.
     score: u8,
     /// It rises by 2 with each unverified reply, and falls by 1 with each verified one.
     exposure: u8,
-    /// The round of the latest fetch whose reply has raised the score. A gateway can send two replies.
+    backoff_level: u8,
+    /// The next fetches, which must not have whole rows.
+    suspended_count: u8,
+    /// The remaining [`PROBATION_CANARY_COUNT`].
+    probation_count: u8,
+    /// The round of the latest fetch whose reply was evidence. A gateway can send two replies.
     #[serde(skip)]
     evidence_round: Option<Round>,
+    /// Whether the latest fetch with polls had a routine canary.
+    #[serde(skip)]
+    had_routine_canary: bool,
 }
 
 impl WidthSelector {
-    /// Returns whether the next fetch is narrow.
-    pub fn choose_narrow(&mut self) -> bool {
-        let is_narrow = self.score > MAX_WIDE_SCORE;
-        self.score -= u8::from(is_narrow);
-        is_narrow
+    /// Returns the widest batches that the next fetch with polls allows.
+    pub fn choose_width(&mut self) -> FetchWidth {
+        if self.score > MAX_WIDE_SCORE {
+            self.score -= 1;
+            FetchWidth::Narrow
+        } else if self.suspended_count > 0 {
+            self.suspended_count -= 1;
+            FetchWidth::Half
+        } else {
+            FetchWidth::Whole
+        }
     }
 
-    /// Returns the index of the canary of a wide fetch, if it has one. It must stay secret until the reply has arrived.
-    pub fn choose_canary(&self, rng: &mut impl rand::CryptoRng) -> Option<usize> {
-        let has_canary = self.exposure >= MIN_CANARY_EXPOSURE && (self.score > 0 || rng.random_ratio(1, CANARY_PERIOD));
-        has_canary.then(|| rng.random_range(0..FETCH_CELLS))
+    /// Returns the canary of that fetch, whose `max_width` it has chosen, if it has one. No two routine ones are consecutive.
+    pub fn choose_canary(&mut self, max_width: FetchWidth, rng: &mut impl rand::CryptoRng) -> Option<Canary> {
+        let has_evidence = self.score > 0 || (self.probation_count > 0 && max_width == FetchWidth::Whole);
+        let has_canary = max_width != FetchWidth::Narrow
+            && self.exposure >= MIN_CANARY_EXPOSURE
+            && (has_evidence || (!self.had_routine_canary && rng.random_ratio(1, CANARY_PERIOD - 1)));
+        self.had_routine_canary = has_canary && !has_evidence;
+        has_canary.then(|| Canary { pair_index: rng.random_range(0..FETCH_CELLS), is_routine: !has_evidence })
     }
 
-    /// Records a reply to the fetch that has `context`. `is_canary_altered` is `None` without a canary, or without cells.
-    pub fn record_reply(&mut self, context: &FetchContext, outcome: PollOutcome, is_canary_altered: Option<bool>) {
-        let (scheme, is_narrow, round) = (&context.scheme, context.header.is_narrow, context.id.round);
-        let class = outcome.classify_fetch(scheme, is_narrow);
-        if outcome.needs_narrow_fetch(scheme, is_narrow) || is_canary_altered == Some(true) {
+    /// Records a reply of `width` to the fetch that has `context`. `is_canary_altered` is `None` without a canary, or without cells.
+    pub fn record_reply(
+        &mut self,
+        context: &FetchContext,
+        width: FetchWidth,
+        outcome: PollOutcome,
+        is_canary_altered: Option<bool>,
+    ) {
+        let (class, round) = (outcome.classify_fetch(&context.scheme, width), context.id.round);
+        let is_failure = match width {
+            FetchWidth::Whole => class.is_failure(),
+            _ => outcome.needs_narrow_fetch(&context.scheme, width),
+        };
+        if is_failure || is_canary_altered == Some(true) {
             if self.evidence_round.replace(round) != Some(round) {
-                self.score = match self.score.saturating_add(EVIDENCE_SCORE) {
-                    // Narrow fetches continue while most gateways ask for them.
-                    _ if is_narrow => self.score.min(MAX_SCORE - 2) + 2,
-                    score @ ..=MAX_WIDE_SCORE => score,
-                    _ => MAX_SCORE,
-                };
+                self.record_evidence(width, is_canary_altered == Some(true));
             }
-        } else if !is_narrow && class == FetchClass::Verified {
-            (self.score, self.exposure) = (self.score.saturating_sub(VERIFIED_SCORE), self.exposure.saturating_sub(1));
-        } else if !is_narrow && class == FetchClass::Unverified {
-            self.score = self.score.saturating_sub(is_canary_altered.is_some().into());
-            self.exposure = self.exposure.saturating_add(2).min(2 * MIN_CANARY_EXPOSURE);
+        } else if width != FetchWidth::Narrow && class != FetchClass::Deferred {
+            let (is_verified, has_canary) = (class == FetchClass::Verified, is_canary_altered.is_some());
+            self.score = self.score.saturating_sub(if is_verified { VERIFIED_SCORE } else { has_canary.into() });
+            self.exposure =
+                self.exposure.saturating_add_signed(if is_verified { -1 } else { 2 }).min(2 * MIN_CANARY_EXPOSURE);
+            if width == FetchWidth::Whole {
+                self.probation_count = self.probation_count.saturating_sub((is_verified || has_canary).into());
+                self.backoff_level = self.backoff_level.saturating_sub((self.probation_count == 0).into());
+            }
+        }
+    }
+
+    fn record_evidence(&mut self, width: FetchWidth, is_canary_altered: bool) {
+        match width {
+            FetchWidth::Whole => {
+                if is_canary_altered {
+                    (self.backoff_level, self.probation_count) = (MAX_BACKOFF_LEVEL, PROBATION_CANARY_COUNT);
+                }
+                self.backoff_level = self.backoff_level.saturating_add(2).min(MAX_BACKOFF_LEVEL);
+                self.suspended_count = 1 << (self.backoff_level - 1);
+            }
+            FetchWidth::Half => {
+                let score = self.score.saturating_add(EVIDENCE_SCORE);
+                self.score = if score <= MAX_WIDE_SCORE { score } else { MAX_SCORE };
+            }
+            // Narrow fetches continue while most gateways ask for them.
+            FetchWidth::Narrow => self.score = self.score.min(MAX_SCORE - 2) + 2,
         }
     }
 }
@@ -88,29 +146,77 @@ mod tests {
     const VERIFIED: PollOutcome = PollOutcome::Decoded { agreeing_count: 442, wrong_count: 0 };
     const UNVERIFIED: PollOutcome = PollOutcome::Decoded { agreeing_count: 420, wrong_count: 0 };
 
-    /// `answer_fetch` maps a round and whether its fetch is narrow to the outcome and the altered polls.
+    /// Runs one fetch per round, in attempts that answer whole rows if `is_whole`. `answer_fetch` maps a round and the width of its
+    /// fetch to the outcome and the altered pairs.
     ///
-    /// Returns how many fetches of the reference network are narrow, and how many have a canary.
-    fn count_fetches(answer_fetch: impl Fn(Round, bool) -> (PollOutcome, Range<usize>)) -> (u64, u64) {
+    /// Returns how many fetches of the reference network have each width, in ascending order, and how many have a canary.
+    fn count_widths(
+        is_whole: bool,
+        answer_fetch: impl Fn(Round, FetchWidth) -> (PollOutcome, Range<usize>),
+    ) -> ([u64; 3], u64) {
         let (mut selector, mut rng, mut counts) =
-            (WidthSelector::default(), Entropy::from_seed(1).create_rng(), (0, 0));
-        let parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
+            (WidthSelector::default(), Entropy::from_seed(1).create_rng(), ([0; 3], 0));
+        let scheme =
+            FetchScheme::from_parameters(&Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0), 500);
         for round in 0..ROUND_COUNT {
-            let is_narrow = selector.choose_narrow();
-            let canary = selector.choose_canary(&mut rng).filter(|_| !is_narrow);
+            let header = FetchHeader { max_width: selector.choose_width(), ..FetchHeader::default() };
+            let (canary, width) =
+                (selector.choose_canary(header.max_width, &mut rng), scheme.get_width(&header, is_whole));
             let context = FetchContext {
                 id: SubmissionId { round, client: ClientId(0) },
                 nonce: Default::default(),
-                scheme: FetchScheme::from_parameters(&parameters, 500),
-                header: FetchHeader { is_narrow, ..FetchHeader::default() },
+                scheme,
+                header,
             };
-            let (outcome, altered_polls) = answer_fetch(round, is_narrow);
+            let (outcome, altered_pairs) = answer_fetch(round, width);
             for _ in 0..if outcome == PollOutcome::Undecodable { 2 } else { 1 } {
-                selector.record_reply(&context, outcome, canary.map(|index| altered_polls.contains(&index)));
+                selector.record_reply(
+                    &context,
+                    width,
+                    outcome,
+                    canary.map(|canary| altered_pairs.contains(&canary.pair_index)),
+                );
             }
-            counts = (counts.0 + u64::from(is_narrow), counts.1 + u64::from(canary.is_some()));
+            counts.0[width as usize] += 1;
+            counts.1 += u64::from(canary.is_some());
         }
         counts
+    }
+
+    /// Like [`count_widths`] without whole rows, for whether a fetch is narrow.
+    fn count_fetches(answer_fetch: impl Fn(Round, bool) -> (PollOutcome, Range<usize>)) -> (u64, u64) {
+        let (width_counts, canary_count) =
+            count_widths(false, |round, width| answer_fetch(round, width == FetchWidth::Narrow));
+        (width_counts[0], canary_count)
+    }
+
+    #[test]
+    fn failures_and_alterations_of_whole_rows_make_most_fetches_half_and_none_narrow() {
+        let suspect = PollOutcome::Decoded { agreeing_count: 440, wrong_count: 8 };
+        for (outcome, altered_count, period, max_whole_count) in [
+            (PollOutcome::Deferred, 0, 1, 90),
+            (PollOutcome::Deferred, 0, 2, 170),
+            (PollOutcome::Undecodable, 0, 1, 90),
+            (suspect, 0, 1, 90),
+            (UNVERIFIED, 6, 1, 150),
+            (UNVERIFIED, 1, 1, 1000),
+        ] {
+            let answer_fetch = |round, width| match width {
+                FetchWidth::Whole if round % period == 0 => (outcome, 0..altered_count),
+                _ => (UNVERIFIED, 0..0),
+            };
+            let ([narrow_count, _, whole_count], _) = count_widths(true, answer_fetch);
+            assert!(
+                narrow_count == 0 && whole_count <= max_whole_count,
+                "{outcome:?}, {altered_count}: whole_count is {whole_count}"
+            );
+        }
+    }
+
+    #[test]
+    fn rare_failure_of_whole_rows_costs_two_fetches() {
+        let select_outcome = |round| if round % 100 == 0 { PollOutcome::Deferred } else { UNVERIFIED };
+        assert_eq!(count_widths(true, |round, _| (select_outcome(round), 0..0)).0, [0, 200, ROUND_COUNT - 200]);
     }
 
     #[test]

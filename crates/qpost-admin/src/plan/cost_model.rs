@@ -12,7 +12,7 @@ use qpost_protocol::table::count_line_rows;
 use serde::Serialize;
 
 use super::Usage;
-use super::read_cost::{add_fetch_steps, add_selectors, list_fetches};
+use super::read_cost::{Repliers, add_fetch_steps, add_selectors, list_fetches};
 use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes};
 
 /// The round, epoch and lengths of a forwarded batch of submissions, without its two bitmaps.
@@ -120,11 +120,13 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
         parameters.retention_rounds.min(parameters.storage_budget_bytes / (rows_per_round * code.get_row_bytes()));
     let server_storage_bytes = retained_rounds * rows_per_round * code.get_row_bytes();
 
-    let fetches = list_fetches(scheme, presence, rows_per_round, retained_rounds * rows_per_round, capacity as u32);
+    // A newcomer repairs a full dropbox in about an hour.
+    let reads = (scheme, Repliers::new(scheme, usage.hourly_churn * (1.0 - usage.returning_fraction)));
+    let fetches = list_fetches(reads, presence, rows_per_round, retained_rounds * rows_per_round, capacity as u32);
     let mut traffic = Traffic::new(server_count, server_count, threshold);
     traffic.add_preparation(cell_count, choose_batch_size(cell_count) as usize);
     traffic.add_round(cell_count, capacity, input_lanes, code);
-    add_selectors(&mut traffic, parameters, scheme, &fetches);
+    add_selectors(&mut traffic, parameters, reads, &fetches);
 
     let committee = CommitteeSizes::from_holder_count(server_count);
     let (member_count, reconstruct_count) = (committee.member_count as f64, committee.reconstruct_count as f64);
@@ -155,7 +157,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
         ("framing", 2.0 * (member_count + 1.0) * MESSAGE_OVERHEAD_BYTES),
     ];
     let mut steps = StepBytes { server: server_steps, client: client_steps };
-    add_fetch_steps(&mut steps, scheme, &fetches);
+    add_fetch_steps(&mut steps, reads, &fetches);
     let (server, client) = (ByteBreakdown::from_steps(&steps.server), ByteBreakdown::from_steps(&steps.client));
     let dealt_bytes = traffic.share_bytes.values().sum::<usize>() as f64;
     let light_fraction = usage.slow_fraction.min(threshold as f64 / servers);

@@ -12,7 +12,7 @@ use qpost_protocol::parameters::{
     CELL_TEXT_BYTES, COLUMN_COUNT, CommitteeSizes, FETCH_CELLS, MAX_TEXT_BYTES, Parameters, SEND_CELLS,
     get_dealer_quorum, get_degree, get_input_lanes, get_round_quorum,
 };
-use qpost_protocol::poll::{FetchScheme, Window};
+use qpost_protocol::poll::{FetchScheme, FetchWidth, Window};
 use serde::Serialize;
 
 use self::cost_model::predict_cost;
@@ -145,7 +145,7 @@ impl Quorums {
             product: lanes.get_product_quorum(threshold),
             holders: get_commit_quorum(server_count, live_count, threshold, [lanes.body, lanes.mailbox]),
             mailboxes: get_reshare_quorum(Lanes::choose(server_count, server_count, threshold).mailbox),
-            poll: FetchScheme::new(parameters, threshold, scheme.code, live_count).get_reply_quorum(false),
+            poll: FetchScheme::new(parameters, threshold, scheme.code, live_count).get_reply_quorum(FetchWidth::Half),
             round: get_round_quorum(server_count, threshold),
         }
     }

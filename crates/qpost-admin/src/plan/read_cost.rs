@@ -6,11 +6,12 @@ use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
 use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::parameters::{
-    BODY_ELEMENTS, FETCH_CELLS, Parameters, get_dealer_quorum, get_degree, get_expansion_lanes,
+    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_dealer_quorum, get_degree, get_expansion_lanes,
 };
-use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, get_long_budget};
+use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, get_long_budget};
 use qpost_protocol::reply::PadSet;
 use qpost_protocol::window::{PageWindow, Window};
+use qpost_rounds::CANARY_PERIOD;
 use qpost_rounds::schedule::{ALL_SUMS_PERIOD, MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
 use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes};
@@ -24,10 +25,27 @@ const SESSION_COUNT: u64 = 20;
 /// The elements for one gateway up to which all servers send their shares of its replies.
 const MAX_UNCONDITIONAL_ELEMENTS: f64 = 600.0;
 
+/// How the servers answer polls.
+#[derive(Clone, Copy)]
+pub(super) struct Repliers {
+    /// The servers that have all rows.
+    count: usize,
+    width: FetchWidth,
+}
+
+impl Repliers {
+    /// Returns those of a network in which `lacking_fraction` of the servers still repair old rows.
+    pub fn new(scheme: FetchScheme, lacking_fraction: f64) -> Self {
+        let count = (scheme.holder_count as f64 * (1.0 - lacking_fraction)).round() as usize;
+        let is_whole = count >= scheme.get_whole_holder_count(scheme.threshold);
+        Self { count, width: if is_whole { scheme.get_max_width() } else { FetchWidth::Half } }
+    }
+}
+
 /// Returns each header of a round and the number of its fetches, if the dropbox has `row_count` rows. The headers are those
-/// of one session of the real schedule, whose requests are all admitted.
+/// of two sessions of the real schedule, whose requests are all admitted.
 pub(super) fn list_fetches(
-    scheme: FetchScheme,
+    (scheme, repliers): (FetchScheme, Repliers),
     presence: Presence,
     rows_per_round: u64,
     row_count: u64,
@@ -42,21 +60,35 @@ pub(super) fn list_fetches(
     for round in
         (0..SESSION_COUNT).flat_map(|session| session * period_rounds..session * period_rounds + SESSION_ROUNDS)
     {
+        // Sessions start in scheduled rounds and in others alike.
         let inputs =
-            PublicInputs { round, mailbox: ClientId(0), mailbox_index: 0, mailbox_count: 1, scheme, is_narrow: false };
+            PublicInputs::new(round, ClientId((round / period_rounds * (period_rounds + 1) % 2) as u32), scheme);
         headers.push(schedule.choose_header(&inputs));
         schedule.record_mailbox(round, summarize_mailbox(round));
         schedule.record_reply(&inputs, ReplySummary { has_cells: true, ..ReplySummary::default() });
     }
-    let (session, count) =
-        (headers.split_off(headers.len() - SESSION_ROUNDS as usize), presence.online_count - presence.permanent_count);
-    let fetches =
-        session.into_iter().enumerate().map(|(index, header)| (header, (count + index) / SESSION_ROUNDS as usize));
+    let (session, count) = (
+        headers.split_off(headers.len() - 2 * SESSION_ROUNDS as usize),
+        presence.online_count - presence.permanent_count,
+    );
+    let fetches = session
+        .into_iter()
+        .enumerate()
+        .map(|(index, header)| (header, (count + index) / (2 * SESSION_ROUNDS as usize)));
     let window =
         Window { pages: PageWindow::from_extent(&summarize_mailbox(0).table, 0), ..Window::from_end(row_count) };
-    let full_count = presence.permanent_count / ALL_SUMS_PERIOD as usize;
-    let common_fetches = [(true, full_count), (false, presence.permanent_count - full_count)]
-        .map(|(has_all_sums, count)| (FetchHeader { window, has_all_sums, ..FetchHeader::default() }, count));
+    let (permanent_count, polling) =
+        (presence.permanent_count, FetchHeader { window, max_width: FetchWidth::Whole, ..FetchHeader::default() });
+    // A routine canary adds polls to the next round.
+    let is_verified = repliers.count >= scheme.get_reply_quorum(repliers.width) + scheme.threshold;
+    let poll_count = permanent_count / 2 + if is_verified { 0 } else { permanent_count / 2 / CANARY_PERIOD as usize };
+    let full_count = permanent_count / ALL_SUMS_PERIOD as usize;
+    let mailbox_only = FetchHeader { is_mailbox_only: true, ..FetchHeader::default() };
+    let common_fetches = [
+        (polling, poll_count),
+        (FetchHeader { has_all_sums: true, ..mailbox_only }, full_count),
+        (mailbox_only, permanent_count - poll_count - full_count),
+    ];
     fetches.chain(common_fetches).filter(|&(_, count)| count > 0).collect()
 }
 
@@ -64,15 +96,15 @@ pub(super) fn list_fetches(
 pub(super) fn add_selectors(
     traffic: &mut Traffic,
     parameters: &Parameters,
-    scheme: FetchScheme,
+    (scheme, Repliers { width, .. }): (FetchScheme, Repliers),
     fetches: &[(FetchHeader, usize)],
 ) {
     let mut budget = get_long_budget(parameters);
     traffic.layer_count += 2 + usize::from(fetches.iter().any(|(header, _)| header.window.is_long()));
     let mut add_sharings =
         |step, count, degree| traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1);
-    for &(header @ FetchHeader { window, .. }, count) in fetches {
-        let fetch_cost = scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), header.is_narrow);
+    for &(FetchHeader { window, .. }, count) in fetches.iter().filter(|(header, _)| !header.is_mailbox_only) {
+        let fetch_cost = scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), width);
         let count = budget.checked_div(fetch_cost).map_or(count, |admitted_count| count.min(admitted_count as usize));
         budget -= count as u64 * fetch_cost;
         let (step, lanes, merged_count) = match window.is_long() {
@@ -81,7 +113,7 @@ pub(super) fn add_selectors(
         };
         let selector_tiles = scheme.get_selector_length(&window).div_ceil(lanes);
         // Merged tiles form one sharing, which needs t more dealers than it has lanes.
-        let tile_count = count * scheme.list_batches(&header).len() * selector_tiles;
+        let tile_count = count * scheme.get_batch_count(width) * selector_tiles;
         add_sharings(step, tile_count.div_ceil(merged_count), merged_count * lanes - 1);
         if window.is_long() {
             // Each fetch has one lane of the digits and of their products.
@@ -89,29 +121,38 @@ pub(super) fn add_selectors(
             let (fetch_lanes, fetch_tiles) = (balance_lanes(count, max_lanes), count.div_ceil(max_lanes));
             add_sharings(Step::PollSelectors, fetch_tiles * scheme.get_input_rows(&window), scheme.get_input_degree());
             let product_degree = 2 * get_degree(scheme.threshold, fetch_lanes);
-            add_sharings(Step::PollProducts, FETCH_CELLS * selector_tiles * fetch_tiles, product_degree);
+            add_sharings(Step::PollProducts, COLUMN_COUNT * selector_tiles * fetch_tiles, product_degree);
         }
     }
 }
 
 /// Adds the bytes of `fetches` outside the joint computation.
-pub(super) fn add_fetch_steps(steps: &mut StepBytes, scheme: FetchScheme, fetches: &[(FetchHeader, usize)]) {
+pub(super) fn add_fetch_steps(
+    steps: &mut StepBytes,
+    (scheme, repliers): (FetchScheme, Repliers),
+    fetches: &[(FetchHeader, usize)],
+) {
     let FetchScheme { threshold, holder_count: server_count, .. } = scheme;
     let (servers, clients) = (server_count as f64, fetches.iter().map(|&(_, count)| count as f64).sum::<f64>());
     let predict_upload = |row_count| predict_upload_bytes(scheme, row_count, FETCH_MAC_ELEMENTS);
     let predict_parts = |&(header, count): &(FetchHeader, usize)| {
         let header_bytes = encode(&header).len() as f64 + FETCH_OVERHEAD_BYTES;
-        count as f64 * (predict_upload(scheme.get_input_rows(&header.window)) / servers + header_bytes)
+        let row_count = if header.is_mailbox_only { 0 } else { scheme.get_input_rows(&header.window) };
+        count as f64 * (predict_upload(row_count) / servers + header_bytes)
     };
-    let share_length = scheme.get_reply_share_length(false);
-    let sender_count = if clients / servers * share_length as f64 > MAX_UNCONDITIONAL_ELEMENTS {
-        server_count.min(scheme.get_reply_quorum(false) + scheme.get_spare_share_count())
+    let poll_count =
+        fetches.iter().filter(|(header, _)| !header.is_mailbox_only).map(|&(_, count)| count as f64).sum::<f64>();
+    let (share_length, poll_fraction) = (scheme.get_reply_share_length(repliers.width), poll_count / clients.max(1.0));
+    let sender_count = if repliers.width == FetchWidth::Half
+        && poll_count / servers * share_length as f64 > MAX_UNCONDITIONAL_ELEMENTS
+    {
+        repliers.count.min(scheme.get_reply_quorum(repliers.width) + scheme.get_spare_share_count())
     } else {
-        server_count
+        repliers.count
     };
     let reply_bytes = count_dense_bytes(FETCH_CELLS * BODY_ELEMENTS);
-    let syndrome_bytes =
-        count_dense_bytes(2 * PadSet::ALL.len() * server_count.saturating_sub(scheme.get_reply_quorum(true)));
+    let syndrome_bytes = count_dense_bytes(2 * PadSet::ALL.len() * scheme.get_syndrome_capacity());
+    let selector_bytes = predict_upload(scheme.get_max_input_rows()) - predict_upload(0) + syndrome_bytes;
 
     // A quorum of shares with one element of their MAC, and t checksums with both.
     let mailbox_lanes = Lanes::choose(server_count, server_count, threshold).mailbox;
@@ -125,12 +166,12 @@ pub(super) fn add_fetch_steps(steps: &mut StepBytes, scheme: FetchScheme, fetche
 
     steps.server.extend([
         ("poll forward", fetches.iter().map(predict_parts).sum()),
-        ("poll return", clients / servers * count_dense_bytes(sender_count * share_length)),
+        ("poll return", poll_count / servers * count_dense_bytes(sender_count * share_length)),
         ("mailbox return", clients * (share_bytes + count_dense_bytes(2))),
         ("clients", clients / servers * (reply_bytes + mailbox_bytes)),
     ]);
     steps.client.extend([
-        ("polls", predict_upload(scheme.get_max_input_rows()) + syndrome_bytes),
+        ("polls", predict_upload(0) + poll_fraction * selector_bytes),
         ("poll_replies", reply_bytes),
         ("mailbox", mailbox_bytes),
     ]);

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use qpost_field::Fp;
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::parameters::FETCH_CELLS;
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, ClientSet, Round};
 use qpost_rounds::schedule::ScanForecast;
@@ -174,7 +174,7 @@ impl UnreadCells {
         cell.failure_count.saturating_sub(if is_retried_first { IMMEDIATE_RETRIES } else { 0 })
     }
 
-    /// Returns a cell for each column of the fetch of `forecast`, if it covers one. `unanswered` has the cells of other
+    /// Returns a cell for each column, if the fetch of `forecast` covers one. `unanswered` has the cells of other
     /// fetches whose reply may still arrive, which are repeated only in place of a dummy.
     ///
     /// Each call matches all cells to the future polls anew, so nothing needs an update after a loss or a wrong forecast.
@@ -183,13 +183,12 @@ impl UnreadCells {
         forecast: &ScanForecast,
         classes: &BTreeMap<Option<ClientId>, u32>,
         unanswered: &[CellKey],
-    ) -> [Option<ChosenCell>; FETCH_CELLS] {
-        let columns = forecast.get_header().get_columns();
+    ) -> [Option<ChosenCell>; COLUMN_COUNT] {
         let mut unanswered_counts = BTreeMap::<_, usize>::new();
         unanswered.iter().for_each(|key| *unanswered_counts.entry(key).or_default() += 1);
-        let mut cells_by_poll: [Vec<ChosenCell>; FETCH_CELLS] = Default::default();
+        let mut cells_by_poll: [Vec<ChosenCell>; COLUMN_COUNT] = Default::default();
         let (sparse_end, mut waiting_senders) = (forecast.find_sparse_end(), BTreeSet::new());
-        for (key, cell) in self.iter_unblocked(0..u64::MAX).filter(|(key, _)| columns.contains(&key.position.column)) {
+        for (key, cell) in self.iter_unblocked(0..u64::MAX) {
             let Position { row, column } = key.position;
             if waiting_senders.contains(&(key.sender, column)) {
                 continue;
@@ -200,7 +199,7 @@ impl UnreadCells {
             waiting_senders.extend((is_altered && is_due() && key.sender.is_some()).then_some((key.sender, column)));
             let class = Some(classes[&key.sender])
                 .filter(|&class| class > MAX_PROMOTED_CLASS || key.position.row >= sparse_end);
-            cells_by_poll[key.position.column - columns.start].push(ChosenCell {
+            cells_by_poll[column].push(ChosenCell {
                 unanswered_count: unanswered_counts.get(key).copied().unwrap_or(0),
                 class: class.unwrap_or(0) + cell.failure_count / FAILURES_PER_CLASS,
                 failure_count: self.count_failures(cell),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
-use qpost_protocol::poll::PollTarget;
+use qpost_protocol::poll::{PollTarget, is_poll_scheduled};
 use qpost_protocol::table::{Page, PageShape};
 use qpost_protocol::window::{PASS_ROUNDS, PageRanges};
 use qpost_protocol::{ClientId, ClientSet, Round};
@@ -14,6 +14,7 @@ use super::Backlog;
 use super::cells::CellKey;
 use super::gap::{Evidence, Gap};
 use super::page_readings::{Geometries, PageReadings};
+use super::pairs::{PairRule, resolve_pairs};
 
 /// The senders above which a gap's pages are unlikely to name a cell.
 const MAX_LIKELY_SENDERS: usize = 128;
@@ -57,11 +58,12 @@ impl Poll {
 
 /// The order of the polls of one column. A page has the class of its sender, and among equals it follows a cell.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    unanswered_count: usize,
-    class: u32,
+pub(super) struct Rank {
+    pub unanswered_count: usize,
+    pub class: u32,
+
     /// The least tried goes first, so that junk cannot block a column, and senders take turns.
-    poll_count: u32,
+    pub poll_count: u32,
 }
 
 fn has_likely_pages(gap: &Gap) -> bool {
@@ -71,19 +73,28 @@ fn has_likely_pages(gap: &Gap) -> bool {
 impl Backlog {
     /// Returns the polls of the fetch of `scans`, by column. `None` is a dummy. `unanswered` has the polls of other
     /// fetches whose reply may still arrive, which are repeated only in place of a dummy.
-    pub fn choose_polls(&self, scans: &ScanForecast, unanswered: &[&Poll]) -> [Option<Poll>; FETCH_CELLS] {
+    pub fn choose_polls(&self, scans: &ScanForecast, unanswered: &[&Poll]) -> [Option<Poll>; COLUMN_COUNT] {
+        if scans.get_header().is_mailbox_only {
+            return Default::default();
+        }
         let get_cell = |poll: &&Poll| if let Poll::Cell(cell) = poll { Some(*cell) } else { None };
         let unanswered_cells = Vec::from_iter(unanswered.iter().filter_map(get_cell));
         let cells = self.cells.choose_cells(scans, &self.list_classes(scans.inputs.round), &unanswered_cells);
         let mut pages = if self.gaps.is_empty() { Default::default() } else { self.choose_pages(scans, unanswered) };
-        std::array::from_fn(|index| {
+        let polls = std::array::from_fn(|index| {
             let cell = cells[index].map(|cell| {
                 let rank =
                     Rank { unanswered_count: cell.unanswered_count, class: cell.class, poll_count: cell.failure_count };
                 (rank, Poll::Cell(cell.key))
             });
-            cell.into_iter().chain(pages[index].take()).min().map(|(_, poll)| poll)
-        })
+            cell.into_iter().chain(pages[index].take()).min()
+        });
+        let rule = PairRule {
+            has_second_part: scans.has_second_part,
+            is_scheduled: is_poll_scheduled(scans.inputs.get_id()),
+            has_large_backlog: self.cells.len() > FETCH_CELLS || !self.gaps.is_empty(),
+        };
+        resolve_pairs(polls, rule)
     }
 
     /// Returns the class of each sender in `round`, unless it is 0.
@@ -97,7 +108,7 @@ impl Backlog {
         classes
     }
 
-    fn choose_pages(&self, scans: &ScanForecast, unanswered: &[&Poll]) -> [Option<(Rank, Poll)>; FETCH_CELLS] {
+    fn choose_pages(&self, scans: &ScanForecast, unanswered: &[&Poll]) -> [Option<(Rank, Poll)>; COLUMN_COUNT] {
         let mut choice = PageChoice {
             scans,
             pages: scans.get_header().window.list_pages(&scans.inputs.scheme, scans.inputs.round),
@@ -124,7 +135,7 @@ impl Backlog {
             } else {
                 choice.offer_all_pages(gap, &senders, other_class);
             }
-            for column in scans.get_header().get_columns() {
+            for column in 0..COLUMN_COUNT {
                 if let Some((poll_count, index)) =
                     gap.index_search.choose_page(&choice.pages, scans.inputs.scheme.code, column)
                 {
@@ -146,7 +157,7 @@ struct PageChoice<'a> {
     classes: BTreeMap<Option<ClientId>, u32>,
     geometries: Geometries,
     unanswered: &'a [&'a Poll],
-    best: [Option<(Rank, PageOrder, Poll)>; FETCH_CELLS],
+    best: [Option<(Rank, PageOrder, Poll)>; COLUMN_COUNT],
 }
 
 impl PageChoice<'_> {
@@ -159,7 +170,7 @@ impl PageChoice<'_> {
     ) {
         let unanswered_count = self.unanswered.iter().filter(|&&other| *other == poll).count();
         let class = self.classes.get(&sender).map_or(min_class, |&class| class.max(min_class));
-        let best = &mut self.best[poll.get_column() % FETCH_CELLS];
+        let best = &mut self.best[poll.get_column()];
         *best = best.take().into_iter().chain([(Rank { unanswered_count, class, poll_count }, order, poll)]).min();
     }
 
@@ -188,7 +199,7 @@ impl PageChoice<'_> {
 
     /// Offers the unconfirmed pages of some of `senders`, which take turns. The shape that needs fewer pages goes first.
     fn offer_sender_pages(&mut self, gap: &Gap, senders: &ClientSet, min_class: u32) {
-        let (code, columns) = (self.scans.inputs.scheme.code, self.scans.get_header().get_columns());
+        let code = self.scans.inputs.scheme.code;
         let (geometries, no_readings, senders) =
             (self.geometries, PageReadings::new(code), Vec::from_iter(senders.iter()));
         let readings = if gap.readings.code == code { &gap.readings } else { &no_readings };
@@ -205,8 +216,7 @@ impl PageChoice<'_> {
             let old_count = *compared_count;
             for &(shape, block, ref lines) in blocks.iter().take_while(|_| old_count < MAX_COMPARED_SENDERS) {
                 let (page, column) = geometries.get_geometry(shape).locate_sender(sender, block);
-                if columns.contains(&column)
-                    && self.pages.find_table_entry(page).is_some()
+                if self.pages.find_table_entry(page).is_some()
                     && !readings.has_confirmed_lines(&geometries, sender, lines)
                 {
                     let order = (shape != preferred_shape, self.get_line_order(lines.start));
@@ -248,10 +258,7 @@ impl PageChoice<'_> {
             for shape in [PageShape::Long, PageShape::Short] {
                 let geometry = self.geometries.get_geometry(shape);
                 let (page, column) = geometry.locate_sender(sender, geometry.get_blocks(&(line..line + 1)).start);
-                if self.scans.get_header().get_columns().contains(&column)
-                    && blocks.contains(&(shape, page.block))
-                    && self.pages.find_table_entry(page).is_some()
-                {
+                if blocks.contains(&(shape, page.block)) && self.pages.find_table_entry(page).is_some() {
                     let order = (shape == PageShape::Short, line);
                     self.offer_page(Poll::Page { column, page }, Some(sender), [class, 0], order);
                 }
@@ -272,7 +279,7 @@ impl PageChoice<'_> {
         let has_readings = gap.readings.code == self.scans.inputs.scheme.code;
         let pages = (0..self.pages.window.count_slices(shape)).map(|slice| Page { shape, block, slice });
         for page in Vec::from_iter(pages.filter(|&page| self.pages.find_table_entry(page).is_some())) {
-            for column in self.scans.get_header().get_columns() {
+            for column in 0..COLUMN_COUNT {
                 let poll_count = if has_readings { gap.readings.count_polls((page, column)) } else { Some(0) };
                 if let Some(poll_count) = poll_count
                     && geometry.iter_senders(page, column).any(|sender| senders.contains(sender))

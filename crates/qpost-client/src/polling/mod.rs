@@ -12,6 +12,7 @@ mod matching;
 #[cfg(any(test, feature = "lab"))]
 pub mod model;
 mod page_readings;
+mod pairs;
 mod restarts;
 mod senders;
 mod snapshot;

@@ -11,7 +11,7 @@ use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::{MessageSecret, bind_receiving_mailbox};
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::legacy::{find_tagged_rows, read_entries};
-use qpost_protocol::parameters::FETCH_CELLS;
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::reply::{PollReply, Polled};
 use qpost_protocol::row_writers::{RowChanges, RowWriters};
 use qpost_protocol::table::EntryKey;
@@ -55,7 +55,7 @@ pub struct Reader {
     /// The writers of the rows of `backlog`.
     row_writers: RowWriters,
     /// The polls of each recent fetch without a reply.
-    unanswered: BTreeMap<SubmissionId, [Option<Poll>; FETCH_CELLS]>,
+    unanswered: BTreeMap<SubmissionId, [Option<Poll>; COLUMN_COUNT]>,
     /// The forecast of the latest fetch, until it is stored.
     forecast: Option<ReadingForecast>,
     entry_keys: EntryKeys,
@@ -130,7 +130,7 @@ impl Reader {
         view: &View,
         id: SubmissionId,
         plan: FetchPlan,
-    ) -> Result<[Option<Poll>; FETCH_CELLS]> {
+    ) -> Result<[Option<Poll>; COLUMN_COUNT]> {
         let SubmissionId { round, client: mailbox } = id;
         self.migrate_rows(records, view)?;
         self.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
@@ -281,26 +281,31 @@ impl Reader {
         Ok(changes)
     }
 
-    /// Applies a reply to the polls of `fetch`. `reply` is `None` if it has no cells.
+    /// Applies the last part of a reply to the polls of `fetch`. `reply` is `None` if it has no cells.
     pub fn open_polls(
         &mut self,
         records: &mut Transaction,
         fetch: &Fetch,
-        polls: &[Option<Poll>; FETCH_CELLS],
+        polls: &[Option<Poll>; COLUMN_COUNT],
         reply: Option<PollReply>,
         is_repeated: bool,
     ) -> Result<()> {
         let Fetch { view, id, secrets, .. } = fetch;
-        self.unanswered.remove(id);
+        let is_second_part = reply.as_ref().is_some_and(|reply| reply.second_part.is_some());
+        let columns = secrets.list_completed_columns(is_second_part);
+        let waiting_columns =
+            if reply.is_some() && !is_second_part { secrets.list_completed_columns(true) } else { Vec::new() };
+        let unanswered = self.unanswered.get_mut(id).into_iter().flatten().enumerate();
+        unanswered.filter(|(column, _)| !waiting_columns.contains(column)).for_each(|(_, poll)| *poll = None);
         let has_same_rows = view.epoch.ancestry.lineage == self.row_writers.get_lineage();
-        let reply = reply.filter(|_| has_same_rows && polls.iter().any(Option::is_some));
-        let Some(results) = reply.and_then(|reply| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply))
+        let reply = reply.filter(|_| has_same_rows && !columns.is_empty());
+        let Some(mut results) = reply.and_then(|reply| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply))
         else {
             return Ok(());
         };
         let mut pages = Vec::new();
-        for (poll, result) in polls.iter().cloned().zip(results) {
-            match (poll, result) {
+        for column in columns {
+            match (polls[column].clone(), results[column].take()) {
                 (Some(Poll::Cell(key)), Some(Polled::Cell(body))) if self.backlog.is_pending(key) => {
                     let cell = DeferredCell { position: key.position, round: id.round, body: body.into() };
                     self.store_cell(records, key, cell, is_repeated)?;

@@ -11,7 +11,7 @@ use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::receipt_schedule::ReceiptSchedule;
 use qpost_messaging::{CellOutcome, MessageEvent};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Outcome};
-use qpost_protocol::parameters::FETCH_CELLS;
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::reply::{MailboxFormat, PollReply};
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -29,7 +29,7 @@ use crate::store::{
 };
 
 /// The polls of one fetch, by column. It stays empty if they miss the deadline, and the fetch then has only dummies.
-pub type SharedPolls = Arc<OnceLock<[Option<Poll>; FETCH_CELLS]>>;
+pub type SharedPolls = Arc<OnceLock<[Option<Poll>; COLUMN_COUNT]>>;
 
 #[allow(clippy::large_enum_variant, reason = "a round has few jobs")]
 pub enum Job {

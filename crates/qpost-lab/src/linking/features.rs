@@ -1,6 +1,5 @@
 //! The evidence in a view that one client writes to another.
 
-use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::poll::FetchHeader;
 
 use super::published::{ArrivalEvidence, find_window_start};
@@ -20,8 +19,8 @@ pub(super) struct Features {
     pub reconstruction: f64,
     /// Polls and mailbox arrivals of the recipient after the sender was likely to send.
     pub intersection: f64,
-    /// Polls of the recipient on the column that the sender's cell has if the shuffle keeps the order.
-    pub columns: f64,
+    /// Polls of the recipient outside its scheduled rounds, after the sender was likely to send.
+    pub unscheduled_polls: f64,
     /// Plain encodings of the pair in the published bodies.
     pub bodies: f64,
     /// Arrivals at the recipient that markers date, after the sender was likely to send.
@@ -34,7 +33,7 @@ pub(super) struct Features {
     pub reply_row_count: f64,
     /// Correlations of the two clients' frames.
     pub timing: Vec<f64>,
-    /// Correlations with the windows and columns of fetches, and with each volume at each lag.
+    /// Correlations with the windows and widths of fetches, and with each volume at each lag.
     pub others: Vec<f64>,
 }
 
@@ -43,7 +42,7 @@ impl Features {
         let scores = [
             self.reconstruction,
             self.intersection,
-            self.columns,
+            self.unscheduled_polls,
             self.bodies,
             self.markers,
             self.exclusion,
@@ -56,7 +55,7 @@ impl Features {
     fn add_scaled(&mut self, other: &Self, factor: f64) {
         self.reconstruction += factor * other.reconstruction;
         self.intersection += factor * other.intersection;
-        self.columns += factor * other.columns;
+        self.unscheduled_polls += factor * other.unscheduled_polls;
         self.bodies += factor * other.bodies;
         self.markers += factor * other.markers;
         self.exclusion += factor * other.exclusion;
@@ -133,8 +132,6 @@ pub(super) struct FeatureExtractor<'a> {
     /// The fields of the fetch's header, and their changes since the previous fetch.
     poll_patterns: [Grid<f64>; 5],
     arrivals: ArrivalEvidence,
-    /// The column of the client's cell if real cells are published in the order of their senders.
-    ordered_columns: Grid<usize>,
     /// Each volume by round, without the part that the expected number of real cells explains.
     volume_residuals: Vec<Vec<f64>>,
     /// The row count by round, without the part that the expected messages and replies explain.
@@ -143,7 +140,7 @@ pub(super) struct FeatureExtractor<'a> {
 
 impl<'a> FeatureExtractor<'a> {
     pub fn new(view: &'a View, trials: &[Trial]) -> Self {
-        let (presence, probabilities) = (&view.prior.presence, &view.prior.send_probabilities);
+        let presence = &view.prior.presence;
         let center_headers = |measure: fn(FetchHeader, FetchHeader) -> u64| {
             center_grid(view, |round, client| {
                 let previous = (0..round).rev().find_map(|round| view.fetches[round][client])?;
@@ -152,11 +149,6 @@ impl<'a> FeatureExtractor<'a> {
         };
         let center_evidence = |grid: Grid<f64>| center_grid(view, |round, client| Some(grid[round][client]));
         let ArrivalEvidence { markers, exclusion } = ArrivalEvidence::from_view(view);
-        let list_columns = |probabilities: &Vec<f64>| {
-            let ranks =
-                probabilities.iter().scan(0.0, |sum, probability| Some(std::mem::replace(sum, *sum + probability)));
-            Vec::from_iter(ranks.map(|rank: f64| rank.round() as usize % COLUMN_COUNT))
-        };
         let expected_counts = estimate_real_cells(view, trials, 1.0, find_receipt_round);
         let list_residuals = |expected_counts: &[f64], index: usize| {
             let points = expected_counts.iter().zip(&view.volumes).map(|(&count, volumes)| (count, volumes[index]));
@@ -171,14 +163,14 @@ impl<'a> FeatureExtractor<'a> {
                 presence[round][client].then(|| view.fetches[round][client].is_some().into())
             }),
             poll_patterns: [
-                center_headers(|header, _| header.is_upper_half.into()),
-                center_headers(|header, previous| (header.is_upper_half == previous.is_upper_half).into()),
-                center_headers(|header, _| header.is_narrow.into()),
+                center_headers(|header, _| header.is_mailbox_only.into()),
+                center_headers(|header, previous| (header.is_mailbox_only == previous.is_mailbox_only).into()),
+                center_headers(|header, _| header.max_width as u64),
                 center_headers(|header, _| header.window.end.abs_diff(find_window_start(&header))),
                 center_headers(|header, previous| find_window_start(&header).abs_diff(find_window_start(&previous))),
             ],
             arrivals: ArrivalEvidence { markers, exclusion: center_evidence(exclusion) },
-            ordered_columns: probabilities.iter().map(list_columns).collect(),
+
             volume_residuals: (0..view.volumes[0].len()).map(|index| list_residuals(&expected_counts, index)).collect(),
             reply_residuals: list_residuals(&estimate_real_cells(view, trials, REPLY_PROBABILITY, find_reply_round), 0),
         }
@@ -209,8 +201,9 @@ impl<'a> FeatureExtractor<'a> {
         let has_arrival = view.arrivals[round][recipient].contains(&view.batches[sender]);
         features.intersection = probability * (get_reactions(&self.poll_counts)[POLL_INDEX] + f64::from(has_arrival));
         if let Some(poll_round) = reaction_rounds[POLL_INDEX] {
-            let columns = view.fetches[poll_round][recipient].map_or(0..0, |header| header.get_columns());
-            features.columns = probability * f64::from(columns.contains(&self.ordered_columns[round][sender]));
+            let list_fetches = || view.fetches.iter().skip(poll_round).take(2).map(|fetches| fetches[recipient]);
+            let poll_count = list_fetches().flatten().filter(|header| !header.is_mailbox_only).count();
+            features.unscheduled_polls = probability * f64::from(poll_count > 1);
         }
         features.bodies = view.published.count_pair_encodings(round, sender, recipient) as f64;
         features.markers = probability * self.arrivals.markers[round][recipient];

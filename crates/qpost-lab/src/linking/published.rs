@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 
@@ -50,19 +51,18 @@ pub(super) fn find_window_start(header: &FetchHeader) -> u64 {
 }
 
 impl ArrivalEvidence {
-    /// Assumes that each lagging range leads to a waiting cell: it starts at its row, and the fetch has its column.
+    /// Assumes that each lagging range leads to a waiting cell: it starts at its row.
     pub fn from_view(view: &View) -> Self {
         let mut evidence = Self { markers: view.prior.create_grid(0.0), exclusion: view.prior.create_grid(0.0) };
         let mut marker_rounds = BTreeMap::new();
         let fetches = view.fetches.iter().flat_map(|clients| clients.iter().enumerate());
         let fetches = fetches.filter_map(|(client, header)| Some((client, header.as_ref()?)));
-        let rows = fetches.flat_map(|(client, header)| {
-            header.window.iter_lagging_rows().map(move |rows| (client, header, rows.start))
-        });
-        for (client, header, row) in rows {
+        let rows = fetches
+            .flat_map(|(client, header)| header.window.iter_lagging_rows().map(move |rows| (client, rows.start)));
+        for (client, row) in rows {
             let Some(round) = view.published.find_round(row) else { continue };
             let find_recipient = |column| view.published.own_cells.get(&Position { row, column });
-            let recipients = Vec::from_iter(header.get_columns().filter_map(find_recipient).copied());
+            let recipients = Vec::from_iter((0..COLUMN_COUNT).filter_map(find_recipient).copied());
             if recipients.contains(&client) {
                 marker_rounds.insert(client, round);
                 continue;
@@ -70,7 +70,7 @@ impl ArrivalEvidence {
             if let Some(&marker_round) = marker_rounds.get(&client) {
                 evidence.markers.iter_mut().skip(marker_round).take(2).for_each(|clients| clients[client] += 0.5);
             }
-            evidence.exclusion[round][client] += 1.0 - recipients.len() as f64 / header.get_columns().len() as f64;
+            evidence.exclusion[round][client] += 1.0 - recipients.len() as f64 / COLUMN_COUNT as f64;
         }
         evidence
     }

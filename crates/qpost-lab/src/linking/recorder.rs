@@ -76,7 +76,7 @@ impl Observer for Recorder {
         let (kind, round) = match *response {
             Response::Acknowledgement { round, .. } => (FrameKind::Acknowledgement, round),
             Response::Mailbox { round, .. } => (FrameKind::Mailbox, round),
-            Response::Polls { round, .. } => (FrameKind::Polls, round),
+            Response::Polls { round, .. } | Response::SecondPart { round, .. } => (FrameKind::Polls, round),
             _ => (FrameKind::Other, self.get_current_round()),
         };
         self.record_frame(client, kind, round, encode(response).len());

@@ -35,7 +35,9 @@ pub(crate) enum Weakness {
 impl Weakness {
     pub fn get_name(self) -> &'static str {
         match self {
-            Self::Client(ClientWeakness::ColumnsByMail) => "columns_by_mail",
+            Self::Client(ClientWeakness::PollsByMail) => "polls_by_mail",
+            Self::Client(ClientWeakness::SecondPartByMail) => "second_part_by_mail",
+            Self::Client(ClientWeakness::CanaryWithMail) => "canary_with_mail",
             Self::Client(ClientWeakness::WindowsByMail) => "windows_by_mail",
             Self::Client(ClientWeakness::DroppedDummies) => "dropped_dummies",
             Self::Client(ClientWeakness::ContentRetries) => "content_retries",

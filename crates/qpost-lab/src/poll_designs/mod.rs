@@ -70,7 +70,7 @@ pub struct PollCost {
     pub server_sent_bytes: u64,
     /// The mean bytes that a server receives, also from clients.
     pub server_received_bytes: u64,
-    /// The bytes of the largest upload and the largest reply, to which all would be padded.
+    /// The bytes of the largest upload and the largest reply with both of its parts, to which all would be padded.
     pub client_bytes: u64,
 }
 
@@ -135,7 +135,7 @@ mod tests {
             let expected_count = reshared.verified_cell_count;
             assert!(expected_count > 0 && (reshared.long_fetch_count > 0) == (online_fraction < 1.0), "{reshared:?}");
             assert_eq!([secret_points.verified_cell_count, shared_batches.verified_cell_count], [expected_count; 2]);
-            assert!(secret_points.client_bytes > 2 * reshared.client_bytes, "{secret_points:?}");
+            assert!(4 * secret_points.client_bytes > 5 * reshared.client_bytes, "{secret_points:?}");
             assert!(shared_batches.server_sent_bytes > reshared.server_sent_bytes, "{shared_batches:?}");
         }
     }

@@ -12,7 +12,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, Parameters, get_input_lanes, get_threshold};
-use qpost_protocol::poll::FetchScheme;
+use qpost_protocol::poll::{FetchScheme, FetchWidth};
 use qpost_protocol::selector::get_entry_pair;
 use qpost_protocol::{ServerId, ServerSet};
 use rand::SeedableRng;
@@ -41,8 +41,11 @@ impl Counters {
 
     /// Adds the shares of one reply that a quorum and the spare servers send straight to its gateway.
     pub fn add_reply_shares(&mut self, scheme: &FetchScheme) {
-        let sender_count = scheme.get_reply_quorum(false) + scheme.get_spare_share_count();
-        self.add_bytes("poll return", sender_count * count_dense_bytes(scheme.get_reply_share_length(false)));
+        let sender_count = scheme.get_reply_quorum(FetchWidth::Whole) + scheme.get_spare_share_count();
+        self.add_bytes(
+            "poll return",
+            sender_count * count_dense_bytes(scheme.get_reply_share_length(FetchWidth::Whole)),
+        );
     }
 }
 
@@ -113,10 +116,10 @@ impl Network {
 
     /// Fails unless `get_element(poll, body_index)` returns the stored body for each real poll of `fetch`.
     pub fn verify_cells(&mut self, fetch: &Fetch, get_element: impl Fn(usize, usize) -> Fp) -> Result<()> {
-        for (poll, (row, column)) in fetch.rows.iter().zip(fetch.header.get_columns()).enumerate() {
+        for (column, row) in fetch.rows.iter().enumerate() {
             let Some(row) = row else { continue };
             let expected = &self.rows[row][column * BODY_ELEMENTS..];
-            let is_correct = (0..BODY_ELEMENTS).all(|index| get_element(poll, index) == expected[index]);
+            let is_correct = (0..BODY_ELEMENTS).all(|index| get_element(column, index) == expected[index]);
             ensure!(is_correct, "client {} has read a wrong cell in row {row} and column {column}", fetch.id.client.0);
             self.counters.verified_cell_count += 1;
         }

@@ -6,7 +6,8 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use qpost_field::Fp;
 use qpost_mpc::poll::{
-    FetchInputs, PlannedFetch, PollPlan, Readiness, RowSource, endorse_selectors, scan_windows, share_selectors,
+    FetchInputs, PlannedFetch, PollLimits, PollPlan, Readiness, RowSource, endorse_selectors, scan_windows,
+    share_selectors,
 };
 use qpost_protocol::codec::encode;
 use qpost_protocol::poll::{PollTarget, split_fetch};
@@ -58,7 +59,8 @@ pub(super) async fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> 
     let scanned = BTreeSet::from_iter(fetches.iter().filter(|fetch| fetch.is_scanned).map(|fetch| fetch.id));
     let replies = run_servers(channels, servers, async |session| {
         let server = usize::from(session.get_config().own_id.0);
-        let plan = PollPlan::new(session.get_config(), code, 0..row_count, planned.clone(), u64::MAX);
+        let plan =
+            PollPlan::new(session.get_config(), code, 0..row_count, planned.clone(), PollLimits::without_budgets(true));
         let shares = shares[server].iter().map(Option::as_ref).collect();
         let selectors =
             share_selectors(session, &plan, FetchInputs { holders: servers.clone(), dealers: servers.clone(), shares })
@@ -75,14 +77,15 @@ pub(super) async fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> 
 
     for (index, (fetch, (upload, secrets))) in fetches.iter().zip(&uploads).enumerate() {
         let (epoch, mut padded_shares) = (&network.epoch, PaddedShares::new());
+        let format = PollFormat { is_whole: true, ..PollFormat::from_threshold(epoch.threshold) };
         for ((server, key), replies) in network.servers.iter().zip(&network.keys).zip(&mut replies) {
             let Some(mut share) = replies[index].take() else { continue };
-            pad_poll_share(key, secrets.get_context(), PollFormat::from_threshold(epoch.threshold), &mut share);
+            pad_poll_share(key, secrets.get_context(), format, &mut share);
             padded_shares.insert(server, share);
         }
-        let reply = PollReply::from_shares(epoch, upload, PollFormat::from_threshold(epoch.threshold), &padded_shares);
+        let reply = PollReply::from_shares(epoch, upload, format, &padded_shares);
         network.counters.add_reply_shares(&network.scheme);
-        network.counters.reply_sizes.push(encode(&reply).len());
+        network.counters.reply_sizes.push(2 * encode(&reply).len());
         if fetch.is_scanned {
             let cells = secrets.open_polls(epoch, &network.keys, &reply).context("a reply has no cells")?;
             network.verify_cells(fetch, |poll, index| match &cells[poll] {

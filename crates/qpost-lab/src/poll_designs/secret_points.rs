@@ -8,6 +8,8 @@ use anyhow::{Result, ensure};
 use qpost_field::{Matrix, PackedDealer, Prf, compute_interpolation_matrix, get_lane_point, get_lane_points};
 use qpost_protocol::codec::encode;
 use qpost_protocol::keys::LinkKey;
+use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_protocol::poll::FetchWidth;
 
 use super::network::{Network, count_dense_bytes, get_selector_element};
 use super::traffic::Fetch;
@@ -22,7 +24,7 @@ fn generate_streams(keys: &[LinkKey], fetch: &Fetch, purpose: &str, length: usiz
 /// Returns the selector shares of all servers but the first t, which derive theirs from their keys.
 fn deal_selectors(network: &Network, fetch: &Fetch, seeded_shares: &Matrix) -> Matrix {
     let code = network.scheme.code;
-    let lanes = fetch.header.get_columns().flat_map(|column| code.get_column_lanes(column));
+    let lanes = (0..COLUMN_COUNT).flat_map(|column| code.get_column_lanes(column));
     let lane_points = Vec::from_iter(lanes.map(get_lane_point));
     let selectors = Matrix::from_fn(lane_points.len(), seeded_shares.column_count(), |lane, index| {
         get_selector_element(fetch, lane / code.get_stripe_lanes(), index)
@@ -32,7 +34,8 @@ fn deal_selectors(network: &Network, fetch: &Fetch, seeded_shares: &Matrix) -> M
 }
 
 pub(super) fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> Result<()> {
-    let (scheme, code, quorum) = (network.scheme, network.scheme.code, network.scheme.get_reply_quorum(false));
+    let (scheme, code, quorum) =
+        (network.scheme, network.scheme.code, network.scheme.get_reply_quorum(FetchWidth::Whole));
     let code_shares = network.encode_rows(|cells| code.encode_cells(cells, &network.points));
     ensure!(
         code.get_group_count() == 1,
@@ -61,7 +64,7 @@ pub(super) fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> Result
         }
         let (padded_lanes, pad_lanes) = (interpolation.multiply(&replies), interpolation.multiply(&pads));
         network.verify_cells(fetch, |poll, index| {
-            let slot = code.locate_element(fetch.header.get_columns().start + poll, index);
+            let slot = code.locate_element(poll, index);
             padded_lanes[(slot.lane, slot.codeword)] - pad_lanes[(slot.lane, slot.codeword)]
         })?;
     }

@@ -1,4 +1,4 @@
-//! A second code repeats each recent row over its lanes, so that each set of six columns serves another client.
+//! A second code repeats each recent row over its lanes, so that each copy serves another client.
 //!
 //! It gains one selector sharing and one scan for a whole batch. It is off because no client may see the others' lanes,
 //! so the replies are reshared, and because the second code must be published. That costs more than it saves with 5,000
@@ -10,7 +10,7 @@ use qpost_mpc::layer::{Request, Shared, run_layer};
 use qpost_mpc::memory::{reconstruct_elements, share_tensor};
 use qpost_mpc::{Layout, Step, Tensor, balance_lanes};
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
 use qpost_protocol::poll::{FetchScheme, Window};
 
 use super::network::{Network, count_dense_bytes, get_selector_element, run_servers};
@@ -41,11 +41,9 @@ impl RepeatedCode {
     }
 }
 
-/// Returns the fetch of each half of each copy of each batch.
+/// Returns the fetch of each copy of each batch.
 fn assign_slots(fetches: &[Fetch], code: RepeatedCode) -> Vec<Option<&Fetch>> {
-    let (upper, lower): (Vec<_>, Vec<_>) = fetches.iter().partition(|fetch| fetch.header.is_upper_half);
-    let copies = 0..upper.len().max(lower.len()).max(1).next_multiple_of(code.copy_count);
-    copies.flat_map(|copy| [lower.get(copy).copied(), upper.get(copy).copied()]).collect()
+    (0..fetches.len().max(1).next_multiple_of(code.copy_count)).map(|copy| fetches.get(copy)).collect()
 }
 
 /// Answers the fetches that have the common window in batches, and the others as `qpost` does.
@@ -68,8 +66,8 @@ pub(super) async fn answer_fetches(network: &mut Network, traffic: &Traffic) -> 
     network.counters.add_bytes("second code", holder_count * share_bytes);
 
     let slots = &assign_slots(&recent_fetches, code);
-    let (stripe_lanes, batch_size) = (code.inner.get_stripe_lanes(), 2 * code.copy_count);
-    let (slot_lanes, batch_count) = (FETCH_CELLS * stripe_lanes, slots.len() / batch_size);
+    let (stripe_lanes, batch_size) = (code.inner.get_stripe_lanes(), code.copy_count);
+    let (slot_lanes, batch_count) = (COLUMN_COUNT * stripe_lanes, slots.len() / batch_size);
     let input_layout = Layout::new(
         [batch_count, lanes, scheme.get_selector_length(&window)],
         scheme.input_lanes,
@@ -111,14 +109,14 @@ pub(super) async fn answer_fetches(network: &mut Network, traffic: &Traffic) -> 
     let replies: Vec<Tensor> = replies.await?.into_iter().collect::<Option<_>>().context("a server was late")?;
 
     let tile_count = codeword_count.div_ceil(reply_lanes);
-    let upload_bytes = count_dense_bytes(FETCH_CELLS * input_layout.get_tile_count() * (holder_count - threshold));
+    let upload_bytes = count_dense_bytes(COLUMN_COUNT * input_layout.get_tile_count() * (holder_count - threshold));
     for (slot, fetch) in slots.iter().enumerate().filter_map(|(slot, fetch)| Some((slot, (*fetch)?))) {
         network.counters.upload_sizes.push(upload_bytes);
         network.counters.add_bytes("poll forward", upload_bytes);
         network
             .counters
             .add_bytes("poll return", (2 * threshold + reply_lanes) * count_dense_bytes(slot_lanes * tile_count));
-        network.counters.reply_sizes.push(count_dense_bytes(FETCH_CELLS * BODY_ELEMENTS));
+        network.counters.reply_sizes.push(count_dense_bytes(COLUMN_COUNT * BODY_ELEMENTS));
         if !fetch.is_scanned {
             continue;
         }

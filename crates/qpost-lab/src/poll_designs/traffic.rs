@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use qpost_client::lab::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::poll::{FetchHeader, FetchScheme, get_long_budget, select_deferred_fetches};
 use qpost_protocol::window::Levels;
 use qpost_protocol::{ClientId, SubmissionId};
@@ -21,7 +21,7 @@ use crate::TYPICAL_REAL_FRACTION;
 const RETENTION_ROUNDS: u64 = 7 * 1440;
 /// The rounds for which the mean client has been online.
 const ONLINE_ROUNDS: f64 = 192.0;
-/// The probability that a reply is lost, which spreads the clients over both halves of the columns.
+/// The probability that a reply is lost.
 const LOSS_PROBABILITY: f64 = 0.02;
 /// The short and the long fetches whose windows are scanned. All of them would take every server's scan of a round.
 const SCANNED_FETCH_COUNTS: [usize; 2] = [16, 1];
@@ -32,7 +32,7 @@ pub(super) struct Fetch {
     pub header: FetchHeader,
     levels: Levels,
     /// The row that each poll reads, or `None` for a dummy.
-    pub rows: [Option<u64>; FETCH_CELLS],
+    pub rows: [Option<u64>; COLUMN_COUNT],
     /// Whether the servers compute the reply. The others only add its size.
     pub is_scanned: bool,
 }
@@ -69,14 +69,6 @@ pub(super) fn generate_fetches(options: &PollOptions, epoch: &Epoch, rng: &mut C
     let (mut fetches, mut stored_rows) = (Vec::new(), 0..RETENTION_ROUNDS * rows_per_round);
     let first_schedule = Schedule::from_unscanned_rows(stored_rows.end..stored_rows.end, RETENTION_ROUNDS - 1);
     clients.iter_mut().for_each(|client| client.schedule.clone_from(&first_schedule));
-    let get_inputs = |id: SubmissionId| PublicInputs {
-        round: id.round,
-        mailbox: id.client,
-        mailbox_index: 0,
-        mailbox_count: 1,
-        scheme,
-        is_narrow: false,
-    };
     for round in RETENTION_ROUNDS..RETENTION_ROUNDS + (ONLINE_ROUNDS / online_fraction) as u64 {
         let previous_end = stored_rows.end;
         stored_rows = stored_rows.start + rows_per_round..previous_end + rows_per_round;
@@ -90,15 +82,12 @@ pub(super) fn generate_fetches(options: &PollOptions, epoch: &Epoch, rng: &mut C
                 client.is_online = rng.random_bool(online_fraction);
             }
             if client.is_online {
-                fetches.push(client.run_round(
-                    &get_inputs(SubmissionId { round, client: ClientId(index) }),
-                    &stored_rows,
-                    rng,
-                ));
+                fetches.push(client.run_round(&PublicInputs::new(round, ClientId(index), scheme), &stored_rows, rng));
             }
         }
     }
 
+    fetches.retain(|fetch| !fetch.header.is_mailbox_only);
     let demands = fetches.iter().map(|fetch| scheme.get_demand(fetch.id, &fetch.header));
     let deferred = select_deferred_fetches(demands, get_long_budget(&epoch.parameters.value));
     fetches.retain(|fetch| fetch.id.client.0 % options.fetch_stride == 0 && !deferred.contains(&fetch.id));
@@ -115,9 +104,7 @@ impl Client {
     fn run_round(&mut self, inputs: &PublicInputs, stored_rows: &Range<u64>, rng: &mut ChaCha20Rng) -> Fetch {
         let header = self.schedule.choose_header(inputs);
         let scans = self.schedule.forecast_scans(inputs, header);
-        let rows = std::array::from_fn(|poll| {
-            self.unread_rows[header.get_columns().start + poll].extract_if(.., |&row| scans.has_row(row)).next()
-        });
+        let rows = std::array::from_fn(|poll| self.unread_rows[poll].extract_if(.., |&row| scans.has_row(row)).next());
         let summary =
             MailboxSummary { rows: stored_rows.clone(), table: Default::default(), commit_round: inputs.round };
         self.schedule.record_mailbox(inputs.round, summary);

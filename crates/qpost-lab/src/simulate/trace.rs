@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
-use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::poll::{FetchHeader, is_poll_scheduled};
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 use qpost_protocol::wire::Request;
 use qpost_protocol::{ClientId, SubmissionId};
@@ -42,8 +42,12 @@ pub struct TracedFetch {
     pub client: usize,
     /// The servers that received it.
     pub gateways: Vec<usize>,
-    /// Its window and columns.
+    /// Its window and width.
     pub header: FetchHeader,
+    /// Whether its mailbox always polls in that round.
+    pub is_scheduled: bool,
+    /// Whether its reply has a second part.
+    pub has_second_part: bool,
 }
 
 impl TracedFetch {
@@ -70,8 +74,8 @@ struct Observations {
     code_lanes: BTreeSet<usize>,
     /// By the first row of a commit: the identifiers of its cells.
     identifiers: BTreeMap<u64, Vec<u32>>,
-    /// The gateways and the header of each fetch.
-    fetches: BTreeMap<SubmissionId, (Vec<usize>, FetchHeader)>,
+    /// The gateways and the header of each fetch, and whether it asks for a second part.
+    fetches: BTreeMap<SubmissionId, (Vec<usize>, (FetchHeader, bool))>,
 }
 
 struct Recorder {
@@ -84,7 +88,7 @@ impl Observer for Recorder {
         if let &Request::Fetch { round, ref upload, .. } = request {
             let mut observations = self.observations.lock();
             let fetch = observations.fetches.entry(SubmissionId { round, client });
-            fetch.or_insert((Vec::new(), upload.get_header())).0.push(self.server);
+            fetch.or_insert((Vec::new(), (upload.get_header(), upload.has_second_part))).0.push(self.server);
         }
     }
 
@@ -124,9 +128,16 @@ pub fn simulate_traced_workload(
         let (round, to) = (record.timeline.to_workload_round(id.round)?, recipients.get(id)?.0 as usize);
         Some(TracedCell { round, from: id.client.0 as usize, to, column: index % COLUMN_COUNT })
     });
-    let fetches = observations.fetches.iter().filter_map(|(id, &(ref gateways, header))| {
+    let fetches = observations.fetches.iter().filter_map(|(id, &(ref gateways, (header, has_second_part)))| {
         let round = record.timeline.to_workload_round(id.round)?;
-        Some(TracedFetch { round, client: id.client.0 as usize, gateways: gateways.clone(), header })
+        Some(TracedFetch {
+            round,
+            client: id.client.0 as usize,
+            gateways: gateways.clone(),
+            header,
+            is_scheduled: is_poll_scheduled(*id),
+            has_second_part,
+        })
     });
     let trace =
         ReadTrace { cells: cells.collect(), fetches: fetches.collect(), code_lanes: observations.code_lanes.clone() };

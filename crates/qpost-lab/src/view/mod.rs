@@ -20,8 +20,8 @@ use self::scenario::{Mail, Scenario};
 use crate::node::instrumentation::Weakness;
 use crate::simulate::spawn_simulation_thread;
 
-const CONTROLS: [Weakness; 11] = [
-    Weakness::Client(ClientWeakness::ColumnsByMail),
+const CONTROLS: [Weakness; 13] = [
+    Weakness::Client(ClientWeakness::PollsByMail),
     Weakness::Client(ClientWeakness::DroppedDummies),
     Weakness::Client(ClientWeakness::ContentRetries),
     Weakness::NoShuffle,
@@ -32,6 +32,8 @@ const CONTROLS: [Weakness; 11] = [
     Weakness::ZeroDummyTag,
     Weakness::TagInBody,
     Weakness::Client(ClientWeakness::SumsByMail),
+    Weakness::Client(ClientWeakness::SecondPartByMail),
+    Weakness::Client(ClientWeakness::CanaryWithMail),
 ];
 /// The servers, clients and rounds of a control. A weakness is no harder to detect in a larger run.
 const CONTROL_SIZES: (usize, usize, u64) = (10, 16, 12);

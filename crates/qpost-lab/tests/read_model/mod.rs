@@ -1,13 +1,14 @@
 //! A model of an online client with one mailbox, which gives each message a deadline without any margin.
 //!
-//! The fetch of round r polls the oldest known cell in each column of its half. Its replies arrive in round r + 1, and
-//! their mailbox names the cells that were submitted through round r.
+//! The fetch of round r polls the oldest known cell in each column, unless it has no polls. Its replies arrive in round r + 1, and
+//! their mailbox names the cells that were submitted through round r. The cells of a pair with two polls arrive in round r + 2.
 
 use std::collections::VecDeque;
 
 use qpost_lab::history::{Entry, History};
 use qpost_lab::simulate::{ReadTrace, TracedCell, TracedFetch};
-use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::reply::get_partner_column;
 
 /// The replies to one fetch that the injected fault may alter or withhold.
 #[derive(Clone, Copy, Default)]
@@ -40,16 +41,38 @@ impl<'a> Column<'a> {
 /// Returns the round by which the recipient of `target` has fetched it.
 fn compute_deadline(trace: &ReadTrace, target: &TracedCell, get_fault: impl Fn(&TracedFetch) -> FetchFault) -> u64 {
     let mut unknown_cells = trace.cells.iter().filter(|cell| cell.to == target.to).peekable();
-    let (mut columns, mut expected_half, mut round) = (<[Column; COLUMN_COUNT]>::default(), None, 0);
+    let (mut columns, mut expects_polls, mut round) = (<[Column; COLUMN_COUNT]>::default(), None, 0);
     while let Some(fetch) = trace.fetches.iter().find(|fetch| (fetch.round, fetch.client) == (round, target.to)) {
         round += 1;
-        let (fault, header) = (get_fault(fetch), fetch.header);
-        assert!(expected_half.is_none_or(|half| half == header.is_upper_half), "{fetch:?} repeats an answered half");
-        expected_half = (!fault.affects_polls).then_some(!header.is_upper_half);
-        let mut cells =
-            columns[header.get_columns()].iter_mut().flat_map(|column| column.apply_poll(fault.affects_polls));
-        if cells.any(|cell| (cell.round, cell.from) == (target.round, target.from)) {
-            break;
+        let (fault, has_polls) = (get_fault(fetch), !fetch.header.is_mailbox_only);
+        assert!(
+            expects_polls.is_none_or(|expected| expected == has_polls),
+            "{fetch:?}: expects_polls is {expects_polls:?}"
+        );
+        assert_eq!(fetch.has_second_part, fetch.is_scheduled, "{fetch:?}");
+        expects_polls = (!(fetch.has_second_part && fault.affects_polls)).then_some(!fetch.has_second_part);
+        // A mailbox reply that the fault may withhold can still arrive.
+        let is_real: [bool; COLUMN_COUNT] = std::array::from_fn(|index| {
+            !columns[index].cells.is_empty()
+                || unknown_cells.clone().any(|cell| cell.column == index && cell.round < fetch.round)
+        });
+        // Among over six cells, a poll may give way to a partner whose sender has fewer.
+        let get_class = |cell: &&TracedCell| {
+            let is_counted =
+                |other: &&TracedCell| (other.from, other.to) == (cell.from, cell.to) && other.round < fetch.round;
+            trace.cells.iter().filter(is_counted).count().ilog2()
+        };
+        let classes = columns.each_ref().map(|column| column.cells.iter().map(get_class).min());
+        let has_large_backlog = columns.iter().map(|column| column.cells.len()).sum::<usize>() > FETCH_CELLS;
+        for (index, column) in columns.iter_mut().enumerate().filter(|_| has_polls) {
+            let has_partner = is_real[get_partner_column(index)];
+            let is_outclassed = has_large_backlog
+                && classes[get_partner_column(index)].is_some_and(|class| Some(class) < classes[index]);
+            let cells =
+                column.apply_poll(fault.affects_polls || is_outclassed || (has_partner && !fetch.has_second_part));
+            if cells.iter().any(|cell| (cell.round, cell.from) == (target.round, target.from)) {
+                return round + u64::from(has_partner);
+            }
         }
         while let Some(cell) = unknown_cells.next_if(|cell| cell.round <= fetch.round && !fault.affects_mailbox) {
             columns[cell.column].cells.push_back(cell);
@@ -75,7 +98,8 @@ pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl
         let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
         assert!(
             read_round.is_some_and(|round| round <= deadline),
-            "{cell:?}: read_round is {read_round:?}, expected at most {deadline}, with the fetches {:?}",
+            "{cell:?}: read_round is {read_round:?}, expected at most {deadline}, with the cells {:?} and the fetches {:?}",
+            Vec::from_iter(trace.cells.iter().filter(|cell| cell.to == to)),
             Vec::from_iter(trace.fetches.iter().filter(|fetch| fetch.client == to))
         );
     }

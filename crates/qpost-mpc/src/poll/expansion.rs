@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use qpost_field::Fp;
-use qpost_protocol::parameters::{FETCH_CELLS, get_expansion_lanes};
+use qpost_protocol::parameters::{COLUMN_COUNT, get_expansion_lanes};
 use qpost_protocol::poll::LONG_POLL_ELEMENTS;
 use qpost_protocol::selector::multiply_digits;
 
@@ -49,7 +49,7 @@ impl Expansion {
 
     /// Returns the transposition to `[input row, digit element; fetch]` from the group's `shares`, which have the packing of `layout`.
     pub fn arrange_digits(&self, layout: Layout, shares: &Shared<Vec<&[Fp]>>) -> Transposition {
-        let plane_count = (FETCH_CELLS * LONG_POLL_ELEMENTS).div_ceil(self.input_lanes);
+        let plane_count = (COLUMN_COUNT * LONG_POLL_ELEMENTS).div_ceil(self.input_lanes);
         let layout = Layout { plane_count, row_count: self.inputs.len(), ..layout };
         let arrange_shares =
             |shares: &Vec<&[Fp]>| Tensor::from_fn(layout, |_, row, index| shares[self.inputs[index].0][row]);
@@ -62,10 +62,10 @@ impl Expansion {
         std::array::from_fn(|request_index| {
             let tiles = Vec::from_iter(self.tiles.iter().skip(request_index).step_by(PRODUCT_REQUEST_COUNT));
             let layout =
-                Layout::new([tiles.len() * FETCH_CELLS, self.output_lanes, self.lanes], self.lanes, 2 * degree);
+                Layout::new([tiles.len() * COLUMN_COUNT, self.output_lanes, self.lanes], self.lanes, 2 * degree);
             let products = digits.as_ref().map(|digits| {
                 Tensor::from_fn(layout, |_, plane, row| {
-                    let ([fetch_tile, element_tile], poll) = (tiles[plane / FETCH_CELLS], plane % FETCH_CELLS);
+                    let ([fetch_tile, element_tile], poll) = (tiles[plane / COLUMN_COUNT], plane % COLUMN_COUNT);
                     let digits =
                         &digits.get_shares()[fetch_tile * plane_count * row_count + poll * LONG_POLL_ELEMENTS..];
                     // The scan ignores the elements by which the last tile exceeds a selector.
@@ -93,7 +93,7 @@ impl Expansion {
     /// Returns the share of one tile of the selector of `poll`, in the fetch with the index `output` in `products`.
     pub fn get_product(&self, products: &[&Tensor], output: usize, element_tile: usize, poll: usize) -> Fp {
         let tile = self.find_tile(output, element_tile);
-        let plane = tile / PRODUCT_REQUEST_COUNT * FETCH_CELLS + poll;
+        let plane = tile / PRODUCT_REQUEST_COUNT * COLUMN_COUNT + poll;
         products[tile % PRODUCT_REQUEST_COUNT].get_share(0, plane, output % self.lanes)
     }
 }

@@ -25,7 +25,7 @@ mod spreads;
 mod tests;
 
 pub use endorsement::{Endorsements, Readiness, endorse_selectors};
-pub use plan::{PlannedFetch, PollPlan};
+pub use plan::{PlannedFetch, PollLimits, PollPlan};
 pub use rows::RowSource;
 pub use scan::{has_window_rows, scan_windows};
 pub use selectors::{FetchInputs, SelectorShares, UnendorsedSelectors, share_selectors};

@@ -66,13 +66,13 @@ pub fn scan_windows(
         (!selectors.is_empty()
             && is_included(fetch)
             && has_window_rows(fetch, &plan.rows, &plan.lines, |rows| source.has_rows(rows)))
-        .then(|| vec![Fp::ZERO; fetch.scheme.get_reply_share_length(fetch.header.is_narrow)])
+        .then(|| vec![Fp::ZERO; fetch.scheme.get_reply_share_length(plan.get_width(fetch))])
     };
     let mut replies = Vec::from_iter(plan.fetches.iter().zip(&selectors.fetches).map(create_reply));
     let (mut scans_by_class, mut scans_by_series) =
         (BTreeMap::<ResidueClass, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
     for (fetch_index, fetch) in plan.fetches.iter().enumerate().filter(|&(index, _)| replies[index].is_some()) {
-        let batches = fetch.scheme.list_batches(&fetch.header).into_iter().zip(&selectors.fetches[fetch_index]);
+        let batches = fetch.scheme.list_batches(plan.get_width(fetch)).into_iter().zip(&selectors.fetches[fetch_index]);
         for (batch_index, (batch, selector)) in batches.enumerate() {
             let create_scan = |range| BatchScan { fetch_index, batch_index, group: batch.group, range, selector };
             for range in iter_stored_ranges(fetch, &plan.rows) {

@@ -155,7 +155,7 @@ fn plan_spreads(
         let planned = &plan.fetches[fetch];
         let count = planned.get_selector_length().div_ceil(source_lanes);
         for (batch, PollBatch { polls, lanes, .. }) in
-            planned.scheme.list_batches(&planned.header).into_iter().enumerate()
+            planned.scheme.list_batches(plan.get_width(planned)).into_iter().enumerate()
         {
             for index in 0..count {
                 let tile = SelectorTile { fetch, batch, first_poll: polls.start, input, index, count };

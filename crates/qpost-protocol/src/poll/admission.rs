@@ -1,6 +1,6 @@
-//! The public limit on the work that the long fetches of one round cause.
+//! The public limits on the work that the fetches of one round cause: one for the long ones, and one for the batches of all.
 //!
-//! Servers fill the budget in the order of each fetch's *priority*. They do the same with the requests for the next round,
+//! Servers fill the budget in the order of each fetch's *priority*. They do the same with the requests for their clients' next polls,
 //! and tell all clients the resulting [`PriorityLimit`]. A client above it sends a short fetch, and so keeps reading new mail.
 
 use std::collections::BTreeSet;
@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FetchHeader, FetchScheme};
+use super::{FetchHeader, FetchScheme, FetchWidth, get_next_poll_round, is_poll_scheduled};
 use crate::SubmissionId;
 use crate::codec::hash_value;
 use crate::parameters::Parameters;
@@ -27,6 +27,10 @@ const REQUEST_UNIT_ENTRIES: u64 = 128;
 pub const IDLE_NICENESS: u8 = u8::MAX;
 /// The budget divided by that part.
 const IDLE_BUDGET_DIVISOR: u64 = 4;
+
+/// The batch budget exceeds one batch per mailbox by this fraction, and by [`MIN_SPARE_BATCHES`], for unscheduled polls.
+const SPARE_BATCH_DIVISOR: usize = 8;
+const MIN_SPARE_BATCHES: usize = 256;
 
 /// What a header states for admission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -101,10 +105,23 @@ pub struct Demand {
     pub id: SubmissionId,
     /// In multiplications. It is 0 for a short fetch.
     pub cost: u64,
+    /// The cost at the header's own width. Its client must know the priority before the servers choose theirs.
+    priority_cost: u64,
     niceness: u8,
+    /// Whether it is that of unscheduled polls, which no request has announced.
+    is_unrequested: bool,
 }
 
 impl Demand {
+    fn new(id: SubmissionId, cost: u64, niceness: u8) -> Self {
+        Self { id, cost, priority_cost: cost, niceness, is_unrequested: false }
+    }
+
+    /// Returns the demand with `factor` times the cost, and the same priority.
+    pub fn multiply_cost(self, factor: usize) -> Self {
+        Self { cost: self.cost.saturating_mul(factor as u64), ..self }
+    }
+
     /// Returns the cost times a fraction that differs among clients and passes. So every client can expect a similar part
     /// of the budget, or all that it asks for, whatever other clients of the same niceness ask for.
     fn compute_priority(&self) -> NonZeroU64 {
@@ -113,7 +130,7 @@ impl Demand {
         let fraction = u16::from_le_bytes([low_byte, high_byte]).wrapping_add(offset);
         let factor = (1 + u64::from(fraction)) * (1 + u64::from(self.niceness));
         let idle_offset = u64::from(self.niceness == IDLE_NICENESS) << 63;
-        NonZeroU64::MIN.saturating_add(self.cost.saturating_mul(factor)).saturating_add(idle_offset)
+        NonZeroU64::MIN.saturating_add(self.priority_cost.saturating_mul(factor)).saturating_add(idle_offset)
     }
 }
 
@@ -132,14 +149,14 @@ pub fn get_long_budget(parameters: &Parameters) -> u64 {
 
 impl FetchScheme {
     /// Returns the cost of a fetch with `lagging_count` lagging entries. A short one has none.
-    pub fn get_fetch_cost(&self, lagging_count: u64, is_narrow: bool) -> u64 {
+    pub fn get_fetch_cost(&self, lagging_count: u64, width: FetchWidth) -> u64 {
         if lagging_count == 0 {
             return 0;
         }
         let entry_count = lagging_count + self.get_max_short_entries();
         let scan_cost = entry_count * self.code.get_group_codewords() as u64;
         let selector_cost = get_selector_length(entry_count) as u64 * SELECTOR_ELEMENT_COST;
-        self.get_batch_count(is_narrow) as u64 * (scan_cost + selector_cost)
+        self.get_batch_count(width) as u64 * (scan_cost + selector_cost)
     }
 
     /// Returns the demand of the fetch `id`, whose window must be valid.
@@ -147,21 +164,25 @@ impl FetchScheme {
         // Empty lagging ranges still make a fetch long.
         let lagging_count = header.window.count_lagging_entries(&self.levels).max(header.window.is_long().into());
         let entry_count = lagging_count.next_multiple_of(REQUEST_UNIT_ENTRIES);
-        Demand { id, cost: self.get_fetch_cost(entry_count, header.is_narrow), niceness: header.request.niceness }
+        let cost = self.get_fetch_cost(entry_count, header.max_width);
+        Demand { is_unrequested: !is_poll_scheduled(id), ..Demand::new(id, cost, header.request.niceness) }
     }
 
-    /// Returns the demand that the fetch `id` announces for the next round.
+    /// Returns the demand that the fetch `id` announces for the next scheduled polls of its mailbox.
     pub fn get_next_demand(&self, id: SubmissionId, header: &FetchHeader) -> Demand {
         let LongRequest { size, niceness } = header.request;
-        let cost = self.get_fetch_cost(u64::from(size) * REQUEST_UNIT_ENTRIES, header.is_narrow);
-        Demand { id: SubmissionId { round: id.round.saturating_add(1), ..id }, cost, niceness }
+        let cost = self.get_fetch_cost(u64::from(size) * REQUEST_UNIT_ENTRIES, header.max_width);
+        Demand::new(SubmissionId { round: get_next_poll_round(id), ..id }, cost, niceness)
     }
 }
 
 /// Returns those of `demands` that exceed `budget`, and are not answered. At least one with a nonzero cost is answered.
+/// Unscheduled polls were not requested, so they displace no others.
 pub fn select_deferred_fetches(demands: impl IntoIterator<Item = Demand>, mut budget: u64) -> BTreeSet<SubmissionId> {
     let mut deferred = BTreeSet::new();
-    for (rank, (_, Demand { id, cost, .. })) in sort_demands(demands).into_iter().enumerate() {
+    let mut demands = sort_demands(demands);
+    demands.sort_by_key(|(_, demand)| demand.is_unrequested);
+    for (rank, (_, Demand { id, cost, .. })) in demands.into_iter().enumerate() {
         if rank == 0 || cost <= budget {
             budget = budget.saturating_sub(cost);
         } else {
@@ -169,6 +190,33 @@ pub fn select_deferred_fetches(demands: impl IntoIterator<Item = Demand>, mut bu
         }
     }
     deferred
+}
+
+/// Returns the batches that one attempt answers, where a fetch of whole rows counts as one, and any other as two.
+///
+/// All scheduled polls fit. A client whose reply was lost polls again in the next round, and without this limit a failed round
+/// would double the work of the next.
+pub fn get_batch_budget(parameters: &Parameters) -> usize {
+    parameters.client_capacity + parameters.client_capacity / SPARE_BATCH_DIVISOR + MIN_SPARE_BATCHES
+}
+
+/// Returns those of `fetches` that exceed `batch_budget`. Scheduled ones go first, in a new order in each round.
+pub fn select_excess_fetches(
+    fetches: impl IntoIterator<Item = (SubmissionId, FetchWidth)>,
+    batch_budget: usize,
+) -> BTreeSet<SubmissionId> {
+    let count_batches = |(id, width)| (id, if width == FetchWidth::Whole { 1 } else { 2 });
+    let mut fetches = Vec::from_iter(fetches.into_iter().map(count_batches));
+    let mut excess_count = fetches.iter().map(|(_, count)| count).sum::<usize>().saturating_sub(batch_budget);
+    if excess_count > 0 {
+        fetches.sort_by_cached_key(|&(id, _)| (is_poll_scheduled(id), hash_value("excess fetch order", &id)));
+    }
+    let take_excess = |(id, count)| {
+        let is_excess = excess_count > 0;
+        excess_count = excess_count.saturating_sub(count);
+        is_excess.then_some(id)
+    };
+    fetches.into_iter().map_while(take_excess).collect()
 }
 
 #[cfg(test)]
@@ -180,7 +228,7 @@ mod tests {
 
     fn create_demands(round: u64, costs: &[u64]) -> Vec<Demand> {
         let ids = (0..).map(|client| SubmissionId { round, client: ClientId(client) });
-        ids.zip(costs).map(|(id, &cost)| Demand { id, cost, niceness: 0 }).collect()
+        ids.zip(costs).map(|(id, &cost)| Demand::new(id, cost, 0)).collect()
     }
 
     #[test]
@@ -216,6 +264,19 @@ mod tests {
         for rounds in admitted_rounds {
             assert!(rounds.chunks(2).all(|pass| pass[0] % 2 == 0 && pass[1] == pass[0] + 1), "{rounds:?}");
             assert!(rounds[0] < 70 && rounds.windows(2).all(|pair| pair[1] - pair[0] < 70), "{rounds:?}");
+        }
+    }
+
+    #[test]
+    fn batch_budget_defers_only_unscheduled_polls_if_every_client_repeats_its_own() {
+        let budget = get_batch_budget(&Parameters::derive_defaults(500, 5000, std::time::Duration::from_secs(60), 0));
+        for (width, expected_count) in [(FetchWidth::Whole, 0), (FetchWidth::Half, 2060), (FetchWidth::Narrow, 2060)] {
+            let ids = (0..5000).map(|client| SubmissionId { round: 7, client: ClientId(client) });
+            let excess = select_excess_fetches(ids.map(|id| (id, width)), budget);
+            assert!(
+                excess.len() == expected_count && !excess.iter().any(|&id| is_poll_scheduled(id)),
+                "width is {width:?}"
+            );
         }
     }
 

@@ -12,17 +12,21 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 pub use self::admission::{
-    Demand, IDLE_NICENESS, LongRequest, PriorityLimit, SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_fetches,
+    Demand, IDLE_NICENESS, LongRequest, PriorityLimit, SELECTOR_ELEMENT_COST, get_batch_budget, get_long_budget,
+    select_deferred_fetches, select_excess_fetches,
 };
 pub use self::gateways::list_gateways;
 pub(crate) use self::scheme::MIN_SHORT_SELECTOR_LENGTH;
-pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length};
+pub use self::scheme::{
+    FetchHeader, FetchScheme, FetchWidth, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length, get_next_poll_round,
+    is_poll_scheduled,
+};
 use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::input::{InputSharing, generate_nonce};
 pub use crate::input::{NONCE_ELEMENTS, Nonce};
 use crate::keys::LinkKey;
-use crate::parameters::FETCH_CELLS;
+use crate::parameters::COLUMN_COUNT;
 use crate::reply::PadSyndromes;
 use crate::selector::{get_entry_pair, write_digits};
 use crate::table::Page;
@@ -34,7 +38,7 @@ use crate::{Round, SubmissionId};
 /// wrong share, which any client can do to its own fetch, and whose effect does not depend on the polled row.
 pub const FETCH_MAC_ELEMENTS: usize = 1;
 /// The most bytes of an encoded [`FetchHeader`], valid or not.
-pub const MAX_HEADER_BYTES: usize = 148;
+pub const MAX_HEADER_BYTES: usize = 149;
 
 /// What one poll reads from its column. It is secret.
 #[derive(Clone, Copy, PartialEq, Eq, Zeroize)]
@@ -71,13 +75,16 @@ pub struct FetchContext {
     pub header: FetchHeader,
 }
 
-/// What a client sends to its gateway. Its size depends only on the epoch.
+/// What a client sends to its gateway. Its size depends only on the epoch, and on whether it has polls.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchUpload {
     nonce: Nonce,
     #[serde(with = "fixed_width_header")]
     header: FetchHeader,
     pub(crate) pad_syndromes: PadSyndromes,
+    /// Whether the gateway sends the [second part](crate::reply::PollReply) of the reply. Key holders do not learn it, since
+    /// it can show that the fetch has a canary.
+    pub has_second_part: bool,
     /// The envelopes, and then zeros.
     #[serde(with = "qpost_field::dense")]
     envelopes: Elements,
@@ -108,7 +115,7 @@ pub struct FetchSecrets {
     pub(crate) context: FetchContext,
     /// The seeds of the checksums of the first gateway's replies, and of the second's.
     pub(crate) challenge_seeds: [[u8; 32]; 2],
-    pub(crate) polls: [Option<PollSecret>; FETCH_CELLS],
+    pub(crate) polls: [Option<PollSecret>; COLUMN_COUNT],
 }
 
 #[derive(Clone, Zeroize)]
@@ -132,12 +139,17 @@ impl PollSecret {
     }
 }
 
+/// Returns the rows of the sharing of a fetch with `header`, whose window must be valid, and the rows to which its upload is padded.
+fn count_input_rows(scheme: &FetchScheme, header: &FetchHeader) -> [usize; 2] {
+    if header.is_mailbox_only { [0; 2] } else { [scheme.get_input_rows(&header.window), scheme.get_max_input_rows()] }
+}
+
 fn describe_sharing(epoch: &Epoch, id: SubmissionId, row_count: usize) -> InputSharing<'_> {
     let lanes = FetchScheme::from_epoch(epoch).input_lanes;
     InputSharing { epoch, id, domain: "fetch", mac_length: FETCH_MAC_ELEMENTS, lanes, row_count }
 }
 
-/// Shares one poll for each column of `header` among the key holders. A target of `None` is a dummy.
+/// Shares one poll for each column among the key holders, unless `header.is_mailbox_only`. A target of `None` is a dummy.
 ///
 /// Each selector is scaled by secret factors, so an altered reply is a uniformly random one. Panics unless
 /// `header.window` is valid and contains the row of each target, and `keys` is parallel to `epoch.holders`.
@@ -146,18 +158,18 @@ pub fn split_fetch(
     id: SubmissionId,
     keys: &[LinkKey],
     header: FetchHeader,
-    targets: &[Option<PollTarget>; FETCH_CELLS],
+    targets: &[Option<PollTarget>; COLUMN_COUNT],
     rng: &mut impl CryptoRng,
 ) -> (FetchUpload, FetchSecrets) {
     let context = FetchContext { id, nonce: generate_nonce(rng), scheme: FetchScheme::from_epoch(epoch), header };
     assert!(header.window.is_valid(&context.scheme.levels), "header.window {:?} is invalid", header.window);
     let polls = targets.map(|target| {
         let factors = std::array::from_fn(|_| Fp::random_nonzero(rng));
-        target.map(|target| PollSecret { target, factors })
+        target.filter(|_| !header.is_mailbox_only).map(|target| PollSecret { target, factors })
     });
     let packing = context.scheme.get_packing(&header.window);
-    let poll_length = packing.segment_count * packing.segment_length / FETCH_CELLS;
-    let mut elements = Zeroizing::new(vec![Fp::ZERO; FETCH_CELLS * poll_length]);
+    let poll_length = packing.segment_count * packing.segment_length / COLUMN_COUNT;
+    let mut elements = Zeroizing::new(vec![Fp::ZERO; COLUMN_COUNT * poll_length]);
     for (poll, elements) in polls.iter().zip(elements.chunks_mut(poll_length)) {
         poll.iter().for_each(|poll| poll.write_selector(&context, elements));
     }
@@ -196,7 +208,8 @@ impl FetchUpload {
     ) -> Self {
         let FetchContext { id, nonce, scheme, header } = *context;
         let secrets = Zeroizing::new(scheme.get_packing(&header.window).pack_elements(elements));
-        let sharing = describe_sharing(epoch, id, secrets.column_count());
+        let [row_count, padded_row_count] = count_input_rows(&scheme, &header);
+        let sharing = describe_sharing(epoch, id, row_count);
         let mut envelopes = sharing.seal_envelopes(
             keys,
             &nonce,
@@ -204,17 +217,18 @@ impl FetchUpload {
             &secrets,
             scheme.get_first_input_lane(id.client, &header.window),
         );
-        envelopes.resize(describe_sharing(epoch, id, scheme.get_max_input_rows()).get_total_length(), Fp::ZERO);
+        envelopes.resize(describe_sharing(epoch, id, padded_row_count).get_total_length(), Fp::ZERO);
         let pad_syndromes = PadSyndromes::new(epoch, context, keys, challenge_seed);
-        Self { nonce, header, pad_syndromes, envelopes: envelopes.into() }
+        Self { nonce, header, pad_syndromes, has_second_part: !header.is_mailbox_only, envelopes: envelopes.into() }
     }
 
     /// Returns whether the lengths are right and the window is valid.
     pub fn is_well_formed(&self, epoch: &Epoch, id: SubmissionId) -> bool {
         let scheme = FetchScheme::from_epoch(epoch);
-        self.envelopes.len() == describe_sharing(epoch, id, scheme.get_max_input_rows()).get_total_length()
-            && self.header.window.is_valid(&scheme.levels)
-            && self.pad_syndromes.is_well_formed(&scheme)
+        self.header.window.is_valid(&scheme.levels)
+            && self.envelopes.len()
+                == describe_sharing(epoch, id, count_input_rows(&scheme, &self.header)[1]).get_total_length()
+            && self.pad_syndromes.is_well_formed(&scheme, &self.header)
     }
 
     /// Returns the client's public choices.
@@ -225,7 +239,7 @@ impl FetchUpload {
     /// Returns the part of one holder, without the padding. Unless the upload is well formed, the part may not open.
     pub fn get_part(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize) -> FetchPart {
         let (scheme, window) = (FetchScheme::from_epoch(epoch), &self.header.window);
-        let row_count = if window.is_valid(&scheme.levels) { scheme.get_input_rows(window) } else { 0 };
+        let row_count = if window.is_valid(&scheme.levels) { count_input_rows(&scheme, &self.header)[0] } else { 0 };
         let envelope = self.envelopes.get(describe_sharing(epoch, id, row_count).get_envelope_range(holder_index));
         FetchPart { nonce: self.nonce, header: self.header, envelope: envelope.unwrap_or_default().to_vec().into() }
     }
@@ -236,7 +250,7 @@ impl FetchPart {
     pub fn open_part(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize, key: &LinkKey) -> Option<FetchShare> {
         let (nonce, header, scheme) = (self.nonce, self.header, FetchScheme::from_epoch(epoch));
         let context = header.window.is_valid(&scheme.levels).then_some(FetchContext { id, nonce, scheme, header })?;
-        let sharing = describe_sharing(epoch, id, scheme.get_input_rows(&header.window));
+        let sharing = describe_sharing(epoch, id, count_input_rows(&scheme, &header)[0]);
         Some(FetchShare {
             context,
             shares: sharing.open_envelope(holder_index, key, &nonce, &context, &self.envelope)?,

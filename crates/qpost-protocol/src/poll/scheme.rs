@@ -5,15 +5,16 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::LongRequest;
-use crate::ClientId;
 use crate::code::Code;
 use crate::epoch::Epoch;
 use crate::input::Packing;
-use crate::parameters::{FETCH_CELLS, Parameters, get_degree, get_fetch_lanes, get_max_reply_quorum};
+use crate::parameters::{COLUMN_COUNT, FETCH_CELLS, Parameters, get_degree, get_fetch_lanes, get_max_reply_quorum};
 use crate::selector::{DIGIT_LENGTH, get_selector_length};
 use crate::window::{
-    Levels, MIN_STRIDED_LEVELS, PLANNED_STRIDED_LEVELS, Window, count_required_entries, derive_level_entries,
+    Levels, MIN_STRIDED_LEVELS, PASS_ROUNDS, PLANNED_STRIDED_LEVELS, Window, count_required_entries,
+    derive_level_entries,
 };
+use crate::{ClientId, Round, SubmissionId};
 
 /// The elements of a poll on a long window: one digit for each nonzero element of its selector.
 pub const LONG_POLL_ELEMENTS: usize = 2 * DIGIT_LENGTH;
@@ -24,27 +25,41 @@ const MAX_SHORT_SELECTOR_LENGTH: usize = 460;
 /// One entry of a short window in this many is reserved for pages.
 const ENTRIES_PER_PAGE: u64 = 20;
 
+/// The columns of a batch. More columns cost fewer bytes, and leave fewer surplus shares to correct wrong ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum FetchWidth {
+    /// So few that the gateway corrects t wrong shares. It costs up to six times as much as `Half`.
+    Narrow,
+    /// Up to half of a row, which 70% of the servers can answer.
+    #[default]
+    Half,
+    /// A whole row, which needs almost every server that has the rows.
+    Whole,
+}
+
 /// What a client chooses in public. It must not depend on the client's mail.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FetchHeader {
     /// The rows that every poll covers.
     pub window: Window,
-    /// Whether the polls read the last [`FETCH_CELLS`] columns instead of the first.
-    pub is_upper_half: bool,
-    /// Whether a batch has so few columns that the gateway corrects t wrong shares. It costs up to six times as much.
-    pub is_narrow: bool,
+    /// Whether it has no polls, because the second part of the previous round's reply is due. Otherwise it has one per column.
+    pub is_mailbox_only: bool,
+    /// The widest batches that servers may use.
+    pub max_width: FetchWidth,
     /// Whether the mailbox reply has all sums, and not only the [short](crate::mailbox::SumSet::Short) set.
     pub has_all_sums: bool,
     /// The client's claim on the budget of long fetches.
     pub request: LongRequest,
 }
 
-impl FetchHeader {
-    /// Returns the column of each poll.
-    pub fn get_columns(&self) -> Range<usize> {
-        let first_column = usize::from(self.is_upper_half) * FETCH_CELLS;
-        first_column..first_column + FETCH_CELLS
-    }
+/// Returns whether the fetch `id` always has polls. Each mailbox has one such round per pass, and consecutive mailboxes alternate.
+pub fn is_poll_scheduled(id: SubmissionId) -> bool {
+    id.round % PASS_ROUNDS == u64::from(id.client.0) % PASS_ROUNDS
+}
+
+/// Returns the first round after that of `id` in which its mailbox [always polls](is_poll_scheduled).
+pub fn get_next_poll_round(id: SubmissionId) -> Round {
+    id.round.saturating_add(if is_poll_scheduled(id) { PASS_ROUNDS } else { 1 })
 }
 
 /// The parameters of an epoch on which its fetches depend.
@@ -69,7 +84,7 @@ pub struct FetchScheme {
 /// The polls of a fetch whose selectors share one sharing, and whose replies share one codeword.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PollBatch {
-    /// The indices of the polls in their fetch.
+    /// The columns of the polls.
     pub polls: Range<usize>,
     /// The group of codewords that holds their columns.
     pub group: usize,
@@ -117,9 +132,9 @@ impl FetchScheme {
             .map(|lanes| (2 * lanes / merged_client_count).max(1));
         let planned_tile_count = if is_lengthened { required_length.div_ceil(planned_lanes) } else { 1 };
         let tile_count = planned_tile_count.max(min_length.div_ceil(input_lanes));
-        let max_input_rows = (FETCH_CELLS * LONG_POLL_ELEMENTS).div_ceil(input_lanes).max(FETCH_CELLS * tile_count);
+        let max_input_rows = (COLUMN_COUNT * LONG_POLL_ELEMENTS).div_ceil(input_lanes).max(COLUMN_COUNT * tile_count);
         let [planned_rows, row_count] =
-            [ordinary_length.max(planned_tile_count * planned_lanes), max_input_rows / FETCH_CELLS * input_lanes]
+            [ordinary_length.max(planned_tile_count * planned_lanes), max_input_rows / COLUMN_COUNT * input_lanes]
                 .map(count_short_rows);
         let levels = Levels::derive(parameters, code, planned_rows, row_count);
         Self { threshold, code, input_lanes, holder_count, merged_client_count, max_input_rows, levels }
@@ -153,7 +168,7 @@ impl FetchScheme {
 
     /// Returns the most entries of a short window, whose selectors fit an upload.
     pub fn get_max_short_entries(&self) -> u64 {
-        count_short_entries(self.max_input_rows / FETCH_CELLS * self.input_lanes)
+        count_short_entries(self.max_input_rows / COLUMN_COUNT * self.input_lanes)
     }
 
     /// Returns the most pages of a short window.
@@ -168,15 +183,17 @@ impl FetchScheme {
 
     /// Returns the index of the first lane point of a client's sharing.
     pub fn get_first_input_lane(&self, client: ClientId, window: &Window) -> usize {
-        if window.is_long() { 0 } else { client.0 as usize % self.merged_client_count * self.input_lanes }
+        // Only every second client polls in a round.
+        let index = client.0 as usize / PASS_ROUNDS as usize;
+        if window.is_long() { 0 } else { index % self.merged_client_count * self.input_lanes }
     }
 
     /// Each selector of a short window starts a new row. The digits of a long window are contiguous.
     pub(crate) fn get_packing(&self, window: &Window) -> Packing {
         let (segment_count, segment_length) = if window.is_long() {
-            (1, FETCH_CELLS * LONG_POLL_ELEMENTS)
+            (1, COLUMN_COUNT * LONG_POLL_ELEMENTS)
         } else {
-            (FETCH_CELLS, self.get_selector_length(window))
+            (COLUMN_COUNT, self.get_selector_length(window))
         };
         Packing { segment_count, segment_length, lanes: self.input_lanes }
     }
@@ -190,11 +207,29 @@ impl FetchScheme {
         self.code.get_reply_quorum(self.threshold, column_count * self.code.get_stripe_lanes())
     }
 
-    /// Returns the columns of a batch. A wide one has fewer than all in an outage, which lowers its quorum.
-    fn get_batch_columns(&self, is_narrow: bool) -> usize {
-        let max_quorum = match is_narrow {
-            true => self.holder_count.saturating_sub(2 * self.threshold),
-            false => get_max_reply_quorum(self.holder_count),
+    /// Returns the servers with all rows from which an attempt answers whole rows, if it has `threshold`. The surplus is for late ones.
+    pub fn get_whole_holder_count(&self, threshold: usize) -> usize {
+        Self { threshold, ..*self }.get_batch_quorum(COLUMN_COUNT) + (threshold / 10).max(2)
+    }
+
+    /// Returns the widest batches that the code and the key holders allow.
+    pub fn get_max_width(&self) -> FetchWidth {
+        let has_whole_rows =
+            self.code.get_group_count() == 1 && self.get_whole_holder_count(self.threshold) <= self.holder_count;
+        if has_whole_rows { FetchWidth::Whole } else { FetchWidth::Half }
+    }
+
+    /// Returns the width of the fetch with `header`, in an attempt that answers whole rows if `is_whole`.
+    pub fn get_width(&self, header: &FetchHeader, is_whole: bool) -> FetchWidth {
+        header.max_width.min(if is_whole { self.get_max_width() } else { FetchWidth::Half })
+    }
+
+    /// Returns the columns of a batch. In an outage, that of [`FetchWidth::Half`] has fewer, which lowers its quorum.
+    fn get_batch_columns(&self, width: FetchWidth) -> usize {
+        let max_quorum = match width.min(self.get_max_width()) {
+            FetchWidth::Narrow => self.holder_count.saturating_sub(2 * self.threshold),
+            FetchWidth::Half => get_max_reply_quorum(self.holder_count),
+            FetchWidth::Whole => return COLUMN_COUNT,
         };
         let is_suitable = |&count: &usize| {
             self.code.get_group_columns().is_multiple_of(count) && self.get_batch_quorum(count) <= max_quorum
@@ -203,13 +238,13 @@ impl FetchScheme {
     }
 
     /// Returns the shares that determine a reply: one more than its degree.
-    pub fn get_reply_quorum(&self, is_narrow: bool) -> usize {
-        self.get_threshold_quorum(self.threshold, is_narrow)
+    pub fn get_reply_quorum(&self, width: FetchWidth) -> usize {
+        self.get_threshold_quorum(self.threshold, width)
     }
 
     /// Returns the [reply quorum](Self::get_reply_quorum) if the servers reshare the selectors with `threshold`.
-    pub fn get_threshold_quorum(&self, threshold: usize, is_narrow: bool) -> usize {
-        Self { threshold, ..*self }.get_batch_quorum(self.get_batch_columns(is_narrow))
+    pub fn get_threshold_quorum(&self, threshold: usize, width: FetchWidth) -> usize {
+        Self { threshold, ..*self }.get_batch_quorum(self.get_batch_columns(width))
     }
 
     /// Returns the shares beyond the reply quorum that a gateway gets unrequested.
@@ -218,26 +253,27 @@ impl FetchScheme {
     }
 
     /// Returns the length of a server's share of a reply: one element for each batch and codeword of a group.
-    pub fn get_reply_share_length(&self, is_narrow: bool) -> usize {
-        self.get_batch_count(is_narrow) * self.code.get_group_codewords()
+    pub fn get_reply_share_length(&self, width: FetchWidth) -> usize {
+        self.get_batch_count(width) * self.code.get_group_codewords()
     }
 
-    pub(super) fn get_batch_count(&self, is_narrow: bool) -> usize {
-        FETCH_CELLS / self.get_batch_columns(is_narrow)
+    /// Returns the batches of a fetch.
+    pub fn get_batch_count(&self, width: FetchWidth) -> usize {
+        COLUMN_COUNT / self.get_batch_columns(width)
     }
 
-    /// Returns the batches of a fetch, in the order of their polls.
-    pub fn list_batches(&self, header: &FetchHeader) -> Vec<PollBatch> {
-        let (column_count, stripe_lanes) = (self.get_batch_columns(header.is_narrow), self.code.get_stripe_lanes());
-        let create_batch = |(poll, column): (usize, usize)| {
+    /// Returns the batches of a fetch, in the order of their columns.
+    pub fn list_batches(&self, width: FetchWidth) -> Vec<PollBatch> {
+        let (column_count, stripe_lanes) = (self.get_batch_columns(width), self.code.get_stripe_lanes());
+        let create_batch = |column: usize| {
             let first_lane = self.code.get_column_lanes(column).start;
             PollBatch {
-                polls: poll..poll + column_count,
+                polls: column..column + column_count,
                 group: column / self.code.get_group_columns(),
                 lanes: first_lane..first_lane + column_count * stripe_lanes,
             }
         };
-        header.get_columns().enumerate().step_by(column_count).map(create_batch).collect()
+        (0..COLUMN_COUNT).step_by(column_count).map(create_batch).collect()
     }
 }
 
@@ -259,8 +295,11 @@ mod tests {
     fn every_size_survives_a_fifth_down_or_wrong_and_fits_its_longest_windows() {
         for holder_count in (MIN_SERVERS..200).chain((200..3000).step_by(50)) {
             for scheme in [1, 5000, 1 << 16].map(|client_count| create_scheme(holder_count, client_count)) {
-                assert!(scheme.get_reply_quorum(false) + scheme.threshold <= holder_count, "{scheme:?}");
-                assert!(scheme.get_reply_quorum(true) + 2 * scheme.threshold <= holder_count, "{scheme:?}");
+                assert!(scheme.get_reply_quorum(FetchWidth::Half) + scheme.threshold <= holder_count, "{scheme:?}");
+                assert!(
+                    scheme.get_reply_quorum(FetchWidth::Narrow) + 2 * scheme.threshold <= holder_count,
+                    "{scheme:?}"
+                );
                 for end in (1 << 30..).step_by(7).take(200) {
                     let window = Window::from_end(end);
                     assert!(scheme.get_input_rows(&window) <= scheme.get_max_input_rows(), "{scheme:?}");
@@ -274,7 +313,7 @@ mod tests {
     #[test]
     fn only_a_network_with_too_few_levels_merges_three_clients() {
         let describe_scheme = |scheme: FetchScheme| {
-            let tile_count = scheme.get_input_rows(&Window::from_end(1 << 30)) / FETCH_CELLS;
+            let tile_count = scheme.get_input_rows(&Window::from_end(1 << 30)) / COLUMN_COUNT;
             (scheme.input_lanes, tile_count, scheme.merged_client_count)
         };
         let schemes = [create_scheme(500, 5000), create_scheme(1000, 5000), create_scheme(1000, 50_000)];

@@ -35,7 +35,7 @@ fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
             scheme.input_lanes,
             first_lane,
         ));
-        for (poll, elements) in secrets.polls.iter().zip(elements.chunks(elements.len() / FETCH_CELLS)) {
+        for (poll, elements) in secrets.polls.iter().zip(elements.chunks(elements.len() / COLUMN_COUNT)) {
             let selector = if window.is_long() { expand_digits(elements) } else { elements.to_vec() };
             let expected = poll.iter().flat_map(|poll| {
                 let entry = poll.target.find_entry(&scheme, window, ID.round);
@@ -47,17 +47,38 @@ fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
 }
 
 #[test]
-fn upload_has_one_size_for_every_header() {
+fn upload_has_one_size_for_every_header_with_polls() {
     for holder_count in [10, 60, 500] {
         let Fixture { epoch, keys, mut rng } = Fixture::new(holder_count);
         let headers = [
             FetchHeader::default(),
             create_short_header(),
-            FetchHeader { is_narrow: true, ..create_long_header(MAX_LAGGING_ENTRIES) },
+            FetchHeader { max_width: FetchWidth::Narrow, ..create_long_header(MAX_LAGGING_ENTRIES) },
         ];
-        let sizes = headers.map(|header| encode(&split_fetch(&epoch, ID, &keys, header, &[None; 6], &mut rng).0).len());
+        let mut get_size =
+            |header| encode(&split_fetch(&epoch, ID, &keys, header, &[None; COLUMN_COUNT], &mut rng).0).len();
+        let (sizes, mailbox_size) =
+            (headers.map(&mut get_size), get_size(FetchHeader { is_mailbox_only: true, ..FetchHeader::default() }));
         assert_eq!(BTreeSet::from(sizes).len(), 1, "{sizes:?}");
-        assert!(sizes[0] <= 14_650, "{holder_count} holders: {sizes:?}");
+        assert!(sizes[0] + mailbox_size <= 2 * 14_650, "{holder_count} holders: {sizes:?} and {mailbox_size}");
+    }
+}
+
+#[test]
+fn parts_of_a_fetch_without_polls_open_and_no_part_shows_the_second_part() {
+    let Fixture { epoch, keys, mut rng } = Fixture::new(20);
+    for is_mailbox_only in [false, true] {
+        let header = FetchHeader { is_mailbox_only, ..create_short_header() };
+        let (upload, _) = split_fetch(&epoch, ID, &keys, header, &TARGETS, &mut rng);
+        assert!(upload.is_well_formed(&epoch, ID));
+        for (index, key) in keys.iter().enumerate() {
+            let part = upload.get_part(&epoch, ID, index);
+            assert_eq!(part.open_part(&epoch, ID, index, key).unwrap().shares.is_empty(), is_mailbox_only);
+            assert_eq!(
+                FetchUpload { has_second_part: is_mailbox_only, ..upload.clone() }.get_part(&epoch, ID, index),
+                part
+            );
+        }
     }
 }
 
@@ -66,7 +87,7 @@ fn invalid_window_is_refused_despite_a_valid_mac() {
     let Fixture { epoch, keys, .. } = Fixture::new(10);
     let header = create_long_header(MAX_LAGGING_ENTRIES + 1);
     let context = FetchContext { id: ID, nonce: Nonce::default(), scheme: FetchScheme::from_epoch(&epoch), header };
-    let upload = FetchUpload::new(&epoch, &context, &keys, &[Fp::ZERO; FETCH_CELLS * LONG_POLL_ELEMENTS], [0; 32]);
+    let upload = FetchUpload::new(&epoch, &context, &keys, &[Fp::ZERO; COLUMN_COUNT * LONG_POLL_ELEMENTS], [0; 32]);
     assert!(!upload.is_well_formed(&epoch, ID));
     assert!(upload.get_part(&epoch, ID, 0).open_part(&epoch, ID, 0, &keys[0]).is_none());
 }
@@ -84,7 +105,7 @@ fn truncated_upload_is_refused() {
 fn fuzz_part_opens_only_unmodified_and_under_its_own_code() {
     let Fixture { epoch, keys, mut rng } = Fixture::new(500);
     let part = split_fetch(&epoch, ID, &keys, create_short_header(), &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
-    assert!(encode(&part).len() <= 56);
+    assert!(encode(&part).len() <= 80);
     qpost_simulation::fuzz_values(std::slice::from_ref(&part), 2000, |mutated| {
         assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
     });
@@ -113,8 +134,15 @@ fn largest_header_fits_its_padding() {
         long_line_count: line,
         legacy_rows: (1 << 47, 1 << 47),
     };
-    let window =
-        Window { pages, end: u64::MAX, depth: Depth::Full, phase: u8::MAX, repeat_lag: u8::MAX, lagging_ranges };
+    let window = Window {
+        pages,
+        end: u64::MAX,
+        depth: Depth::Full,
+        phase: u8::MAX,
+        repeat_lag: u8::MAX,
+        has_previous_pass: true,
+        lagging_ranges,
+    };
     let header = FetchHeader { window, request: LongRequest::new(u64::MAX, u8::MAX), ..FetchHeader::default() };
     assert!(encode(&header).len() <= MAX_HEADER_BYTES);
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::poll::FetchScheme;
+use crate::poll::{FetchScheme, FetchWidth};
 
 /// Up to t divided by this many wrong shares make no reply suspect. One faulty server would otherwise make every fetch
 /// narrow whenever a few others are late. Canaries detect the alterations that leave so few.
@@ -75,8 +75,8 @@ impl PollOutcome {
     ///
     /// t servers that move their shares to another codeword make some honest shares look wrong instead of their own. That
     /// codeword has fewer honest shares than a reply quorum, so fewer than a reply quorum and t agree on it.
-    pub fn classify_fetch(self, scheme: &FetchScheme, is_narrow: bool) -> FetchClass {
-        let verifying_count = scheme.get_reply_quorum(is_narrow) + scheme.threshold;
+    pub fn classify_fetch(self, scheme: &FetchScheme, width: FetchWidth) -> FetchClass {
+        let verifying_count = scheme.get_reply_quorum(width) + scheme.threshold;
         let max_wrong_count = scheme.threshold / TOLERATED_WRONG_DIVISOR;
         match self {
             Self::Decoded { agreeing_count, .. } if agreeing_count >= verifying_count => FetchClass::Verified,
@@ -86,19 +86,21 @@ impl PollOutcome {
         }
     }
 
-    /// Returns whether the errors may suffice to spoil a wide fetch.
+    /// Returns whether the errors may suffice to spoil a fetch of [`FetchWidth::Half`].
     ///
-    /// The gateway of a fetch that `is_narrow` replies before it has all shares, and so undercounts the wrong ones. Half of
-    /// those that a verified wide reply can have are therefore enough.
-    pub fn needs_narrow_fetch(self, scheme: &FetchScheme, is_narrow: bool) -> bool {
-        let max_wrong_count = scheme.holder_count.saturating_sub(scheme.threshold + scheme.get_reply_quorum(false)) / 2;
-        self.classify_fetch(scheme, is_narrow) == FetchClass::Suspect
-            || (is_narrow && matches!(self, Self::Decoded { wrong_count, .. } if wrong_count > max_wrong_count))
+    /// The gateway of a narrow fetch replies before it has all shares, and so undercounts the wrong ones. Half of
+    /// those that a verified reply of half rows can have are therefore enough.
+    pub fn needs_narrow_fetch(self, scheme: &FetchScheme, width: FetchWidth) -> bool {
+        let max_wrong_count =
+            scheme.holder_count.saturating_sub(scheme.threshold + scheme.get_reply_quorum(FetchWidth::Half)) / 2;
+        self.classify_fetch(scheme, width) == FetchClass::Suspect
+            || (width == FetchWidth::Narrow
+                && matches!(self, Self::Decoded { wrong_count, .. } if wrong_count > max_wrong_count))
     }
 
-    /// Returns whether the reply was decoded from fewer shares than a reply quorum and t / 2.
-    pub fn has_few_repliers(self, scheme: &FetchScheme, is_narrow: bool) -> bool {
-        let min_count = scheme.get_reply_quorum(is_narrow) + scheme.threshold / 2;
+    /// Returns whether the reply was decoded from fewer shares than a reply quorum and t / 2. Whole rows count as half ones.
+    pub fn has_few_repliers(self, scheme: &FetchScheme, width: FetchWidth) -> bool {
+        let min_count = scheme.get_reply_quorum(width.min(FetchWidth::Half)) + scheme.threshold / 2;
         matches!(self, Self::Decoded { agreeing_count, wrong_count } if agreeing_count + wrong_count < min_count)
     }
 }
@@ -107,31 +109,34 @@ impl PollOutcome {
 mod tests {
     use super::*;
     use crate::fixtures::Fixture;
+    use crate::poll::FetchWidth::{Half, Narrow, Whole};
 
-    /// The reply quorum is 342, or 294 for a narrow fetch.
+    /// The reply quorum is 414 for whole rows, 342 for half ones, and 294 for a narrow fetch.
     #[test]
     fn outcomes_of_the_reference_network_are_classified_by_their_counts() {
         let scheme = &FetchScheme::from_epoch(&Fixture::new(500).epoch);
         let create_outcome = |agreeing_count, wrong_count| PollOutcome::Decoded { agreeing_count, wrong_count };
         // The flags are `is_failure`, `needs_narrow_fetch` and `has_few_repliers`.
-        for (outcome, is_narrow, expected) in [
-            (create_outcome(442, 58), false, (FetchClass::Verified, [false, false, false])),
-            (create_outcome(441, 6), false, (FetchClass::Suspect, [true, true, false])),
-            (create_outcome(387, 5), false, (FetchClass::Unverified, [false, false, false])),
-            (create_outcome(391, 0), false, (FetchClass::Unverified, [false, false, true])),
-            (create_outcome(394, 29), true, (FetchClass::Verified, [false, false, false])),
-            (create_outcome(394, 30), true, (FetchClass::Verified, [false, true, false])),
-            (PollOutcome::Undecodable, false, (FetchClass::Suspect, [true, true, false])),
-            (PollOutcome::Deferred, false, (FetchClass::Deferred, [true, false, false])),
+        for (outcome, width, expected) in [
+            (create_outcome(442, 58), Half, (FetchClass::Verified, [false, false, false])),
+            (create_outcome(441, 6), Half, (FetchClass::Suspect, [true, true, false])),
+            (create_outcome(387, 5), Half, (FetchClass::Unverified, [false, false, false])),
+            (create_outcome(391, 0), Half, (FetchClass::Unverified, [false, false, true])),
+            (create_outcome(394, 29), Narrow, (FetchClass::Verified, [false, false, false])),
+            (create_outcome(394, 30), Narrow, (FetchClass::Verified, [false, true, false])),
+            (create_outcome(448, 0), Whole, (FetchClass::Unverified, [false, false, false])),
+            (create_outcome(442, 6), Whole, (FetchClass::Suspect, [true, true, false])),
+            (PollOutcome::Undecodable, Half, (FetchClass::Suspect, [true, true, false])),
+            (PollOutcome::Deferred, Half, (FetchClass::Deferred, [true, false, false])),
         ] {
             assert_eq!(PollOutcome::from(<[[u8; 2]; 2]>::from(outcome)), outcome);
-            let class = outcome.classify_fetch(scheme, is_narrow);
+            let class = outcome.classify_fetch(scheme, width);
             let flags = [
                 class.is_failure(),
-                outcome.needs_narrow_fetch(scheme, is_narrow),
-                outcome.has_few_repliers(scheme, is_narrow),
+                outcome.needs_narrow_fetch(scheme, width),
+                outcome.has_few_repliers(scheme, width),
             ];
-            assert_eq!((class, flags), expected, "outcome is {outcome:?}, and is_narrow is {is_narrow}");
+            assert_eq!((class, flags), expected, "outcome is {outcome:?}, and width is {width:?}");
         }
     }
 }

@@ -1,4 +1,7 @@
 //! The polled cells: padded by the servers, decoded by the gateway, and opened by the client.
+//!
+//! A fetch polls all columns, and its reply arrives in two *parts* of six cells, one per round. Columns c and c + 6 are a *pair*.
+//! The first part has the sum of each pair, and so every cell whose partner is a dummy. The second part has the upper columns.
 
 use qpost_field::{Elements, Fp, Matrix, add_assign, add_scaled, compute_interpolation_matrix, get_lane_point};
 use serde::{Deserialize, Serialize};
@@ -10,9 +13,9 @@ use crate::code::Code;
 use crate::codec::encode;
 use crate::epoch::Epoch;
 use crate::keys::LinkKey;
-use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS};
+use crate::parameters::{BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS};
 use crate::poll::{
-    FetchContext, FetchHeader, FetchScheme, FetchSecrets, FetchUpload, PollSecret, PollTarget, PriorityLimit,
+    FetchContext, FetchScheme, FetchSecrets, FetchUpload, FetchWidth, PollSecret, PollTarget, PriorityLimit,
 };
 
 /// One of the independent sets of pads, syndromes and checksum seeds of a fetch. Each answers at most one attempt.
@@ -38,12 +41,14 @@ pub struct PollFormat {
     pub threshold: u16,
     /// The set that the manifest names.
     pub pad_set: PadSet,
+    /// Whether the attempt answers whole rows, for the fetches whose header allows that.
+    pub is_whole: bool,
 }
 
 impl PollFormat {
-    /// Returns the format with `threshold` and the first set of pads.
+    /// Returns the format with `threshold` and the first set of pads, without whole rows.
     pub fn from_threshold(threshold: usize) -> Self {
-        Self { threshold: threshold as u16, pad_set: PadSet::First }
+        Self { threshold: threshold as u16, pad_set: PadSet::First, is_whole: false }
     }
 }
 
@@ -58,9 +63,19 @@ pub struct PollReply {
     pub format: PollFormat,
     /// One bit for each key holder, which is set if its share was interpolated.
     pub holder_bits: Vec<u8>,
-    /// The padded cells in stored order, or zeros unless they were decoded.
+    /// The factor of the upper cell in the sum of a pair. Key holders do not know it, so their errors do not cancel in a canary.
+    pub pair_factor: Fp,
+    /// The first part: the sum of each pair of padded cells in stored order, or zeros unless they were decoded.
     #[serde(with = "qpost_field::dense")]
     pub values: Elements,
+    /// The padded cells of the upper columns, which travel in a [response](crate::wire::Response::SecondPart) of their own.
+    #[serde(skip)]
+    pub second_part: Option<Elements>,
+}
+
+/// Returns the other column of the pair that has `column`.
+pub fn get_partner_column(column: usize) -> usize {
+    (column + FETCH_CELLS) % COLUMN_COUNT
 }
 
 /// What one poll has read.
@@ -72,8 +87,12 @@ pub enum Polled {
     Page(Vec<Fp>),
 }
 
-pub(super) fn encode_pad_label(context: &FetchContext, format: PollFormat) -> Vec<u8> {
-    encode(&("poll pad", context, format))
+/// Each width has its own pads. The syndromes of a narrower one would be surplus ones of a wider one.
+pub(super) fn encode_pad_label(
+    context: &FetchContext,
+    PollFormat { threshold, pad_set, is_whole }: PollFormat,
+) -> Vec<u8> {
+    encode(&("poll pad", context, threshold, pad_set, context.scheme.get_width(&context.header, is_whole)))
 }
 
 /// Adds this server's pad to its `share` of the polled cells.
@@ -89,12 +108,18 @@ fn get_cell_length(code: Code) -> usize {
     code.get_group_codewords() * code.get_stripe_lanes()
 }
 
-/// Interpolates `shares`, one from each of `servers`, to the polled cells in stored order.
-fn interpolate_cells(scheme: &FetchScheme, header: &FetchHeader, servers: &ServerSet, shares: &[&[Fp]]) -> Vec<Fp> {
+/// Interpolates `shares`, one from each of `servers`, to both parts of a reply.
+fn interpolate_parts(
+    scheme: &FetchScheme,
+    width: FetchWidth,
+    pair_factor: Fp,
+    servers: &ServerSet,
+    shares: &[&[Fp]],
+) -> [Vec<Fp>; 2] {
     let (codeword_count, stripe_lanes) = (scheme.code.get_group_codewords(), scheme.code.get_stripe_lanes());
     let (points, cell_length) = (list_points(servers.iter()), get_cell_length(scheme.code));
-    let mut cells = Vec::with_capacity(FETCH_CELLS * cell_length);
-    for (batch_index, batch) in scheme.list_batches(header).into_iter().enumerate() {
+    let mut cells = Vec::with_capacity(COLUMN_COUNT * cell_length);
+    for (batch_index, batch) in scheme.list_batches(width).into_iter().enumerate() {
         let shares = shares.iter().flat_map(|share| &share[batch_index * codeword_count..][..codeword_count]);
         let weights = compute_interpolation_matrix(&points, &Vec::from_iter(batch.lanes.map(get_lane_point)));
         let lanes = weights.multiply(&Matrix::from_vec(points.len(), codeword_count, shares.copied().collect()));
@@ -103,7 +128,10 @@ fn interpolate_cells(scheme: &FetchScheme, header: &FetchHeader, servers: &Serve
                 .extend((0..cell_length).map(|index| lanes[(first_lane + index % stripe_lanes, index / stripe_lanes)]));
         }
     }
-    cells
+    let upper_cells = cells.split_off(FETCH_CELLS * cell_length);
+    add_scaled(&mut cells, pair_factor, &upper_cells);
+    cells.shrink_to_fit();
+    [cells, upper_cells]
 }
 
 impl PollReply {
@@ -115,7 +143,9 @@ impl PollReply {
             priority_limit: PriorityLimit::Unknown,
             format: PollFormat::default(),
             holder_bits: encode_holders(epoch, &ServerSet::default()),
+            pair_factor: Fp::ONE,
             values,
+            second_part: None,
         }
     }
 
@@ -148,22 +178,24 @@ impl PollReply {
         mut checksums: Checksums,
     ) -> Self {
         let (scheme, header, syndromes) = (FetchScheme::from_epoch(epoch), upload.get_header(), &upload.pad_syndromes);
-        let quorum = scheme.get_threshold_quorum(format.threshold.into(), header.is_narrow);
-        let share_checksums =
-            syndromes.compute_checksums(kind, scheme.get_reply_share_length(header.is_narrow), shares);
+        let width = scheme.get_width(&header, format.is_whole);
+        let quorum = scheme.get_threshold_quorum(format.threshold.into(), width);
+        let share_checksums = syndromes.compute_checksums(kind, scheme.get_reply_share_length(width), shares);
         checksums.extend(&share_checksums);
         let has_syndromes = usize::from(format.threshold) == epoch.threshold;
         let correct = if has_syndromes {
-            syndromes.find_correct_servers(epoch, header.is_narrow, kind, &checksums).unwrap_or_default()
+            syndromes.find_correct_servers(epoch, width, kind, &checksums).unwrap_or_default()
         } else {
             checksums.keys().copied().collect()
         };
         let servers: ServerSet =
             correct.iter().copied().filter(|server| share_checksums.contains_key(server)).take(quorum).collect();
         if servers.len() < quorum {
-            return Self::from_outcome(epoch, PollOutcome::Undecodable);
+            return Self { format, ..Self::from_outcome(epoch, PollOutcome::Undecodable) };
         }
         let selected = Vec::from_iter(servers.iter().map(|server| &shares[&server][..]));
+        let pair_factor = syndromes.get_seed(ChecksumKind::PairFactor).generate_coefficients(1)[0].max(Fp::ONE);
+        let [sums, upper_cells] = interpolate_parts(&scheme, width, pair_factor, &servers, &selected);
         Self {
             outcome: PollOutcome::Decoded {
                 agreeing_count: if has_syndromes { correct.len() } else { quorum },
@@ -172,7 +204,9 @@ impl PollReply {
             priority_limit: PriorityLimit::Unknown,
             format,
             holder_bits: encode_holders(epoch, &servers),
-            values: interpolate_cells(&scheme, &header, &servers, &selected).into(),
+            pair_factor,
+            values: sums.into(),
+            second_part: upload.has_second_part.then(|| upper_cells.into()),
         }
     }
 }
@@ -185,7 +219,16 @@ impl FetchUpload {
 }
 
 impl FetchSecrets {
-    /// Returns what each poll has read, which is `None` for a dummy and for a row that is not stored.
+    /// Returns the columns of the real polls that the second part completes, or else those that the first one does.
+    pub fn list_completed_columns(&self, is_second_part: bool) -> Vec<usize> {
+        let is_real = |column: usize| self.polls[column].is_some();
+        (0..COLUMN_COUNT)
+            .filter(|&column| is_real(column) && is_real(get_partner_column(column)) == is_second_part)
+            .collect()
+    }
+
+    /// Returns what each poll has read, which is `None` for a dummy, for a row that is not stored, and for a poll that needs a
+    /// second part which `reply` lacks.
     ///
     /// Returns `None` if `reply` has no cells or is malformed. That does not depend on the targets or on any cell.
     pub fn open_polls(
@@ -193,51 +236,90 @@ impl FetchSecrets {
         epoch: &Epoch,
         keys: &[LinkKey],
         reply: &PollReply,
-    ) -> Option<[Option<Polled>; FETCH_CELLS]> {
-        let cells = self.remove_pads(epoch, keys, reply)?;
-        Some(std::array::from_fn(|index| self.open_cell(self.polls[index].as_ref()?, &cells[index])))
+    ) -> Option<[Option<Polled>; COLUMN_COUNT]> {
+        let ((mut sums, upper_cells), cell_length) =
+            (self.remove_pads(epoch, keys, reply)?, get_cell_length(self.context.scheme.code));
+        upper_cells.iter().for_each(|cells| add_scaled(&mut sums, -reply.pair_factor, cells));
+        Some(std::array::from_fn(|column| {
+            let (cells, factor) = match &upper_cells {
+                None if self.polls[get_partner_column(column)].is_some() => return None,
+                _ if column < FETCH_CELLS => (&sums, Fp::ONE),
+                None => (&sums, reply.pair_factor),
+                Some(cells) => (cells, Fp::ONE),
+            };
+            self.open_cell(
+                self.polls[column].as_ref()?,
+                factor,
+                &cells[column % FETCH_CELLS * cell_length..][..cell_length],
+            )
+        }))
     }
 
-    /// Returns whether `reply` has a nonzero cell for the dummy at `poll_index`, or `None` if it does not open.
+    /// Returns whether `reply` has a nonzero sum for the two dummies at `pair_index`, or `None` if it does not open.
     ///
-    /// That cell is the error that servers have added, whatever the other polls read. The result may thus shape later
-    /// requests, provided that `poll_index` was made a dummy without regard to any mail.
+    /// That sum is the error that servers have added, whatever the other polls read. The result may thus shape later
+    /// requests, provided that both polls were made dummies without regard to any mail.
     pub fn is_canary_altered(
         &self,
         epoch: &Epoch,
         keys: &[LinkKey],
         reply: &PollReply,
-        poll_index: usize,
+        pair_index: usize,
     ) -> Option<bool> {
-        Some(self.remove_pads(epoch, keys, reply)?[poll_index].iter().any(|&element| element != Fp::ZERO))
+        let (sums, _) = self.remove_pads(epoch, keys, reply)?;
+        Some(
+            sums.chunks(get_cell_length(self.context.scheme.code))
+                .nth(pair_index)?
+                .iter()
+                .any(|&element| element != Fp::ZERO),
+        )
     }
 
-    /// Returns the cell of each poll, still scaled by its secret factors. It reads no target.
-    fn remove_pads(&self, epoch: &Epoch, keys: &[LinkKey], reply: &PollReply) -> Option<[Vec<Fp>; FETCH_CELLS]> {
-        let (FetchContext { scheme, header, .. }, format) = (&self.context, reply.format);
-        let (servers, cell_length) = (decode_holders(epoch, &reply.holder_bits)?, get_cell_length(scheme.code));
+    /// Returns the width of `reply`, as its gateway states it.
+    pub fn get_reply_width(&self, reply: &PollReply) -> FetchWidth {
+        self.context.scheme.get_width(&self.context.header, reply.format.is_whole)
+    }
+
+    /// Returns the parts that `reply` has, with each cell still scaled by its secret factors. It reads no target.
+    fn remove_pads(&self, epoch: &Epoch, keys: &[LinkKey], reply: &PollReply) -> Option<(Vec<Fp>, Option<Vec<Fp>>)> {
+        let (scheme, width, servers) =
+            (&self.context.scheme, self.get_reply_width(reply), decode_holders(epoch, &reply.holder_bits)?);
         let keys = find_keys(epoch, keys, &servers).filter(|_| self.is_reply_well_formed(epoch, reply))?;
         let (label, share_length) =
-            (encode_pad_label(&self.context, format), scheme.get_reply_share_length(header.is_narrow));
+            (encode_pad_label(&self.context, reply.format), scheme.get_reply_share_length(width));
         let pads = Vec::from_iter(keys.into_iter().map(|key| generate_pad(key, &label, share_length)));
-        let pads = interpolate_cells(scheme, header, &servers, &Vec::from_iter(pads.iter().map(Vec::as_slice)));
-        let mut cells = reply.values.to_vec();
-        add_scaled(&mut cells, -Fp::ONE, &pads);
-        Some(std::array::from_fn(|index| cells[index * cell_length..][..cell_length].to_vec()))
+        let [sum_pads, upper_pads] = interpolate_parts(
+            scheme,
+            width,
+            reply.pair_factor,
+            &servers,
+            &Vec::from_iter(pads.iter().map(Vec::as_slice)),
+        );
+        let subtract_pads =
+            |part: &Elements, pads: Vec<Fp>| Vec::from_iter(part.iter().zip(pads).map(|(&padded, pad)| padded - pad));
+        Some((
+            subtract_pads(&reply.values, sum_pads),
+            reply.second_part.as_ref().map(|part| subtract_pads(part, upper_pads)),
+        ))
     }
 
     /// Returns whether [`Self::open_polls`] opens `reply`. It reads no secret.
     pub fn is_reply_well_formed(&self, epoch: &Epoch, reply: &PollReply) -> bool {
         let FetchContext { scheme, header, .. } = &self.context;
+        let quorum = scheme.get_threshold_quorum(reply.format.threshold.into(), self.get_reply_width(reply));
         matches!(reply.outcome, PollOutcome::Decoded { .. })
-            && decode_holders(epoch, &reply.holder_bits).is_some_and(|servers| {
-                servers.len() == scheme.get_threshold_quorum(reply.format.threshold.into(), header.is_narrow)
-            })
-            && reply.values.len() == FETCH_CELLS * get_cell_length(scheme.code)
+            && !header.is_mailbox_only
+            && reply.pair_factor != Fp::ZERO
+            && decode_holders(epoch, &reply.holder_bits).is_some_and(|servers| servers.len() == quorum)
+            && reply
+                .second_part
+                .iter()
+                .chain([&reply.values])
+                .all(|part| part.len() == FETCH_CELLS * get_cell_length(scheme.code))
     }
 
-    fn open_cell(&self, poll: &PollSecret, scaled_cell: &[Fp]) -> Option<Polled> {
-        let inverse_scale = (poll.factors[0] * poll.factors[1]).inverse()?;
+    fn open_cell(&self, poll: &PollSecret, factor: Fp, scaled_cell: &[Fp]) -> Option<Polled> {
+        let inverse_scale = (factor * poll.factors[0] * poll.factors[1]).inverse()?;
         let mut cell = Vec::from_iter(scaled_cell.iter().map(|&element| element * inverse_scale));
         match poll.target {
             PollTarget::Cell(_) => {

@@ -16,7 +16,7 @@ use crate::ServerId;
 use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::keys::LinkKey;
-use crate::poll::{FetchContext, FetchScheme};
+use crate::poll::{FetchContext, FetchHeader, FetchScheme, FetchWidth};
 
 /// The checksums of the padded shares of one reply.
 pub type Checksums = BTreeMap<ServerId, Fp>;
@@ -30,6 +30,8 @@ pub(crate) enum ChecksumKind {
     Revealed(PadSet),
     /// That of the mailbox, whose seed only the gateway and the client know.
     Mailbox,
+    /// The factor in the sums of a reply's first part, whose seed only the gateway and the client know.
+    PairFactor,
 }
 
 /// The seed of the coefficients of a checksum.
@@ -57,7 +59,8 @@ impl ChecksumSeed {
 pub(crate) struct PadSyndromes {
     challenge_seed: [u8; 32],
     /// For the secret and the revealed checksum of each set of pads: for each key holder after the first reply quorum, its
-    /// pad's checksum minus the interpolation of theirs. Zeros follow in each part, up to the number that a narrow fetch has.
+    /// pad's checksum minus the interpolation of theirs. Each part has those of an attempt without whole rows, then those
+    /// of whole rows if the header allows them, and then zeros.
     #[serde(with = "qpost_field::dense")]
     pub(super) values: Elements,
 }
@@ -72,38 +75,60 @@ fn iter_poll_checksums() -> impl Iterator<Item = ChecksumKind> {
 }
 
 /// A further syndrome would be a linear function of the reply, from which the gateway could confirm a guess of the row.
-fn count_syndromes(scheme: &FetchScheme, is_narrow: bool) -> usize {
-    scheme.holder_count.saturating_sub(scheme.get_reply_quorum(is_narrow))
+fn count_syndromes(scheme: &FetchScheme, width: FetchWidth) -> usize {
+    scheme.holder_count.saturating_sub(scheme.get_reply_quorum(width))
+}
+
+/// Returns the length of each part of [`PadSyndromes::values`], which is the same for every width.
+fn get_part_length(scheme: &FetchScheme, header: &FetchHeader) -> usize {
+    if header.is_mailbox_only { 0 } else { scheme.get_syndrome_capacity() }
+}
+
+impl FetchScheme {
+    /// Returns the most syndromes of one checksum and set of pads that an upload has.
+    pub fn get_syndrome_capacity(&self) -> usize {
+        let has_whole_rows = self.get_max_width() == FetchWidth::Whole;
+        let whole_count = if has_whole_rows { count_syndromes(self, FetchWidth::Whole) } else { 0 };
+        count_syndromes(self, FetchWidth::Narrow).max(count_syndromes(self, FetchWidth::Half) + whole_count)
+    }
 }
 
 impl PadSyndromes {
     pub fn new(epoch: &Epoch, context: &FetchContext, keys: &[LinkKey], challenge_seed: [u8; 32]) -> Self {
-        let (scheme, is_narrow) = (&context.scheme, context.header.is_narrow);
-        let (share_length, quorum) =
-            (scheme.get_reply_share_length(is_narrow), keys.len() - count_syndromes(scheme, is_narrow));
-        let points = list_points(epoch.holders.iter().map(|holder| holder.id));
-        let interpolation = compute_interpolation_matrix(&points[..quorum], &points[quorum..]);
-        let compute_syndromes = |pads: &[Vec<Fp>], kind| {
-            let coefficients = ChecksumSeed::new(&challenge_seed, kind).generate_coefficients(share_length);
-            let checksums = Vec::from_iter(pads.iter().map(|pad| dot_product(&coefficients, pad)));
-            let codeword = interpolation.multiply_vector(&checksums[..quorum]);
-            let mut values = Vec::from_iter(
-                checksums[quorum..].iter().zip(codeword).map(|(&checksum, interpolated)| checksum - interpolated),
-            );
-            values.resize(count_syndromes(scheme, true), Fp::ZERO);
-            values
-        };
-        let values = PadSet::ALL.map(|pad_set| {
-            let label =
-                encode_pad_label(context, PollFormat { pad_set, ..PollFormat::from_threshold(epoch.threshold) });
-            let pads = Vec::from_iter(keys.iter().map(|key| generate_pad(key, &label, share_length)));
-            list_poll_checksums(pad_set).map(|kind| compute_syndromes(&pads, kind)).concat()
-        });
-        Self { challenge_seed, values: values.concat().into() }
+        let FetchContext { scheme, header, .. } = context;
+        let mut parts = vec![Vec::new(); iter_poll_checksums().count()];
+        let has_whole_rows = scheme.get_width(header, true) == FetchWidth::Whole;
+        for is_whole in
+            [false, true].into_iter().filter(|&is_whole| !header.is_mailbox_only && (has_whole_rows || !is_whole))
+        {
+            let width = scheme.get_width(header, is_whole);
+            let (share_length, quorum) =
+                (scheme.get_reply_share_length(width), keys.len() - count_syndromes(scheme, width));
+            let points = list_points(epoch.holders.iter().map(|holder| holder.id));
+            let interpolation = compute_interpolation_matrix(&points[..quorum], &points[quorum..]);
+            for (pad_set, parts) in PadSet::ALL.into_iter().zip(parts.chunks_mut(2)) {
+                let format = PollFormat { pad_set, is_whole, ..PollFormat::from_threshold(epoch.threshold) };
+                let label = encode_pad_label(context, format);
+                let pads = Vec::from_iter(keys.iter().map(|key| generate_pad(key, &label, share_length)));
+                for (kind, part) in list_poll_checksums(pad_set).into_iter().zip(parts) {
+                    let coefficients = ChecksumSeed::new(&challenge_seed, kind).generate_coefficients(share_length);
+                    let checksums = Vec::from_iter(pads.iter().map(|pad| dot_product(&coefficients, pad)));
+                    let codeword = interpolation.multiply_vector(&checksums[..quorum]);
+                    part.extend(
+                        checksums[quorum..]
+                            .iter()
+                            .zip(codeword)
+                            .map(|(&checksum, interpolated)| checksum - interpolated),
+                    );
+                }
+            }
+        }
+        parts.iter_mut().for_each(|part| part.resize(get_part_length(scheme, header), Fp::ZERO));
+        Self { challenge_seed, values: parts.concat().into() }
     }
 
-    pub fn is_well_formed(&self, scheme: &FetchScheme) -> bool {
-        self.values.len() == iter_poll_checksums().count() * count_syndromes(scheme, true)
+    pub fn is_well_formed(&self, scheme: &FetchScheme, header: &FetchHeader) -> bool {
+        self.values.len() == iter_poll_checksums().count() * get_part_length(scheme, header)
     }
 
     pub fn get_seed(&self, kind: ChecksumKind) -> ChecksumSeed {
@@ -122,14 +147,15 @@ impl PadSyndromes {
     pub fn find_correct_servers(
         &self,
         epoch: &Epoch,
-        is_narrow: bool,
+        width: FetchWidth,
         kind: ChecksumKind,
         checksums: &Checksums,
     ) -> Option<Vec<ServerId>> {
         let (scheme, part_index) =
             (FetchScheme::from_epoch(epoch), iter_poll_checksums().position(|each| each == kind)?);
+        let offset = if width == FetchWidth::Whole { count_syndromes(&scheme, FetchWidth::Half) } else { 0 };
         let (syndromes, quorum) =
-            (self.values.get(part_index * count_syndromes(&scheme, true)..)?, scheme.get_reply_quorum(is_narrow));
+            (self.values.get(part_index * scheme.get_syndrome_capacity() + offset..)?, scheme.get_reply_quorum(width));
         let subtract_syndrome = |(&server, &checksum): (&ServerId, &Fp)| {
             let syndrome_index = epoch.find_holder_index(server)?.checked_sub(quorum);
             Some((server, checksum - *syndrome_index.map_or(Some(&Fp::ZERO), |index| syndromes.get(index))?))

@@ -5,7 +5,8 @@ use crate::codec::{decode, encode};
 use crate::fixtures::{Fixture, ID, create_short_header, generate_elements};
 use crate::input::Packing;
 use crate::mailbox::{MAILBOX_ELEMENTS, SumSet};
-use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS};
+use crate::parameters::{BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS};
+use crate::poll::FetchWidth::{self, Half, Narrow, Whole};
 use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
 
 fn create_mailbox_format() -> MailboxFormat {
@@ -29,17 +30,21 @@ struct Exchange {
     fixture: Fixture,
     upload: FetchUpload,
     secrets: FetchSecrets,
-    bodies: [Vec<Fp>; FETCH_CELLS],
+    bodies: [Vec<Fp>; COLUMN_COUNT],
     format: PollFormat,
 }
 
 impl Exchange {
-    fn new(holder_count: usize, is_narrow: bool) -> Self {
-        let (mut fixture, header) = (Fixture::new(holder_count), FetchHeader { is_narrow, ..create_short_header() });
-        let targets = [Some(PollTarget::Cell(header.window.end - 1)); FETCH_CELLS];
+    fn new(holder_count: usize, width: FetchWidth) -> Self {
+        let (mut fixture, header) = (
+            Fixture::new(holder_count),
+            FetchHeader { max_width: if width == Narrow { Narrow } else { Whole }, ..create_short_header() },
+        );
+        let targets = [Some(PollTarget::Cell(header.window.end - 1)); COLUMN_COUNT];
         let (upload, secrets) = split_fetch(&fixture.epoch, ID, &fixture.keys, header, &targets, &mut fixture.rng);
         let bodies = std::array::from_fn(|_| generate_elements(&mut fixture.rng, BODY_ELEMENTS));
-        Self { format: PollFormat::from_threshold(fixture.epoch.threshold), fixture, upload, secrets, bodies }
+        let format = PollFormat { is_whole: width == Whole, ..PollFormat::from_threshold(fixture.epoch.threshold) };
+        Self { format, fixture, upload, secrets, bodies }
     }
 
     /// Returns every holder's shares of random polynomials of `degree` that have `secrets` from `first_lane`.
@@ -58,14 +63,18 @@ impl Exchange {
     fn share_bodies(&mut self) -> PaddedShares {
         let context @ crate::poll::FetchContext { scheme, header, .. } = self.secrets.context;
         let (mut shares, stripe_lanes) = (vec![Vec::new(); scheme.holder_count], scheme.code.get_stripe_lanes());
-        for batch in scheme.list_batches(&header) {
+        for batch in scheme.list_batches(scheme.get_width(&header, self.format.is_whole)) {
             let secrets = Matrix::from_fn(batch.lanes.len(), scheme.code.get_group_codewords(), |lane, codeword| {
                 let (poll, index) =
                     (batch.polls.start + lane / stripe_lanes, codeword * stripe_lanes + lane % stripe_lanes);
                 let factors = self.secrets.polls[poll].as_ref().unwrap().factors;
                 self.bodies[poll][(index + BODY_ELEMENTS - 1) % BODY_ELEMENTS] * factors[0] * factors[1]
             });
-            let dealt = self.deal_secrets(&secrets, batch.lanes.start, scheme.get_reply_quorum(header.is_narrow) - 1);
+            let dealt = self.deal_secrets(
+                &secrets,
+                batch.lanes.start,
+                scheme.get_reply_quorum(scheme.get_width(&header, self.format.is_whole)) - 1,
+            );
             shares.iter_mut().zip(dealt.iter_rows()).for_each(|(share, row)| share.extend(row));
         }
         shares
@@ -85,10 +94,10 @@ impl Exchange {
     ) -> PaddedShares {
         let (crate::poll::FetchContext { scheme, header, .. }, points) =
             (self.secrets.context, self.fixture.list_points());
-        let intact_lanes =
-            header.get_columns().take(intact_count).flat_map(|column| scheme.code.get_column_lanes(column));
+        let intact_lanes = (0..intact_count).flat_map(|column| scheme.code.get_column_lanes(column));
         let roots = intact_lanes.map(get_lane_point).chain(points[colluder_count..replier_count].iter().copied());
-        let roots = Vec::from_iter(roots.take(scheme.get_reply_quorum(header.is_narrow) - 1));
+        let roots =
+            Vec::from_iter(roots.take(scheme.get_reply_quorum(scheme.get_width(&header, self.format.is_whole)) - 1));
         let mut shares = PaddedShares::from_iter(self.share_bodies().into_iter().take(replier_count));
         for (share, &point) in shares.values_mut().zip(&points[..colluder_count]) {
             share[0] += roots.iter().map(|&root| point - root).product();
@@ -99,9 +108,10 @@ impl Exchange {
     /// Returns the gateway's outcome, and whether the client reads all bodies.
     fn relay_polls(&self, shares: &PaddedShares) -> (PollOutcome, bool) {
         let Fixture { epoch, keys, .. } = &self.fixture;
-        let bytes = encode(&PollReply::from_shares(epoch, &self.upload, self.format, shares));
+        let reply = PollReply::from_shares(epoch, &self.upload, self.format, shares);
+        let bytes = encode(&reply);
         assert_eq!(bytes.len(), encode(&PollReply::from_outcome(epoch, PollOutcome::Deferred)).len());
-        let reply: PollReply = decode(&bytes).unwrap();
+        let reply = PollReply { second_part: reply.second_part, ..decode(&bytes).unwrap() };
         let expected = self.bodies.clone().map(|body| Some(Polled::Cell(body)));
         (reply.outcome, self.secrets.open_polls(epoch, keys, &reply) == Some(expected))
     }
@@ -130,10 +140,15 @@ impl Exchange {
 
 #[test]
 fn gateway_corrects_up_to_half_of_the_surplus_shares() {
-    for (holder_count, is_narrow, missing_count, max_wrong_count) in
-        [(10, false, 0, 2), (10, false, 2, 1), (500, false, 0, 79), (500, false, 100, 29), (500, true, 0, 103)]
-    {
-        let mut exchange = Exchange::new(holder_count, is_narrow);
+    for (holder_count, width, missing_count, max_wrong_count) in [
+        (10, Half, 0, 2),
+        (10, Half, 2, 1),
+        (500, Half, 0, 79),
+        (500, Half, 100, 29),
+        (500, Narrow, 0, 103),
+        (500, Whole, 50, 18),
+    ] {
+        let mut exchange = Exchange::new(holder_count, width);
         let mut shares: PaddedShares = exchange.share_bodies().into_iter().skip(missing_count).collect();
         let create_outcome = |wrong_count| PollOutcome::Decoded {
             agreeing_count: holder_count - missing_count - wrong_count,
@@ -151,36 +166,111 @@ fn gateway_corrects_up_to_half_of_the_surplus_shares() {
 
 #[test]
 fn errors_that_decode_to_another_codeword_cause_a_narrow_fetch_which_corrects_them() {
-    for (is_narrow, replier_count, colluder_count, wrong_count) in
-        [(false, 500, 100, 59), (true, 500, 100, 100), (false, 450, 55, 54), (false, 450, 100, 9), (false, 400, 30, 29)]
+    for (width, replier_count, colluder_count, wrong_count) in
+        [(Half, 500, 100, 59), (Narrow, 500, 100, 100), (Half, 450, 55, 54), (Half, 450, 100, 9), (Half, 400, 30, 29)]
     {
-        let mut exchange = Exchange::new(500, is_narrow);
+        let mut exchange = Exchange::new(500, width);
         let shares = exchange.share_altered_bodies(replier_count, colluder_count, 0);
         let (outcome, is_read) = exchange.relay_polls(&shares);
         let expected_outcome = PollOutcome::Decoded { agreeing_count: replier_count - wrong_count, wrong_count };
-        assert_eq!((outcome, is_read), (expected_outcome, is_narrow));
-        assert!(outcome.needs_narrow_fetch(&exchange.secrets.context.scheme, is_narrow), "outcome is {outcome:?}");
+        assert_eq!((outcome, is_read), (expected_outcome, width == Narrow));
+        assert!(outcome.needs_narrow_fetch(&exchange.secrets.context.scheme, width), "outcome is {outcome:?}");
     }
 }
 
 #[test]
-fn canary_shows_exactly_the_altered_columns_whatever_the_other_polls_read() {
-    let mut exchange = Exchange::new(100, false);
-    let (bodies, zeros) = (exchange.bodies.clone(), vec![Fp::ZERO; BODY_ELEMENTS]);
-    for (poll_index, has_mail) in (0..FETCH_CELLS).flat_map(|index| [(index, false), (index, true)]) {
-        exchange.bodies =
-            std::array::from_fn(|index| if has_mail && index != poll_index { &bodies[index] } else { &zeros }.clone());
-        let shares = exchange.share_altered_bodies(75, 20, 4);
-        let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, format, .. } = &exchange;
-        let reply = PollReply::from_shares(epoch, upload, *format, &shares);
-        assert_eq!(reply.outcome, PollOutcome::Decoded { agreeing_count: 75, wrong_count: 0 });
-        assert_eq!(secrets.is_canary_altered(epoch, keys, &reply, poll_index), Some(poll_index >= 4));
+fn canary_shows_exactly_the_altered_pairs_whatever_the_other_polls_read() {
+    // The errors of half rows are in the first batch.
+    for (width, replier_count, intact_count, first_altered_pair) in [(Half, 75, 4, 4), (Whole, 83, 10, 4)] {
+        let mut exchange = Exchange::new(100, width);
+        let (bodies, zeros) = (exchange.bodies.clone(), vec![Fp::ZERO; BODY_ELEMENTS]);
+        for (pair_index, has_mail) in (0..FETCH_CELLS).flat_map(|index| [(index, false), (index, true)]) {
+            let is_real = |column| has_mail && column % FETCH_CELLS != pair_index;
+            exchange.bodies =
+                std::array::from_fn(|column| if is_real(column) { &bodies[column] } else { &zeros }.clone());
+            let shares = exchange.share_altered_bodies(replier_count, 20, intact_count);
+            let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, format, .. } = &exchange;
+            let reply = PollReply { second_part: None, ..PollReply::from_shares(epoch, upload, *format, &shares) };
+            assert_eq!(reply.outcome, PollOutcome::Decoded { agreeing_count: replier_count, wrong_count: 0 });
+            assert_eq!(
+                secrets.is_canary_altered(epoch, keys, &reply, pair_index),
+                Some(pair_index >= first_altered_pair)
+            );
+        }
     }
+}
+
+#[test]
+fn first_part_has_the_polls_whose_partner_is_a_dummy_and_the_second_part_the_others() {
+    let (mut exchange, dummy_columns) = (Exchange::new(100, Whole), [0, 2, 8, 9]);
+    dummy_columns.iter().for_each(|&column| exchange.bodies[column].fill(Fp::ZERO));
+    let shares = exchange.share_bodies();
+    dummy_columns.iter().for_each(|&column| exchange.secrets.polls[column] = None);
+    let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, format, bodies } = &exchange;
+    let list_read_columns = |reply: &PollReply| {
+        let results = secrets.open_polls(epoch, keys, reply).unwrap();
+        assert!(
+            results
+                .iter()
+                .zip(bodies)
+                .all(|(result, body)| result.as_ref().is_none_or(|cell| *cell == Polled::Cell(body.clone())))
+        );
+        Vec::from_iter((0..COLUMN_COUNT).filter(|&column| results[column].is_some()))
+    };
+    let mut single_upload = upload.clone();
+    single_upload.has_second_part = false;
+    assert_eq!(list_read_columns(&PollReply::from_shares(epoch, &single_upload, *format, &shares)), [3, 6]);
+    assert_eq!(list_read_columns(&PollReply::from_shares(epoch, upload, *format, &shares)), [1, 3, 4, 5, 6, 7, 10, 11]);
+    assert_eq!(
+        [false, true].map(|is_second| secrets.list_completed_columns(is_second)),
+        [vec![3, 6], vec![1, 4, 5, 7, 10, 11]]
+    );
+}
+
+#[test]
+fn equal_errors_in_either_part_of_two_replies_never_yield_equal_bodies() {
+    let bodies = Exchange::new(20, Half).bodies;
+    for part_index in 0..2 {
+        let mut exchange = Exchange { bodies: bodies.clone(), ..Exchange::new(20, Half) };
+        let read_altered_cells = |_| {
+            let Fixture { epoch, keys, rng } = &mut exchange.fixture;
+            let (header, targets) = (create_short_header(), [Some(PollTarget::Cell(5999)); COLUMN_COUNT]);
+            (exchange.upload, exchange.secrets) = split_fetch(epoch, ID, keys, header, &targets, rng);
+            let (shares, Fixture { epoch, keys, .. }) = (exchange.share_bodies(), &exchange.fixture);
+            let mut reply = PollReply::from_shares(epoch, &exchange.upload, exchange.format, &shares);
+            [&mut reply.values, reply.second_part.as_mut().unwrap()][part_index][0] += Fp::ONE;
+            exchange.secrets.open_polls(epoch, keys, &reply).unwrap()
+        };
+        let [first, second] = [0, 1].map(read_altered_cells);
+        let differing_columns = Vec::from_iter((0..COLUMN_COUNT).filter(|&column| first[column] != second[column]));
+        assert_eq!(differing_columns, [vec![0], vec![0, FETCH_CELLS]][part_index]);
+    }
+}
+
+/// The control gives whole rows the pads of half ones. The gateway then subtracts their 158 syndromes, and has 72 linear functions
+/// of a reply that it must not learn.
+#[test]
+fn syndromes_of_half_rows_reveal_a_reply_of_whole_rows_only_in_the_control_with_shared_pads() {
+    let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, format, .. } = &Exchange::new(500, Whole);
+    let (context, kind) = (&secrets.context, syndromes::ChecksumKind::Secret(PadSet::First));
+    let is_zero_reply_recognized = |has_shared_pads: bool| {
+        // The pads of the second batch of half rows have no counterpart, so the control compares both batches.
+        let pad_zeros = |key| {
+            let mut share = vec![Fp::ZERO; context.scheme.get_reply_share_length(Half)];
+            pad_poll_share(key, context, PollFormat { is_whole: !has_shared_pads, ..*format }, &mut share);
+            share
+        };
+        let shares = epoch.holders.iter().map(|holder| holder.id).zip(keys.iter().map(pad_zeros)).collect();
+        let checksums =
+            upload.pad_syndromes.compute_checksums(kind, context.scheme.get_reply_share_length(Half), &shares);
+        upload.pad_syndromes.find_correct_servers(epoch, Half, kind, &checksums).is_some()
+    };
+    assert_eq!([false, true].map(is_zero_reply_recognized), [false, true]);
 }
 
 #[test]
 fn errors_that_cancel_in_a_checksum_of_the_first_pads_are_located_under_the_second() {
-    let mut exchange = Exchange::new(20, false);
+    let mut exchange = Exchange::new(20, Half);
     let coefficients = exchange.upload.get_checksum_seed(PadSet::First).generate_coefficients(2);
     for (pad_set, wrong_count) in [(PadSet::First, 0), (PadSet::Second, 1)] {
         exchange.format.pad_set = pad_set;
@@ -195,7 +285,7 @@ fn errors_that_cancel_in_a_checksum_of_the_first_pads_are_located_under_the_seco
 
 #[test]
 fn checksums_expose_shares_that_were_moved_to_another_codeword() {
-    let mut exchange = Exchange::new(500, false);
+    let mut exchange = Exchange::new(500, Half);
     let (mut shares, points, seed) =
         (exchange.share_bodies(), exchange.fixture.list_points(), exchange.upload.get_checksum_seed(PadSet::First));
     let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, bodies, format } = &exchange;
@@ -224,7 +314,7 @@ fn checksums_expose_shares_that_were_moved_to_another_codeword() {
 
 #[test]
 fn errors_that_cancel_in_the_checksums_of_one_gateway_are_located_through_the_other() {
-    let mut exchange = Exchange::new(20, false);
+    let mut exchange = Exchange::new(20, Half);
     let (mut shares, first_upload) = (exchange.share_bodies(), exchange.upload.clone());
     let Fixture { epoch, keys, .. } = &exchange.fixture;
     exchange.upload = exchange.secrets.build_second_upload(epoch, keys, &first_upload);
@@ -242,16 +332,18 @@ fn errors_that_cancel_in_the_checksums_of_one_gateway_are_located_through_the_ot
 
 #[test]
 fn client_sends_exactly_as_many_syndromes_as_the_code_has() {
-    for (is_narrow, expected_count) in [(false, 158), (true, 206)] {
-        let values = &Exchange::new(500, is_narrow).upload.pad_syndromes.values;
-        let counts = values.chunks(206).map(|values| values.iter().filter(|&&value| value != Fp::ZERO).count());
+    for (max_width, expected_count) in [(Whole, 158 + 86), (Half, 158), (Narrow, 206)] {
+        let (Fixture { epoch, keys, mut rng }, header) =
+            (Fixture::new(500), FetchHeader { max_width, ..create_short_header() });
+        let values = split_fetch(&epoch, ID, &keys, header, &[None; COLUMN_COUNT], &mut rng).0.pad_syndromes.values;
+        let counts = values.chunks(244).map(|values| values.iter().filter(|&&value| value != Fp::ZERO).count());
         assert_eq!(Vec::from_iter(counts), [expected_count; 4]);
     }
 }
 
 #[test]
 fn mailbox_opens_with_one_size_despite_a_fifth_of_wrong_or_missing_shares() {
-    let mut exchange = Exchange::new(20, false);
+    let mut exchange = Exchange::new(20, Half);
     let size = encode(&exchange.relay_mailbox(0, 0).1).len();
     for (wrong_count, missing_count, is_open) in
         [(0, 0, true), (4, 0, true), (4, 5, true), (0, 9, true), (0, 10, false), (1, 9, false), (0, 20, false)]
@@ -265,7 +357,7 @@ fn mailbox_opens_with_one_size_despite_a_fifth_of_wrong_or_missing_shares() {
 /// The first t servers move to a polynomial that keeps `degree` honest shares. With the gateway's help they keep all checksums.
 #[test]
 fn mailbox_is_never_wrong_although_errors_cancel_in_the_checksums() {
-    let mut exchange = Exchange::new(20, false);
+    let mut exchange = Exchange::new(20, Half);
     let format = exchange.relay_mailbox(0, 0).1.format;
     let (Fixture { epoch, keys, .. }, points) = (&exchange.fixture, exchange.fixture.list_points());
     let coefficients =
@@ -287,7 +379,7 @@ fn mailbox_is_never_wrong_although_errors_cancel_in_the_checksums() {
 
 #[test]
 fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
-    let mut exchange = Exchange::new(20, false);
+    let mut exchange = Exchange::new(20, Half);
     let ((_, reply), format) = (exchange.relay_mailbox(0, 0), create_mailbox_format());
     assert!(exchange.open_mailbox(&MailboxReply { format: MailboxFormat { version: 4, ..format }, ..reply }).is_none());
 
@@ -309,7 +401,7 @@ fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
 
 #[test]
 fn fuzz_replies_cause_no_panic_and_no_wrong_mailbox() {
-    let mut exchange = Exchange::new(20, false);
+    let mut exchange = Exchange::new(20, Half);
     let ((sums, mailbox), shares) = (exchange.relay_mailbox(0, 0), exchange.share_bodies());
     let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, exchange.format, &shares);
     let seeds: [Result<MailboxReply, PollReply>; 2] = [Ok(mailbox), Err(polls)];

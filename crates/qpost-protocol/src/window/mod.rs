@@ -20,7 +20,7 @@ pub(crate) use self::levels::{
 pub use self::pages::{PageKind, PageRanges, PageWindow};
 use crate::Round;
 
-/// The rounds of a *pass*, in which a client fetches each half of the columns once, with the same residues.
+/// The rounds of a *pass*, in which a client polls each column once. Their windows have the same residues.
 pub const PASS_ROUNDS: u64 = 2;
 /// The most lagging ranges of a window.
 pub const MAX_LAGGING_RANGES: usize = 8;
@@ -78,6 +78,8 @@ pub struct Window {
     pub phase: u8,
     /// Unless it is 0, the last levels also have the residues of this many passes earlier, in place of two middle levels.
     pub repeat_lag: u8,
+    /// Whether it has the residues of the previous pass, because it completes a fetch of that pass's last round.
+    pub has_previous_pass: bool,
     /// A window with any of these is *long*.
     pub lagging_ranges: ArrayVec<[LaggingRange; MAX_LAGGING_RANGES]>,
     /// The part of the sender table that it has.
@@ -203,6 +205,11 @@ impl Window {
         self.depth == Depth::Dense || self.end.abs_diff(row_count) <= MAX_AGE_PASSES * levels.get_level_entries()
     }
 
+    /// Returns the pass whose residues it has in `round`.
+    pub fn get_pass(&self, round: Round) -> u64 {
+        (round / PASS_ROUNDS).saturating_sub(self.has_previous_pass.into())
+    }
+
     fn get_rows(&self, distances: Range<u64>) -> Range<u64> {
         self.end.saturating_sub(distances.end)..self.end.saturating_sub(distances.start)
     }
@@ -219,7 +226,7 @@ impl Window {
 
     /// Iterates over the rows that each level and lagging range spans in `round`, and their class, in the order of the entries.
     fn iter_spans(&self, levels: &Levels, round: Round) -> impl Iterator<Item = (Range<u64>, ResidueClass)> {
-        let (pass, level_count) = (round / PASS_ROUNDS, levels.get_level_count());
+        let (pass, level_count) = (self.get_pass(round), levels.get_level_count());
         let repeated_count = if self.repeat_lag > 0 && self.depth == Depth::Full { REPEATED_LEVEL_COUNT } else { 0 };
         let first_repeated = level_count - repeated_count;
         let is_included = move |&(index, Level { stride, .. }): &(usize, Level)| match self.depth {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::levels::round_up_stride;
-use super::{PASS_ROUNDS, ROW_BITS, ResidueClass, StridedRange, Window};
+use super::{ROW_BITS, ResidueClass, StridedRange, Window};
 use crate::parameters::COLUMN_COUNT;
 use crate::poll::FetchScheme;
 use crate::table::{Page, PageGeometry, PageShape, TableExtent};
@@ -131,7 +131,7 @@ impl Window {
     pub fn list_pages(&self, scheme: &FetchScheme, round: Round) -> PageRanges {
         let mut end_entry = self.count_row_entries(&scheme.levels);
         let ranges = self.list_page_spans(scheme).map(|(kind, indices, stride)| {
-            let (class, first_entry) = (ResidueClass::from_pass(stride, round / PASS_ROUNDS), end_entry);
+            let (class, first_entry) = (ResidueClass::from_pass(stride, self.get_pass(round)), end_entry);
             end_entry += (indices.end - indices.start).div_ceil(stride);
             (kind, StridedRange { class, indices: class.get_indices(&indices), first_entry })
         });

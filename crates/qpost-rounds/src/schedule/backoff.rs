@@ -1,11 +1,11 @@
 //! Keeps new mail readable while too few servers hold the old rows. A server replies only if it has every row of a window.
 
-use qpost_protocol::window::{Depth, PASS_ROUNDS};
+use qpost_protocol::window::Depth;
 
 /// The consecutive failures of full windows from which each is followed by recent ones.
 const MAX_FAILURES: u32 = 3;
-/// The passes of recent windows after that failure and after each later one.
-const BACKOFF_PASSES: [u64; 4] = [1, 2, 4, 7];
+/// The fetches of recent windows after that failure and after each later one.
+const BACKOFF_FETCHES: [u64; 4] = [1, 2, 4, 7];
 /// One pass in this many has recent windows while few servers reply to full ones.
 const FEW_REPLIERS_PERIOD_PASSES: u64 = 3;
 
@@ -20,7 +20,7 @@ pub struct OldRowBackoff {
 }
 
 impl OldRowBackoff {
-    /// Returns the depth of the next fetch, which is in `pass`.
+    /// Returns the depth of the next fetch with polls, which is in `pass`.
     pub fn choose_depth(&mut self, pass: u64, is_latest_fetch_lost: bool) -> Depth {
         if std::mem::replace(&mut self.was_suspended, self.remaining_count > 0) && is_latest_fetch_lost {
             // Old rows are not the cause, so full windows should resume soon after the outage.
@@ -33,9 +33,9 @@ impl OldRowBackoff {
         if self.has_few_repliers && pass.is_multiple_of(FEW_REPLIERS_PERIOD_PASSES) {
             return Depth::Recent;
         }
-        self.failure_count = (self.failure_count + 1).min(MAX_FAILURES + BACKOFF_PASSES.len() as u32 - 1);
+        self.failure_count = (self.failure_count + 1).min(MAX_FAILURES + BACKOFF_FETCHES.len() as u32 - 1);
         let index = self.failure_count.checked_sub(MAX_FAILURES);
-        self.remaining_count = index.map_or(0, |index| PASS_ROUNDS * BACKOFF_PASSES[index as usize]);
+        self.remaining_count = index.map_or(0, |index| BACKOFF_FETCHES[index as usize]);
         Depth::Full
     }
 

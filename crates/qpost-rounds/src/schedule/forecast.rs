@@ -15,11 +15,13 @@ use super::{PublicInputs, get_phase};
 /// The stride from which a row's scans are *sparse*: at least a day apart, with rounds of a minute.
 const MIN_SPARSE_STRIDE: u64 = 720;
 
-/// What one fetch covers, and what the later ones of its half will.
+/// What one fetch covers, and what the later ones will.
 #[derive(Clone)]
 pub struct ScanForecast {
     /// Those of the fetch.
     pub inputs: PublicInputs,
+    /// Whether its reply has a second part. Otherwise it returns only the polls whose partner is a dummy.
+    pub has_second_part: bool,
     header: FetchHeader,
     ranges: Vec<StridedRange>,
     /// The rows that each pass adds.
@@ -58,7 +60,7 @@ impl Cycle {
 impl ScanForecast {
     pub(super) fn new(
         inputs: PublicInputs,
-        header: FetchHeader,
+        (header, has_second_part): (FetchHeader, bool),
         [pass_rows, first_row]: [u64; 2],
         own_ages: OwnAges,
         sweep: &Sweep,
@@ -73,9 +75,10 @@ impl ScanForecast {
         };
         let ranges = header.window.iter_ranges(levels, inputs.round).collect();
         let swept_rows = sweep.find_swept_rows(levels, &header.window).unwrap_or_default();
-        let sweep = (swept_rows, sweep.count_remaining_fetches(&inputs, &header.window) / PASS_ROUNDS);
+        let sweep = (swept_rows, sweep.count_remaining_parts(&inputs, &header.window) / PASS_ROUNDS);
         Self {
             inputs,
+            has_second_part,
             header,
             ranges,
             pass_rows,
@@ -89,7 +92,13 @@ impl ScanForecast {
     /// Returns the forecast for another `header` than the schedule's.
     #[cfg(feature = "lab")]
     pub fn replace_header(self, header: FetchHeader) -> Self {
-        Self::new(self.inputs, header, [self.pass_rows, self.first_row], self.own_ages, &Sweep::default())
+        Self::new(
+            self.inputs,
+            (header, self.has_second_part),
+            [self.pass_rows, self.first_row],
+            self.own_ages,
+            &Sweep::default(),
+        )
     }
 
     /// Returns the header of the fetch.
@@ -122,7 +131,7 @@ impl ScanForecast {
     }
 
     fn get_pass(&self) -> u64 {
-        self.inputs.round / PASS_ROUNDS
+        self.header.window.get_pass(self.inputs.round)
     }
 
     /// Returns the slots from `first_slot` on in the `passes`, which count from the current one.

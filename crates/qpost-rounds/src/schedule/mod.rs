@@ -1,4 +1,4 @@
-//! The public half of a fetch: its window and its columns.
+//! The public half of a fetch: whether it has polls, and their window.
 //!
 //! This module must import nothing from its crate. Its inputs are rounds, row counts, which replies arrived and what their
 //! gateways reported, all of which servers know. `journal/strided-windows.md` has the runs behind each constant.
@@ -14,8 +14,9 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use qpost_protocol::codec::hash_value;
-use qpost_protocol::poll::{FetchHeader, FetchScheme, IDLE_NICENESS, LongRequest, PriorityLimit};
+use qpost_protocol::poll::{
+    FetchHeader, FetchScheme, FetchWidth, IDLE_NICENESS, LongRequest, PriorityLimit, is_poll_scheduled,
+};
 use qpost_protocol::table::{MAX_SENDER_SUBMISSIONS, TableExtent};
 use qpost_protocol::window::{Depth, Levels, MAX_REPEAT_LAG, PASS_ROUNDS, PHASE_COUNT, REPEATED_LEVEL_COUNT, Window};
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -49,11 +50,33 @@ pub struct PublicInputs {
     pub mailbox_count: usize,
     /// That of the client's epoch.
     pub scheme: FetchScheme,
-    /// Whether the fetch is narrow, which raises its cost.
-    pub is_narrow: bool,
+    /// The widest batches that the evidence of altered replies allows. Narrower ones raise the cost.
+    pub max_width: FetchWidth,
+    /// Whether it has a routine canary, and so leaves the rest of its pass to the next round. The header does not show that.
+    pub has_routine_canary: bool,
 }
 
-/// What a gateway's reply to a fetch shows without its secrets.
+impl PublicInputs {
+    /// Returns the inputs of a client with one mailbox, which has no evidence of altered replies and no canary.
+    pub fn new(round: Round, mailbox: ClientId, scheme: FetchScheme) -> Self {
+        Self {
+            round,
+            mailbox,
+            mailbox_index: 0,
+            mailbox_count: 1,
+            scheme,
+            max_width: FetchWidth::Whole,
+            has_routine_canary: false,
+        }
+    }
+
+    /// Returns the round and the mailbox.
+    pub fn get_id(&self) -> SubmissionId {
+        SubmissionId { round: self.round, client: self.mailbox }
+    }
+}
+
+/// What the first part of a gateway's reply to a fetch shows without its secrets.
 #[derive(Clone, Copy, Default)]
 pub struct ReplySummary {
     /// Whether it has the size of six cells, whatever they hold.
@@ -103,8 +126,7 @@ pub struct Schedule {
     version_round: Round,
     /// The moving average of the rows per round, or 0 before the second reply.
     round_rows: u64,
-    /// By half of the columns.
-    own_ages: [OwnAges; 2],
+    own_ages: OwnAges,
     sweep: Sweep,
     table: KnownTable,
     #[serde(skip)]
@@ -114,20 +136,26 @@ pub struct Schedule {
 /// What a schedule forgets when its process ends.
 #[derive(Clone, Default)]
 struct RecentFetches {
-    /// The round of the latest fetch, and whether it read the upper half.
-    latest_fetch: Option<(Round, bool)>,
-    /// The round of the commit of the latest mailbox reply.
-    commit_round: Option<Round>,
-    /// The fetches that wait for their cells.
-    unanswered: BTreeMap<Round, FetchHeader>,
+    /// The round of the latest fetch.
+    latest_round: Option<Round>,
+    /// That of the latest fetch with polls.
+    latest_poll_round: Option<Round>,
+    /// That of the latest fetch with a second part, unless its first part has shown a failure.
+    second_part_round: Option<Round>,
+    /// Whether the latest mailbox reply arrived after the next fetch was built, or preceded its round's commit. Polls follow that commit.
+    is_commit_late: bool,
+    /// The window of each fetch that waits for its cells, and whether it has a second part.
+    unanswered: BTreeMap<Round, (Window, bool)>,
     /// Whether the latest reply arrived after the next fetch was built.
     are_replies_late: bool,
-    /// By half: the passes with a fetch whose last levels that half has not scanned.
-    unscanned_passes: [BTreeSet<u64>; 2],
+    /// The passes with a fetch whose last levels have not been scanned.
+    unscanned_passes: BTreeSet<u64>,
     backoff: OldRowBackoff,
     priority_limit: PriorityLimit,
     /// The latest round in which that limit refused a long fetch.
     refusal_round: Option<Round>,
+    /// The latest round whose fetch got a reply without cells.
+    deferral_round: Option<Round>,
     /// Whether the latest request was only for the rows of the lowest own age.
     is_request_reduced: bool,
 }
@@ -141,65 +169,72 @@ impl Schedule {
     /// Returns a schedule that has learned of `rows` in `version_round`, and has scanned none of them.
     pub fn from_unscanned_rows(rows: Range<u64>, version_round: Round) -> Self {
         let mut schedule = Self { first_row: rows.start, version: rows.end, version_round, ..Self::default() };
-        schedule.own_ages.iter_mut().for_each(|ages| ages.add_rows(rows.clone()));
+        schedule.own_ages.add_rows(rows.clone());
         schedule.sweep.record_absence(rows, u64::MAX);
         schedule
     }
 
+    /// Returns whether the fetch `id` has polls. It has none if the second part of the previous round's reply provides its six cells.
+    /// A lost reply thus delays every new cell by only one round.
+    pub fn has_polls(&self, id: SubmissionId) -> bool {
+        let follows_first_part = self.recent.second_part_round.is_some_and(|round| round.saturating_add(1) == id.round);
+        !follows_first_part || self.recent.is_latest_fetch_lost()
+    }
+
     /// Returns the header of the fetch of `inputs.round`.
     pub fn choose_header(&mut self, inputs: &PublicInputs) -> FetchHeader {
-        let (&PublicInputs { round, ref scheme, is_narrow, .. }, is_lost) =
-            (inputs, self.recent.is_latest_fetch_lost());
-        let is_upper_half = match self.recent.latest_fetch {
-            // Answered fetches alternate between the halves, so a lost one delays every new cell by one round.
-            Some((_, was_upper_half)) => was_upper_half == is_lost,
-            // With a fixed rule, some pattern of short sessions would always read the same half.
-            None => hash_value("first half", &round)[0] % 2 == 1,
-        };
+        let (&PublicInputs { round, ref scheme, .. }, is_mailbox_only) = (inputs, !self.has_polls(inputs.get_id()));
+        self.update_unscanned_passes(&scheme.levels, round);
+        // Lost replies do not count, or a slow link would get ever more of the large ones.
+        let was_offline =
+            self.recent.latest_round.replace(round).is_none_or(|other| other.abs_diff(round) > REPLY_ROUNDS);
+        // Otherwise they precede the scheduled polls, and do not arrive together with a first part.
+        let has_all_sums = was_offline || (round + 1 + u64::from(inputs.mailbox.0)).is_multiple_of(ALL_SUMS_PERIOD);
+        if is_mailbox_only {
+            return FetchHeader { is_mailbox_only, has_all_sums, ..FetchHeader::default() };
+        }
         let depth = if self.version == 0 || self.version_round.abs_diff(round) > MAX_VERSION_AGE_ROUNDS {
             Depth::Dense
         } else {
-            self.recent.backoff.choose_depth(round / PASS_ROUNDS, is_lost)
+            self.recent.backoff.choose_depth(round / PASS_ROUNDS, self.recent.is_latest_fetch_lost())
         };
         let phase = get_phase(inputs.mailbox_index as u64, inputs.mailbox_count as u64);
-        let repeat_lag = self.choose_repeat_lag(&scheme.levels, round, is_upper_half);
-        let window = Window { end: self.version, depth, phase, repeat_lag, ..Window::default() };
-        // Lost replies do not count, or a slow link would get ever more of the large ones.
-        let was_offline = self.recent.latest_fetch.is_none_or(|(other, _)| other.abs_diff(round) > REPLY_ROUNDS);
-        let has_all_sums = was_offline || (round + u64::from(inputs.mailbox.0)).is_multiple_of(ALL_SUMS_PERIOD);
-        let mut header =
-            FetchHeader { window, is_upper_half, is_narrow, has_all_sums, request: LongRequest::default() };
+        let is_repetition = !is_poll_scheduled(inputs.get_id()) && !was_offline;
+        let has_previous_pass = is_repetition && round.is_multiple_of(PASS_ROUNDS);
+        let mut window = Window { end: self.version, depth, phase, has_previous_pass, ..Window::default() };
+        window.repeat_lag =
+            self.recent.unscanned_passes.first().map_or(0, |&other| window.get_pass(round).saturating_sub(other) as u8);
+        let mut header = FetchHeader { window, max_width: inputs.max_width, has_all_sums, ..FetchHeader::default() };
         self.add_lagging_rows(inputs, &mut header);
         header.window.pages = self.table.choose_pages(&header.window, self.first_row);
-        self.recent.unanswered.retain(|other, _| other.abs_diff(round) <= REPLY_ROUNDS);
-        self.recent.unanswered.insert(round, header);
-        self.recent.latest_fetch = Some((round, is_upper_half));
+        // A session's first mailbox reply names cells that the next round should poll, and the session may not last longer.
+        let has_second_part = is_poll_scheduled(inputs.get_id()) && !was_offline && !inputs.has_routine_canary;
+        let recent = &mut self.recent;
+        recent.unanswered.retain(|other, _| other.abs_diff(round) <= REPLY_ROUNDS);
+        recent.unanswered.insert(round, (header.window, has_second_part));
+        (recent.latest_poll_round, recent.second_part_round) = (Some(round), has_second_part.then_some(round));
         header
     }
 
-    /// Returns the passes since the oldest one that the half has missed, or 0. The last levels scan a row only once each.
-    fn choose_repeat_lag(&mut self, levels: &Levels, round: Round, is_upper_half: bool) -> u8 {
+    /// Adds the pass of `round` to those that a window should repeat if it is missed. The last levels scan a row only once each.
+    fn update_unscanned_passes(&mut self, levels: &Levels, round: Round) {
         let (pass, recent) = (round / PASS_ROUNDS, &mut self.recent);
         let first_repeated = levels.iter_levels().nth(levels.get_level_count() - REPEATED_LEVEL_COUNT);
         let has_old_rows = first_repeated.is_some_and(|level| self.first_row + level.distances.start < self.version);
-        let is_new_pass = recent.latest_fetch.is_none_or(|(latest_round, _)| latest_round / PASS_ROUNDS != pass);
-        for passes in &mut recent.unscanned_passes {
-            passes.retain(|&other| (other..=other + u64::from(MAX_REPEAT_LAG)).contains(&pass));
-            passes.extend((has_old_rows && is_new_pass).then_some(pass));
-        }
-        recent.unscanned_passes[usize::from(is_upper_half)].first().map_or(0, |other| (pass - other) as u8)
+        let is_new_pass = recent.latest_round.is_none_or(|latest_round| latest_round / PASS_ROUNDS != pass);
+        recent.unscanned_passes.retain(|&other| (other..=other + u64::from(MAX_REPEAT_LAG)).contains(&pass));
+        recent.unscanned_passes.extend((has_old_rows && is_new_pass).then_some(pass));
     }
 
-    /// Adds the request for the next round to `header`, and the lagging ranges if the latest request was admitted.
+    /// Adds the request for the next polls to `header`, and the lagging ranges if the latest request was admitted.
     fn add_lagging_rows(&mut self, inputs: &PublicInputs, header: &mut FetchHeader) {
-        let (&PublicInputs { round, mailbox: client, ref scheme, .. }, half) =
-            (inputs, usize::from(header.is_upper_half));
+        let &PublicInputs { round, ref scheme, .. } = inputs;
         // After an absence, this estimate lets the second fetch be long without displacing one that was admitted.
         let new_row_count = round.saturating_sub(self.version_round).saturating_mul(self.round_rows);
         let next_window = Window::from_end(self.version.saturating_add(new_row_count));
-        let mut next_ages = self.own_ages[1 - half].clone();
+        let mut next_ages = self.own_ages.clone();
         next_ages.add_rows(self.version..next_window.end);
-        let lagging = self.own_ages[half].list_lagging_rows(&scheme.levels, self.version);
+        let lagging = self.own_ages.list_lagging_rows(&scheme.levels, self.version);
         let next_lagging = next_ages.list_lagging_rows(&scheme.levels, next_window.end);
         let lowest_age = lagging.get_lowest_age().into_iter().chain(next_lagging.get_lowest_age()).min();
         let is_sweep_due = self.sweep.extend_window(&scheme.levels, next_window).is_long();
@@ -213,9 +248,11 @@ impl Schedule {
         };
 
         let recent = &mut self.recent;
-        if header.window.depth == Depth::Full {
+        // The budget that has deferred a fetch has no room for its repetition either.
+        let follows_deferral = !is_poll_scheduled(inputs.get_id()) && recent.deferral_round == round.checked_sub(1);
+        if header.window.depth == Depth::Full && !follows_deferral {
             let window = extend_window(&lagging, header.window, recent.is_request_reduced);
-            let demand = scheme.get_demand(SubmissionId { round, client }, &FetchHeader { window, ..*header });
+            let demand = scheme.get_demand(inputs.get_id(), &FetchHeader { window, ..*header });
             if recent.priority_limit.admits_demand(demand) {
                 header.window = window;
             } else {
@@ -223,6 +260,8 @@ impl Schedule {
             }
         }
         recent.is_request_reduced = recent.refusal_round.is_some_and(|other| other.abs_diff(round) < PASS_ROUNDS);
+        next_ages.record_scan(&scheme.levels, &header.window);
+        let next_lagging = next_ages.list_lagging_rows(&scheme.levels, next_window.end);
         let next_window = extend_window(&next_lagging, next_window, recent.is_request_reduced);
         header.request = LongRequest::new(next_window.count_lagging_entries(&scheme.levels), header.request.niceness);
     }
@@ -230,16 +269,21 @@ impl Schedule {
     /// Returns what the fetch with `header` covers, and what the later fetches of all the client's mailboxes probably will.
     pub fn forecast_scans(&self, inputs: &PublicInputs, header: FetchHeader) -> ScanForecast {
         let pass_rows = Some(PASS_ROUNDS.saturating_mul(self.round_rows)).filter(|&row_count| row_count > 0);
-        let own_ages = self.own_ages[usize::from(header.is_upper_half)].clone();
+        let has_second_part = self.recent.second_part_round == Some(inputs.round);
         let pass_rows = pass_rows.unwrap_or(inputs.scheme.levels.get_level_entries());
-        ScanForecast::new(*inputs, header, [pass_rows, self.first_row], own_ages, &self.sweep)
+        ScanForecast::new(
+            *inputs,
+            (header, has_second_part),
+            [pass_rows, self.first_row],
+            self.own_ages.clone(),
+            &self.sweep,
+        )
     }
 
     /// Returns the oldest row that is due in every pass.
     pub fn find_first_dense_row(&self, levels: &Levels) -> u64 {
-        let lagging = self.own_ages.iter().map(|ages| ages.list_lagging_rows(levels, self.version));
-        let lagging_rows = lagging.filter_map(|lagging| lagging.find_first_dense_row());
-        lagging_rows.fold(self.version.saturating_sub(levels.get_dense_rows()), u64::min)
+        let lagging_row = self.own_ages.list_lagging_rows(levels, self.version).find_first_dense_row();
+        lagging_row.into_iter().fold(self.version.saturating_sub(levels.get_dense_rows()), u64::min)
     }
 
     /// Lets no row before `first_row` lag, as if the client had been online while they were published.
@@ -254,7 +298,7 @@ impl Schedule {
             self.table = KnownTable::default();
         }
         (self.first_row, self.version) = (self.first_row.min(row_count), self.version.min(row_count));
-        self.own_ages.iter_mut().for_each(|ages| ages.retain_rows(&(0..row_count)));
+        self.own_ages.retain_rows(&(0..row_count));
         self.sweep.retain_rows(&(0..row_count));
     }
 
@@ -273,7 +317,7 @@ impl Schedule {
                 self.sweep.record_absence(self.version..rows.end, line_count.min(max_line_count));
             }
             self.sweep.retain_rows(&rows);
-            self.recent.commit_round = Some(commit_round);
+            self.recent.is_commit_late = commit_round < round || self.recent.latest_round != Some(round);
         }
         if rows.end <= self.version {
             return;
@@ -283,36 +327,46 @@ impl Schedule {
             self.round_rows =
                 if self.round_rows == 0 { round_rows } else { (3 * self.round_rows + round_rows + 2) / 4 };
         }
-        for ages in &mut self.own_ages {
-            ages.add_rows(self.version..rows.end);
-            ages.retain_rows(&rows);
-        }
+        self.own_ages.add_rows(self.version..rows.end);
+        self.own_ages.retain_rows(&rows);
         (self.first_row, self.version) = (rows.start, rows.end);
     }
 
-    /// Records a reply to the fetch of `inputs.round`. Several can arrive, and the best one counts.
+    /// Records the first part of a reply to the fetch of `inputs.round`. Several can arrive, and the best one counts.
     pub fn record_reply(&mut self, inputs: &PublicInputs, reply: ReplySummary) {
         let recent = &mut self.recent;
         if reply.priority_limit != PriorityLimit::Unknown {
             recent.priority_limit = reply.priority_limit;
         }
-        let header = reply.has_cells.then(|| recent.unanswered.remove(&inputs.round)).flatten();
-        let Some(FetchHeader { window, is_upper_half, .. }) = header else { return };
-        recent.are_replies_late = recent.latest_fetch.is_some_and(|(latest_round, _)| latest_round != inputs.round);
-        self.own_ages[usize::from(is_upper_half)].record_scan(&inputs.scheme.levels, &window);
-        if window.depth == Depth::Full && !reply.is_failure {
-            self.sweep.record_scan(inputs, &window);
+        if !reply.has_cells {
+            recent.deferral_round = Some(inputs.round);
+        }
+        let fetch = reply.has_cells.then(|| recent.unanswered.remove(&inputs.round)).flatten();
+        let Some((window, has_second_part)) = fetch else { return };
+        recent.are_replies_late = recent.latest_round != Some(inputs.round);
+        // Narrow fetches can stay suspect although their cells are correct.
+        if reply.is_failure && inputs.max_width != FetchWidth::Narrow {
+            recent.second_part_round.take_if(|round| *round == inputs.round);
+        }
+        let is_complete = window.depth == Depth::Full && !reply.is_failure;
+        if is_complete {
             recent.backoff.record_success(reply.has_few_repliers);
-            for lag in [0, window.repeat_lag] {
-                let pass = (inputs.round / PASS_ROUNDS).saturating_sub(lag.into());
-                recent.unscanned_passes[usize::from(is_upper_half)].remove(&pass);
-            }
+            self.sweep.record_scan(inputs, &window, 1 + u64::from(has_second_part));
+        }
+        if inputs.has_routine_canary {
+            return;
+        }
+        self.own_ages.record_scan(&inputs.scheme.levels, &window);
+        for lag in [0, window.repeat_lag].into_iter().filter(|_| is_complete) {
+            recent.unscanned_passes.remove(&window.get_pass(inputs.round).saturating_sub(lag.into()));
         }
     }
 }
 
 impl RecentFetches {
     fn is_latest_fetch_lost(&self) -> bool {
-        !self.are_replies_late && self.latest_fetch.is_some_and(|(round, _)| self.unanswered.contains_key(&round))
+        !self.are_replies_late
+            && !self.is_commit_late
+            && self.latest_poll_round.is_some_and(|round| self.unanswered.contains_key(&round))
     }
 }

@@ -1,6 +1,6 @@
 //! Which rows lag, because the common window has passed over them while the client was away.
 //!
-//! A row's *own age* counts the answered fetches of one half since a mailbox reply covered it. Its *common age* is its
+//! A row's *own age* counts the answered fetches with polls since a mailbox reply covered it. Its *common age* is its
 //! distance from the newest row, in units of a level's entries.
 
 use std::ops::Range;

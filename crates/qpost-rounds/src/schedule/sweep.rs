@@ -24,8 +24,8 @@ pub struct Sweep {
     rows: Range<u64>,
     /// An upper bound of the missed lines of the sender table.
     line_count: u64,
-    /// The answered fetches that have scanned all of `rows` at the sweep's stride or a smaller one.
-    fetch_count: u64,
+    /// The parts of the replies that have scanned all of `rows` at the sweep's stride or a smaller one.
+    part_count: u64,
 }
 
 /// Returns the level whose stride a sweep has, and the least distance of a swept row.
@@ -76,20 +76,20 @@ impl Sweep {
         (due_rows.is_empty() || has_due_rows).then(|| self.rows.clone())
     }
 
-    /// Returns the further answered fetches after which the sweep ends. In all, they suffice for every short page of the missed
+    /// Returns the further parts of replies after which the sweep ends. In all, they suffice for every short page of the missed
     /// lines, for mail that has arrived at the rate of the polls, and for a quarter more.
-    pub fn count_remaining_fetches(&self, inputs: &PublicInputs, window: &Window) -> u64 {
+    pub fn count_remaining_parts(&self, inputs: &PublicInputs, window: &Window) -> u64 {
         let line_count = self.line_count.min(window.pages.end_line - window.pages.first_line);
         let blocks = PageGeometry::new(PageShape::Short, inputs.scheme.code).get_blocks(&(0..line_count));
         let page_count = blocks.end * window.pages.count_slices(PageShape::Short) * COLUMN_COUNT as u64;
-        let fetch_count = page_count / (FETCH_CELLS * inputs.mailbox_count) as u64 + self.line_count;
-        (fetch_count + fetch_count / 4).saturating_sub(self.fetch_count)
+        let part_count = page_count / (FETCH_CELLS * inputs.mailbox_count) as u64 + self.line_count;
+        (part_count + part_count / 4).saturating_sub(self.part_count)
     }
 
-    /// Counts an answered `window` that has all levels.
-    pub fn record_scan(&mut self, inputs: &PublicInputs, window: &Window) {
-        self.fetch_count += u64::from(self.find_swept_rows(&inputs.scheme.levels, window).is_some());
-        if self.count_remaining_fetches(inputs, window) == 0 {
+    /// Counts an answered `window` that has all levels, and whose reply has `new_count` parts.
+    pub fn record_scan(&mut self, inputs: &PublicInputs, window: &Window, new_count: u64) {
+        self.part_count += new_count * u64::from(self.find_swept_rows(&inputs.scheme.levels, window).is_some());
+        if self.count_remaining_parts(inputs, window) == 0 {
             *self = Self::default();
         }
     }

@@ -27,14 +27,8 @@ impl Mailbox {
     fn new(mailbox_index: usize, mailbox_count: usize) -> Self {
         let scheme =
             FetchScheme::from_parameters(&Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0), 500);
-        let inputs = PublicInputs {
-            round: FIRST_ROUND,
-            mailbox: ClientId(0),
-            mailbox_index,
-            mailbox_count,
-            scheme,
-            is_narrow: false,
-        };
+        let inputs =
+            PublicInputs { mailbox_index, mailbox_count, ..PublicInputs::new(FIRST_ROUND, ClientId(0), scheme) };
         let row_count = FIRST_ROUND * ROUND_ROWS;
         let mut mailbox =
             Self { inputs, schedule: Schedule::from_unscanned_rows(row_count..row_count, FIRST_ROUND - 1) };
@@ -42,7 +36,7 @@ impl Mailbox {
         mailbox
     }
 
-    /// Returns the headers of `round_count` rounds. Each gets its mailbox, and the reply that `get_reply` returns.
+    /// Returns the headers of `round_count` rounds. Each gets its mailbox, and if it has polls, the reply that `get_reply` returns.
     fn run_rounds(
         &mut self,
         round_count: usize,
@@ -61,7 +55,9 @@ impl Mailbox {
                     5000,
                 ),
             );
-            get_reply(index, &header).inspect(|&reply| self.schedule.record_reply(&self.inputs, reply));
+            get_reply(index, &header)
+                .filter(|_| !header.is_mailbox_only)
+                .inspect(|&reply| self.schedule.record_reply(&self.inputs, reply));
             self.inputs.round += 1;
             header
         };
@@ -69,8 +65,9 @@ impl Mailbox {
     }
 }
 
+/// Returns the indices of the `headers` with polls for which `predicate` holds.
 fn list_indices(headers: &[FetchHeader], predicate: impl Fn(&FetchHeader) -> bool) -> Vec<usize> {
-    (0..headers.len()).filter(|&index| predicate(&headers[index])).collect()
+    (0..headers.len()).filter(|&index| !headers[index].is_mailbox_only && predicate(&headers[index])).collect()
 }
 
 #[test]
@@ -94,11 +91,21 @@ fn outage_of_the_network_causes_no_long_window() {
 }
 
 #[test]
-fn half_repeats_after_a_lost_reply_but_not_while_all_replies_are_late() {
+fn polls_are_repeated_after_a_lost_or_suspect_reply_but_not_while_all_replies_are_late() {
     let list_repeats = |headers: Vec<FetchHeader>| {
-        Vec::from_iter((1..12).filter(|&index| headers[index].is_upper_half == headers[index - 1].is_upper_half))
+        assert!(headers.iter().step_by(2).all(|header| !header.is_mailbox_only));
+        Vec::from_iter((1..12).step_by(2).filter(|&index| !headers[index].is_mailbox_only))
     };
-    assert_eq!(list_repeats(Mailbox::new(0, 1).run_rounds(12, |index, _| (index != 4).then_some(SUCCESS))), [5]);
+    for failure in [None, Some(ReplySummary { is_failure: true, ..SUCCESS })] {
+        assert_eq!(
+            list_repeats(Mailbox::new(0, 1).run_rounds(12, |index, _| if index == 4 {
+                failure
+            } else {
+                Some(SUCCESS)
+            })),
+            [5]
+        );
+    }
     let mut mailbox = Mailbox::new(0, 1);
     let run_late_round = |_| {
         let header = mailbox.run_rounds(1, |_, _| None)[0];
@@ -109,26 +116,52 @@ fn half_repeats_after_a_lost_reply_but_not_while_all_replies_are_late() {
 }
 
 #[test]
-fn both_halves_scan_the_last_levels_of_every_pass_although_a_quarter_of_the_fetches_are_lost() {
-    let (mut mailbox, is_answered) = (Mailbox::new(0, 1), |index| index % 8 > 1);
-    let first_pass = mailbox.inputs.round / PASS_ROUNDS;
-    let headers = mailbox.run_rounds(200, |index, _| is_answered(index).then_some(SUCCESS));
-    let answered = headers.iter().enumerate().filter(|&(index, _)| is_answered(index));
-    let scans = BTreeSet::from_iter(answered.flat_map(|(index, header)| {
-        let pass = first_pass + index as u64 / PASS_ROUNDS;
-        [pass, pass - u64::from(header.window.repeat_lag)].map(|pass| (pass, header.is_upper_half))
-    }));
-    assert_eq!(scans.range((first_pass, false)..(first_pass + 90, false)).count(), 2 * 90);
+fn repeated_polls_cover_the_rows_of_the_lost_ones_in_either_phase() {
+    for client in 0..2 {
+        let mut mailbox = Mailbox::new(0, 1);
+        mailbox.inputs.mailbox = ClientId(client);
+        mailbox.run_rounds(2 + client as usize, |_, _| Some(SUCCESS));
+        let (round, headers) = (mailbox.inputs.round, mailbox.run_rounds(2, |_, _| None));
+        assert_eq!([0, 1].map(|index| headers[index].window.get_pass(round + index as u64)), [round / PASS_ROUNDS; 2]);
+    }
 }
 
 #[test]
-fn full_windows_back_off_to_one_pass_in_eight_while_they_fail_and_resume_after_a_success() {
+fn routine_canary_changes_only_the_second_part_and_the_next_fetch() {
+    let [plain, canary] = [false, true].map(|has_routine_canary| {
+        let mut mailbox = Mailbox::new(0, 1);
+        mailbox.inputs.has_routine_canary = has_routine_canary;
+        let header = mailbox.run_rounds(1, |_, _| Some(SUCCESS))[0];
+        let inputs = PublicInputs { round: mailbox.inputs.round - 1, ..mailbox.inputs };
+        (
+            header,
+            mailbox.schedule.forecast_scans(&inputs, header).has_second_part,
+            mailbox.schedule.has_polls(mailbox.inputs.get_id()),
+        )
+    });
+    assert_eq!((plain, canary), ((plain.0, true, false), (plain.0, false, true)));
+}
+
+#[test]
+fn last_levels_of_every_pass_are_scanned_although_a_quarter_of_the_fetches_are_lost() {
+    let (mut mailbox, is_answered) = (Mailbox::new(0, 1), |index| index % 8 > 1);
+    let first_pass = mailbox.inputs.round / PASS_ROUNDS;
+    let headers = mailbox.run_rounds(200, |index, _| is_answered(index).then_some(SUCCESS));
+    let answered = headers.iter().enumerate().filter(|&(index, header)| is_answered(index) && !header.is_mailbox_only);
+    let scans = BTreeSet::from_iter(answered.flat_map(|(index, header)| {
+        let pass = first_pass + index as u64 / PASS_ROUNDS;
+        [pass, pass - u64::from(header.window.repeat_lag)]
+    }));
+    assert_eq!(scans.range(first_pass..first_pass + 90).count(), 90);
+}
+
+#[test]
+fn full_windows_back_off_to_one_pass_in_seven_while_they_fail_and_resume_after_a_success() {
     let is_full = |header: &FetchHeader| header.window.depth == Depth::Full;
     for failure in [None, Some(ReplySummary { is_failure: true, ..SUCCESS }), Some(ReplySummary::default())] {
         let get_reply = |index, header: &_| if is_full(header) && index < 40 { failure } else { Some(SUCCESS) };
         let headers = Mailbox::new(0, 1).run_rounds(52, get_reply);
-        assert_eq!(list_indices(&headers, is_full), [0, 1, 2, 5, 10, 19, 34, 49, 50, 51]);
-        assert_ne!(headers[3].is_upper_half, headers[4].is_upper_half);
+        assert_eq!(list_indices(&headers, is_full), [0, 1, 2, 4, 8, 16, 30, 44, 46, 48, 50]);
     }
 }
 
@@ -136,7 +169,11 @@ fn full_windows_back_off_to_one_pass_in_eight_while_they_fail_and_resume_after_a
 fn full_windows_resume_within_a_pass_after_an_outage_of_all_polls() {
     for outage_rounds in 1..40 {
         let headers = Mailbox::new(0, 1).run_rounds(50, |index, _| (index >= outage_rounds).then_some(SUCCESS));
-        assert!(headers[outage_rounds + 2..].iter().all(|header| header.window.depth == Depth::Full));
+        assert!(
+            headers[outage_rounds + 2..]
+                .iter()
+                .all(|header| header.is_mailbox_only || header.window.depth == Depth::Full)
+        );
     }
 }
 
@@ -145,8 +182,8 @@ fn every_third_pass_omits_old_and_lagging_rows_while_few_servers_reply() {
     let mut mailbox = Mailbox::new(0, 1);
     mailbox.inputs.round += 598;
     let headers = mailbox.run_rounds(16, |_, _| Some(ReplySummary { has_few_repliers: true, ..SUCCESS }));
-    assert_eq!(list_indices(&headers, |header| header.window.depth == Depth::Recent), [6, 7, 12, 13]);
-    assert_eq!(list_indices(&headers, |header| !header.window.is_long()), [0, 6, 7, 12, 13]);
+    assert_eq!(list_indices(&headers, |header| header.window.depth == Depth::Recent), [6, 12]);
+    assert_eq!(list_indices(&headers, |header| !header.window.is_long()), [0, 6, 12]);
 }
 
 #[test]
@@ -155,7 +192,7 @@ fn refused_client_sends_short_fetches_whose_lagging_rows_do_not_age() {
     let (first_row, levels) = (mailbox.schedule.version, mailbox.inputs.scheme.levels);
     mailbox.inputs.round += absent_rounds;
     let get_reply = |limit: u64| Some(ReplySummary { priority_limit: limit.to_le_bytes().into(), ..SUCCESS });
-    for header in mailbox.run_rounds(300, |_, _| get_reply(1)) {
+    for header in mailbox.run_rounds(300, |_, _| get_reply(1)).into_iter().filter(|header| !header.is_mailbox_only) {
         let requested_count = u64::from(header.request.size) * 128;
         assert!(
             !header.window.is_long() && requested_count.abs_diff(absent_rounds * ROUND_ROWS) < 10_000,
@@ -166,10 +203,13 @@ fn refused_client_sends_short_fetches_whose_lagging_rows_do_not_age() {
     let is_dense = |header: &FetchHeader| {
         (0..4).all(|round| header.window.find_row_entry(&levels, round, first_row + 5000).is_some())
     };
-    assert_eq!(list_indices(&headers, is_dense), Vec::from_iter(1..29));
+    assert_eq!(list_indices(&headers, is_dense), Vec::from_iter((2..29).step_by(2)));
     // The sweep ends when the last row of the absence expires.
     let (swept, later) = headers[1999..].split_at(RETENTION_ROUNDS as usize - 1999 - 299);
-    assert!(swept.iter().all(is_sweep) && later.iter().all(|header| !header.window.is_long()));
+    assert!(
+        swept.iter().all(|header| header.is_mailbox_only || is_sweep(header))
+            && later.iter().all(|header| !header.window.is_long())
+    );
 }
 
 fn is_sweep(FetchHeader { window, request, .. }: &FetchHeader) -> bool {

@@ -92,7 +92,7 @@ async fn send_response(
     let step = match response {
         Response::Acknowledgement { .. } => acknowledgement,
         Response::Mailbox { .. } => mailbox,
-        Response::Polls { .. } => polls,
+        Response::Polls { .. } | Response::SecondPart { .. } => polls,
         Response::Epoch { .. } => epoch,
         Response::Directory { .. }
         | Response::DirectoryDigest(_)

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
-use qpost_protocol::poll::FetchScheme;
+use qpost_protocol::poll::{FetchScheme, FetchWidth};
 use qpost_protocol::query::HealthReport;
 
 use self::history::{CommitHistory, record_commits};
@@ -84,7 +84,7 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
     let is_absent = |&&id: &&_| !connected.contains(id) && state.epoch.find_holder_index(id).is_none();
     HealthReport {
         lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
-        reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true),
+        reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(FetchWidth::Narrow),
         idle_poll_round_count: monitoring.count_idle_poll_rounds(),
         is_certified_epoch_refused: monitoring.context.is_fenced()
             || Monitoring::is_certified_epoch_refused(state, monitoring.context.get_round()),

@@ -36,15 +36,18 @@ const QUEUE_POOL_BYTES: usize = 256 << 20;
 fn get_max_dealing_elements(parameters: &Parameters, fetch_lanes: usize) -> usize {
     let long_elements = (get_long_budget(parameters) / SELECTOR_ELEMENT_COST) as usize + MAX_SELECTOR_LENGTH;
     let short_elements = derive_selector_length(parameters).max(LONG_POLL_ELEMENTS);
-    let poll_elements = parameters.client_capacity * short_elements + long_elements;
+    // Two units of the budget are at most one batch per column.
+    let poll_elements = qpost_protocol::poll::get_batch_budget(parameters).min(2 * parameters.client_capacity)
+        * short_elements
+        + long_elements;
     // The factor covers partly filled sharings, and the halved lanes of a robust attempt.
     3 * FETCH_CELLS * poll_elements / fetch_lanes.min(LONG_POLL_ELEMENTS)
 }
 
-/// Returns a bound on the elements that a key holder returns to a gateway, which may serve 16 times its part of the clients.
+/// Returns a bound on the elements that a key holder returns to a gateway, which may serve 16 times its part of the scheduled polls.
 fn get_max_reply_elements(parameters: &Parameters, member_count: usize, code: Code) -> usize {
-    (16 * parameters.client_capacity.div_ceil(member_count)).min(parameters.client_capacity)
-        * FETCH_CELLS
+    (8 * parameters.client_capacity.div_ceil(member_count)).min(parameters.client_capacity)
+        * COLUMN_COUNT
         * code.get_group_codewords()
 }
 
@@ -385,7 +388,9 @@ mod tests {
             }
             let lanes = Lanes::choose(server_count, live_count, threshold).mailbox;
             let mailbox_bytes = (MAILBOX_ELEMENTS.div_ceil(lanes) + 2) * ELEMENT_BYTES;
-            let poll_bytes = FetchScheme::from_epoch(&epoch).get_reply_share_length(true) * ELEMENT_BYTES;
+            let poll_bytes = FetchScheme::from_epoch(&epoch)
+                .get_reply_share_length(qpost_protocol::poll::FetchWidth::Narrow)
+                * ELEMENT_BYTES;
             let frame_bytes = fetch_counts.iter().max().unwrap() * (poll_bytes.max(mailbox_bytes) + CLIENT_BYTES);
             let limits = derive_limits(&parameters, server_count, threshold, code);
             let max_bytes = limits.frame_bytes[&(Topic::Reply as u8)];

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
 use qpost_field::{Fp, get_party_point};
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::poll::FetchContext;
+use qpost_protocol::poll::{FetchContext, FetchWidth};
 use qpost_protocol::reply::PollFormat;
 use qpost_protocol::{ClientId, Round, ServerId};
 use qpost_server::Observer;
@@ -34,12 +34,13 @@ struct ShareMover {
 
 impl Observer for ShareMover {
     fn intercept_poll_share(&self, _: &LinkKey, context: &FetchContext, _: PollFormat, share: &mut [Fp]) {
-        if context.header.is_narrow {
+        let is_narrow = context.header.max_width == FetchWidth::Narrow;
+        if is_narrow {
             self.narrow_fetch.lock().get_or_insert((context.id.round, context.id.client));
         }
-        let roots = self.honest_servers.clone().take(context.scheme.get_reply_quorum(context.header.is_narrow) - 1);
+        let roots = self.honest_servers.clone().take(context.scheme.get_reply_quorum(context.header.max_width) - 1);
         let error: Fp = roots.map(|root| get_party_point(self.server) - get_party_point(root)).product();
-        if self.altered_widths[usize::from(context.header.is_narrow)] {
+        if self.altered_widths[usize::from(is_narrow)] {
             share.iter_mut().for_each(|element| *element += error);
         }
     }
@@ -83,8 +84,8 @@ fn run_collusion(honest_count: u16, altered_widths: [[bool; 2]; 2]) -> (Round, u
 /// Of 14 repliers, 12 agree on the wrong codeword, and only 2 honest ones differ.
 #[test]
 fn colluders_that_make_a_few_honest_shares_look_wrong_cause_narrow_fetches_after_three_replies() {
-    // The first altered replies are those of round 2.
-    assert_eq!(run_collusion(11, [[true; 2], [false; 2]]), (5, 3 * CLIENT_COUNT));
+    // The first altered replies are those of round 2, or of round 3 for the other half of the clients.
+    assert_eq!(run_collusion(11, [[true; 2], [false; 2]]), (5, (3 + 2) * CLIENT_COUNT / 2));
 }
 
 /// All 12 repliers agree on the wrong codeword.

@@ -92,7 +92,8 @@ fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, byz
             assert_eq!(log.live_counts, BTreeSet::from([server_count]), "{malformation:?}");
         }
         for fetch in (first_round..first_round + 3).flat_map(|round| [(round, ClientId(0)), (round, ClientId(1))]) {
-            let is_answered = cluster.servers.iter().any(|server| server.log.lock().answered_polls.contains(&fetch));
+            let is_answered =
+                cluster.servers.iter().any(|server| server.log.lock().fetches_with_cells.contains(&fetch));
             assert!(is_answered, "{malformation:?}: fetch {fetch:?}");
         }
         let delivered = cluster.servers[0].log.lock().delivered.clone();

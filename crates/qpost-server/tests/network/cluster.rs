@@ -55,6 +55,8 @@ pub struct ServerLog {
     pub fetch_times: BTreeMap<(Round, ClientId), Vec<Instant>>,
     /// The fetches whose polled cells it has decoded and sent as the gateway.
     pub answered_polls: BTreeSet<(Round, ClientId)>,
+    /// Those, and the next fetch of each whose second part it has sent.
+    pub fetches_with_cells: BTreeSet<(Round, ClientId)>,
     /// The time from each of those fetches to that reply.
     pub poll_delays: BTreeMap<(Round, ClientId), Duration>,
     /// The poll replies in which it has reported wrong shares as the gateway.
@@ -102,8 +104,12 @@ impl Observer for LogObserver {
             if matches!(outcome, PollOutcome::Decoded { .. }) {
                 let delay = log.fetch_times[&(round, client)][0].elapsed();
                 log.answered_polls.insert((round, client));
+                log.fetches_with_cells.insert((round, client));
                 log.poll_delays.insert((round, client), delay);
             }
+        }
+        if let &Response::SecondPart { round, .. } = response {
+            self.0.lock().fetches_with_cells.insert((round + 1, client));
         }
         if let &Response::Mailbox { round, .. } = response {
             self.0.lock().fetch_times.entry((round, client)).or_default().push(Instant::now());

@@ -13,9 +13,9 @@ use qpost_protocol::cell::build_cell;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{IdentitySeed, LinkKey, NetworkId, Secret};
-use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, FETCH_CELLS};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout};
 use qpost_protocol::poll::{
-    FetchContext, FetchHeader, FetchScheme, FetchUpload, LONG_POLL_ELEMENTS, Nonce, Window, list_gateways,
+    FetchContext, FetchHeader, FetchScheme, FetchUpload, FetchWidth, LONG_POLL_ELEMENTS, Nonce, Window, list_gateways,
 };
 use qpost_protocol::submission::{SubmissionUpload, split_submission};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Request, Response, ShareSource};
@@ -56,7 +56,7 @@ pub enum Malformation {
 struct Envelopes(#[serde(with = "qpost_field::dense")] Elements);
 
 /// The nonce, the header, the pad syndromes and the envelopes of a fetch.
-type FetchFields = (Nonce, Vec<u8>, ([u8; 32], Envelopes), Envelopes);
+type FetchFields = (Nonce, Vec<u8>, ([u8; 32], Envelopes), bool, Envelopes);
 
 struct Crafter<'a> {
     epoch: &'a Epoch,
@@ -127,16 +127,17 @@ impl Crafter<'_> {
     }
 
     /// The windows of odd clients are long, and the fetches of every third are narrow.
-    fn create_fetch(&mut self, keys: &[LinkKey], is_upper_half: bool) -> FetchUpload {
+    fn create_fetch(&mut self, keys: &[LinkKey], has_all_sums: bool) -> FetchUpload {
         let (scheme, ClientId(client)) = (FetchScheme::from_epoch(self.epoch), self.id.client);
         let end = u64::from(client) + u64::from(client % 2) * scheme.get_max_short_entries();
         let window = Window { end, ..Window::default() };
         let window = if client % 2 == 1 { window.with_lagging_rows(0..end, 0) } else { window };
-        let header = FetchHeader { window, is_upper_half, is_narrow: client % 3 == 0, ..FetchHeader::default() };
+        let max_width = if client % 3 == 0 { FetchWidth::Narrow } else { FetchWidth::Whole };
+        let header = FetchHeader { window, has_all_sums, max_width, ..FetchHeader::default() };
         let context =
             FetchContext { id: self.id, nonce: std::array::from_fn(|_| Fp::random(&mut self.rng)), scheme, header };
         let poll_length = if window.is_long() { LONG_POLL_ELEMENTS } else { scheme.get_selector_length(&window) };
-        let mut elements = [vec![Fp::ZERO; FETCH_CELLS * poll_length], self.draw_elements(FETCH_CELLS * poll_length)];
+        let mut elements = [vec![Fp::ZERO; COLUMN_COUNT * poll_length], self.draw_elements(COLUMN_COUNT * poll_length)];
         elements.rotate_left(usize::from(self.malformation == Malformation::RandomSelectors));
         let [own, other] = elements.map(|elements| FetchUpload::new(self.epoch, &context, keys, &elements, [0; 32]));
         if self.malformation == Malformation::WrongPadSyndromes {
@@ -156,7 +157,7 @@ impl Crafter<'_> {
         };
         let mut fields: FetchFields = decode(&encode(&own)).unwrap();
         let pairs = self.iter_holders().map(|index| (get_envelope(&own, index), get_envelope(&other, index)));
-        replace_envelopes(&mut fields.3.0, pairs, count);
+        replace_envelopes(&mut fields.4.0, pairs, count);
         decode(&encode(&fields)).unwrap()
     }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::poll::is_poll_scheduled;
+use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_server::Observer;
 
 use crate::bad_clients::start_cluster;
@@ -44,7 +45,9 @@ fn count_long_replies(slow_count: usize, scan_delay: Duration) -> usize {
         delays.extend(log.poll_delays.clone());
     }
     // A fetch is sent at 0.72 of a round, so this reply arrives in the first half of the next.
-    for round in SLOW_ROUNDS.start..14 {
+    for round in
+        (SLOW_ROUNDS.start..14).filter(|&round| is_poll_scheduled(SubmissionId { round, client: SHORT_CLIENT }))
+    {
         let delay = delays.get(&(round, SHORT_CLIENT));
         assert!(delay.is_some_and(|&delay| delay < ROUND * 3 / 4), "round {round}: delay is {delay:?}");
     }

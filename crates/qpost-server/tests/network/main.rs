@@ -47,3 +47,4 @@ mod timeline;
 mod traffic;
 mod traffic_limit;
 mod used_invitations;
+mod whole_rows;

@@ -74,7 +74,7 @@ fn every_round_of_a_reencoding_delivers_and_answers_polls() {
     assert!(cluster.servers[0].log.lock().commits.iter().all(|&(_, attempt_count)| attempt_count == 1));
     cluster.assert_all_read(4);
     for round in 3..17 {
-        let is_answered = |server: &Server| server.log.lock().answered_polls.contains(&(round, ClientId(1)));
+        let is_answered = |server: &Server| server.log.lock().fetches_with_cells.contains(&(round, ClientId(1)));
         assert!(cluster.servers.iter().any(is_answered), "round {round}");
         assert!(cluster.servers[0].log.lock().commits.contains(&(round, 1)), "round {round}");
     }

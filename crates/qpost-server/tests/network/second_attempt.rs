@@ -9,7 +9,7 @@ use qpost_admin::ParameterChanges;
 use qpost_field::{Fp, add_scaled, compute_interpolation_matrix, get_lane_point, get_party_point};
 use qpost_protocol::codec::encode;
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::parameters::FETCH_CELLS;
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::poll::FetchContext;
 use qpost_protocol::reply::{PadSet, PollFormat, pad_poll_share};
 use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
@@ -193,7 +193,7 @@ impl Observer for ShareRecorder {
             add_scaled(share, -Fp::ONE, &pad);
             pad_poll_share(key, context, PollFormat { pad_set: PadSet::First, ..format }, share);
         }
-        let elements = share.iter().copied().step_by(share.len() / FETCH_CELLS).collect();
+        let elements = share.iter().copied().step_by(share.len() / COLUMN_COUNT).collect();
         self.view.lock().entry(context.id).or_default().entry(self.server).or_default().push(elements);
     }
 }
@@ -214,7 +214,7 @@ fn classify_polls(has_shared_pads: bool, has_mail: bool) -> BTreeMap<(Submission
         let pairs = Vec::from_iter(shares.iter().filter(|(_, shares)| shares.len() == PadSet::ALL.len()));
         assert!(pairs.len() >= 5, "{} servers have answered {id:?} twice, expected a reply quorum", pairs.len());
         let points = Vec::from_iter(pairs.iter().map(|(server, _)| get_party_point(server.0)));
-        for poll_index in 0..FETCH_CELLS {
+        for poll_index in 0..COLUMN_COUNT {
             let quotients = Vec::from_iter(pairs.iter().zip(&points).map(|((_, shares), &point)| {
                 (shares[0][poll_index] - shares[1][poll_index]) * (point - lane_point).inverse().unwrap()
             }));

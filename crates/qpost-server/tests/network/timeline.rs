@@ -138,13 +138,17 @@ fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_po
     cluster.simulation.run_for(ROUND * 6 / 10).unwrap();
     hosts.iter().for_each(|&host| cluster.simulation.resume_host(host));
     cluster.simulation.run_for(ROUND * 8 / 10).unwrap();
-    assert!((0.7..0.85).contains(&steady_delay) && get_commit_delay(&cluster) > 1.0, "steady_delay {steady_delay}");
+    let late_delay = get_commit_delay(&cluster);
+    assert!(
+        (0.7..0.85).contains(&steady_delay) && late_delay > 1.0,
+        "steady_delay {steady_delay}, late_delay {late_delay}"
+    );
 
     cluster.simulation.run_for(ROUND * 36 / 10).unwrap();
     assert!(get_commit_delay(&cluster) < steady_delay + 0.05, "{} after {steady_delay}", get_commit_delay(&cluster));
     for (round, client) in (3..8).flat_map(|round| [(round, ClientId(0)), (round, ClientId(1))]) {
         let is_answered =
-            cluster.servers.iter().any(|server| server.log.lock().answered_polls.contains(&(round, client)));
+            cluster.servers.iter().any(|server| server.log.lock().fetches_with_cells.contains(&(round, client)));
         assert!(is_answered, "round {round}, client {client}");
     }
 }

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_protocol::mailbox::SumSet;
-use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::poll::{FetchHeader, PriorityLimit, select_deferred_fetches};
 use qpost_protocol::position::Position;
+use qpost_protocol::reply::get_partner_column;
 use qpost_protocol::table::MAX_SENDER_SUBMISSIONS;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::schedule::{PublicInputs, ReplySummary, Schedule};
@@ -51,6 +52,8 @@ pub struct Model {
     /// The round from which the mailboxes hold cells.
     reset_round: Round,
     mailboxes: Vec<Schedule>,
+    /// The polls that the second parts of the latest round's replies complete, and the round and the header of their fetch.
+    second_parts: Vec<(Round, FetchHeader, Poll)>,
     /// It draws the faults. They are independent of the mail, which `mail_rng` draws.
     fault_rng: Rng,
     mail_rng: Rng,
@@ -77,6 +80,7 @@ impl Model {
             poll_count: 0,
             reset_round: 0,
             mailboxes: vec![Schedule::default(); mailbox_count],
+            second_parts: Vec::new(),
             mail_rng: Rng::seed_from_u64(!seed),
             fault_rng,
         }
@@ -179,16 +183,29 @@ impl Model {
         let mut fetches: Vec<(PublicInputs, FetchHeader, Vec<Poll>)> = Vec::new();
         for (mailbox_index, schedule) in self.mailboxes.iter_mut().enumerate() {
             let mailbox = ClientId(self.inputs.mailbox.0 + mailbox_index as u32);
-            let inputs = PublicInputs { mailbox, mailbox_index, ..self.inputs };
+            let id = SubmissionId { round, client: mailbox };
+            let has_routine_canary = schedule.has_polls(id) && self.network.has_canary(id);
+            let inputs = PublicInputs { mailbox, mailbox_index, has_routine_canary, ..self.inputs };
             self.backlog.add_mailbox(mailbox);
             let header = schedule.choose_header(&inputs);
-            let unanswered = Vec::from_iter(fetches.iter().flat_map(|fetch| &fetch.2));
-            let polls = self.backlog.choose_polls(&schedule.forecast_scans(&inputs, header), &unanswered);
+            let waiting = self.second_parts.iter().map(|(.., poll)| poll);
+            let unanswered = Vec::from_iter(fetches.iter().flat_map(|fetch| &fetch.2).chain(waiting));
+            let mut polls = self.backlog.choose_polls(&schedule.forecast_scans(&inputs, header), &unanswered);
+            if has_routine_canary {
+                let column = self.fault_rng.random_range(0..FETCH_CELLS);
+                (polls[column], polls[get_partner_column(column)]) = (None, None);
+            }
             fetches.push((inputs, header, polls.into_iter().flatten().collect()));
         }
         let ids = fetches.iter().map(|(inputs, header, _)| (SubmissionId { round, client: inputs.mailbox }, header));
         let (deferred, priority_limit) = self.admit_fetches(ids);
         self.publish_rounds(1, mail_count, 0);
+        // A client that has been away has lost them.
+        for (fetch_round, header, poll) in
+            std::mem::take(&mut self.second_parts).into_iter().filter(|part| part.0 + 1 == round)
+        {
+            self.answer_poll([fetch_round, round], header, poll, false);
+        }
         for (inputs, header, polls) in &fetches {
             if self.fault_rng.random_bool(self.loss_probability) {
                 continue;
@@ -203,13 +220,23 @@ impl Model {
             let reading = MailboxReading { sums, rows, table: summary.table, round };
             schedule.record_mailbox(round, summary);
             self.backlog.apply_reading(inputs.mailbox, Some(reading));
+            if header.is_mailbox_only {
+                continue;
+            }
             let has_cells = !deferred.contains(&SubmissionId { round, client: inputs.mailbox });
             schedule.record_reply(inputs, ReplySummary { has_cells, priority_limit, ..ReplySummary::default() });
             if !has_cells {
                 continue;
             }
             let is_altered = self.fault_rng.random_bool(self.alteration_probability);
-            polls.iter().for_each(|poll| self.answer_poll(inputs.round, *header, poll.clone(), is_altered));
+            for poll in polls {
+                if !is_altered && polls.iter().any(|other| other.get_column() == get_partner_column(poll.get_column()))
+                {
+                    self.second_parts.push((round, *header, poll.clone()));
+                } else {
+                    self.answer_poll([round; 2], *header, poll.clone(), is_altered);
+                }
+            }
             if let Some(position) = self.unread.range(Position { row: extent.first_row, column: 0 }..).next() {
                 assert!(self.backlog.find_lowest_pending_row(|_| true).is_some_and(|row| row <= position.row));
             }
@@ -234,13 +261,14 @@ impl Model {
         )
     }
 
-    fn answer_poll(&mut self, round: Round, header: FetchHeader, poll: Poll, is_altered: bool) {
+    /// Applies the reply to `poll` in the fetch of `round`, which arrives with those of the fetches of `reply_round`.
+    fn answer_poll(&mut self, [round, reply_round]: [Round; 2], header: FetchHeader, poll: Poll, is_altered: bool) {
         let content = if is_altered { Fp::random_nonzero(&mut self.mail_rng) } else { Fp::ONE };
-        let (scheme, window, columns) = (&self.network.scheme, &header.window, header.get_columns());
+        let (scheme, window) = (&self.network.scheme, &header.window);
         assert!(poll.to_target().find_entry(scheme, window, round).is_some());
         self.poll_count += 1;
         let column = poll.get_column();
-        assert!(columns.contains(&column));
+
         match poll {
             Poll::Cell(cell @ CellKey { position, sender }) => {
                 let cell_round = position.row / self.network.rows_per_round;
@@ -250,7 +278,7 @@ impl Model {
                 };
                 if !is_altered && sender.is_none_or(is_sender) && self.unread.remove(&position) {
                     self.backlog.remove_cell(cell, round);
-                    self.read_rounds.push(round + 1);
+                    self.read_rounds.push(reply_round + 1);
                 } else {
                     self.backlog.record_failure(cell, Some(&[content]), round);
                 }

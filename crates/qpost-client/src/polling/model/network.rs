@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::Parameters;
-use qpost_protocol::poll::{Demand, FetchScheme, PriorityLimit, get_long_budget, select_deferred_fetches};
+use qpost_protocol::poll::{Demand, FetchScheme, FetchWidth, PriorityLimit, get_long_budget, select_deferred_fetches};
 use qpost_protocol::table::TableExtent;
 use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_rounds::CANARY_PERIOD;
 use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
 /// The rounds for which a modelled client has been online, so that its newest rows have their own ages.
@@ -30,6 +32,8 @@ pub struct ModelNetwork {
     pub sender_count: u32,
     /// The rounds before the upgrade from protocol 3.
     pub legacy_round_count: u64,
+    /// Whether too few servers reply to verify the cells, as with whole rows in a large network.
+    pub has_canaries: bool,
 }
 
 impl ModelNetwork {
@@ -43,6 +47,7 @@ impl ModelNetwork {
             retention_rounds,
             sender_count: parameters.client_capacity as u32,
             legacy_round_count: 0,
+            has_canaries: scheme.get_max_width() == FetchWidth::Whole,
         }
     }
 
@@ -69,7 +74,14 @@ impl ModelNetwork {
 
     /// Returns the inputs of a client with one mailbox.
     pub fn create_inputs(&self, round: Round, mailbox: ClientId) -> PublicInputs {
-        PublicInputs { round, mailbox, mailbox_index: 0, mailbox_count: 1, scheme: self.scheme, is_narrow: false }
+        PublicInputs::new(round, mailbox, self.scheme)
+    }
+
+    /// Returns whether the fetch `id` has a routine canary, if it has polls. No two are consecutive.
+    pub fn has_canary(&self, id: SubmissionId) -> bool {
+        let draw_canary =
+            |round: Round| u32::from(hash_value("canary", &(round, id.client))[0]) < 256 / (CANARY_PERIOD - 1);
+        self.has_canaries && draw_canary(id.round) && !draw_canary(id.round.saturating_sub(1))
     }
 
     /// Returns the schedule of a mailbox that has always been online before `end_round`.
@@ -139,14 +151,17 @@ impl MassReturn {
         let requests = fetches.iter().map(|(id, header)| scheme.get_next_demand(*id, header));
         let priority_limit = PriorityLimit::from_requests(requests, *long_budget);
         let deferred = select_deferred_fetches(demands.iter().copied(), *long_budget);
-        for ((id, _), (_, schedule)) in fetches.iter().zip(&mut *schedules) {
+        for ((id, header), (_, schedule)) in fetches.iter().zip(&mut *schedules) {
             schedule.record_mailbox(round, network.summarize_mailbox(round));
             let reply = ReplySummary { has_cells: !deferred.contains(id), priority_limit, ..ReplySummary::default() };
-            schedule.record_reply(&network.create_inputs(round, id.client), reply);
+            if !header.is_mailbox_only {
+                schedule.record_reply(&network.create_inputs(round, id.client), reply);
+            }
         }
-        if fetches.iter().all(|(_, header)| header.request.size == 0) && demands.is_empty() {
-            schedules.clear();
-        }
+        let mut is_finished = fetches
+            .iter()
+            .map(|(_, header)| !header.is_mailbox_only && header.request.size == 0 && !header.window.is_long());
+        schedules.retain(|_| is_finished.next() == Some(false));
         RoundAdmission { demands, priority_limit }
     }
 }

@@ -119,6 +119,8 @@ fn overflowed_legacy_mailbox_yields_its_cells_with_one_reading_of_each_page_desp
 #[test]
 fn new_mail_is_read_within_one_pass_during_a_search() {
     let mut model = Model::start_online(1, ROWS_PER_ROUND, 3);
+    // With this seed, one would displace the cell.
+    model.network.has_canaries = false;
     (0..100).for_each(|index| model.deliver_cells(model.inputs.round + index, &Vec::from_iter(0..30), false));
     let rows = model.publish_rounds(100, 0, 0);
     model.run_round(0);

@@ -19,6 +19,7 @@ struct Case {
     cell_count: usize,
     loss_probability: f64,
     alteration_probability: f64,
+    has_canaries: bool,
 }
 
 const SINGLE_CELL: Case = Case {
@@ -28,6 +29,7 @@ const SINGLE_CELL: Case = Case {
     cell_count: 1,
     loss_probability: CHURN_LOSS_PROBABILITY,
     alteration_probability: 0.0,
+    has_canaries: true,
 };
 
 /// Returns the mean, the 99th percentile and the maximum of the rounds from the queuing or the return to the last read.
@@ -35,6 +37,7 @@ fn measure_rounds(name: &str, case: &Case, trial_count: u64) -> (f64, u64, u64) 
     let mut rounds = Vec::from_iter((0..trial_count).map(|seed| {
         let mut model = Model::start_online(case.mailbox_count, case.rows_per_round, seed);
         (model.loss_probability, model.alteration_probability) = (case.loss_probability, case.alteration_probability);
+        model.network.has_canaries = case.has_canaries;
         let burst_count = if case.absent_rounds == 0 { case.cell_count } else { 0 };
         model.publish_rounds(case.absent_rounds, case.cell_count - burst_count, 0);
         let round_count = model.drain_backlog(burst_count);
@@ -51,7 +54,9 @@ fn measure_rounds(name: &str, case: &Case, trial_count: u64) -> (f64, u64, u64) 
 #[test]
 fn single_cell_is_read_within_four_rounds_of_being_queued() {
     assert!(measure_rounds("1 cell", &SINGLE_CELL, 1000).1 <= 4);
-    assert_eq!(measure_rounds("1 cell, no loss", &Case { loss_probability: 0.0, ..SINGLE_CELL }, 200).2, 3);
+    let lossless = Case { loss_probability: 0.0, ..SINGLE_CELL };
+    assert!(measure_rounds("1 cell, no loss", &lossless, 1000).2 <= 4);
+    assert_eq!(measure_rounds("1 cell, no loss and no canary", &Case { has_canaries: false, ..lossless }, 200).2, 3);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use qpost_protocol::confirmation::Confirmation;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::mailbox::SumSet;
-use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
 use qpost_protocol::poll::{FetchContext, FetchShare, FetchUpload};
 use qpost_protocol::reply::{
     MailboxFormat, MailboxReply, PaddedShares, PollFormat, PollReply, pad_mailbox_share, pad_poll_share,
@@ -47,11 +47,15 @@ impl<'a> OpenedFetch<'a> {
         let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
         let context = shares[0].context;
         let first_lane = context.scheme.get_first_input_lane(context.id.client, &context.header.window);
-        let selectors = reconstruct_elements(
-            shares.into_iter().map(|share| share.shares).collect(),
-            context.scheme.input_lanes,
-            first_lane,
-        );
+        let selectors = if context.header.is_mailbox_only {
+            Vec::new()
+        } else {
+            reconstruct_elements(
+                shares.into_iter().map(|share| share.shares).collect(),
+                context.scheme.input_lanes,
+                first_lane,
+            )
+        };
         Self { epoch, keys, upload, context, selectors, fault }
     }
 
@@ -98,7 +102,7 @@ impl<'a> OpenedFetch<'a> {
     pub fn build_poll_reply(&self, rows: &[Vec<Vec<Fp>>]) -> PollReply {
         let (FetchContext { id, scheme, header, .. }, code, mut cells) =
             (self.context, self.epoch.get_code(), Vec::new());
-        for (column, selector) in header.get_columns().zip(self.selectors.chunks(self.selectors.len() / FETCH_CELLS)) {
+        for (column, selector) in self.selectors.chunks(self.selectors.len() / COLUMN_COUNT).enumerate() {
             let get_weight = |entry: Option<u64>| {
                 entry.map(get_entry_pair).map_or(Fp::ZERO, |[low, high]| selector[low] * selector[high])
             };
@@ -130,7 +134,7 @@ impl<'a> OpenedFetch<'a> {
         let format = PollFormat::from_threshold(self.epoch.threshold);
         let shares = self.pad_shares(&cells, |key, share| pad_poll_share(key, &self.context, format, share));
         let mut reply = PollReply::from_shares(self.epoch, &self.upload, format, &shares);
-        self.corrupt_values(&mut reply.values);
+        reply.second_part.iter_mut().chain([&mut reply.values]).for_each(|part| self.corrupt_values(part));
         reply
     }
 }

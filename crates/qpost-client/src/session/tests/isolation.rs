@@ -102,6 +102,8 @@ fn create_network_with_parameters(slow_name: &'static str, parameters: Parameter
     };
     network.start_wrapped_client(|environment| create_client(environment, 1), wrap_environment);
     network.add_faults(&[(8, Fault::LoseSubmissions), (11, Fault::DropPollReplies), (13, Fault::LyingServer)]);
+    // Only every second fetch has polls.
+    network.add_faults(&[(10, Fault::DropPollReplies), (14, Fault::LyingServer)]);
     network.run_rounds(3.0);
     (network, delay)
 }

@@ -98,14 +98,14 @@ fn a_client_reports_a_full_disk_and_resumes() {
     assert!(network.list_texts(1) == texts && get_problem(&network, 1).is_empty());
 }
 
-/// Limits the link of client 1, so that its upload takes `upload_duration` rounds.
+/// Limits the link of client 1, so that its mean upload takes `upload_duration` rounds. One with polls takes longer.
 fn create_slow_network(upload_duration: f64) -> Network {
     let mut network = Network::new(2);
     network.servers.lock().expects_repeats = true;
     network.run_rounds(4.0);
     let get_bytes =
         |event: &Event| if let Event::Traffic { bytes_sent, .. } = *event { Some(bytes_sent) } else { None };
-    let upload_bytes = network.clients[1].events.lock().iter().rev().find_map(get_bytes).unwrap();
+    let upload_bytes = network.clients[1].events.lock().iter().rev().filter_map(get_bytes).take(2).sum::<u64>() / 2;
     let seconds = upload_duration * create_parameters().get_round_duration().as_secs_f64();
     network
         .simulation

@@ -14,6 +14,9 @@ fn observe_client(junk_recipient: Option<ClientId>, prepare: impl Fn(&Network)) 
     network.add_faults(&[(2, Fault::LoseSubmissions), (4, Fault::DropPollReplies), (5, Fault::CorruptReplies)]);
     network.add_faults(&[(7, Fault::Refuse(Refusal::Unavailable)), (12, Fault::CorruptReplies)]);
     network.add_faults(&[(24, Fault::LyingServer), (25, Fault::LyingServer), (27, Fault::DropPollReplies)]);
+    // Only every second fetch has polls.
+    network.add_faults(&[(3, Fault::DropPollReplies), (13, Fault::CorruptReplies), (28, Fault::DropPollReplies)]);
+    network.add_faults(&[(17, Fault::DropSecondParts), (18, Fault::DropSecondParts)]);
     network.servers.lock().deliver_junk(JUNK_ROWS, junk_recipient);
     prepare(&network);
     network.run_rounds(9.8);

@@ -51,6 +51,8 @@ pub enum Fault {
     /// The gateway sends shares only to the members that suffice to save a submission.
     SkipMembers,
     DropPollReplies,
+    DropSecondParts,
+
     /// Another copy of each client uses the same gateway and another committee, and its dummy is the committed cell.
     OtherCopy,
     /// The same, but the other copy uses another gateway.
@@ -138,6 +140,8 @@ pub struct Servers {
     pub kept_cells: Vec<(SubmissionId, ClientId)>,
     pub submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
     fetches: Vec<(SubmissionId, Fetch)>,
+    /// The second parts of replies, which wait for the next deadline.
+    second_parts: Vec<(Outlet, Response)>,
     uploads: BTreeMap<SubmissionId, SubmissionUpload>,
     waiting_submits: BTreeMap<SubmissionId, Vec<WaitingSubmit>>,
 }
@@ -291,6 +295,7 @@ impl Servers {
             kept_cells,
             submissions,
             fetches,
+            second_parts: Vec::new(),
             uploads: BTreeMap::new(),
             waiting_submits: BTreeMap::new(),
         }
@@ -555,7 +560,8 @@ impl Servers {
     }
 
     fn answer_fetch(&mut self, id: SubmissionId, Fetch { epoch, upload, gateway, outlet }: Fetch) {
-        let (round, fault) = (id.round, self.faults.get(&id.round).copied());
+        let (round, fault, has_polls) =
+            (id.round, self.faults.get(&id.round).copied(), !upload.get_header().is_mailbox_only);
         let fetch =
             OpenedFetch::new(&self.epochs[epoch as usize], id, self.derive_link_keys(id.client, epoch), upload, fault);
         let mut sums = vec![Fp::ZERO; MAILBOX_ELEMENTS];
@@ -570,8 +576,12 @@ impl Servers {
         let confirmation = Confirmation::new(round, round + 1, latest).with_cell_ids(round, find_cell_id);
         let reply = fetch.build_mailbox_reply(&sums, self, confirmation);
         let mut responses = vec![Response::Mailbox { round, reply }];
-        if fault != Some(Fault::DropPollReplies) {
-            responses.push(Response::Polls { round, reply: fetch.build_poll_reply(&self.rows) });
+        if fault != Some(Fault::DropPollReplies) && has_polls {
+            let mut reply = fetch.build_poll_reply(&self.rows);
+            let second_part = reply.second_part.take().filter(|_| fault != Some(Fault::DropSecondParts));
+            responses.push(Response::Polls { round, reply });
+            self.second_parts
+                .extend(second_part.map(|values| (outlet.clone(), Response::SecondPart { round, values })));
         }
         for response in responses {
             let (byte_count, description) = (encode(&response).len(), format!("reply {round}"));
@@ -628,6 +638,8 @@ pub async fn run_servers(environment: Environment, servers: Arc<Mutex<Servers>>)
     }
     let parameters = servers.lock().get_parameters();
     for round in parameters.get_round_at(environment.clock.get_unix_millis()).. {
+        environment.clock.sleep_until(parameters.get_round_time(round, 1.0)).await;
+        servers.lock().second_parts.drain(..).for_each(|(outlet, response)| _ = outlet.send(response));
         environment.clock.sleep_until(parameters.get_round_time(round + 1, 0.3)).await;
         servers.lock().commit_round(round);
     }

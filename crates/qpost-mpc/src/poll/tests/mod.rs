@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_field::{Fp, get_party_point};
-use qpost_protocol::poll::{FetchHeader, FetchScheme, PollTarget};
+use qpost_protocol::poll::{FetchHeader, FetchScheme, FetchWidth, PollTarget};
 use qpost_protocol::selector::{MAX_SELECTOR_LENGTH, get_entry_pair};
 use qpost_protocol::window::{Depth, MAX_LAGGING_ENTRIES, Window};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
@@ -28,11 +28,43 @@ async fn cells_and_pages_are_read_in_every_code_with_a_fifth_of_the_servers_down
     for server_count in [10, 20, 30, 60, 90, 170, 350] {
         let mut scenario = Scenario::with_mixed_fetches(server_count);
         scenario.participants = scenario.participants.iter().filter(|id| id.0 % 5 != 0).collect();
+        scenario.limits.is_whole = false;
         scenario.answer_fetches().await;
         scenario.assert_all_read();
         code_lanes.push(scenario.epoch.code_lanes);
     }
     assert_eq!(code_lanes, [1, 2, 3, 6, 12, 24, 48]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_rows_halve_the_selectors_and_the_replies() {
+    let mut counts = Vec::new();
+    for is_whole in [false, true] {
+        let mut scenario = Scenario::new(80);
+        let header = FetchHeader {
+            window: Window::from_end(STORED_ROWS.end),
+            max_width: FetchWidth::Whole,
+            ..Default::default()
+        };
+        (0..40).for_each(|_| scenario.add_fetch(header));
+        scenario.limits.is_whole = is_whole;
+        scenario.answer_fetches().await;
+        scenario.assert_all_read();
+        counts.push([
+            scenario.count_sent_bytes(Step::PollSelectors),
+            scenario.fetches[0].replies[&ServerId(0)].len() as u64,
+        ]);
+    }
+    assert!(100 * counts[1][0] < 60 * counts[0][0] && 2 * counts[1][1] == counts[0][1], "counts is {counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_budget_defers_unscheduled_fetches_and_one_without_polls_is_not_planned() {
+    let mut scenario = create_short_scenario(10);
+    scenario.add_polls(1, FetchHeader { is_mailbox_only: true, ..FetchHeader::default() }, [None; 12]);
+    scenario.limits.batch_budget = 8;
+    scenario.answer_fetches().await;
+    assert_eq!(scenario.list_answered_fetches(0), [1, 3, 5, 7]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,9 +143,9 @@ async fn both_checks_of_long_selectors_find_an_error_in_one_lane_of_a_layer_with
         (55, Some(Step::PollSelectors), true),
     ] {
         let mut scenario = Scenario::with_mixed_fetches(60);
-        for index in 0..6 {
+        for _ in 0..3 {
             let window = create_long_window(0..1_000_000);
-            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 2 == 0, ..FetchHeader::default() });
+            scenario.add_fetch(FetchHeader { window, ..FetchHeader::default() });
         }
         scenario.participants = scenario.participants.iter().take(participant_count).collect();
         WRONG_DEALERS.set((0..60).step_by(5).filter_map(|id| Some((wrong_step?, ServerId(id)))).collect());
@@ -152,7 +184,7 @@ async fn row_is_read_through_each_level_a_phase_a_repeat_and_a_lagging_range_fro
         };
         let round = (100..).find(|&round| window.find_row_entry(&levels, round, row).is_some()).unwrap();
         scenario.rows.end = window.end;
-        scenario.add_polls(round, FetchHeader { window, ..FetchHeader::default() }, [Some(PollTarget::Cell(row)); 6]);
+        scenario.add_polls(round, FetchHeader { window, ..FetchHeader::default() }, [Some(PollTarget::Cell(row)); 12]);
         scenario.row_faults = [(ServerId(3), RowFault::Missing(row)), (ServerId(4), RowFault::Damaged(row))].into();
         scenario.answer_fetches().await;
         scenario.assert_all_read();
@@ -165,7 +197,7 @@ async fn outdated_end_is_answered_only_without_strided_levels() {
     let mut scenario = Scenario::new(10);
     for depth in [Depth::Dense, Depth::Recent, Depth::Full] {
         let window = Window { end: 20_000, depth, ..Window::default() };
-        scenario.add_polls(1, FetchHeader { window, ..FetchHeader::default() }, [None; 6]);
+        scenario.add_polls(1, FetchHeader { window, ..FetchHeader::default() }, [None; 12]);
     }
     scenario.answer_fetches().await;
     assert_eq!(scenario.list_answered_fetches(0), [0]);
@@ -175,7 +207,7 @@ fn create_short_scenario(server_count: usize) -> Scenario {
     let mut scenario = Scenario::new(server_count);
     for index in 0..9 {
         let window = Window::from_end(STORED_ROWS.end + 100 * index);
-        scenario.add_fetch(FetchHeader { window, is_upper_half: index < 4, ..FetchHeader::default() });
+        scenario.add_fetch(FetchHeader { window, ..FetchHeader::default() });
     }
     scenario
 }
@@ -198,8 +230,12 @@ async fn selectors_of_two_tiles_are_dealt_for_three_clients_at_once() {
     let mut scenario = Scenario::new(400);
     let FetchScheme { threshold, input_lanes, merged_client_count, .. } = FetchScheme::from_epoch(&scenario.epoch);
     assert_eq!((input_lanes, merged_client_count), (80, 3));
-    (0..3).for_each(|_| {
-        scenario.add_fetch(FetchHeader { window: Window::from_end(STORED_ROWS.end), ..Default::default() })
+    (0..6).for_each(|_| {
+        scenario.add_fetch(FetchHeader {
+            window: Window::from_end(STORED_ROWS.end),
+            max_width: FetchWidth::Whole,
+            ..Default::default()
+        })
     });
     scenario.answer_fetches().await;
     scenario.assert_all_read();
@@ -253,7 +289,7 @@ async fn server_does_not_reply_for_a_window_with_a_missing_or_damaged_row() {
     scenario.row_faults = [(ServerId(1), RowFault::Missing(56_110)), (ServerId(2), RowFault::Damaged(56_095))].into();
     // The other windows all share a block with the damaged row.
     let window = Window { end: STORED_ROWS.end + 1_000_000, ..Window::default() };
-    scenario.add_polls(1, FetchHeader { window, ..FetchHeader::default() }, [None; 6]);
+    scenario.add_polls(1, FetchHeader { window, ..FetchHeader::default() }, [None; 12]);
     scenario.answer_fetches().await;
     scenario.assert_all_read();
     assert_eq!([1, 2].map(|server| scenario.list_answered_fetches(server)), [&[0, 3, 4, 5][..], &[5]]);
@@ -307,7 +343,7 @@ async fn inconsistent_and_partly_delivered_fetches_harm_no_other() {
         [0, 2].into_iter().for_each(|fetch| add_share_error(&mut scenario, fetch, server));
     }
     scenario.fetches[1].shares[4] = None;
-    scenario.fetches[3].shares[4].as_mut().unwrap().context.header.is_narrow = true;
+    scenario.fetches[3].shares[4].as_mut().unwrap().context.header.max_width = FetchWidth::Narrow;
     scenario.dealers = ServerSet::default();
     assert!(scenario.answer_fetches().await.values().all(Result::is_ok));
     [1, 3, 4].into_iter().for_each(|index| scenario.assert_read(index));
@@ -333,7 +369,7 @@ async fn fetches_of_other_epochs_are_answered_unless_they_name_another_code() {
 #[tokio::test(start_paused = true)]
 async fn exhausted_budget_defers_only_long_fetches_and_an_empty_plan_completes() {
     let mut scenario = Scenario::with_mixed_fetches(10);
-    scenario.long_budget = 0;
+    scenario.limits.long_budget = 0;
     scenario.answer_fetches().await;
     assert!(matches!(scenario.list_answered_fetches(0)[..], [0, 1, 2, 3] | [0, 1, 3, 4]));
     assert!(Scenario::new(10).answer_fetches().await.values().all(Result::is_ok));
@@ -343,12 +379,12 @@ async fn exhausted_budget_defers_only_long_fetches_and_an_empty_plan_completes()
 #[ignore = "a measurement, which needs minutes and 10 GB"]
 async fn measures_selector_bytes_on_the_reference_network() {
     for (fetch_count, window) in
-        [(80, create_long_window(0..MAX_LAGGING_ENTRIES)), (5000, Window::from_end(STORED_ROWS.end))]
+        [(80, create_long_window(0..MAX_LAGGING_ENTRIES)), (2500, Window::from_end(STORED_ROWS.end))]
     {
         let mut scenario = Scenario::new(500);
         scenario.rows = STORED_ROWS.end..STORED_ROWS.end;
-        for index in 0..fetch_count {
-            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 4 < 2, ..FetchHeader::default() });
+        for _ in 0..fetch_count {
+            scenario.add_fetch(FetchHeader { window, max_width: FetchWidth::Whole, ..FetchHeader::default() });
         }
         assert!(scenario.answer_fetches().await.values().all(Result::is_ok));
         let mut bytes_by_step = BTreeMap::<_, u64>::new();
@@ -379,13 +415,19 @@ fn create_constant_scan(
 ) -> (PollPlan, SelectorShares, ConstantRows) {
     let (scheme, id) =
         (FetchScheme::from_epoch(&Scenario::new(server_count).epoch), SubmissionId { round: 0, client: ClientId(0) });
-    let fetch = PlannedFetch { id, scheme, header: FetchHeader { window, ..FetchHeader::default() } };
+    let fetch = PlannedFetch {
+        id,
+        scheme,
+        header: FetchHeader { window, max_width: FetchWidth::Whole, ..FetchHeader::default() },
+    };
     let plan = PollPlan {
         code: scheme.code,
         rows: 0..window.end,
         voided_rows: Vec::new(),
         lines: Default::default(),
         priority_limit: Default::default(),
+        is_whole: true,
+        excess_fetches: Default::default(),
         fetches: vec![fetch; fetch_count],
     };
     let selectors = SelectorShares {
@@ -400,7 +442,7 @@ fn create_constant_scan(
 fn measures_the_scan_on_the_reference_network() {
     let (short, long) = (Window::from_end(MAX_LAGGING_ENTRIES), create_long_window(0..MAX_LAGGING_ENTRIES));
     for (server_count, fetch_count, window) in
-        [(500, 5000, short), (500, 1, long), (500, 80, long), (1000, 50_000, short)]
+        [(500, 2500, short), (500, 1, long), (500, 80, long), (1000, 25_000, short)]
     {
         let ((plan, selectors, source), start) =
             (create_constant_scan(server_count, fetch_count, window), std::time::Instant::now());

@@ -10,10 +10,8 @@ use qpost_protocol::code::Code;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
 use qpost_protocol::legacy::{get_page_length, read_entries};
-use qpost_protocol::parameters::{
-    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_input_lanes, get_threshold,
-};
-use qpost_protocol::poll::{FetchHeader, FetchSecrets, FetchShare, FetchUpload, PollTarget, split_fetch};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, Parameters, get_input_lanes, get_threshold};
+use qpost_protocol::poll::{FetchHeader, FetchSecrets, FetchShare, FetchUpload, FetchWidth, PollTarget, split_fetch};
 use qpost_protocol::reply::{PaddedShares, PollFormat, PollOutcome, PollReply, Polled, pad_poll_share};
 use qpost_protocol::table::{CommitLines, Entry, LineIndex, Page, PageGeometry, PageShape};
 use qpost_protocol::window::{PageWindow, Window, intersect_rows};
@@ -23,7 +21,8 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::memory::MemoryNetwork;
 use crate::poll::{
-    FetchInputs, PlannedFetch, PollPlan, Readiness, RowSource, endorse_selectors, scan_windows, share_selectors,
+    FetchInputs, PlannedFetch, PollLimits, PollPlan, Readiness, RowSource, endorse_selectors, scan_windows,
+    share_selectors,
 };
 use crate::{MpcError, Step};
 
@@ -71,7 +70,7 @@ pub struct Fetch {
     epoch: Epoch,
     upload: FetchUpload,
     secrets: FetchSecrets,
-    targets: [Option<PollTarget>; FETCH_CELLS],
+    targets: [Option<PollTarget>; COLUMN_COUNT],
     /// Each key holder's share.
     pub shares: Vec<Option<FetchShare>>,
     /// What the gateway has received.
@@ -114,7 +113,7 @@ pub struct Scenario {
     pub dealers: ServerSet,
     pub rows: Range<u64>,
     pub row_faults: BTreeMap<ServerId, RowFault>,
-    pub long_budget: u64,
+    pub limits: PollLimits,
     pub fetches: Vec<Fetch>,
     keys: Vec<LinkKey>,
     rng: ChaCha20Rng,
@@ -153,14 +152,14 @@ impl Scenario {
             participants,
             rows: STORED_ROWS,
             row_faults: BTreeMap::new(),
-            long_budget: u64::MAX,
+            limits: PollLimits::without_budgets(true),
             fetches: Vec::new(),
             keys: (0..server_count).map(|_| LinkKey(Secret::generate(&mut rng))).collect(),
             rng,
         }
     }
 
-    /// Has short and long, wide and narrow fetches of both halves, whose windows start and end in and beyond the dropbox.
+    /// Has short and long fetches of every width, whose windows start and end in and beyond the dropbox.
     pub fn with_mixed_fetches(server_count: usize) -> Self {
         let mut scenario = Self::new(server_count);
         let windows = [
@@ -173,8 +172,7 @@ impl Scenario {
         for (index, window) in windows.into_iter().enumerate() {
             scenario.add_fetch(FetchHeader {
                 window,
-                is_upper_half: index % 2 == 0,
-                is_narrow: index % 3 == 1,
+                max_width: [FetchWidth::Whole, FetchWidth::Narrow, FetchWidth::Whole, FetchWidth::Half][index % 4],
                 ..FetchHeader::default()
             });
         }
@@ -200,10 +198,14 @@ impl Scenario {
             cells[2] = PollTarget::Page(Page { shape: PageShape::Tags, block, slice: 0 });
         }
         let targets = [Some(cells[0]), Some(pages[0]), None, Some(cells[1]), Some(pages[1]), Some(cells[2])];
-        self.add_polls(1, header, targets);
+        self.add_polls(
+            1,
+            header,
+            std::array::from_fn(|column| targets[(column + column / targets.len()) % targets.len()]),
+        );
     }
 
-    pub fn add_polls(&mut self, round: u64, header: FetchHeader, targets: [Option<PollTarget>; FETCH_CELLS]) {
+    pub fn add_polls(&mut self, round: u64, header: FetchHeader, targets: [Option<PollTarget>; COLUMN_COUNT]) {
         let (epoch, id) = (&self.epoch, SubmissionId { round, client: ClientId(self.fetches.len() as u32) });
         let (upload, secrets) = split_fetch(epoch, id, &self.keys, header, &targets, &mut self.rng);
         let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key);
@@ -220,13 +222,13 @@ impl Scenario {
 
     /// Runs one attempt, which the last participant leads, and gives the replies to the gateways.
     pub async fn answer_fetches(&mut self) -> BTreeMap<ServerId, Result<(), MpcError>> {
-        let Self { epoch, network, participants, dealers, rows, row_faults, long_budget, fetches, keys, .. } = self;
+        let Self { epoch, network, participants, dealers, rows, row_faults, limits, fetches, keys, .. } = self;
         let planned =
             Vec::from_iter(fetches.iter().map(|fetch| PlannedFetch::from_context(fetch.secrets.get_context())));
         let (leader, code) = (participants.iter().last().unwrap(), epoch.get_code());
         let results = network.run_attempt(participants, leader, epoch.threshold, async |session| {
             let id = session.config.own_id;
-            let mut plan = PollPlan::new(&session.config, code, rows.clone(), planned.clone(), *long_budget);
+            let mut plan = PollPlan::new(&session.config, code, rows.clone(), planned.clone(), *limits);
             plan.lines = create_line_index(STORED_ROWS.end).into();
             let clients = Vec::from_iter(plan.fetches.iter().map(|fetch| fetch.id.client.0 as usize));
             let shares = clients.iter().map(|&client| fetches[client].shares[usize::from(id.0)].as_ref()).collect();
@@ -249,7 +251,7 @@ impl Scenario {
                 pad_poll_share(
                     &keys[usize::from(id.0)],
                     fetches[client].secrets.get_context(),
-                    PollFormat::from_threshold(epoch.threshold),
+                    PollFormat { is_whole: limits.is_whole, ..PollFormat::from_threshold(epoch.threshold) },
                     &mut reply,
                 );
                 fetches[client].replies.insert(id, reply);
@@ -263,7 +265,12 @@ impl Scenario {
         let Fetch { epoch, upload, secrets, targets, replies, .. } = &self.fetches[index];
         let (header, reply) = (
             upload.get_header(),
-            PollReply::from_shares(epoch, upload, PollFormat::from_threshold(self.epoch.threshold), replies),
+            PollReply::from_shares(
+                epoch,
+                upload,
+                PollFormat { is_whole: self.limits.is_whole, ..PollFormat::from_threshold(self.epoch.threshold) },
+                replies,
+            ),
         );
         assert!(
             matches!(reply.outcome, PollOutcome::Decoded { wrong_count: 0, .. }),
@@ -271,7 +278,7 @@ impl Scenario {
             reply.outcome
         );
         let (results, code) = (secrets.open_polls(epoch, &self.keys, &reply).unwrap(), self.epoch.get_code());
-        for ((target, result), column) in targets.iter().zip(results).zip(header.get_columns()) {
+        for (column, (target, result)) in targets.iter().zip(results).enumerate() {
             let get_body = |row| generate_cells(row)[column * BODY_ELEMENTS..][..BODY_ELEMENTS].to_vec();
             let is_expected = match (*target, result) {
                 (Some(PollTarget::Cell(row)), Some(Polled::Cell(body))) => body == get_body(row),

@@ -41,7 +41,7 @@ fn reference_network_has_the_documented_lanes_and_quorums() {
         let input_lanes = get_input_lanes(live_count, 100);
         (
             [lanes.product, lanes.check, lanes.body, lanes.mailbox, input_lanes, scheme.input_lanes],
-            [lanes.get_product_quorum(100), commit_quorum, scheme.get_reply_quorum(false)],
+            [lanes.get_product_quorum(100), commit_quorum, scheme.get_reply_quorum(crate::poll::FetchWidth::Half)],
         )
     };
     assert_eq!(describe_round(500), ([75, 25, 75, 57, 108, 150], [349, 385, 342]));
@@ -154,7 +154,7 @@ fn survivors_of_a_crash_of_30_percent_meet_every_quorum_without_one_late_server(
         let (healthy, scheme) =
             (Lanes::choose(server_count, server_count, threshold), create_scheme(server_count, live_count));
         let [(lanes, commit_quorum), _] = list_attempts(server_count, live_count, threshold);
-        let reply_quorum = scheme.get_reply_quorum(false);
+        let reply_quorum = scheme.get_reply_quorum(crate::poll::FetchWidth::Half);
         let stored_lanes = [healthy.body, healthy.mailbox, scheme.code.get_lanes(), scheme.get_long_lanes()];
         let input_lanes = [server_count, live_count].map(|holder_count| get_input_lanes(holder_count, threshold));
         let mut quorums = vec![
@@ -178,7 +178,9 @@ fn every_round_quorum_can_answer_fetches_without_a_change_of_the_code() {
     for (server_count, threshold) in iter_sizes() {
         let live_count = get_round_quorum(server_count, threshold);
         let scheme = create_scheme(server_count, live_count);
-        let quorum = scheme.get_reply_quorum(false).max(get_sharing_quorum(threshold, scheme.get_long_lanes()));
+        let quorum = scheme
+            .get_reply_quorum(crate::poll::FetchWidth::Half)
+            .max(get_sharing_quorum(threshold, scheme.get_long_lanes()));
         assert!(quorum <= live_count, "{scheme:?}");
     }
 }
@@ -222,11 +224,12 @@ fn uploads_grow_by_at_most_a_quarter_while_up_to_a_fifth_is_down() {
         let cell_elements = CellLayout::from_capacity(10 * server_count).get_element_count();
         let count_elements = |holder_count: usize| {
             let scheme = create_scheme(server_count, holder_count);
+            // Those of one pass, in which one of two fetches has polls.
             let row_count =
-                cell_elements.div_ceil(get_input_lanes(holder_count, threshold)) + scheme.get_max_input_rows();
-            let syndrome_count = 2 * PadSet::ALL.len() * (holder_count - scheme.get_reply_quorum(true));
+                2 * cell_elements.div_ceil(get_input_lanes(holder_count, threshold)) + scheme.get_max_input_rows();
+            let syndrome_count = 2 * PadSet::ALL.len() * scheme.get_syndrome_capacity();
             (holder_count - threshold) * row_count
-                + holder_count * (SUBMISSION_MAC_ELEMENTS + FETCH_MAC_ELEMENTS)
+                + 2 * holder_count * (SUBMISSION_MAC_ELEMENTS + FETCH_MAC_ELEMENTS)
                 + syndrome_count
         };
         let healthy_count = count_elements(server_count);

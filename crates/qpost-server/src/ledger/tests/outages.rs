@@ -41,7 +41,8 @@ impl LedgerState {
     /// Returns the reply quorum of a wide fetch in an epoch of all members.
     fn get_reply_quorum(&self) -> usize {
         let code = Code::from_lanes(self.codes.polled_lanes);
-        FetchScheme::new(self.get_parameters(), self.threshold, code, self.members.len()).get_reply_quorum(false)
+        FetchScheme::new(self.get_parameters(), self.threshold, code, self.members.len())
+            .get_reply_quorum(qpost_protocol::poll::FetchWidth::Half)
     }
 
     fn get_stored_bytes(&self) -> u64 {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
 use qpost_mpc::poll::{
-    Endorsements, FetchInputs, PlannedFetch, PollPlan, UnendorsedSelectors, endorse_selectors, share_selectors,
+    Endorsements, FetchInputs, PlannedFetch, PollLimits, PollPlan, UnendorsedSelectors, endorse_selectors,
+    share_selectors,
 };
 use qpost_mpc::{Channel, Session};
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::get_replier_count;
-use qpost_protocol::poll::{FetchScheme, get_long_budget};
+use qpost_protocol::poll::{FetchScheme, FetchWidth, get_batch_budget, get_long_budget};
 use qpost_protocol::reply::PollFormat;
 use qpost_protocol::schedule::{
     LATEST_FIRST_POLL_RETRY_TIME, LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME, SLOW_POLL_ABORT_TIME,
@@ -29,7 +30,8 @@ use super::manifest::{
 };
 use super::scans::{Scan, answer_short_windows, record_answered_round};
 use super::senders::SenderRank;
-use super::sufficiency::{SufficiencyRule, assess_readiness};
+use super::sufficiency::{SufficiencyRule, assess_readiness, has_fetched_rows};
+use super::width::{awaits_row_holders, find_required_count};
 use crate::attempt::{
     Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, AttemptSession, wait_for_due_attempt,
 };
@@ -80,30 +82,46 @@ async fn compute_selectors<C: Channel>(
         let (epoch, header) = header?;
         Some(PlannedFetch { id, scheme: *schemes.get(&epoch)?, header })
     });
-    let (code, long_budget) = (Code::from_lanes(details.code_lanes), get_long_budget(state.get_parameters()));
-    let mut plan = PollPlan::new(session.get_config(), code, details.rows.clone(), planned.collect(), long_budget);
+    let limits = PollLimits {
+        is_whole: details.row_holders.is_some(),
+        long_budget: get_long_budget(state.get_parameters()),
+        batch_budget: get_batch_budget(state.get_parameters()),
+    };
+    let code = Code::from_lanes(details.code_lanes);
+    let mut plan = PollPlan::new(session.get_config(), code, details.rows.clone(), planned.collect(), limits);
     plan.voided_rows = state.list_voided_rows();
     plan.lines = polls.context.get_view().state.lines.clone();
-    polls.record_priority_limit(opened.round, plan.get_priority_limit());
-    let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.fetches.get(&fetch.id.client)?.share)).collect();
+    polls.record_plan(opened.round, &plan);
+    let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.find_polls(fetch.id.client)?.share)).collect();
     let inputs = FetchInputs { holders: selection.holders.clone(), dealers: selection.dealers.clone(), shares };
     let selectors = share_selectors(session, &plan, inputs).await?;
     Ok((plan, selectors))
 }
 
-/// Agrees on a manifest, reshares its selectors, and endorses the transcript.
+/// Agrees on a manifest, reshares its selectors, and endorses the transcript. Sets `is_whole` if the manifest names whole rows.
 async fn prepare_scan<'a>(
     polls: &Polls,
     attempt: &'a Attempt<'_>,
     opened: &Arc<OpenedFetches>,
+    is_whole: &mut bool,
 ) -> Result<Progress<'a>, AttemptError> {
     let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
     let used_pad_set = polls.latest_endorsement.lock().filter(|latest| latest.0 == round).map(|(_, pad_set)| pad_set);
-    let report = build_report(opened, quorums.holder_count, &attempt.state.codes, used_pad_set);
+    let whole_holder_count = find_required_count(attempt);
+    let offers_whole_rows = whole_holder_count.is_some() && polls.whole_row_backoff.lock().allows_round(round) && {
+        let stores = Vec::from_iter(
+            attempt.state.codes.list_stored_codes().into_iter().map(|code| (code, polls.dropbox.open_code(code))),
+        );
+        has_fetched_rows(opened, attempt.state, |lanes, rows| {
+            stores.iter().any(|(code, store)| code.get_lanes() == lanes && store.has_rows(rows.clone()))
+        })
+    };
+    let report = build_report(opened, quorums.holder_count, &attempt.state.codes, used_pad_set, offers_whole_rows);
     let select_inputs = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
         let quorum = attempt.get_input_quorum(quorums.holder_count);
-        let mut inputs = select_poll_inputs(attempt.id, reports, quorum, rows, &attempt.state.codes);
+        let mut inputs =
+            select_poll_inputs(attempt.id, reports, quorum, rows, &attempt.state.codes, whole_holder_count);
         for selection in inputs.selections.values_mut() {
             selection.dealers = attempt.remove_corrected_dealers(&selection.dealers, quorum);
         }
@@ -111,7 +129,11 @@ async fn prepare_scan<'a>(
     };
     let count_repliers = |holder_count| get_replier_count(holder_count, attempt.state.threshold, quorums.reply_count);
     let awaited_holder_count = count_repliers(attempt.get_candidates().len()).max(quorums.holder_count);
-    let are_sufficient = |reports: &_| !lacks_holders(reports, awaited_holder_count, attempt.state.threshold);
+    let are_sufficient = |reports: &_| {
+        !lacks_holders(reports, awaited_holder_count, attempt.state.threshold)
+            && whole_holder_count
+                .is_none_or(|count| !awaits_row_holders(reports, count, attempt.get_candidates().len()))
+    };
     let manifest = attempt.agree_on_manifest(&report, are_sufficient, select_inputs).await?;
     let selection = manifest.inputs.selections.get(&FETCH_GROUP);
     let selection = selection.ok_or(manifest.describe_refusal(ManifestFault::MissingGroup(FETCH_GROUP)))?;
@@ -124,7 +146,11 @@ async fn prepare_scan<'a>(
         }
     })?;
     let mut session = attempt.start_session(&manifest);
-    session.require_holders(selection.holders.clone(), count_repliers(selection.holders.len()));
+    *is_whole = manifest.inputs.details.row_holders.is_some();
+    match manifest.inputs.details.row_holders.clone().zip(whole_holder_count) {
+        Some((row_holders, count)) => session.require_holders(row_holders, count),
+        None => session.require_holders(selection.holders.clone(), count_repliers(selection.holders.len())),
+    }
     let selectors = async {
         if fetches.is_empty() {
             return Ok(None);
@@ -140,7 +166,7 @@ async fn prepare_scan<'a>(
     };
     // An empty plan passes no layer, so its leader could make different servers endorse different pads.
     let Some((plan, selectors)) = selectors.filter(|(plan, _)| !plan.get_fetches().is_empty()) else {
-        return end_attempt(attempt.id.index == 0 && !opened.fetches.is_empty());
+        return end_attempt(attempt.id.index == 0 && opened.has_polls());
     };
 
     if !attempt.state.may_endorse_polls(polls.context.id, polls.context.ledger.get_own_incarnation(), round) {
@@ -167,7 +193,7 @@ async fn prepare_scan<'a>(
     } else {
         SenderRank::new(polls.context.id, selectors.holders.clone(), &manifest.light_servers)
     };
-    let format = PollFormat { threshold: attempt.state.threshold as u16, pad_set };
+    let format = PollFormat { threshold: attempt.state.threshold as u16, pad_set, is_whole: plan.is_whole() };
     let scan = Scan { opened: opened.clone(), plan, selectors, format, rank };
     Ok(Progress::Endorsed(Box::new(EndorsedAttempt { scan, session, endorsements, is_last })))
 }
@@ -190,15 +216,18 @@ async fn decide_outcome(
     attempt: &Attempt<'_>,
     mut session: AttemptSession<'_>,
     endorsements: Endorsements,
+    is_whole: bool,
 ) -> AttemptOutcome {
     let (threshold, members) = (attempt.state.threshold, attempt.state.get_member_set());
     let transcript_quorum = session.get_config().get_transcript_quorum();
-    let reply_quorum = FetchScheme::from_epoch(&attempt.state.epoch).get_threshold_quorum(threshold, false);
+    let get_quorum = |width| FetchScheme::from_epoch(&attempt.state.epoch).get_threshold_quorum(threshold, width);
+    let (reply_quorum, whole_quorum) = (get_quorum(FetchWidth::Half), is_whole.then(|| get_quorum(FetchWidth::Whole)));
     let are_sufficient = |endorsements: &Endorsements| {
         let rule = SufficiencyRule {
             threshold,
             transcript_quorum,
             reply_quorum,
+            whole_quorum,
             has_spare_capacity: attempt.has_spare_capacity(),
         };
         rule.is_met_by(endorsements, &attempt.get_candidates().intersection(&members))
@@ -283,6 +312,18 @@ impl AttemptPipeline for PollPipeline<'_> {
     }
 
     async fn run_attempt(&self, attempt: Attempt<'_>, view: &LedgerView) -> Result<AttemptOutcome, ServerError> {
+        let (round, mut is_whole) = (attempt.id.round, false);
+        let outcome = self.answer_polls(attempt, view, &mut is_whole).await;
+        if is_whole && matches!(outcome, AttemptOutcome::Failed) {
+            self.polls.whole_row_backoff.lock().record_failure(round);
+        }
+        Ok(outcome)
+    }
+}
+
+impl PollPipeline<'_> {
+    /// Runs `attempt`, and sets `is_whole` if its manifest names whole rows.
+    async fn answer_polls(&self, attempt: Attempt<'_>, view: &LedgerView, is_whole: &mut bool) -> AttemptOutcome {
         let round = attempt.id.round;
         let mut has_quorum = false;
         let work = async {
@@ -290,7 +331,7 @@ impl AttemptPipeline for PollPipeline<'_> {
             let opened = self.update_fetches(&view.state, round);
             let result = tokio::select! {
                 biased;
-                result = Box::pin(prepare_scan(self.polls, &attempt, &opened)) => result,
+                result = Box::pin(prepare_scan(self.polls, &attempt, &opened, is_whole)) => result,
                 () = wait_for_slow_leader(&attempt) => Err(AttemptError::Timeout("the first attempt of the polls")),
             };
             if matches!(result, Err(AttemptError::LeftOut(_))) {
@@ -302,28 +343,33 @@ impl AttemptPipeline for PollPipeline<'_> {
         };
         let result = attempt.run_work(work).await;
         // The status must not show whether clients are online.
-        let has_no_fetch = self.opened_fetches.borrow().as_ref().is_some_and(|opened| opened.fetches.is_empty());
+        let has_no_fetch = self.opened_fetches.borrow().as_ref().is_some_and(|opened| !opened.has_polls());
         if has_no_fetch && matches!(result, Ok(_) | Err(AttemptError::LeftOut(_))) {
             record_answered_round(self.polls, round);
         }
         let EndorsedAttempt { scan, session, endorsements, is_last } = match result {
             Ok(Progress::Endorsed(endorsed)) => *endorsed,
-            Ok(Progress::Ended(outcome)) => return Ok(outcome),
+            Ok(Progress::Ended(outcome)) => return outcome,
             // An omitted server cannot tell whether the attempt succeeds. If it does, the retry gets no quorum.
-            Err(AttemptError::LeftOut(_)) => return Ok(AttemptOutcome::Failed),
-            Err(_) if attempt.id.index > 0 && !has_quorum => return Ok(AttemptOutcome::Failed),
+            Err(AttemptError::LeftOut(_)) => return AttemptOutcome::Failed,
+            Err(_) if attempt.id.index > 0 && !has_quorum => return AttemptOutcome::Failed,
             Err(error) => {
                 self.polls.context.report_abort(round, Phase::Poll, &error);
-                return Ok(AttemptOutcome::Failed);
+                return AttemptOutcome::Failed;
             }
         };
+        let has_whole_rows = scan.format.is_whole;
         let answer_fetches = async {
             self.wait_for_commit(round).await;
             answer_short_windows(self.polls, scan).await;
         };
         let outcome = async {
-            if is_last { AttemptOutcome::Finished } else { decide_outcome(&attempt, session, endorsements).await }
+            if is_last {
+                AttemptOutcome::Finished
+            } else {
+                decide_outcome(&attempt, session, endorsements, has_whole_rows).await
+            }
         };
-        Ok(futures::future::join(answer_fetches, outcome).await.1)
+        futures::future::join(answer_fetches, outcome).await.1
     }
 }

@@ -85,7 +85,7 @@ impl RelayedRound {
     /// Advances the replies whose deadline has passed, and returns the next deadline.
     pub fn handle_deadlines(&mut self) -> Option<Instant> {
         self.finished.extend(self.pending.extract_if(.., |_, pending| pending.handle_deadline()).map(|(key, _)| key));
-        self.pending.values().filter_map(|pending| pending.deadline).min()
+        self.pending.values().filter_map(PendingReply::get_next_deadline).min()
     }
 
     /// Removes and returns the unsent requests to each server, for each set of pads.
@@ -106,7 +106,7 @@ mod tests {
     use qpost_protocol::SubmissionId;
     use qpost_protocol::confirmation::Confirmation;
     use qpost_protocol::keys::{LinkKey, Secret};
-    use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, FetchUpload};
+    use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, FetchUpload, FetchWidth};
     use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PollFormat, PollOutcome, pad_poll_share};
     use qpost_protocol::wire::Response;
     use tokio::sync::mpsc;
@@ -120,7 +120,7 @@ mod tests {
         let (epoch, id) = (create_genesis_state(10).epoch, SubmissionId { round: 1, client: ClientId(0) });
         let scheme = FetchScheme::from_epoch(&epoch);
         let context = FetchContext { id, nonce: Default::default(), scheme, header: FetchHeader::default() };
-        let upload = FetchUpload::new(&epoch, &context, keys, &[Fp::ZERO; 12], [1; 32]);
+        let upload = FetchUpload::new(&epoch, &context, keys, &[Fp::ZERO; 24], [1; 32]);
         (context, Arc::new(RelayedFetch::new(id, epoch, upload, responses)))
     }
 
@@ -140,7 +140,7 @@ mod tests {
             (RelayedRound::default(), fetch.upload.get_checksum_seed(PadSet::First).generate_coefficients(2));
         relayed.fetches.insert(client, fetch);
         let create_message = |index: usize, behavior, seed: Option<ChecksumSeed>| {
-            let mut share = vec![Fp::new((behavior == b'w').into()); scheme.get_reply_share_length(false)];
+            let mut share = vec![Fp::new((behavior == b'w').into()); scheme.get_reply_share_length(FetchWidth::Half)];
             if behavior == b'z' {
                 share[..2].copy_from_slice(&[coefficients[1], -coefficients[0]]);
             }
@@ -241,9 +241,9 @@ mod tests {
             let (client, servers) = (context.id.client, ServerSet::from_iter((0..10).map(ServerId)));
             relayed.fetches.insert(client, fetch);
             for (pad_set, outcome) in PadSet::ALL.into_iter().zip(outcomes) {
-                let format = PollFormat { threshold: 2, pad_set };
+                let format = PollFormat { pad_set, ..PollFormat::from_threshold(2) };
                 for (server, key) in servers.iter().zip(&keys) {
-                    let mut share = vec![Fp::ZERO; context.scheme.get_reply_share_length(false)];
+                    let mut share = vec![Fp::ZERO; context.scheme.get_reply_share_length(FetchWidth::Half)];
                     pad_poll_share(key, &context, format, &mut share);
                     let empty = ReplyShares::new(1, ReplyKind::Polls(format));
                     let message = if outcome == cells {

@@ -31,6 +31,10 @@ pub struct OpenedFetch {
 }
 
 impl OpenedFetch {
+    fn has_polls(&self) -> bool {
+        !self.share.context.header.is_mailbox_only
+    }
+
     pub fn get_header(&self) -> EpochHeader {
         (self.epoch % EPOCH_PERIOD, self.share.context.header)
     }
@@ -47,6 +51,20 @@ pub struct OpenedFetches {
 }
 
 impl OpenedFetches {
+    /// Iterates over the fetches that have polls.
+    pub fn iter_polls(&self) -> impl Iterator<Item = (ClientId, &OpenedFetch)> + Clone {
+        self.fetches.iter().map(|(&client, fetch)| (client, fetch)).filter(|(_, fetch)| fetch.has_polls())
+    }
+
+    pub fn has_polls(&self) -> bool {
+        self.iter_polls().next().is_some()
+    }
+
+    /// Returns the fetch of `client`, if it has polls.
+    pub fn find_polls(&self, client: ClientId) -> Option<&OpenedFetch> {
+        self.fetches.get(&client).filter(|fetch| fetch.has_polls())
+    }
+
     /// Iterates over the fetch of `client`, once for each of its gateways.
     pub fn iter_gateway_fetches(&self, client: ClientId) -> impl Iterator<Item = &OpenedFetch> {
         self.fetches.get(&client).into_iter().chain(self.duplicates.get(&client))
@@ -114,6 +132,7 @@ async fn forward_at_deadlines(polls: &Polls) -> Infallible {
         let round = polls.context.get_round();
         polls.context.sleep_until_round_time(round, 1.0).await;
         forward_fetches(polls, &polls.context.get_view().state, round);
+        polls.release_second_parts(round);
         polls.context.sleep_until_round_time(round + 1, BATCH_PULL_TIME).await;
         let state = &polls.context.get_view().state;
         let expected = polls.context.mesh.get_connected().intersection(&state.get_member_set());

@@ -59,7 +59,7 @@ mod tests {
 
     fn create_headers() -> [Option<EpochHeader>; 4] {
         let window = Window::from_end(1 << 40).with_lagging_rows((1 << 40) - 5_000_000..(1 << 40) - 9, 3);
-        let long_header = FetchHeader { window, is_upper_half: true, ..FetchHeader::default() };
+        let long_header = FetchHeader { window, has_all_sums: true, ..FetchHeader::default() };
         [None, Some((0, FetchHeader::default())), Some((EPOCH_PERIOD - 1, long_header)), None]
     }
 

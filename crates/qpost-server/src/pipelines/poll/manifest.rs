@@ -6,13 +6,14 @@ use std::ops::Range;
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::{get_dealer_quorum, get_transcript_quorum};
-use qpost_protocol::poll::FetchScheme;
+use qpost_protocol::poll::{FetchScheme, FetchWidth};
 use qpost_protocol::reply::PadSet;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
 use super::headers::count_header_bytes;
+use super::width::list_row_holders;
 use crate::attempt::{Attempt, AttemptId};
 use crate::inputs::{
     Holdings, InputComparison, InputManifest, InputQuorum, InputReport, ManifestFault, Selection, iter_holdings,
@@ -34,6 +35,8 @@ pub struct FetchSummary {
     header_bytes: usize,
     /// The stored code that the most of them name. The leader may have no key of their epoch, and so hold none.
     pub code_lanes: Option<usize>,
+    /// Whether it has the rows of its fetches, and has seen no recent failure of whole rows.
+    pub offers_whole_rows: bool,
     /// The pads of the latest transcript of this round that the server has endorsed.
     pub used_pad_set: Option<PadSet>,
 }
@@ -59,6 +62,8 @@ pub struct PollDetails {
     pub code_lanes: usize,
     /// The pads of the replies. An attempt that fails before its endorsements uses none.
     pub pad_set: PadSet,
+    /// If the attempt answers whole rows, the holders that have offered them.
+    pub row_holders: Option<ServerSet>,
 }
 
 pub fn build_report(
@@ -66,18 +71,24 @@ pub fn build_report(
     quorum: usize,
     codes: &DropboxCodes,
     used_pad_set: Option<PadSet>,
+    offers_whole_rows: bool,
 ) -> PollReport {
-    let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
+    let headers = Vec::from_iter(opened.iter_polls().map(|(client, fetch)| (client, fetch.get_header())));
     let nonces = opened
-        .fetches
-        .iter()
-        .map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.context.nonce));
+        .iter_polls()
+        .map(|(client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.context.nonce));
     let is_supplied = opened.batch_count >= quorum;
     let holdings = Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default());
     let code_lanes =
-        select_code(codes, opened.fetches.values().map(|fetch| fetch.share.context.scheme.code.get_lanes()));
+        select_code(codes, opened.iter_polls().map(|(_, fetch)| fetch.share.context.scheme.code.get_lanes()));
     let header_bytes = count_header_bytes(headers.iter().map(|&(_, header)| header));
-    let details = FetchSummary { digest: hash_value("fetches", &headers), header_bytes, code_lanes, used_pad_set };
+    let details = FetchSummary {
+        digest: hash_value("fetches", &headers),
+        header_bytes,
+        code_lanes,
+        used_pad_set,
+        offers_whole_rows,
+    };
     PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details }
 }
 
@@ -103,7 +114,7 @@ fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetche
 pub struct Quorums {
     /// The servers that must hold a fetch in order to check and answer it.
     pub holder_count: usize,
-    /// The reply quorum of a wide fetch.
+    /// The reply quorum of half rows.
     pub reply_count: usize,
     /// The servers that must take part, with or without fetches.
     pub participant_count: usize,
@@ -112,10 +123,10 @@ pub struct Quorums {
 impl Quorums {
     pub fn from_state(state: &LedgerState) -> Self {
         let scheme = FetchScheme::from_epoch(&state.epoch);
-        let holder_count =
-            get_dealer_quorum(state.threshold, scheme.get_input_degree()).max(scheme.get_reply_quorum(true));
+        let holder_count = get_dealer_quorum(state.threshold, scheme.get_input_degree())
+            .max(scheme.get_reply_quorum(FetchWidth::Narrow));
         let participant_count = holder_count.max(get_transcript_quorum(state.members.len(), state.threshold));
-        Self { holder_count, reply_count: scheme.get_reply_quorum(false), participant_count }
+        Self { holder_count, reply_count: scheme.get_reply_quorum(FetchWidth::Half), participant_count }
     }
 }
 
@@ -126,16 +137,19 @@ pub fn lacks_holders(reports: &BTreeMap<ServerId, PollReport>, holder_count: usi
     (threshold + 1..holder_count).contains(&holders.count())
 }
 
-/// `rows` is the leader's latest view of the dropbox.
+/// `rows` is the leader's latest view of the dropbox. The attempt answers whole rows if `whole_holder_count` holders offer them.
 pub fn select_poll_inputs(
     attempt: AttemptId,
     reports: &BTreeMap<ServerId, PollReport>,
     quorum: InputQuorum,
     rows: Range<u64>,
     codes: &DropboxCodes,
+    whole_holder_count: Option<usize>,
 ) -> InputManifest<PollDetails> {
     let holdings = Vec::from_iter(iter_holdings(reports, FETCH_GROUP));
     let mut selection = select_inputs(&holdings, quorum, |_| false).unwrap_or_default();
+    let row_holders = Some(list_row_holders(reports).intersection(&selection.holders))
+        .filter(|holders| whole_holder_count.is_some_and(|count| holders.len() >= count));
     let reports = Vec::from_iter(reports.iter().map(|(&id, report)| (id, report)));
     let source = select_source(attempt, &reports, &selection.inputs);
     // A server whose headers differ from the source's treats those shares as missing.
@@ -150,8 +164,15 @@ pub fn select_poll_inputs(
     let count_users =
         |&pad_set: &PadSet| reports.iter().filter(|(_, report)| report.details.used_pad_set == Some(pad_set)).count();
     let pad_set = PadSet::ALL.into_iter().min_by_key(count_users).unwrap_or_default();
-    let details =
-        PollDetails { source, header_digest: digest.unwrap_or_default(), header_bytes, rows, code_lanes, pad_set };
+    let details = PollDetails {
+        source,
+        header_digest: digest.unwrap_or_default(),
+        header_bytes,
+        rows,
+        code_lanes,
+        pad_set,
+        row_holders,
+    };
     InputManifest { selections: [(FETCH_GROUP, selection)].into(), details }
 }
 
@@ -177,7 +198,7 @@ pub fn check_manifest<'a>(
     }
     report.holdings[&FETCH_GROUP].check_dealers(attempt.context.id, &selection.dealers, selection.nonce_digest)?;
     let find_fetch = |id: SubmissionId| {
-        let fetch = opened.fetches.get(&id.client);
+        let fetch = opened.find_polls(id.client);
         if id.round != opened.round || id.client.0 as usize >= latest.state.get_parameters().client_capacity {
             Err(ManifestFault::InvalidFetch(id))
         } else if fetch.is_none() && details.source.is_none() {
@@ -210,6 +231,7 @@ mod tests {
                 header_bytes: 0,
                 code_lanes: (!clients.is_empty()).then_some(2),
                 used_pad_set: None,
+                offers_whole_rows: clients.start == 0,
             };
             let inputs = clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect();
             let holdings = Holdings { inputs, is_supplied: true, ..Holdings::default() };
@@ -218,7 +240,7 @@ mod tests {
         let reports = (0..10).map(|server| (ServerId(server), create_report(describe_report(server)))).collect();
         let quorum = InputQuorum { quorum: 5, threshold: 2, spare_count: 2 };
         let codes = DropboxCodes { stored_lanes: [1, 2, 3].into(), ..DropboxCodes::from_lanes(3) };
-        let mut manifest = select_poll_inputs(AttemptId::from_round(0, 3), &reports, quorum, 0..5, &codes);
+        let mut manifest = select_poll_inputs(AttemptId::from_round(0, 3), &reports, quorum, 0..5, &codes, Some(9));
         (manifest.selections.remove(&FETCH_GROUP).unwrap(), manifest.details)
     }
 
@@ -243,6 +265,13 @@ mod tests {
         assert_eq!((selection.holders.len(), selection.inputs.len()), (10, 4));
         assert_eq!(selection.dealers, (2..10).map(ServerId).collect());
         assert!(details.source.is_some_and(|source| source.0 >= 2));
+    }
+
+    #[test]
+    fn whole_rows_need_enough_holders_that_offer_them() {
+        let find_holders =
+            |lacking_count| create_manifest(|server| (u32::from(server < lacking_count)..4, 0)).1.row_holders;
+        assert_eq!([1, 2].map(find_holders), [Some((1..10).map(ServerId).collect()), None]);
     }
 
     #[test]

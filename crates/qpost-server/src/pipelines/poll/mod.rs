@@ -13,15 +13,17 @@ mod row_reader;
 mod scans;
 mod senders;
 mod sufficiency;
+mod width;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
+use qpost_mpc::poll::PollPlan;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::poll::{FetchUpload, PriorityLimit, list_gateways};
+use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::reply::PadSet;
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{Round, ServerId, SubmissionId};
@@ -31,9 +33,10 @@ use tokio::time::timeout_at;
 pub use self::attempts::PollPipeline;
 use self::collector::RelayedRound;
 pub use self::mailbox::run_gateway;
-use self::pending_reply::RelayedFetch;
+use self::pending_reply::{PlanSummary, RelayedFetch};
 use self::replies::{ReplyMessage, WithheldShares, answer_requests};
 use self::scans::Scan;
+use self::width::WholeRowBackoff;
 use crate::attempt::AttemptDriver;
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
@@ -57,6 +60,7 @@ pub struct Polls {
     next_long_scan: watch::Sender<Option<Arc<Scan>>>,
     /// The round and the pads of the latest endorsement of this process. Only the durable record prevents their reuse.
     latest_endorsement: Mutex<Option<(Round, PadSet)>>,
+    whole_row_backoff: Mutex<WholeRowBackoff>,
 }
 
 impl Polls {
@@ -74,6 +78,7 @@ impl Polls {
             withheld_shares,
             next_long_scan,
             latest_endorsement,
+            whole_row_backoff: Mutex::default(),
         }
     }
 
@@ -116,11 +121,22 @@ impl Polls {
         Ok(())
     }
 
-    /// Sets the limit that this gateway's replies to the fetches of `round` state.
-    fn record_priority_limit(&self, round: Round, limit: PriorityLimit) {
+    /// Records what this gateway's replies to the fetches of `round` state of `plan`.
+    fn record_plan(&self, round: Round, plan: &PollPlan) {
+        let planned = BTreeSet::from_iter(plan.get_fetches().iter().map(|fetch| fetch.id));
         for fetch in self.rounds.lock().get(&round).iter().flat_map(|relayed| relayed.fetches.values()) {
-            *fetch.priority_limit.lock() = limit;
+            *fetch.plan.lock() =
+                PlanSummary { priority_limit: plan.get_priority_limit(), is_planned: planned.contains(&fetch.id) };
         }
+    }
+
+    /// Sends the second parts of the replies to the fetches before `round`, whose deadline has come.
+    fn release_second_parts(&self, round: Round) {
+        let rounds = self.rounds.lock();
+        rounds
+            .range(..round)
+            .flat_map(|(_, relayed)| relayed.fetches.values())
+            .for_each(|fetch| fetch.release_second_part());
     }
 
     /// Handles a message of [`Topic::Reply`].

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qpost_field::Fp;
+use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::poll::{FetchScheme, FetchUpload, PriorityLimit};
-use qpost_protocol::reply::{ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollOutcome, PollReply};
+use qpost_protocol::poll::{FetchScheme, FetchUpload, FetchWidth, PriorityLimit};
+use qpost_protocol::reply::{ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollFormat, PollOutcome, PollReply};
 use qpost_protocol::wire::Response;
 use qpost_protocol::{ServerId, ServerSet, SubmissionId};
 use tokio::sync::mpsc;
@@ -25,6 +25,9 @@ const QUORUM_TIMEOUT_COUNT: f64 = 3.0;
 /// Those for which it waits for unrequested shares that withheld ones can replace.
 const REPLACEMENT_TIMEOUT_COUNT: f64 = 0.25;
 
+/// Those from a quorum of half rows until the client is told that whole rows lack shares. Later ones still complete the reply.
+const WHOLE_ROW_TIMEOUT_COUNT: f64 = 6.0;
+
 /// A fetch that a client has given to this gateway.
 pub struct RelayedFetch {
     pub id: SubmissionId,
@@ -32,9 +35,18 @@ pub struct RelayedFetch {
     pub upload: FetchUpload,
     /// The connection on which the fetch arrived.
     pub responses: mpsc::Sender<Box<Response>>,
-    /// That of this server's latest plan for the round.
-    pub priority_limit: Mutex<PriorityLimit>,
+    pub plan: Mutex<PlanSummary>,
     sent_polls: Mutex<SentPolls>,
+    /// The second part of the reply until it is sent, and whether it is due.
+    second_part: Mutex<(Option<Elements>, bool)>,
+}
+
+/// What this server's latest plan for the round of a fetch means for it.
+#[derive(Clone, Copy, Default)]
+pub struct PlanSummary {
+    pub priority_limit: PriorityLimit,
+    /// Whether the plan has the fetch.
+    pub is_planned: bool,
 }
 
 /// The best reply to its polls that a client has been sent, in ascending order.
@@ -57,7 +69,8 @@ impl RelayedFetch {
             epoch,
             upload,
             responses,
-            priority_limit: Mutex::default(),
+            plan: Mutex::default(),
+            second_part: Mutex::default(),
             sent_polls: Mutex::new(SentPolls::Nothing),
         }
     }
@@ -70,7 +83,7 @@ impl RelayedFetch {
     /// Sends `response`, unless it is a reply to the polls that is no better than an earlier one.
     fn send_response(&self, mut response: Response) {
         if let Response::Polls { reply, .. } = &mut response {
-            reply.priority_limit = *self.priority_limit.lock();
+            reply.priority_limit = self.plan.lock().priority_limit;
             let has_cells = matches!(reply.outcome, PollOutcome::Decoded { .. });
             let (mut best, sent) =
                 (self.sent_polls.lock(), if has_cells { SentPolls::Cells } else { SentPolls::Failure });
@@ -78,15 +91,38 @@ impl RelayedFetch {
                 return;
             }
             *best = sent;
+            self.second_part.lock().0 = reply.second_part.take();
         }
         // A client that has left, or does not read, covers the same rows in a later pass.
         _ = self.responses.try_send(response.into());
+        self.send_second_part();
     }
 
+    /// Sends the second part of the reply, now or as soon as the first part has been sent.
+    pub fn release_second_part(&self) {
+        self.second_part.lock().1 = true;
+        self.send_second_part();
+    }
+
+    fn send_second_part(&self) {
+        let (part, is_due) = &mut *self.second_part.lock();
+        if let Some(values) = part.take_if(|_| *is_due) {
+            _ = self.responses.try_send(Response::SecondPart { round: self.id.round, values }.into());
+        }
+    }
+
+    fn get_width(&self, format: PollFormat) -> (FetchScheme, FetchWidth) {
+        let scheme = FetchScheme::from_epoch(&self.epoch);
+        (scheme, scheme.get_width(&self.upload.get_header(), format.is_whole))
+    }
+
+    /// Returns `None` if the fetch has no reply of `kind`.
     pub fn get_share_length(&self, kind: ReplyKind) -> Option<usize> {
         match kind {
-            ReplyKind::Polls(_) => {
-                Some(FetchScheme::from_epoch(&self.epoch).get_reply_share_length(self.upload.get_header().is_narrow))
+            ReplyKind::Polls(_) if self.upload.get_header().is_mailbox_only => None,
+            ReplyKind::Polls(format) => {
+                let (scheme, width) = self.get_width(format);
+                Some(scheme.get_reply_share_length(width))
             }
             ReplyKind::Mailbox(format) => format.get_share_length(),
         }
@@ -94,8 +130,10 @@ impl RelayedFetch {
 
     fn get_quorum(&self, kind: ReplyKind) -> usize {
         match kind {
-            ReplyKind::Polls(format) => FetchScheme::from_epoch(&self.epoch)
-                .get_threshold_quorum(format.threshold.into(), self.upload.get_header().is_narrow),
+            ReplyKind::Polls(format) => {
+                let (scheme, width) = self.get_width(format);
+                scheme.get_threshold_quorum(format.threshold.into(), width)
+            }
             ReplyKind::Mailbox(format) => format.get_quorum(&self.epoch),
         }
     }
@@ -144,7 +182,9 @@ pub struct PendingReply {
     requested: Requested,
     /// The number of shares and checksums at which the reply may be complete.
     sufficient_count: usize,
-    pub deadline: Option<Instant>,
+    deadline: Option<Instant>,
+    /// The time at which the client is told that whole rows lack shares, if that is due.
+    notice_time: Option<Instant>,
     /// The requests that the gateway has yet to send: for a checksum if there is a seed, and otherwise for the share.
     pub requests: Vec<(ServerId, Option<ChecksumSeed>)>,
 }
@@ -174,6 +214,7 @@ impl PendingReply {
             requested: Requested::Nothing,
             sufficient_count: quorum + epoch.threshold,
             deadline: None,
+            notice_time: None,
             requests: Vec::new(),
             fetch,
         }
@@ -209,6 +250,12 @@ impl PendingReply {
             _ => return false,
         }
         self.awaited.remove(sender);
+        if let ReplyKind::Polls(format @ PollFormat { is_whole: true, .. }) = self.kind
+            && self.shares.len() == self.fetch.get_quorum(ReplyKind::Polls(PollFormat { is_whole: false, ..format }))
+            && self.shares.len() < self.quorum
+        {
+            self.notice_time.get_or_insert(Instant::now() + self.straggler_timeout.mul_f64(WHOLE_ROW_TIMEOUT_COUNT));
+        }
         // t servers alone must not finish a reply of a kind that they have invented.
         let has_deadline = self.senders.len() > self.fetch.epoch.threshold && self.update_deadline();
         // A further contribution could remove the reason for an immediate deadline, which would then count as a timeout.
@@ -251,9 +298,7 @@ impl PendingReply {
             ReplyKind::Mailbox(_) if count < self.quorum => None,
             ReplyKind::Mailbox(format) => MailboxReply::from_shares(epoch, upload, format, shares)
                 .map(|reply| Response::Mailbox { round: *round, reply }),
-            ReplyKind::Polls(_) if count < self.quorum => {
-                Some(Response::Polls { round: *round, reply: PollReply::from_outcome(epoch, PollOutcome::Deferred) })
-            }
+            ReplyKind::Polls(format) if count < self.quorum => Some(self.describe_missing_shares(format)),
             ReplyKind::Polls(format) => {
                 let reply = match self.requested {
                     Requested::Checksums => PollReply::from_checksums(epoch, upload, format, shares, &self.checksums),
@@ -276,8 +321,25 @@ impl PendingReply {
         true
     }
 
+    fn describe_missing_shares(&self, format: PollFormat) -> Response {
+        // Only a planned fetch shows that too few servers answer whole rows.
+        let format = PollFormat { is_whole: format.is_whole && self.fetch.plan.lock().is_planned, ..format };
+        let reply = PollReply { format, ..PollReply::from_outcome(&self.fetch.epoch, PollOutcome::Deferred) };
+        Response::Polls { round: self.fetch.id.round, reply }
+    }
+
+    /// Returns the next time at which [`Self::handle_deadline`] has work.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.deadline.into_iter().chain(self.notice_time).min()
+    }
+
     /// Once the deadline has passed, makes the next requests, or else sends the reply. Returns whether the reply is finished.
     pub fn handle_deadline(&mut self) -> bool {
+        if self.notice_time.take_if(|time| *time <= Instant::now()).is_some()
+            && let (None, ReplyKind::Polls(format)) = (self.deadline, self.kind)
+        {
+            self.fetch.send_response(self.describe_missing_shares(format));
+        }
         if self.deadline.is_none_or(|deadline| deadline > Instant::now()) {
             return false;
         }

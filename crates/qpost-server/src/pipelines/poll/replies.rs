@@ -6,6 +6,7 @@ use std::collections::btree_map::Entry;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::encode;
 use qpost_protocol::confirmation::Confirmation;
+use qpost_protocol::poll::FetchWidth;
 use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PadSet, PollFormat, pad_mailbox_share, pad_poll_share};
 use qpost_protocol::{ClientId, Round, ServerId};
 use serde::{Deserialize, Serialize};
@@ -143,10 +144,15 @@ pub fn send_reply_shares(
             }
             ReplyKind::Mailbox(format) => pad_mailbox_share(key, context, format, &mut share),
         }
-        // A narrow fetch follows wrong shares, so its gateway would request all.
-        let can_withhold =
-            is_light || (element_counts[&fetch.gateway] > MAX_UNCONDITIONAL_ELEMENTS && !context.header.is_narrow);
-        let sender_count = context.scheme.get_reply_quorum(false) + context.scheme.get_spare_share_count();
+        let is_whole = matches!(kind, ReplyKind::Polls(format) if format.is_whole);
+        let can_withhold = match context.scheme.get_width(&context.header, is_whole) {
+            // Its gateway needs almost all shares.
+            FetchWidth::Whole => false,
+            FetchWidth::Half => is_light || element_counts[&fetch.gateway] > MAX_UNCONDITIONAL_ELEMENTS,
+            // It follows wrong shares, so its gateway would request all.
+            FetchWidth::Narrow => is_light,
+        };
+        let sender_count = context.scheme.get_reply_quorum(FetchWidth::Half) + context.scheme.get_spare_share_count();
         if can_withhold && rank.is_some_and(|rank| !rank.is_sender(fetch.gateway, sender_count)) {
             message.withheld.push(client);
             withheld.insert(

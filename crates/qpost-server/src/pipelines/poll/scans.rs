@@ -58,10 +58,10 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
     let has_share = replies.iter().any(Option::is_some);
     let replies = scan.plan.get_fetches().iter().zip(replies).filter(|(fetch, _)| get_tier(fetch) == tier);
     let planned = BTreeSet::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client));
-    let deferred = scan.opened.fetches.keys().filter(|client| tier == 0 && !planned.contains(client));
-    let shares = replies
-        .map(|(fetch, share)| (fetch.id.client, None, share))
-        .chain(deferred.map(|&client| (client, None, None)));
+    let deferred =
+        scan.opened.iter_polls().map(|(client, _)| client).filter(|client| tier == 0 && !planned.contains(client));
+    let shares =
+        replies.map(|(fetch, share)| (fetch.id.client, None, share)).chain(deferred.map(|client| (client, None, None)));
     send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), shares);
     if has_share {
         record_answered_round(polls, scan.opened.round);

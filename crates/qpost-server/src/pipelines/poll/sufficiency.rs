@@ -6,8 +6,27 @@ use std::ops::Range;
 use qpost_mpc::poll::{Endorsements, PlannedFetch, PollPlan, Readiness, UnendorsedSelectors, has_window_rows};
 use qpost_protocol::ServerSet;
 
+use super::fetches::OpenedFetches;
+use crate::ledger::LedgerState;
+
 /// A server is ready although it does not answer one of this many fetches.
 const TOLERATED_FETCH_DIVISOR: usize = 10;
+
+/// Returns whether this server has the rows of its `opened` fetches, as far as [`assess_readiness`] requires.
+pub fn has_fetched_rows(
+    opened: &OpenedFetches,
+    state: &LedgerState,
+    has_rows: impl Fn(usize, Range<u64>) -> bool,
+) -> bool {
+    let fetches = opened.iter_polls().map(|(_, fetch)| PlannedFetch::from_context(&fetch.share.context));
+    let lacks_rows = |fetch: &PlannedFetch| {
+        let has_window =
+            |has_rows: &dyn Fn(Range<u64>) -> bool| has_window_rows(fetch, &state.rows, &state.lines, has_rows);
+        // A header can name lines that the ledger does not have.
+        !has_window(&|rows| has_rows(fetch.scheme.code.get_lanes(), rows)) && has_window(&|_| true)
+    };
+    opened.has_polls() && fetches.clone().filter(lacks_rows).count() <= fetches.count() / TOLERATED_FETCH_DIVISOR
+}
 
 /// Returns what this server states in its endorsement of `plan`.
 ///
@@ -25,6 +44,7 @@ pub fn assess_readiness(
         match indices.get(&id) {
             // An honest leader's plan can defer these too.
             None if header.window.is_long() || !header.window.is_current(&scheme.levels, ledger_rows.end) => None,
+            None if plan.is_excess(id) => None,
             None => Some(Readiness::Obstructed),
             Some(index) if selectors.unreceived_fetches.contains(index) => Some(Readiness::Obstructed),
             Some(_) if has_window(plan.get_rows()) => Some(Readiness::Ready),
@@ -44,8 +64,10 @@ pub struct SufficiencyRule {
     pub threshold: usize,
     /// The endorsements without which no server replies.
     pub transcript_quorum: usize,
-    /// The shares that determine the reply to a wide fetch.
+    /// The shares that determine a reply of half rows.
     pub reply_quorum: usize,
+    /// Those of whole rows, if the attempt answers any.
+    pub whole_quorum: Option<usize>,
     /// Whether the servers can afford a second attempt that may be needless.
     pub has_spare_capacity: bool,
 }
@@ -64,8 +86,12 @@ impl SufficiencyRule {
             _ => (self.threshold / 4).max(1),
         };
         let is_met = |count, quorum| count >= quorum + margin || count + missing_count < quorum;
-        is_met(endorsements.count_endorsers(), self.transcript_quorum)
-            && is_met(endorsements.list_endorsers(Readiness::Ready).len(), self.reply_quorum)
+        let ready_count = endorsements.list_endorsers(Readiness::Ready).len();
+        // A second attempt needs fewer servers, so it helps even if none is missing.
+        let whole_margin = if self.has_spare_capacity { (self.threshold / 20).max(1) } else { 0 };
+        self.whole_quorum.is_none_or(|quorum| ready_count >= quorum + whole_margin)
+            && is_met(endorsements.count_endorsers(), self.transcript_quorum)
+            && is_met(ready_count, self.reply_quorum)
             // Servers that lack old rows still answer the windows without them.
             && is_met(unobstructed.len(), self.reply_quorum)
     }
@@ -77,7 +103,7 @@ mod tests {
 
     use qpost_protocol::ServerId;
     use qpost_protocol::parameters::{Parameters, get_threshold};
-    use qpost_protocol::poll::FetchScheme;
+    use qpost_protocol::poll::{FetchScheme, FetchWidth};
 
     use super::*;
 
@@ -87,8 +113,9 @@ mod tests {
             &Parameters::derive_defaults(server_count, 1, Duration::from_secs(60), 0),
             server_count,
         );
-        let (transcript_quorum, reply_quorum) = ((server_count + threshold) / 2 + 1, scheme.get_reply_quorum(false));
-        SufficiencyRule { threshold, transcript_quorum, reply_quorum, has_spare_capacity }
+        let (transcript_quorum, reply_quorum) =
+            ((server_count + threshold) / 2 + 1, scheme.get_reply_quorum(FetchWidth::Half));
+        SufficiencyRule { threshold, transcript_quorum, reply_quorum, whole_quorum: None, has_spare_capacity }
     }
 
     /// `counts` has the endorsers that are ready, lack data, and are obstructed.
@@ -144,6 +171,17 @@ mod tests {
                     "server_count is {server_count}, live_count is {live_count}, and counts is {counts:?}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn whole_rows_are_repeated_below_their_quorum_and_a_twentieth_of_the_threshold() {
+        for (has_spare_capacity, min_count) in [(true, 419), (false, 414)] {
+            let rule = SufficiencyRule { whole_quorum: Some(414), ..create_rule(500, has_spare_capacity) };
+            assert_eq!(
+                [min_count - 1, min_count].map(|count| is_sufficient(&rule, 500, [count, 500 - count, 0])),
+                [false, true]
+            );
         }
     }
 
