@@ -8,11 +8,13 @@ use qpost_protocol::reply::PadSet;
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use tokio::time::Instant;
 
+use super::confirmations::RecentConfirmations;
 use super::pending_reply::{Contribution, PendingReply, RelayedFetch};
 use super::replies::{ReplyKind, ReplyShares, ShareRequest};
 
-/// The kinds of reply that a gateway takes from one server for one round: polls under each set of pads, and two mailboxes.
-const MAX_KINDS_PER_SERVER: usize = PadSet::ALL.len() + 2;
+/// The kinds of reply that a gateway takes from one server for one round: polls under each set of pads, and two versions
+/// of the mailboxes, each with all sums and with the short set.
+const MAX_KINDS_PER_SERVER: usize = PadSet::ALL.len() + 2 * 2;
 
 /// The fetches of one round, and the shares of their replies.
 #[derive(Default)]
@@ -39,10 +41,7 @@ impl RelayedRound {
         if kinds.len() == MAX_KINDS_PER_SERVER && !kinds.contains(&message.kind) {
             return;
         }
-        // A mailbox is sent once. Each repetition could name other confirmations, and so add pending replies.
-        if !kinds.insert(message.kind) && matches!(message.kind, ReplyKind::Mailbox(_)) {
-            return;
-        }
+        kinds.insert(message.kind);
         let withheld = match message.kind {
             ReplyKind::Polls(_) => Contribution::Withheld { is_light: message.is_light },
             ReplyKind::Mailbox(_) => Contribution::Unanswered,
@@ -51,20 +50,21 @@ impl RelayedRound {
         for (clients, contribution) in [(&message.unanswered, Contribution::Unanswered), (&message.withheld, withheld)]
         {
             let clients = clients.iter().filter(|client| self.fetches.contains_key(client));
-            contributions.extend(clients.map(|&client| (client, (message.kind, contribution))));
+            contributions.extend(clients.map(|&client| (client, contribution)));
         }
         let mut unread = &message.shares[..];
-        contributions.extend(message.clients.iter().map_while(|&(client, confirmation)| {
+        contributions.extend(message.clients.iter().map_while(|&client| {
             let share_length = self.fetches.get(&client)?.get_share_length(message.kind)?;
             let contribution = if message.has_checksums {
                 Contribution::Checksum(*unread.split_off_first()?)
             } else {
                 Contribution::Share(unread.split_off(..share_length)?)
             };
-            Some((client, (message.kind.with_confirmation(confirmation), contribution)))
+            Some((client, contribution))
         }));
 
-        for (client, (kind, contribution)) in contributions {
+        let kind = message.kind;
+        for (client, contribution) in contributions {
             let (fetch, key) = (&self.fetches[&client], (client, kind));
             // The client has no key with a server outside its epoch, and could not remove that pad.
             if self.finished.contains(&key)
@@ -88,6 +88,11 @@ impl RelayedRound {
         self.pending.values().filter_map(PendingReply::get_next_deadline).min()
     }
 
+    /// Sends the finished mailbox replies whose commit is among `confirmations`.
+    pub fn send_mailboxes(&self, confirmations: &RecentConfirmations) {
+        self.fetches.values().for_each(|fetch| fetch.send_mailboxes(confirmations));
+    }
+
     /// Removes and returns the unsent requests to each server, for each set of pads.
     pub fn take_requests(&mut self) -> BTreeMap<(ServerId, PadSet), Vec<ShareRequest>> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
@@ -104,8 +109,9 @@ impl RelayedRound {
 mod tests {
     use qpost_field::Fp;
     use qpost_protocol::SubmissionId;
-    use qpost_protocol::confirmation::Confirmation;
+    use qpost_protocol::confirmation::Outcome;
     use qpost_protocol::keys::{LinkKey, Secret};
+    use qpost_protocol::mailbox::SumSet;
     use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, FetchUpload, FetchWidth};
     use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PollFormat, PollOutcome, pad_poll_share};
     use qpost_protocol::wire::Response;
@@ -153,7 +159,7 @@ mod tests {
             match behavior {
                 b'a' => ReplyShares { unanswered: vec![client], ..empty },
                 b'l' | b'x' | b's' => ReplyShares { withheld: vec![client], ..empty },
-                _ => ReplyShares { clients: vec![(client, None)], shares: share.into(), ..empty },
+                _ => ReplyShares { clients: vec![client], shares: share.into(), ..empty },
             }
         };
         let mut request_counts = [0; 2];
@@ -247,7 +253,7 @@ mod tests {
                     pad_poll_share(key, &context, format, &mut share);
                     let empty = ReplyShares::new(1, ReplyKind::Polls(format));
                     let message = if outcome == cells {
-                        ReplyShares { clients: vec![(client, None)], shares: share.into(), ..empty }
+                        ReplyShares { clients: vec![client], shares: share.into(), ..empty }
                     } else {
                         ReplyShares { unanswered: vec![client], ..empty }
                     };
@@ -262,21 +268,70 @@ mod tests {
         }
     }
 
+    fn create_mailbox_message(version: u64, sum_set: SumSet) -> ReplyShares {
+        let format = MailboxFormat { version, sum_set, degree: 2, lanes: 1, ..postcard::from_bytes(&[0; 32]).unwrap() };
+        ReplyShares {
+            clients: vec![ClientId(0)],
+            shares: vec![Fp::ZERO; format.get_share_length().unwrap()].into(),
+            ..ReplyShares::new(1, ReplyKind::Mailbox(format))
+        }
+    }
+
+    fn create_round() -> (RelayedRound, mpsc::Receiver<Box<Response>>) {
+        let ((responses, receiver), mut relayed) = (mpsc::channel(8), RelayedRound::default());
+        let (_, fetch) = create_fetch(&vec![LinkKey(Secret::from_bytes([0; 32])); 10], responses);
+        relayed.fetches.insert(fetch.id.client, fetch);
+        (relayed, receiver)
+    }
+
     #[test]
-    fn server_that_varies_versions_and_confirmations_adds_four_pending_replies_per_client() {
-        let (_, fetch) = create_fetch(&vec![LinkKey(Secret::from_bytes([0; 32])); 10], mpsc::channel(1).0);
-        let (client, mut relayed) = (fetch.id.client, RelayedRound::default());
-        relayed.fetches.insert(client, fetch);
+    fn server_that_varies_versions_adds_six_pending_replies_per_client() {
+        let (mut relayed, _receiver) = create_round();
         for index in 0..100 {
-            let format =
-                MailboxFormat { version: index % 10, degree: 2, lanes: 1, ..postcard::from_bytes(&[0; 32]).unwrap() };
-            let message = ReplyShares {
-                clients: vec![(client, Some(Confirmation::new(index, 0, &[])))],
-                shares: vec![Fp::ZERO; format.get_share_length().unwrap()].into(),
-                ..ReplyShares::new(1, ReplyKind::Mailbox(format))
-            };
+            let message = create_mailbox_message(index % 10, SumSet::All);
             relayed.add_shares(ServerId(0), &message, &ServerSet::default(), STRAGGLER_TIMEOUT);
         }
-        assert_eq!(relayed.pending.len(), MAX_KINDS_PER_SERVER);
+        assert_eq!(relayed.pending.len(), 6);
+    }
+
+    /// A late commit makes the servers send the previous mailboxes, then the new ones, and then the polls.
+    #[tokio::test(start_paused = true)]
+    async fn polls_are_answered_after_two_versions_of_both_sets_of_sums() {
+        let ((mut relayed, mut receiver), servers) = (create_round(), ServerSet::from_iter((0..10).map(ServerId)));
+        let mailboxes = [(1, SumSet::All), (1, SumSet::Short), (2, SumSet::All), (2, SumSet::Short)];
+        let kind = ReplyKind::Polls(PollFormat::from_threshold(2));
+        let polls = ReplyShares { unanswered: vec![ClientId(0)], ..ReplyShares::new(1, kind) };
+        for message in
+            mailboxes.map(|(version, sum_set)| create_mailbox_message(version, sum_set)).iter().chain([&polls])
+        {
+            servers.iter().for_each(|server| relayed.add_shares(server, message, &servers, STRAGGLER_TIMEOUT));
+        }
+        assert!(matches!(*receiver.try_recv().unwrap(), Response::Polls { .. }));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn mailbox_reply_waits_until_the_gateway_has_applied_its_commit_and_gets_that_confirmation() {
+        let ((mut relayed, mut receiver), servers) = (create_round(), ServerSet::from_iter((0..10).map(ServerId)));
+        let (mut state, mut confirmations) = (create_genesis_state(10), RecentConfirmations::default());
+        let id = SubmissionId { round: 0, client: ClientId(0) };
+        // Two servers also claim a version that never exists.
+        for (version, server_count) in [(9, 2), (1, 10)] {
+            let message = create_mailbox_message(version, SumSet::All);
+            (servers.iter().take(server_count))
+                .for_each(|server| relayed.add_shares(server, &message, &servers, STRAGGLER_TIMEOUT));
+        }
+        confirmations.record_state(&state);
+        relayed.send_mailboxes(&confirmations);
+        assert!(receiver.is_empty());
+        for row_count in [1, 2] {
+            state.rows.end = row_count;
+            state.submissions.rejected = [id].into_iter().filter(|_| row_count == 1).collect();
+            confirmations.record_state(&state);
+        }
+        relayed.send_mailboxes(&confirmations);
+        relayed.send_mailboxes(&confirmations);
+        let Response::Mailbox { reply, .. } = *receiver.try_recv().unwrap() else { panic!("expected a mailbox") };
+        assert_eq!((reply.format.version, reply.format.confirmation.get_outcome(0, 0)), (1, Outcome::Lost));
+        assert!(receiver.is_empty());
     }
 }

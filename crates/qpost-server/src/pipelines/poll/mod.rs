@@ -2,6 +2,7 @@
 
 mod attempts;
 mod collector;
+mod confirmations;
 mod endorsement;
 mod fetches;
 mod headers;
@@ -19,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
 use qpost_mpc::poll::PollPlan;
@@ -28,10 +30,11 @@ use qpost_protocol::reply::PadSet;
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::timeout_at;
+use tokio::time::sleep_until;
 
 pub use self::attempts::PollPipeline;
 use self::collector::RelayedRound;
+use self::confirmations::RecentConfirmations;
 pub use self::mailbox::run_gateway;
 use self::pending_reply::{PlanSummary, RelayedFetch};
 use self::replies::{ReplyMessage, WithheldShares, answer_requests};
@@ -156,12 +159,19 @@ impl Polls {
         }
     }
 
-    /// Sends each reply that has waited long enough for further shares, and the requests for withheld ones.
+    /// Sends each reply that has waited long enough for further shares or for its commit, and the requests for withheld ones.
     async fn run_reply_timeouts(&self) -> Infallible {
+        let mut confirmations = RecentConfirmations::default();
         loop {
+            let height = {
+                let state = &self.context.get_view().state;
+                confirmations.record_state(state);
+                state.height
+            };
             let (next_deadline, requests) = {
                 let mut rounds = self.rounds.lock();
                 let next_deadline = rounds.values_mut().filter_map(RelayedRound::handle_deadlines).min();
+                rounds.values().for_each(|relayed| relayed.send_mailboxes(&confirmations));
                 (
                     next_deadline,
                     Vec::from_iter(rounds.iter_mut().map(|(&round, relayed)| (round, relayed.take_requests()))),
@@ -173,9 +183,11 @@ impl Polls {
                     self.context.send_payload(server, Topic::Reply, "share request", payload);
                 }
             }
-            match next_deadline {
-                Some(deadline) => _ = timeout_at(deadline, self.shares_added.notified()).await,
-                None => self.shares_added.notified().await,
+            tokio::select! {
+                biased;
+                () = self.shares_added.notified() => {}
+                _ = self.context.ledger.wait_for_block(height) => {}
+                Some(()) = OptionFuture::from(next_deadline.map(sleep_until)) => {}
             }
         }
     }

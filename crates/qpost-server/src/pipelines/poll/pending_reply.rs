@@ -18,6 +18,7 @@ use qpost_protocol::{ServerId, ServerSet, SubmissionId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::confirmations::RecentConfirmations;
 use super::replies::ReplyKind;
 
 /// The straggler timeouts for which a reply waits for requested values, or while more than t key holders are missing.
@@ -37,6 +38,8 @@ pub struct RelayedFetch {
     pub responses: mpsc::Sender<Box<Response>>,
     pub plan: Mutex<PlanSummary>,
     sent_polls: Mutex<SentPolls>,
+    /// The finished replies that lack their confirmation.
+    unsent_mailboxes: Mutex<Vec<MailboxReply>>,
     /// The second part of the reply until it is sent, and whether it is due.
     second_part: Mutex<(Option<Elements>, bool)>,
 }
@@ -71,6 +74,7 @@ impl RelayedFetch {
             responses,
             plan: Mutex::default(),
             second_part: Mutex::default(),
+            unsent_mailboxes: Mutex::default(),
             sent_polls: Mutex::new(SentPolls::Nothing),
         }
     }
@@ -96,6 +100,20 @@ impl RelayedFetch {
         // A client that has left, or does not read, covers the same rows in a later pass.
         _ = self.responses.try_send(response.into());
         self.send_second_part();
+    }
+
+    /// Sends the finished mailbox replies whose commit is among `confirmations`.
+    pub fn send_mailboxes(&self, confirmations: &RecentConfirmations) {
+        let unsent = &mut *self.unsent_mailboxes.lock();
+        for mut reply in std::mem::take(unsent) {
+            match confirmations.find_confirmation(&reply.format, self.id.client) {
+                Some(confirmation) => {
+                    reply.format.confirmation = confirmation;
+                    self.send_response(Response::Mailbox { round: self.id.round, reply });
+                }
+                None => unsent.push(reply),
+            }
+        }
     }
 
     /// Sends the second part of the reply, now or as soon as the first part has been sent.
@@ -296,8 +314,10 @@ impl PendingReply {
         }
         let response = match self.kind {
             ReplyKind::Mailbox(_) if count < self.quorum => None,
-            ReplyKind::Mailbox(format) => MailboxReply::from_shares(epoch, upload, format, shares)
-                .map(|reply| Response::Mailbox { round: *round, reply }),
+            ReplyKind::Mailbox(format) => {
+                self.fetch.unsent_mailboxes.lock().extend(MailboxReply::from_shares(epoch, upload, format, shares));
+                None
+            }
             ReplyKind::Polls(format) if count < self.quorum => Some(self.describe_missing_shares(format)),
             ReplyKind::Polls(format) => {
                 let reply = match self.requested {

@@ -37,7 +37,7 @@ impl ReplyKind {
     }
 
     /// Sets the only field of a mailbox's format that differs among clients.
-    pub fn with_confirmation(self, confirmation: Option<Confirmation>) -> Self {
+    fn with_confirmation(self, confirmation: Option<Confirmation>) -> Self {
         match (self, confirmation) {
             (Self::Mailbox(format), Some(confirmation)) => Self::Mailbox(MailboxFormat { confirmation, ..format }),
             _ => self,
@@ -70,8 +70,8 @@ pub struct ReplyShares {
     pub is_light: bool,
     /// Whether `shares` has one checksum for each client instead.
     pub has_checksums: bool,
-    /// Each other client, and its [`MailboxFormat::confirmation`] if `kind` is a mailbox.
-    pub clients: Vec<(ClientId, Option<Confirmation>)>,
+    /// Each other client. The gateway takes its [`MailboxFormat::confirmation`] from the ledger.
+    pub clients: Vec<ClientId>,
     /// The concatenated shares.
     #[serde(with = "qpost_field::dense")]
     pub shares: Elements,
@@ -161,7 +161,7 @@ pub fn send_reply_shares(
             );
             continue;
         }
-        message.clients.push((client, confirmation));
+        message.clients.push(client);
         message.shares.0.extend(share);
     }
     {
@@ -186,7 +186,7 @@ pub fn answer_requests(polls: &Polls, gateway: ServerId, round: Round, pad_set: 
         let message = messages
             .entry(has_checksums)
             .or_insert_with(|| ReplyShares { has_checksums, ..ReplyShares::new(round, kind) });
-        message.clients.push((client, None));
+        message.clients.push(client);
         message.shares.0.extend(values);
     }
     drop(stored);
