@@ -24,6 +24,7 @@ pub use files::{DirectoryLock, OutputFile, lock_directory, open_environment};
 pub use localnet::find_free_ports;
 pub use order::{
     Confirmers, OrderFile, describe_order, find_threshold_obstacle, list_remaining_namesakes, submit_order,
+    wait_for_announcers,
 };
 pub use organizer::{
     FoundingOptions, Invitee, ORGANIZER_KEY_FILE, OperatorGrant, Organizer, ParameterChanges, Registry, Revocation,

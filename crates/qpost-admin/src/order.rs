@@ -27,6 +27,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The revocations that fit in one hello.
 const BATCH_ORDERS: usize = 48;
+/// The rounds in which a healthy network starts and certifies the epoch that an order requires.
+const MAX_EPOCH_DELAY_ROUNDS: u32 = 8;
 
 /// Signed orders, and the information needed to submit them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +105,10 @@ pub fn describe_order(order: &Order) -> String {
         Order::RegisterOnlineKey(..) => "the registration of the revocation key".into(),
         Order::SetRendezvous(_) => "the rendezvous names".into(),
         Order::AddMailbox(mailbox) => format!("mailbox {} of {:?}", mailbox.get_id(), mailbox.grant.value.name),
+        Order::SetAnnouncers(announcers) => {
+            let names = Vec::from_iter(announcers.value.clients.iter().map(|client| &client.name));
+            format!("the list of announcers {names:?}")
+        }
         _ => "the order".into(),
     }
 }
@@ -188,6 +194,10 @@ async fn submit_batch(
                 Err(Refusal::Rejected) if matches!(order.value, Order::AddMailbox(_)) => {
                     *last_refusal = Some(format!("{address}: the client has not joined with the keys of its request"))
                 }
+                Err(Refusal::Rejected) if matches!(order.value, Order::SetAnnouncers(_)) => {
+                    let advice = "run `qpost network import-members`, and sign the list again";
+                    *last_refusal = Some(format!("{address}: the network has a later list of announcers; {advice}"))
+                }
                 Err(refusal) => *last_refusal = Some(format!("{address}: {refusal}")),
             }
         }
@@ -220,6 +230,26 @@ async fn submit_to_server(
         });
     }
     Ok(results)
+}
+
+/// Waits until a certified epoch has the announcers that the applied order in `file` sets, because clients learn them from
+/// it. Returns false if none has them after [`MAX_EPOCH_DELAY_ROUNDS`].
+pub async fn wait_for_announcers(environment: &Environment, file: &OrderFile) -> Result<bool, AdminError> {
+    let ([Signed { value: Order::SetAnnouncers(announcers), .. }], Confirmers::Membership(mut credential)) =
+        (&file.orders[..], file.confirmers.clone())
+    else {
+        return Ok(true);
+    };
+    let start = tokio::time::Instant::now();
+    loop {
+        let epoch = run_health_query(environment, &mut credential).await?.epoch;
+        let is_certified = epoch.announcers.iter().any(|term| term.announcers == **announcers);
+        let round_duration = epoch.parameters.value.get_round_duration();
+        if is_certified || start.elapsed() > round_duration * MAX_EPOCH_DELAY_ROUNDS {
+            return Ok(is_certified);
+        }
+        tokio::time::sleep(round_duration / 2).await;
+    }
 }
 
 /// Describes the operators whose members have kept the threshold above the value that the applied order in `file` sets.

@@ -138,6 +138,9 @@ pub enum ClientError {
     /// The client does not announce the backup key with this identifier.
     #[error("the client has no backup key with id {0}: a later backup has replaced it, or it was withdrawn")]
     UnknownBackupKey(u32),
+    /// An operation on a group is refused.
+    #[error(transparent)]
+    Group(#[from] crate::GroupError),
     /// The identity cannot be read or written.
     #[error(transparent)]
     Keystore(#[from] KeystoreError),
@@ -213,6 +216,7 @@ impl ClientError {
             | Self::HasSentSuccessors(_)
             | Self::HasSavedSuccessor
             | Self::NotCancellable { .. } => ErrorKind::Conflict,
+            Self::Group(error) => error.get_kind(),
             Self::EmptyDirectory | Self::PartialDirectory(_) => ErrorKind::Unavailable,
             Self::Io(error) | Self::Keystore(KeystoreError::Io(error)) | Self::Rounds(RoundsError::Io(error)) => {
                 if is_disk_full(error) {

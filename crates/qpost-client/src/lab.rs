@@ -8,10 +8,12 @@ use qpost_rounds::Rounds;
 pub use qpost_rounds::lab::{IndexCache, Interceptor, Weakness};
 pub use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
-use crate::Client;
 use crate::creation::derive_message_secret;
+use crate::error::Result;
 use crate::polling::Backlog;
 pub use crate::polling::model::{MassReturn, Model, ModelNetwork};
+use crate::store::Transaction;
+use crate::{ANNOUNCEMENTS_ID, Client};
 
 impl Client {
     /// Installs `interceptor`, unless the client has one.
@@ -19,6 +21,17 @@ impl Client {
         let secret = derive_message_secret(&self.identity);
         self.rounds.set_interceptor(interceptor, Box::new(move |body| secret.decrypt_body(body).is_some()));
     }
+}
+
+pub(crate) fn weaken_member_header(
+    rounds: &Rounds,
+    mut header: FetchHeader,
+    records: &Transaction,
+) -> Result<FetchHeader> {
+    if rounds.has_weakness(Weakness::SumsByGroup) {
+        header.has_all_sums |= records.list_group_scans()?.iter().any(|&(id, _)| id != ANNOUNCEMENTS_ID);
+    }
+    Ok(header)
 }
 
 pub(crate) fn weaken_header(rounds: &Rounds, mut header: FetchHeader, backlog: &Backlog) -> FetchHeader {

@@ -10,6 +10,7 @@ mod creation;
 mod error;
 mod escape;
 mod files;
+mod groups;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod mail;
@@ -31,12 +32,15 @@ pub use creation::{init_client, init_protected_client};
 pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
 pub use files::{FileStatus, NewFile, check_file_length};
+pub use groups::{ANNOUNCEMENTS_ID, GroupCard, GroupError, GroupMember, GroupSummary, MemberChanges, is_group_id};
 pub use mail::{Draft, ExpectedDraft, Recipients, check_text_length};
 pub use qpost_keystore::{
     IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,
     change_passphrase, read_protected_identity,
 };
 pub use qpost_messaging::MessageState;
+pub use qpost_messaging::groups::{MAX_MEMBERS as MAX_GROUP_MEMBERS, MAX_WRITERS as MAX_GROUP_WRITERS};
+pub use qpost_messaging::groups::{Membership, Obstacle};
 pub use qpost_messaging::messages::files::{MAX_FILE_BYTES, sanitize_file_name};
 pub use qpost_messaging::messages::{CancelScope, Cancellation};
 pub use qpost_protocol::contact::compute_name_key;
@@ -47,7 +51,7 @@ pub use qpost_rounds::{
 pub use qpost_store::StoreError;
 pub use qpost_store::mirror::{enable_mirrors, remove_empty_mirrors};
 pub use report::{
-    ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
-    MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult, SenderCells,
+    Author, ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event,
+    InboxMessage, MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult, SenderCells,
 };
 pub use store::{InboxFilter, MessageReference, StoredSession};

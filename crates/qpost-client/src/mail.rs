@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::contacts::{Contacts, SearchQuery};
 use crate::creation::derive_message_secret;
 use crate::error::{ClientError, Result};
+use crate::groups::is_group_id;
 use crate::{
     Client, ConversationMessage, ConversationSummary, InboxFilter, InboxMessage, NewFile, OutboxMessage, SearchResult,
 };
@@ -90,6 +91,9 @@ impl Client {
         let text = text.to_owned();
         let queue_all = move |client: &Client| {
             let recipients = Contacts::open(client)?.list_recipients(recipients)?;
+            if file.is_some() && recipients.iter().any(|recipient| is_group_id(recipient.id)) {
+                return Err(crate::GroupError::HasFile.into());
+            }
             let file = file.map(|file| client.encrypt_file(&file)).transpose()?;
             let message = Message { text, file: file.as_ref().map(|file| file.manifest.clone()) };
             let content = CompressedContent::from_message(&message);
@@ -157,6 +161,9 @@ impl Client {
     pub async fn reveal_messages(&self, peer: ClientId) -> Result<()> {
         let reveal_messages = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;
+            if is_group_id(peer) {
+                return client.reveal_group_messages(peer);
+            }
             let is_revoked = client.rounds.files.open_directory()?.get_revoked().contains(get_ledger_id(peer));
             client
                 .store

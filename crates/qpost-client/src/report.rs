@@ -98,6 +98,12 @@ pub struct InboxMessage {
     /// The file of which the text is the caption.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<crate::FileStatus>,
+    /// The name of the group to which it was written. An announcement has `Announcements`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
+    /// The identifier of that group's conversation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_id: Option<ClientId>,
 }
 
 /// A peer with which messages have been exchanged.
@@ -156,6 +162,18 @@ pub struct ConversationMessage {
     /// The file of which the text is the caption.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<crate::FileStatus>,
+    /// The writer of a message that a group has received.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<Author>,
+}
+
+/// The authenticated writer of a message to a group.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Author {
+    /// Its identifier.
+    pub id: ClientId,
+    /// Its name.
+    pub name: String,
 }
 
 /// The direction of a [`ConversationMessage`].
@@ -352,6 +370,10 @@ pub enum Event {
     FileProgressed { id: u64, state: MessageState },
     /// A received file is complete.
     FileRead { from: ClientId, name: String, content: zeroize::Zeroizing<Vec<u8>> },
+    /// A message to a group is in the inbox.
+    GroupRead { group: String, from: ClientId, text: String, missing_count: u64 },
+    /// Messages to a group may have been lost unread.
+    GroupCellsMissed { group: String },
     /// The status has counted further expired or undecryptable cells.
     CellsMissed,
     /// `round` has ended, and the client ran since its first half. Bytes are counted at the sockets.

@@ -39,7 +39,7 @@ fn parse_json<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<T> {
     serde_json::from_slice(&bytes).map_err(DaemonError::OtherRelease)
 }
 
-fn encode_parameter(value: &str) -> String {
+pub(crate) fn encode_parameter(value: &str) -> String {
     form_urlencoded::byte_serialize(value.as_bytes()).collect()
 }
 

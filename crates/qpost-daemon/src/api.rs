@@ -77,6 +77,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/outbox/{id}/cancel-copies", post(cancel_copies))
         .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
         .merge(conversations::create_router())
+        .merge(crate::groups::create_router())
         .merge(backups::create_router())
         .merge(files::create_router())
         .with_state(client.clone())

@@ -50,6 +50,7 @@ pub enum Command {
     ApproveKey { id: ClientId, approval: KeyApproval },
     SetBlocked { id: ClientId, is_blocked: bool },
     ListNotices,
+    Group(crate::groups::GroupCommand),
 }
 
 /// The body of the response to a [`Command`].
@@ -98,7 +99,7 @@ struct Conversation {
     summary: ConversationSummary,
 }
 
-fn encode_json(value: impl Serialize) -> Result<Output> {
+pub fn encode_json(value: impl Serialize) -> Result<Output> {
     Ok(Output::Json(serde_json::to_vec(&value).map_err(std::io::Error::from)?))
 }
 
@@ -170,6 +171,7 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::ApproveKey { id, approval } => encode_json(client.approve_key(id, approval).await?),
         Command::SetBlocked { id, is_blocked } => encode_json(client.set_blocked(id, is_blocked).await?),
         Command::ListNotices => encode_json(client.list_notices().await?),
+        Command::Group(command) => command.execute_on(client).await,
     }
 }
 

@@ -44,6 +44,11 @@ pub enum DaemonError {
 }
 
 impl DaemonError {
+    /// Returns whether the error states that something does not exist, whichever process has found that.
+    pub fn is_not_found(&self) -> bool {
+        self.get_kind() == ErrorKind::NotFound || matches!(self, Self::Refused { status: 404, .. })
+    }
+
     /// Returns the kind of an error of this process's client.
     pub(crate) fn get_kind(&self) -> ErrorKind {
         match self {

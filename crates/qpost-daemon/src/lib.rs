@@ -8,6 +8,7 @@ mod conversations;
 mod daemon;
 mod error;
 mod files;
+mod groups;
 mod guard;
 mod http;
 mod page;
@@ -29,6 +30,7 @@ pub use daemon::{
 pub use error::DaemonError;
 use error::Result;
 pub use files::{PreparedFile, prepare_file};
+pub use groups::GroupAction;
 pub use http::serve_connections;
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
 pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;

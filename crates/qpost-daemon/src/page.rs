@@ -27,6 +27,8 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("drafts.js", JAVASCRIPT),
     include_asset!("files.js", JAVASCRIPT),
     include_asset!("floods.js", JAVASCRIPT),
+    include_asset!("forwarding.js", JAVASCRIPT),
+    include_asset!("groups.js", JAVASCRIPT),
     include_asset!("list.js", JAVASCRIPT),
     include_asset!("mailboxes.js", JAVASCRIPT),
     include_asset!("main.js", JAVASCRIPT),

@@ -43,6 +43,31 @@ pub enum Outcome {
     Aborted,
 }
 
+/// What a client did or saw in a group. `group` is the workload's index, which the announcements lack.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum GroupEvent {
+    /// The owner, which is the first of `members`, has stored them.
+    Changed { group: usize, members: Vec<usize> },
+    /// The owner shows that no member that its first `change_count` changes have removed can read a later text.
+    RemovalsDelivered { group: usize, change_count: usize },
+    /// The client has accepted an invitation.
+    Joined { group: usize, client: usize },
+    /// The writer stored the text durably.
+    Queued { id: u64, from: usize, group: Option<usize>, bytes: usize, sha256: String },
+    /// The writer's client refused the text, or had no invitation in time.
+    Refused { id: u64, from: usize, group: Option<usize> },
+    /// The writer has learned that the ledger has committed every cell of the text.
+    Delivered { id: u64 },
+    /// A member's client returned a text with the hash `sha256`.
+    Read { from: usize, to: usize, group: Option<usize>, sha256: String },
+    /// The next text that client `to` reads of that writer follows a reported gap.
+    Gap { from: usize, to: usize, group: Option<usize> },
+    /// The client has told its user that texts may be lost.
+    Missed { group: Option<usize>, client: usize },
+}
+
 /// One line of a history. `round` is the workload's wall-clock period, and `id` names a message.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -70,6 +95,8 @@ pub enum Entry {
     FileDelivered { round: u64, id: u64 },
     /// The recipient's client has the whole file of message `id`, with the hash `sha256`.
     FileRead { round: u64, id: u64, from: usize, to: usize, sha256: String },
+    /// An event of a group.
+    Group { round: u64, event: GroupEvent },
     /// What a client that was online throughout the round sent, with the bytes at its sockets.
     Traffic {
         round: u64,
@@ -110,6 +137,7 @@ impl Entry {
             | Self::FileQueued { round, .. }
             | Self::FileDelivered { round, .. }
             | Self::FileRead { round, .. }
+            | Self::Group { round, .. }
             | Self::Traffic { round, .. }
             | Self::Round { round, .. }
             | Self::Failure { round, .. }

@@ -20,9 +20,22 @@ const MAX_ROUND_CELLS: usize = 500;
 const BURST_ROUND_CELLS: usize = 125;
 /// The rounds of a flood before the burst or the absence.
 const EARLIER_FLOOD_ROUNDS: u64 = 64;
+/// The rounds for which the client has read its groups before that.
+const EARLIER_GROUP_ROUNDS: u64 = 100;
 /// The default number of trials is this divided by the cells and 16 more for each flooder, within [`DEFAULT_TRIAL_LIMITS`].
 const DEFAULT_TRIAL_CELLS: usize = 40_000;
 const DEFAULT_TRIAL_LIMITS: [usize; 2] = [3, 401];
+
+/// What the measured cells are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CellKind {
+    /// Mail to the client.
+    Mail,
+    /// Texts of the writers of its group.
+    Group,
+    /// Announcements.
+    Announcement,
+}
 
 /// The arguments of `model-reading`.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,6 +67,15 @@ pub struct ReadingOptions {
     /// Whether it has blocked them
     #[arg(long)]
     pub block_flooders: bool,
+    /// The other writers of a group of which it is a member
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=200))]
+    pub group_writers: u8,
+    /// The announcers of the network
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=3))]
+    pub announcers: u8,
+    /// What its cells are
+    #[arg(long, value_enum, default_value = "mail")]
+    pub kind: CellKind,
     /// The percentage of its fetches that get no reply
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(..=90))]
     pub loss_percent: u8,
@@ -108,12 +130,31 @@ impl fmt::Display for ReadingReport {
     }
 }
 
+impl ReadingOptions {
+    /// Returns the model's index and the writer count of the group that has the measured cells, unless they are mail.
+    fn find_measured_group(&self) -> Option<(usize, usize)> {
+        match self.kind {
+            CellKind::Mail => None,
+            CellKind::Group => Some((0, self.group_writers.into())),
+            CellKind::Announcement => Some((1, self.announcers.into())),
+        }
+    }
+}
+
 /// Returns the rounds until no cell waits, those after which each cell was read, and the number of polls.
 fn run_trial(options: &ReadingOptions, mut model: Model) -> (u64, Vec<u64>, u64) {
     let (cell_count, mailbox_count) = (options.cells as usize, usize::from(options.mailboxes));
     let start_round = model.inputs.round + options.away_rounds;
     model.poll_count = 0;
-    if options.away_rounds > 0 {
+    if let Some((index, _)) = options.find_measured_group().filter(|_| options.away_rounds > 0) {
+        model.publish_rounds(options.away_rounds, 0, 0);
+        model.add_group_cells(index, cell_count, options.away_rounds);
+    } else if let Some((index, writer_count)) = options.find_measured_group() {
+        for first_cell in (0..cell_count).step_by(writer_count) {
+            model.run_round(0);
+            model.add_group_cells(index, writer_count.min(cell_count - first_cell), 1);
+        }
+    } else if options.away_rounds > 0 {
         model.publish_rounds(options.away_rounds, cell_count, 0);
     } else {
         let sender_count = options.senders.map_or(options.clients - usize::from(options.flooders), usize::from);
@@ -150,6 +191,12 @@ pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
         "--flooders is {flooder_count} and the senders are at least {}, but --clients is only {clients}",
         sender_count.max(1)
     );
+    let writer_counts = [options.group_writers, options.announcers].map(usize::from);
+    ensure!(writer_counts.iter().all(|&count| count <= clients), "there are more writers than --clients ({clients})");
+    ensure!(
+        options.find_measured_group().is_none_or(|(_, writer_count)| writer_count > 0),
+        "--kind needs --group-writers or --announcers"
+    );
     let parameters = Parameters::derive_defaults(servers, clients, round_duration, 0);
     let network = ModelNetwork::new(&parameters, servers, cost.rows_per_round, cost.retained_rounds);
 
@@ -166,7 +213,8 @@ pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
     let results = trials.into_par_iter().map(|(first_round, seed)| {
         let first_round = if mass_return.is_some() { absence.start } else { first_round };
         let flood_rounds = if flooder_count > 0 { EARLIER_FLOOD_ROUNDS } else { 0 };
-        let mut model = Model::join_network(network, mailboxes.into(), first_round - flood_rounds - 1, seed);
+        let earlier_rounds = if writer_counts == [0; 2] { flood_rounds } else { EARLIER_GROUP_ROUNDS };
+        let mut model = Model::join_network(network, mailboxes.into(), first_round - earlier_rounds - 1, seed);
         model.skip_stored_rows();
         let ids = rand::seq::index::sample(&mut ChaCha8Rng::seed_from_u64(seed), clients, flooder_count + sender_count);
         model.flooders = ids.into_iter().map(|id| ClientId(id as u32)).collect();
@@ -175,7 +223,12 @@ pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
         if options.block_flooders {
             model.block_flooders();
         }
-        (0..flood_rounds).for_each(|_| _ = model.run_round(0));
+        for (index, writer_count) in writer_counts.into_iter().enumerate().filter(|_| writer_counts != [0; 2]) {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed.wrapping_add(1 + index as u64));
+            let ids = rand::seq::index::sample(&mut rng, clients, writer_count);
+            model.join_group(ids.into_iter().map(|id| ClientId(id as u32)).collect(), index == 1);
+        }
+        (0..earlier_rounds).for_each(|_| _ = model.run_round(0));
         (model.mass_return, model.loss_probability) = (mass_return.clone(), f64::from(options.loss_percent) / 100.0);
         run_trial(options, model)
     });

@@ -74,6 +74,7 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     let output = run_lab(directory.path(), "view-test --json --servers 25 --clients 20 --rounds 12 --seed 1");
     let report = parse_report(&output);
     assert!(output.status.success() && report["difference_count"] == 0, "{report:#}");
+    assert!(report["group_read_counts"][1].as_u64() > Some(0), "{report:#}");
     let expected_differences = [
         ("polls_by_mail", "request"),
         ("dropped_dummies", "request"),
@@ -88,6 +89,8 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
         ("sums_by_mail", "header"),
         ("second_part_by_mail", "has_second_part"),
         ("canary_with_mail", "header"),
+        ("sums_by_group", "header"),
+        ("announcement_after_mail", "announcement"),
     ];
     for (index, (name, expected)) in expected_differences.into_iter().enumerate() {
         let control = &report["controls"][index];

@@ -3,6 +3,7 @@
 pub mod conversation;
 pub mod envelope;
 mod events;
+pub mod groups;
 pub mod messages;
 pub mod receipt_schedule;
 mod rules;

@@ -26,7 +26,7 @@ thread_local! {
     pub static REMOVED_RULE: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
 }
 
-/// A rule of docs/protocol/messages.md or docs/protocol/backups.md.
+/// A rule of messages.md, backups.md or groups.md in docs/protocol.
 #[cfg(feature = "mutations")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -86,6 +86,30 @@ pub enum Rule {
     OrderBranchesBySubmission,
     /// A late message reports no gap.
     OmitGapOfLateMessage,
+    /// A member gets no key of an epoch before it was added.
+    WithholdEarlierKeys,
+    /// A writer waits for a current mailbox reply, and for the owner's unread cells.
+    WaitForOwnerCells,
+    /// It waits after a cell of the owner that it could not decrypt.
+    WaitAfterUndecryptedCell,
+    /// It waits while a member is revoked.
+    WaitForRevokedMember,
+    /// It writes no cell after the end of the epoch.
+    StopAtEpochEnd,
+    /// A restored owner waits for the snapshots that its original has sent to itself.
+    AwaitOwnSnapshots,
+    /// A snapshot is resent if a restart has lost its row.
+    ResendSnapshotAfterRollback,
+    /// A member reads the lines from the start of an epoch, however late its key arrives.
+    ScanFromEpochStart,
+    /// It rejects the cells of a writer that follow the writer's removal.
+    RejectRemovedWriter,
+    /// A writer repeats its undelivered messages in a new epoch.
+    RepeatAtEpochChange,
+    /// After a restart, a member waits for the resend of a message that the floor had passed.
+    LowerFloorAfterRollback,
+    /// A newcomer counts no earlier message as missing.
+    OmitGapOfNewcomer,
     /// Each Olm message lists its sender's backup keys.
     AnnounceInMessage,
     /// So does each session request.

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::announcers::Announcers;
 use crate::chain::{Checkpoint, SignerSet};
 use crate::incarnation::IncarnationChange;
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
@@ -228,6 +229,8 @@ pub enum Order {
     SetRendezvous(Box<Signed<Rendezvous>>),
     /// Admits a further mailbox of a client that has joined.
     AddMailbox(Box<ClientAdmission>),
+    /// Replaces the announcers, unless the ledger has a later list.
+    SetAnnouncers(Box<Signed<Announcers>>),
 }
 
 /// The content of an [`Order`] that no longer decodes.

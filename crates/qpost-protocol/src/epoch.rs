@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Endpoint;
+use crate::announcers::AnnouncerTerm;
 use crate::code::Code;
 use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
@@ -71,6 +72,8 @@ pub struct Epoch {
     pub ancestry: Ancestry,
     /// The rendezvous names, once the organizer has set any.
     pub rendezvous: Option<Box<Signed<Rendezvous>>>,
+    /// The latest lists of announcers, oldest first.
+    pub announcers: Box<[AnnouncerTerm]>,
     /// Whether a release up to 0.3.0 started the epoch. It then has that release's encoding and hash, and its pending
     /// submissions have that release's format. Servers accept no new request for it.
     #[serde(skip)]

@@ -47,6 +47,7 @@ impl Fixture {
             committee_coin: [1; 32],
             ancestry: Default::default(),
             rendezvous: None,
+            announcers: Default::default(),
             is_v3: false,
         };
         Self { epoch, keys: (0..holder_count).map(|_| LinkKey(Secret::generate(&mut rng))).collect(), rng }

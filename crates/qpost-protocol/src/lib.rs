@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 pub mod admission;
+pub mod announcers;
 pub mod cell;
 pub mod certificate;
 pub mod chain;

@@ -110,6 +110,9 @@ impl Signed<Order> {
                 rendezvous.is_signed_by(network, &network) && self.is_signed_by(network, &network)
             }
             Order::AddMailbox(mailbox) => mailbox.is_authentic(network) && self.is_signed_by(network, &network),
+            Order::SetAnnouncers(announcers) => {
+                announcers.is_signed_by(network, &network) && self.is_signed_by(network, &network)
+            }
             _ => self.is_signed_by(network, &network),
         }
     }

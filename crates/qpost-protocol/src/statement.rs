@@ -102,8 +102,8 @@ impl Order {
         hash_value("order identifier", self)
     }
 
-    /// Returns whether only the organizer can sign the order, and it changes only which parties and keys are accepted, or
-    /// where they find the network.
+    /// Returns whether only the organizer can sign the order, and it changes only which parties and keys are accepted, where
+    /// they find the network, or who announces.
     pub fn is_access_order(&self) -> bool {
         matches!(
             self,
@@ -120,6 +120,7 @@ impl Order {
                 | Self::ReinstateClient(..)
                 | Self::RegisterOperatorKey(_)
                 | Self::SetRendezvous(_)
+                | Self::SetAnnouncers(_)
         )
     }
 }

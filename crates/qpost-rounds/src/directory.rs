@@ -294,18 +294,20 @@ impl Directory {
         Ok(self.list_contacts(|entry| entry.id == id, |_| true)?.pop())
     }
 
+    /// Returns the admission of mailbox `id`, if it is authentic.
+    pub fn find_admission(&self, id: ClientId) -> Result<Option<ClientAdmission>> {
+        let admission = self.index.entries.iter().find(|entry| entry.id == id).map(|entry| self.read_admission(entry));
+        Ok(admission.transpose()?.filter(|admission| admission.get_id() == id && admission.is_authentic(self.network)))
+    }
+
     /// Returns the client that has `mailbox`, as its first or as a further one, if both admissions are authentic.
     pub fn find_mailbox_owner(&self, mailbox: ClientId) -> Result<Option<Contact>> {
-        let find_admission = |id| {
-            let admission =
-                self.index.entries.iter().find(|entry| entry.id == id).map(|entry| self.read_admission(entry));
-            let is_valid =
-                |admission: &ClientAdmission| admission.get_id() == id && admission.is_authentic(self.network);
-            admission.transpose().map(|admission| admission.filter(is_valid))
-        };
-        let Some(admission) = find_admission(mailbox)? else { return Ok(None) };
+        let Some(admission) = self.find_admission(mailbox)? else { return Ok(None) };
         let Some(owner_id) = find_claimed_owner(&admission) else { return Ok(Some(admission.into())) };
-        Ok(find_admission(owner_id)?.filter(|owner| is_mailbox_of(self.network, &admission, owner)).map(Contact::from))
+        Ok(self
+            .find_admission(owner_id)?
+            .filter(|owner| is_mailbox_of(self.network, &admission, owner))
+            .map(Contact::from))
     }
 
     /// Returns the match with the highest identifier, so that a name can pass to a replacement device.

@@ -27,6 +27,10 @@ pub enum Weakness {
     ContentRetries,
     /// A fetch requests all sums of the mailbox while cells wait, as if the mailbox had overflowed.
     SumsByMail,
+    /// Likewise, while the client is a member of a group.
+    SumsByGroup,
+    /// An announcement waits while its announcer has other mail.
+    AnnouncementAfterMail,
 }
 
 /// Changes the behavior of a client.

@@ -94,6 +94,7 @@ impl Cluster {
             committee_coin: [0; 32],
             ancestry: Default::default(),
             rendezvous: None,
+            announcers: Default::default(),
             is_v3: false,
         }
     }

@@ -1,5 +1,6 @@
 //! The organizer's directory: the signing key and the registry. Nothing here uses the network.
 
+mod announcers;
 mod mailboxes;
 mod monitoring;
 mod name;

@@ -49,6 +49,29 @@ pub struct ContactCard {
     pub undecryptable_mail: Option<crate::UndecryptableMail>,
     /// The messages from the contact that are not shown yet, because an earlier one has not arrived.
     pub withheld_message_count: usize,
+    /// Present if the card is that of a group's conversation, which has no key to approve and cannot be blocked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<crate::GroupSummary>,
+}
+
+impl ContactCard {
+    pub(super) fn from_group(group: crate::GroupSummary) -> Self {
+        Self {
+            id: group.id,
+            name: group.name.clone(),
+            fingerprint: String::new(),
+            trust: Trust::Unverified,
+            is_revoked: false,
+            replacement_id: None,
+            is_accepted: true,
+            is_blocked: false,
+            has_answered: true,
+            has_unreadable_mail: false,
+            undecryptable_mail: None,
+            withheld_message_count: group.withheld_message_count,
+            group: Some(group),
+        }
+    }
 }
 
 /// The user's decision to use a contact's key.

@@ -55,7 +55,7 @@ pub(crate) fn list_id_holders(
 }
 
 /// Returns the local identifier of the `listed` contact of the directory.
-pub(super) fn resolve_local_id(
+pub(crate) fn resolve_local_id(
     listed: &Contact,
     find_holder: impl Fn(ClientId) -> Result<Option<IdHolder>>,
 ) -> Result<ClientId> {

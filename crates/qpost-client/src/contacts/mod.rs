@@ -13,8 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use card::compute_fingerprint;
 pub use card::{ContactCard, KeyApproval, Trust};
-use local_id::resolve_local_id;
-pub(crate) use local_id::{IdHolder, list_id_holders};
+pub(crate) use local_id::{IdHolder, list_id_holders, resolve_local_id};
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_rounds::Directory;
@@ -22,6 +21,7 @@ pub use search::SearchQuery;
 pub(crate) use senders::{BlockedMailboxes, name_senders};
 
 use crate::error::{ClientError, ErrorKind, Result};
+use crate::groups::{create_group_contact, is_group_id};
 use crate::store::Transaction;
 use crate::{Client, Recipients};
 
@@ -89,6 +89,9 @@ impl<'a> Contacts<'a> {
     }
 
     fn get_recipient(&self, id: ClientId) -> Result<Contact> {
+        if is_group_id(id) {
+            return self.client.check_group_writer(&self.directory, id).and_then(|()| self.get_contact(id));
+        }
         let contact = self.get_contact(id)?;
         match self.create_card(&contact)? {
             card if card.is_revoked || card.replacement_id.is_some() => Err(ClientError::RevokedRecipient(card.name)),
@@ -106,8 +109,18 @@ impl<'a> Contacts<'a> {
         if let Some(contact) = self.client.store.read(|records| records.find_contact(id))? {
             return Ok(contact);
         }
+        if is_group_id(id) {
+            let group =
+                self.client.store.read(|records| records.find_group(id))?.ok_or(ClientError::UnknownContact(id))?;
+            return Ok(create_group_contact(id, &group, self.client.identity.network));
+        }
         let holders = list_id_holders(&self.directory, id, |id| self.find_id_holder(id))?;
         holders.into_iter().find(|holder| holder.id == id).ok_or(ClientError::UnknownContact(id))
+    }
+
+    /// Like [`Self::get_contact`], but refuses a group.
+    fn get_person(&self, id: ClientId) -> Result<Contact> {
+        if is_group_id(id) { Err(ClientError::UnknownContact(id)) } else { self.get_contact(id) }
     }
 
     fn find_id_holder(&self, id: ClientId) -> Result<Option<IdHolder>> {
@@ -154,6 +167,9 @@ impl<'a> Contacts<'a> {
     }
 
     fn create_card(&self, contact: &Contact) -> Result<ContactCard> {
+        if is_group_id(contact.id) {
+            return self.client.load_group_summary(&self.directory, contact.id).map(ContactCard::from_group);
+        }
         let (id, store) = (contact.id, &self.client.store);
         let fingerprint = compute_fingerprint(self.client.identity.network, contact);
         let other_ids = self.list_namesake_ids(contact)?;
@@ -184,6 +200,7 @@ impl<'a> Contacts<'a> {
             has_unreadable_mail: flags.has_unreadable_mail,
             undecryptable_mail: flags.undecryptable_mail,
             withheld_message_count: flags.withheld_message_count,
+            group: None,
         })
     }
 
@@ -224,7 +241,7 @@ impl<'a> Contacts<'a> {
     }
 
     fn approve_key(&self, id: ClientId, approval: &KeyApproval) -> Result<ContactCard> {
-        let contact = self.get_contact(id)?;
+        let contact = self.get_person(id)?;
         let card = self.create_card(&contact)?;
         if !approval.matches_fingerprint(&card.fingerprint) {
             return Err(ClientError::FingerprintMismatch(contact.name));
@@ -293,7 +310,7 @@ impl Client {
     /// Blocks or unblocks contact `id` and the earlier clients of its name, and returns the updated contact.
     pub async fn set_blocked(&self, id: ClientId, is_blocked: bool) -> Result<ContactCard> {
         self.use_contacts(move |contacts| {
-            let contact = contacts.get_contact(id)?;
+            let contact = contacts.get_person(id)?;
             let mut namesake_ids = contacts.list_namesake_ids(&contact)?;
             if let Some(replacement_id) = contacts.find_replacement_id(&contact, &namesake_ids)? {
                 namesake_ids.retain(|&other| other != replacement_id && get_ledger_id(other) < get_ledger_id(id));

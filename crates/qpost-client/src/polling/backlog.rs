@@ -143,6 +143,11 @@ impl Backlog {
         self.cells.is_empty() && self.gaps.is_empty()
     }
 
+    /// Returns the line count of the latest mailbox reading, if there was one.
+    pub fn find_line_count(&self) -> Option<u64> {
+        self.snapshots.values().filter(|snapshot| snapshot.rows.end > 0).map(|snapshot| snapshot.line_count).max()
+    }
+
     /// Returns the highest row count of any mailbox reading.
     pub fn get_newest_version(&self) -> u64 {
         self.snapshots.values().map(|snapshot| snapshot.rows.end).max().unwrap_or(0)
@@ -150,8 +155,19 @@ impl Backlog {
 
     /// Returns the lowest row that has an unread cell, or may have an unknown one, of a mailbox for which `is_sender` holds.
     pub fn find_lowest_pending_row(&self, is_sender: impl Fn(ClientId) -> bool + Copy) -> Option<u64> {
-        let (first_row, newest_version) = (self.extent.first_row, self.get_newest_version());
-        let cell = self.cells.iter(first_row..u64::MAX).find(|(cell, _)| cell.sender.is_none_or(is_sender));
+        self.find_pending_row(0, is_sender, |_| true)
+    }
+
+    /// Like [`Self::find_lowest_pending_row`], from `min_row` on, and among the cells for which `is_counted` holds.
+    pub fn find_pending_row(
+        &self,
+        min_row: u64,
+        is_sender: impl Fn(ClientId) -> bool + Copy,
+        is_counted: impl Fn(CellKey) -> bool,
+    ) -> Option<u64> {
+        let (first_row, newest_version) = (self.extent.first_row.max(min_row), self.get_newest_version());
+        let mut cells = self.cells.iter(first_row..u64::MAX);
+        let cell = cells.find(|&(&cell, _)| cell.sender.is_none_or(is_sender) && is_counted(cell));
         let is_stale =
             |snapshot: &&Snapshot| snapshot.health != MailboxHealth::Ok || snapshot.rows.end < newest_version;
         let unread_rows = self.snapshots.values().filter(is_stale).map(|snapshot| snapshot.rows.end);

@@ -100,6 +100,33 @@ pub fn locate_cell(sender: ClientId, element: Fp, rows: &Range<u64>) -> Option<C
     Some(CellKey { position, sender: Some(sender) })
 }
 
+/// Returns the shape, the index and the part of `lines` of each block of which `pages` has a page with all of that part.
+pub fn list_covered_blocks(
+    lines: &Range<u64>,
+    pages: &PageRanges,
+    geometries: &Geometries,
+) -> Vec<(PageShape, u64, Range<u64>)> {
+    let mut blocks = Vec::new();
+    for (kind, range) in pages.ranges.iter().filter(|(_, range)| !range.indices.is_empty()) {
+        let &PageKind::Table(shape) = kind else { continue };
+        let (geometry, slice_count) = (geometries.get_geometry(shape), pages.window.count_slices(shape));
+        let mut remaining = geometry.get_blocks(lines);
+        while let Some(index) =
+            range.clone().clip_rows(&(remaining.start * slice_count..remaining.end * slice_count)).indices.next()
+        {
+            let block = range.class.get_row(index) / slice_count;
+            let block_lines = intersect_rows(&geometry.get_lines(block), lines);
+            blocks.extend((intersect_rows(&block_lines, &pages.window.get_lines()) == block_lines).then_some((
+                shape,
+                block,
+                block_lines,
+            )));
+            remaining.start = block + 1;
+        }
+    }
+    blocks
+}
+
 impl Difference {
     /// Returns the terms of the cell sums, if they decode. It then moves the legacy cells to `index_search`.
     fn decode_terms(&mut self, last_round: Round, index_search: &mut IndexSearch) -> Option<Vec<CellTerm>> {
@@ -377,31 +404,13 @@ impl Gap {
         blocks.end - blocks.start
     }
 
-    /// Returns the shape, the index and the gap's lines of each block of which `pages` has a page with all of those lines.
+    /// Applies [`list_covered_blocks`] to the gap's lines.
     pub fn list_covered_blocks(
         &self,
         pages: &PageRanges,
         geometries: &Geometries,
     ) -> Vec<(PageShape, u64, Range<u64>)> {
-        let (lines, mut blocks) = (self.get_retained_lines(), Vec::new());
-        for (kind, range) in pages.ranges.iter().filter(|(_, range)| !range.indices.is_empty()) {
-            let &PageKind::Table(shape) = kind else { continue };
-            let (geometry, slice_count) = (geometries.get_geometry(shape), pages.window.count_slices(shape));
-            let mut remaining = geometry.get_blocks(&lines);
-            while let Some(index) =
-                range.clone().clip_rows(&(remaining.start * slice_count..remaining.end * slice_count)).indices.next()
-            {
-                let block = range.class.get_row(index) / slice_count;
-                let block_lines = intersect_rows(&geometry.get_lines(block), &lines);
-                blocks.extend((intersect_rows(&block_lines, &pages.window.get_lines()) == block_lines).then_some((
-                    shape,
-                    block,
-                    block_lines,
-                )));
-                remaining.start = block + 1;
-            }
-        }
-        blocks
+        list_covered_blocks(&self.get_retained_lines(), pages, geometries)
     }
 
     /// Records the unread pages of `sender` in `lines` if one of its `entries` there has a tag for the mailbox.

@@ -7,6 +7,7 @@ mod backlog;
 mod cells;
 mod choice;
 mod gap;
+mod group_scan;
 mod index_search;
 mod matching;
 #[cfg(any(test, feature = "lab"))]
@@ -25,7 +26,8 @@ mod v2;
 pub use backlog::{Backlog, Extent};
 pub use cells::CellKey;
 pub use choice::Poll;
-pub use gap::PolledPage;
+pub use gap::{PolledPage, locate_cell};
+pub use group_scan::{GroupPageChoice, GroupScan, has_block_tail};
 pub use index_search::get_page_rows;
 pub use qpost_rounds::schedule::REPLY_ROUNDS;
 pub use snapshot::MailboxReading;

@@ -5,6 +5,7 @@
 mod cell_requests;
 mod dispatcher;
 mod entry_keys;
+mod mail_choice;
 mod pin_check;
 mod reader;
 mod senders;

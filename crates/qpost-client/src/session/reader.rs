@@ -1,5 +1,7 @@
 //! The worker's polling half: choosing polls, and applying their replies to the backlog and the store.
 
+mod groups;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -39,7 +41,7 @@ const MAX_DEFERRED_RETRIES: usize = 64;
 enum CellVerdict {
     Accepted,
     UnknownSender,
-    /// The sending mailbox is on a page of the directory that has not arrived.
+    /// The sending mailbox, or a group's writer, is on a page of the directory that has not arrived.
     UnknownMailbox,
     Invalid,
 }
@@ -60,6 +62,7 @@ pub struct Reader {
     forecast: Option<ReadingForecast>,
     entry_keys: EntryKeys,
     blocked_mailboxes: BlockedMailboxes,
+    latest_reading: Option<groups::LatestReading>,
 }
 
 impl Reader {
@@ -79,6 +82,7 @@ impl Reader {
             forecast: None,
             entry_keys,
             blocked_mailboxes: BlockedMailboxes::default(),
+            latest_reading: None,
         })
     }
 
@@ -152,7 +156,8 @@ impl Reader {
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
         let others = self.unanswered.iter().filter(|(other, _)| other.client != mailbox);
         let unanswered = Vec::from_iter(others.flat_map(|(_, polls)| polls.iter().flatten()));
-        let polls = self.backlog.choose_polls(&plan.scans, &unanswered);
+        let mut polls = self.backlog.choose_polls(&plan.scans, &unanswered);
+        self.add_group_polls(records, &plan.scans, &unanswered, &mut polls)?;
         self.unanswered.insert(id, polls.clone());
         Ok(polls)
     }
@@ -317,6 +322,9 @@ impl Reader {
             }
         }
         if !pages.is_empty() {
+            self.search_group_pages(records, fetch, &pages)?;
+        }
+        if !pages.is_empty() && self.backlog.has_gaps() {
             self.search_pages(fetch, pages)?;
         }
         records.store_backlog(&mut self.backlog, &mut self.stored_sums)?;
@@ -397,7 +405,9 @@ impl Reader {
         body: &[Fp],
         key @ CellKey { sender: mailbox, .. }: CellKey,
     ) -> Result<CellVerdict> {
-        let Some(cell) = self.secret.decrypt_body(body) else { return Ok(CellVerdict::Invalid) };
+        let Some(cell) = self.secret.decrypt_body(body) else {
+            return self.receive_group_cell(records, arrival, body, key);
+        };
         let other_mailboxes = list_other_mailboxes(&self.files, cell.claimed_sender)?;
         let is_sender = |mailbox| !other_mailboxes.contains(mailbox);
         if !mailbox.is_none_or(is_sender) {
@@ -438,6 +448,7 @@ impl Reader {
             blocked_mailboxes: &self.blocked_mailboxes,
         };
         records.decrypt_cells(&self.secret, watermarks)?;
-        records.read_messages(&self.secret, watermarks, is_revoked)
+        records.read_messages(&self.secret, watermarks, is_revoked)?;
+        self.read_group_messages(records, common)
     }
 }

@@ -15,15 +15,16 @@ use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::reply::{MailboxFormat, PollReply};
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
-use qpost_rounds::{Cell, CellOffer, Directory, Fetch, FetchPlan, Private, Rounds, SlotWriter, View};
+use qpost_rounds::{CellOffer, Directory, Fetch, FetchPlan, Private, Rounds, SlotWriter, View};
 use qpost_runtime::Entropy;
 
 use super::cell_requests::{CellRequest, Mail};
+use super::mail_choice::MailChoice;
 use super::pin_check::PinCheck;
 use super::reader::Reader;
 use crate::creation::derive_message_secret;
 use crate::error::Result;
-use crate::polling::{MailboxReading, Poll};
+use crate::polling::{MailboxReading, Poll, has_block_tail};
 use crate::store::{
     ADDED_MAILBOXES, ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE,
 };
@@ -98,6 +99,8 @@ struct Submissions {
     taken_round: Option<Round>,
     /// Whether the latest submission of this session was saved, real or dummy.
     was_saved: Option<bool>,
+    /// The line count of the latest confirmation of this session, or 0.
+    line_count: u64,
 }
 
 pub struct Worker {
@@ -121,6 +124,7 @@ impl Worker {
                 let plan = {
                     let header =
                         crate::lab::weaken_header(&self.rounds, *plan.scans.get_header(), self.reader.get_backlog());
+                    let header = crate::lab::weaken_member_header(&self.rounds, header, records)?;
                     slot.write_weakened_header(header);
                     FetchPlan { scans: plan.scans.replace_header(header), ..plan }
                 };
@@ -188,8 +192,9 @@ impl Worker {
                     table: format.table,
                     round: format.commit_round,
                 });
-                let is_authentic = reading.is_some();
-                if let Some(changes) = self.reader.open_mailbox(records, &fetch, reading)? {
+                let (is_authentic, old_line_count) = (reading.is_some(), self.reader.find_line_count());
+                let changes = self.reader.open_mailbox(records, &fetch, reading)?;
+                if let Some(changes) = changes {
                     // The ledger still confirms a cell whose row is voided.
                     if changes.first_voided_row < u64::MAX || changes.first_replaced_row == 0 {
                         self.fail_unresolved_submissions(records)?;
@@ -198,7 +203,8 @@ impl Worker {
                     self.handle_event(records, MessageEvent::Rollback { first_lost_row })?;
                 }
                 if is_authentic {
-                    self.apply_confirmation(records, fetch.id, format)?;
+                    self.apply_confirmation(records, &fetch, format)?;
+                    self.reader.update_groups(records, &fetch, &format, (changes, old_line_count), &self.entropy)?;
                 }
             }
             Job::OpenPolls { fetch, polls, reply, is_repeated } => {
@@ -323,17 +329,19 @@ impl Worker {
         let is_bypassed = self.get_mailbox(id).was_saved == Some(false)
             && self.mailboxes.values().any(|mailbox| mailbox.was_saved == Some(true));
         let may_send_mail = is_directory_complete && !is_bypassed;
-        let mail = if may_send_mail { records.take_frame(&self.secret, &directory, id, slot_owner)? } else { None };
-        let unresolved = &mut self.get_mailbox(id).pending.unresolved;
-        let Some((recipient, frame, submitted_payload)) = mail else {
-            unresolved.insert(round, None);
-            return Ok(None);
-        };
-        unresolved.insert(round, Some(submitted_payload));
-        let mut rng = self.entropy.create_rng();
-        let mailbox = directory.choose_mailbox(recipient.id, &mut rng)?;
-        let body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
-        Ok(Some(Mail { recipient: recipient.id, cell: Cell { body, mailbox: Some(mailbox) } }))
+        let Self { identity, secret, entropy, reader, .. } = &*self;
+        let choice = MailChoice { identity, secret, entropy, reader, view, directory: &directory, id };
+        #[cfg(feature = "lab")]
+        if self.rounds.has_weakness(crate::lab::Weakness::AnnouncementAfterMail)
+            && may_send_mail
+            && let Some((mail, payload)) = choice.take_pairwise_mail(records)?
+        {
+            self.get_mailbox(id).pending.unresolved.insert(round, Some(payload));
+            return Ok(Some(mail));
+        }
+        let (mail, payload) = if may_send_mail { choice.take_mail(records, slot_owner)? } else { None }.unzip();
+        self.get_mailbox(id).pending.unresolved.insert(round, payload);
+        Ok(mail)
     }
 
     fn handle_event(&self, records: &mut Transaction, event: MessageEvent) -> Result<()> {
@@ -385,14 +393,17 @@ impl Worker {
         ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellOutcome::Failed))
     }
 
-    /// Resolves submissions by the verified reply to `fetch_id`, which more than t servers authenticate. The entry
+    /// Resolves submissions by the verified reply to a fetch, which more than t servers authenticate. The entry
     /// committee is never asked, because a coalition can hold most of it.
     fn apply_confirmation(
         &mut self,
         records: &mut Transaction,
-        fetch_id: SubmissionId,
+        &Fetch { id: fetch_id, ref view, .. }: &Fetch,
         format: MailboxFormat,
     ) -> Result<()> {
+        let line_count = format.table.line_count;
+        let first_line = std::mem::replace(&mut self.get_mailbox(fetch_id).line_count, line_count).min(line_count);
+        let needs_repetition = has_block_tail(view.epoch.get_code(), &(first_line..line_count));
         for round in Vec::from_iter(self.get_mailbox(fetch_id).pending.unresolved.keys().copied()) {
             let id = SubmissionId { round, ..fetch_id };
             if self.get_mailbox(id).pending.unresolved[&round].is_some() {
@@ -400,9 +411,15 @@ impl Worker {
                 self.reader.store_state(records)?;
             }
             let cell_id = self.get_mailbox(id).pending.cell_ids.get(&round).copied();
+            let payload = self.get_mailbox(id).pending.unresolved[&round].as_ref();
+            let is_announcement = payload.is_some_and(|payload| payload.peer == crate::ANNOUNCEMENTS_ID);
             match format.confirmation.get_cell_outcome(format.commit_round, round, cell_id) {
                 _ if self.get_mailbox(id).taken_round == Some(round) => {}
                 Outcome::Pending => {}
+                // Clients read the last lines of a page only once, and a gateway can alter that reading.
+                Outcome::Delivered if needs_repetition && is_announcement => {
+                    self.resolve_submission(records, id, CellOutcome::Failed)?
+                }
                 Outcome::Delivered => {
                     self.resolve_submission(records, id, CellOutcome::Delivered { row_count: format.version })?
                 }

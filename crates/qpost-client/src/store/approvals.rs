@@ -43,8 +43,13 @@ impl<Raw: Readable> Records<Raw> {
         }
     }
 
-    /// Returns the peers whose keys are pinned.
+    /// Returns the clients whose keys are pinned.
     pub fn list_known_contacts(&self) -> Result<Vec<ClientId>> {
+        Ok(self.list_peer_ids()?.into_iter().filter(|&id| !crate::is_group_id(id)).collect())
+    }
+
+    /// Returns those, and the groups that have a conversation.
+    pub(super) fn list_peer_ids(&self) -> Result<Vec<ClientId>> {
         let ids = self.tables.list_keys(PEERS)?.into_iter().map(|key| ClientId(key.0 as u32));
         Ok(ids.chain(self.list_v1_contacts()?).collect())
     }
@@ -166,7 +171,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn update_peer_state(&mut self, contact: &Contact, function: impl FnOnce(&mut PeerState)) -> Result<()> {
+    pub(super) fn update_peer_state(&mut self, contact: &Contact, function: impl FnOnce(&mut PeerState)) -> Result<()> {
         self.add_contact(contact)?;
         self.update_peer(contact.id, |_, peer| {
             function(&mut peer.state);

@@ -20,7 +20,7 @@ pub(super) struct StoredChunk {
     pub bytes: Vec<u8>,
 }
 
-fn get_chunk_key(peer: ClientId, chunks: ChunkSet, index: u16) -> Key {
+pub(super) fn get_chunk_key(peer: ClientId, chunks: ChunkSet, index: u16) -> Key {
     (peer.0.into(), chunks.id.0, chunks.sealing.to_number() << u16::BITS | u64::from(index))
 }
 

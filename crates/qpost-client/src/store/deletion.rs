@@ -44,10 +44,10 @@ impl Transaction<'_> {
         self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id.unwrap_or(0))
     }
 
-    /// Returns whether deleted messages are still sent to `peer`. This client can decrypt what is sealed for itself, and an
+    /// Returns whether deleted messages are still sent to `peer`. This client can decrypt what is sealed for itself or a group, and an
     /// unblocking must not send a deleted text.
     pub(super) fn keeps_deleted_messages(&self, peer: &Peer) -> bool {
-        peer.contact.id != self.mailbox_ids[0] && !peer.state.is_blocked
+        peer.contact.id != self.mailbox_ids[0] && !crate::is_group_id(peer.contact.id) && !peer.state.is_blocked
     }
 
     fn detach_messages(&self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) {
@@ -150,6 +150,7 @@ impl Transaction<'_> {
         self.rotate_key(peer, KeyKind::Text)?;
         self.store_encapsulated_keys(peer, &encapsulated_keys)?;
         self.reencrypt_chunks(peer)?;
+        self.reencrypt_group_chunks(peer)?;
         self.reencrypt_manifests(peer)?;
         for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
             match entry.reference {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
+use super::groups::INBOX_GROUPS;
 use super::timeline::MessageReference;
 use super::{ALL_KEYS, INBOX, Readable, Records, Transaction};
 use crate::InboxMessage;
@@ -43,7 +44,23 @@ impl<Raw: Readable> Records<Raw> {
     pub(super) fn load_inbox_message(&self, record: InboxRecord) -> Result<InboxMessage> {
         let InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis } = record;
         let file = self.find_file_status(MessageReference::Inbox(index))?;
-        Ok(InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis, file })
+        let (group_id, group) = self.get(INBOX_GROUPS, (index, 0, 0))?.unzip();
+        Ok(InboxMessage {
+            index,
+            from,
+            from_id,
+            text,
+            missing_count,
+            is_sender_revoked,
+            sent_unix_millis,
+            file,
+            group,
+            group_id,
+        })
+    }
+
+    pub fn find_inbox_message(&self, index: u64) -> Result<Option<InboxMessage>> {
+        self.get_erasable(INBOX, (index, 0, 0))?.map(|record| self.load_inbox_message(record)).transpose()
     }
 
     /// Returns the messages that `filter` selects, except those of blocked contacts, in reading order.

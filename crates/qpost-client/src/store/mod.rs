@@ -11,6 +11,7 @@ mod drafts;
 mod events;
 mod export;
 mod file_transfers;
+mod groups;
 mod idle_messages;
 mod inbox_listing;
 mod migration;

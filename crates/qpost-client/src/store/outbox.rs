@@ -22,7 +22,7 @@ pub struct QueueSize {
     /// Without those of held messages.
     pub cell_count: u64,
     pub held_message_count: u64,
-    /// The messages in state `saved`, and the deleted ones and the aborts of files that are not delivered.
+    /// The messages in state `saved`, and the deleted ones, the aborts of files and the changes of groups that are not delivered.
     pub saved_message_count: u64,
     /// The unsent files that wait for the receipts of earlier ones. `cell_count` omits them.
     pub stalled_file_count: u64,
@@ -118,6 +118,12 @@ impl<Raw: Readable> Records<Raw> {
 
     pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
         let mut size = QueueSize::default();
+        for [queued_count, pending_count] in
+            self.list_groups()?.iter().map(|(_, group)| group.count_pending_snapshots())
+        {
+            size.cell_count += queued_count as u64;
+            size.saved_message_count += u64::from(pending_count > 0);
+        }
         for id in [self.list_due_peers(Task::AwaitDelivery, u64::MAX)?, self.list_v1_contacts()?].concat() {
             let peer = self.load_complete_peer(id)?;
             let (outgoing, is_held) = (&peer.conversation.outgoing, peer.is_held(directory)?);

@@ -246,7 +246,7 @@ impl Transaction<'_> {
         self.schedule_request(peer, 0)
     }
 
-    fn list_due_requests(&self, round: Round) -> Result<Vec<(Round, ClientId)>> {
+    pub(super) fn list_due_requests(&self, round: Round) -> Result<Vec<(Round, ClientId)>> {
         self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), usize::MAX)
     }
 
@@ -320,6 +320,7 @@ impl Transaction<'_> {
         }
         self.store_ratchet(sender.id, &ratchet)?;
         self.insert(ANNOUNCEMENTS, (sender.id.0.into(), 0, 0), &announcements)?;
+        self.handle_group_event(|group| group.handle_session_request(sender.id))?;
         self.update_conversation(sender.id, |conversation| conversation.handle_session_request(round))
     }
 
@@ -344,6 +345,7 @@ impl Transaction<'_> {
             match self.decrypt_cell(&mut ratchet, &cell, pair_key, decode_payload)? {
                 Some(payload) => self.record_payload(sender.id, payload, cell.arrival)?,
                 None => {
+                    self.handle_group_event(|group| group.handle_undecrypted_cell(sender.id, cell.arrival.row))?;
                     self.update_counters(|counters| counters.undecryptable_count += 1)?;
                     self.events.push(Event::CellsMissed);
                 }

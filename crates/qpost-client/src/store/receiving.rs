@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Elements;
 use qpost_messaging::envelope::MessageSecret;
-use qpost_messaging::messages::files::Files;
+use qpost_messaging::messages::files::{FileManifest, Files};
 use qpost_messaging::messages::{Action, History, IdleScope, Message, ReceivedPayload, ShownMessage};
 use qpost_messaging::{Arrival, UnreadCells, Watermark};
 use qpost_protocol::contact::Contact;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::approvals::FIRST_HIDDEN_INDICES;
 use super::chunks::StoredChunk;
+use super::groups::INBOX_GROUPS;
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
 use super::{
@@ -64,7 +65,12 @@ impl<Raw: Readable> Records<Raw> {
     /// Returns the number of messages that wait for an earlier one, without those of blocked contacts.
     pub fn count_withheld_messages(&self) -> Result<usize> {
         let ids = self.list_due_peers(Task::CheckGaps, u64::MAX)?;
-        ids.into_iter().map(|id| Ok(self.get_peer_flags(id)?.withheld_message_count)).sum()
+        let mut count: usize =
+            ids.into_iter().map(|id| Ok(self.get_peer_flags(id)?.withheld_message_count)).sum::<Result<_>>()?;
+        for group in self.list_waiting_groups()? {
+            count += self.list_withheld_counts(group)?.into_iter().map(|(_, count)| count).sum::<usize>();
+        }
+        Ok(count)
     }
 
     fn get_listed_end_index(&self) -> Result<u64> {
@@ -138,6 +144,7 @@ impl Transaction<'_> {
         mut payload: ReceivedPayload,
         arrival: Arrival,
     ) -> Result<()> {
+        self.record_notice(sender, payload.get_notice(), arrival.row)?;
         let mut history = History::new();
         for id in payload.iter_named_ids() {
             history.extend(self.get(HISTORY, (sender.0.into(), id.0, 0))?.map(|entry| (id, entry)));
@@ -207,13 +214,27 @@ impl Transaction<'_> {
         secret: &MessageSecret,
         sender: &Contact,
         is_sender_revoked: bool,
-        ShownMessage { chunks, sent_unix_millis, missing_count }: ShownMessage,
+        message: ShownMessage,
         files: &mut Files,
     ) -> Result<()> {
-        let bytes = self.take_chunks(sender.id, chunks)?;
+        let (id, bytes) = (message.chunks.id, self.take_chunks(sender.id, message.chunks)?);
+        let (index, file) = self.insert_inbox_message(secret, (sender, sender), is_sender_revoked, message, &bytes)?;
+        file.map_or(Ok(()), |manifest| self.record_caption(sender.id, files, id, index, &manifest))
+    }
+
+    /// Opens the `bytes` of a message from `sender` in the conversation with `peer`, which is that sender or a group. Returns
+    /// the inbox index and the file.
+    pub(super) fn insert_inbox_message(
+        &mut self,
+        secret: &MessageSecret,
+        (peer, sender): (&Contact, &Contact),
+        is_sender_revoked: bool,
+        ShownMessage { chunks, sent_unix_millis, missing_count }: ShownMessage,
+        bytes: &[u8],
+    ) -> Result<(u64, Option<FileManifest>)> {
         // Only a deviating sender writes a malformed message. The user sees that it has sent one.
         let Message { text, file } = secret
-            .open_content(sender, chunks, &bytes)
+            .open_content(sender, chunks, bytes)
             .unwrap_or_else(|| Message::from_text(char::REPLACEMENT_CHARACTER));
         let index = self.allocate_inbox_index()?;
         self.remove(PENDING_INDEX_RAISE, SINGLE_KEY)?;
@@ -221,12 +242,18 @@ impl Transaction<'_> {
         if self.get(LISTED_END_INDEX, SINGLE_KEY)?.is_none() {
             self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?;
         }
-        self.append_to_timeline(sender, MessageReference::Inbox(index))?;
+        self.append_to_timeline(peer, MessageReference::Inbox(index))?;
         let (from, from_id) = (sender.name.clone(), sender.id);
         let message = InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
-        self.insert_text(INBOX, (index, 0, 0), from_id, &message)?;
-        self.events.push(Event::Read { from: from_id, text: message.text, missing_count });
-        file.map_or(Ok(()), |manifest| self.record_caption(from_id, files, chunks.id, index, &manifest))
+        self.insert_text(INBOX, (index, 0, 0), peer.id, &message)?;
+        let (from, text) = (from_id, message.text);
+        if peer.id == from {
+            self.events.push(Event::Read { from, text, missing_count });
+        } else {
+            self.insert(INBOX_GROUPS, (index, 0, 0), &(peer.id, peer.name.clone()))?;
+            self.events.push(Event::GroupRead { group: peer.name.clone(), from, text, missing_count });
+        }
+        Ok((index, file))
     }
 
     pub(super) fn allocate_inbox_index(&mut self) -> Result<u64> {
@@ -239,6 +266,7 @@ impl Transaction<'_> {
 
     pub(super) fn remove_from_inbox(&mut self, index: u64) -> Result<()> {
         self.update_counters(|counters| counters.inbox_count = counters.inbox_count.saturating_sub(1))?;
+        self.remove(INBOX_GROUPS, (index, 0, 0))?;
         self.remove(INBOX, (index, 0, 0))
     }
 }

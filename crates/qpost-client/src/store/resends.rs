@@ -97,6 +97,7 @@ impl Transaction<'_> {
             self.insert(PENDING_ROLLBACKS, (id.0.into(), 0, 0), &(id, row))?;
         }
         self.resend_lost_withdrawals(first_lost_row)?;
+        self.handle_group_rollback(first_lost_row)?;
         self.apply_pending_rollbacks(files)
     }
 
@@ -122,7 +123,8 @@ impl Transaction<'_> {
 
     /// Records that this store is a copy. The deleted messages that it lacks can no longer be resent.
     pub(super) fn restore_conversations(&mut self) -> Result<()> {
-        for id in self.list_known_contacts()? {
+        self.handle_group_event(qpost_messaging::groups::Group::handle_restore)?;
+        for id in self.list_peer_ids()? {
             self.update_peer(id, |records, peer| {
                 let (keys, outgoing) = (records.load_encapsulated_keys(id)?, &mut peer.conversation.outgoing);
                 for message in outgoing.list_progress() {

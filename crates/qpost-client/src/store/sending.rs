@@ -15,6 +15,7 @@ use super::task_index::{PeerState, Task};
 use super::timeline::MessageReference;
 use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
+use crate::groups::is_group_id;
 use crate::{Event, MessageState, OutboxRecord};
 
 /// By outbox identifier, for each confirmed message that had several parts.
@@ -100,7 +101,7 @@ impl Transaction<'_> {
     /// Returns what to submit in `submission`. A due session request or receipt for `slot_owner` goes first, so
     /// that other mail never moves it. Otherwise it is the next peer's queued parts, and only without any, a file's chunk.
     ///
-    /// Every real cell comes from here, and none goes to a peer that is blocked, or that `directory` revokes or replaces.
+    /// No cell goes to a peer that is blocked, or that `directory` revokes or replaces.
     pub fn take_frame(
         &mut self,
         secret: &MessageSecret,
@@ -108,7 +109,27 @@ impl Transaction<'_> {
         submission: SubmissionId,
         slot_owner: Option<ClientId>,
     ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
-        let (round, mut recipient) = (submission.round, None);
+        if let Some(frame) = self.take_slot_frame(secret, directory, submission, slot_owner)? {
+            return Ok(Some(frame));
+        }
+        for task in [Task::SendPart, Task::SendFileItem] {
+            if let Some(id) = self.find_next_peer(task, directory, &[])? {
+                self.end_turn(task, id, submission.round)?;
+                return self.take_peer_frame(secret, id, submission);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the due session request or receipts for `slot_owner`.
+    pub fn take_slot_frame(
+        &mut self,
+        secret: &MessageSecret,
+        directory: &Directory,
+        submission: SubmissionId,
+        slot_owner: Option<ClientId>,
+    ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
+        let round = submission.round;
         self.record_sending_round(round)?;
         if let Some(peer) = slot_owner.map(|id| self.get_peer(id)).transpose()?
             && peer.can_use_slot(directory)?
@@ -121,16 +142,18 @@ impl Transaction<'_> {
                 return Ok(Some((peer.contact, frame, submitted)));
             }
             if peer.conversation.is_receipt_due(round) || self.is_withdrawal_due(peer.contact.id)? {
-                recipient = slot_owner;
+                return self.take_peer_frame(secret, peer.contact.id, submission);
             }
         }
-        if recipient.is_none() {
-            recipient = self.select_next_peer(Task::SendPart, directory, round)?;
-        }
-        if recipient.is_none() {
-            recipient = self.select_next_peer(Task::SendFileItem, directory, round)?;
-        }
-        let Some(id) = recipient else { return Ok(None) };
+        Ok(None)
+    }
+
+    fn take_peer_frame(
+        &mut self,
+        secret: &MessageSecret,
+        id: ClientId,
+        submission: SubmissionId,
+    ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
         self.record_withdrawal_submission(id, submission)?;
         self.update_peer_in_scope(id, IdleScope::Neighbors(Vec::new()), |records, peer| {
             let sealed_messages = records.load_next_messages(peer)?;
@@ -142,23 +165,43 @@ impl Transaction<'_> {
         })
     }
 
-    /// Returns the peer with `task` whose previous cell is the oldest, and moves it behind the others.
-    fn select_next_peer(&mut self, task: Task, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
+    /// Returns the peers with `task`, in the order of their turns.
+    fn list_turns(&self, task: Task) -> Result<Vec<(ClientId, PeerState)>> {
         let mut candidates = Vec::new();
         for id in self.list_due_peers(task, u64::MAX)? {
             candidates.push((id, self.get_peer_state(id)?));
         }
         // The sort is stable, so peers without a previous cell stay in send order.
         candidates.sort_by_key(|(_, state)| state.last_turn);
-        let next_turn = candidates.last().map_or(0, |(_, state)| state.last_turn).saturating_add(1);
-        for (id, mut state) in candidates {
-            if !self.get_peer(id)?.is_held(directory)? {
-                state.last_turn = next_turn.max(round.saturating_mul(TURNS_PER_ROUND));
-                self.insert(PEER_STATES, (id.0.into(), 0, 0), &state)?;
+        Ok(candidates)
+    }
+
+    /// Returns the contact with `task`, or the one of `groups`, whose previous cell is the oldest.
+    fn find_next_peer(&self, task: Task, directory: &Directory, groups: &[ClientId]) -> Result<Option<ClientId>> {
+        for (id, _) in self.list_turns(task)? {
+            if groups.contains(&id) || !(is_group_id(id) || self.get_peer(id)?.is_held(directory)?) {
                 return Ok(Some(id));
             }
         }
         Ok(None)
+    }
+
+    /// Moves peer `id` behind the others with `task`.
+    fn end_turn(&mut self, task: Task, id: ClientId, round: Round) -> Result<()> {
+        let next_turn = self.list_turns(task)?.last().map_or(0, |(_, state)| state.last_turn).saturating_add(1);
+        let last_turn = next_turn.max(round.saturating_mul(TURNS_PER_ROUND));
+        self.insert(PEER_STATES, (id.0.into(), 0, 0), &PeerState { last_turn, ..self.get_peer_state(id)? })
+    }
+
+    /// Returns the one of `groups` that gets the cell of `round`, unless it is a contact's turn.
+    pub fn select_next_group(
+        &mut self,
+        directory: &Directory,
+        round: Round,
+        groups: &[ClientId],
+    ) -> Result<Option<ClientId>> {
+        let next = if groups.is_empty() { None } else { self.find_next_peer(Task::SendPart, directory, groups)? };
+        next.filter(|&id| is_group_id(id)).map(|id| self.end_turn(Task::SendPart, id, round).map(|()| id)).transpose()
     }
 
     /// Moves `peer` before the others, because the network has refused or lost its cell.
@@ -180,6 +223,9 @@ impl Transaction<'_> {
         }
         if let CellOutcome::Delivered { .. } = outcome {
             self.remove_sent_frame(payload.peer, &payload.part_keys)?;
+        }
+        if payload.part_keys.is_empty() {
+            self.handle_group_event(|group| group.handle_outcome(submission, outcome))?;
         }
         self.record_withdrawal_outcome(payload.peer, submission, outcome)?;
         self.update_peer_in_scope(payload.peer, IdleScope::Neighbors(Vec::new()), |records, peer| {

@@ -10,6 +10,7 @@ use super::deletion::HIGHEST_DELETED_IDS;
 use super::{Key, PEER_STATES, PEERS, Readable, Records, SINGLE_KEY, SLOT_OWNERS, TASK_INDEX, Transaction};
 use crate::MessageState;
 use crate::error::{ClientError, Result};
+use crate::groups::is_group_id;
 
 /// A verified contact and the conversation with it.
 #[derive(Serialize, Deserialize)]
@@ -35,6 +36,9 @@ pub struct PeerState {
     /// Whether the pinned key has been replaced since the latest approval. It has its own record.
     #[serde(skip)]
     pub has_changed_key: bool,
+    /// Whether the peer is a group to which this client may not write. It has its own record.
+    #[serde(skip)]
+    pub is_held_group: bool,
 }
 
 /// Work that a conversation can have, ordered by a due value.
@@ -57,11 +61,16 @@ pub enum Task {
 impl Peer {
     /// Returns whether the user allows receipts and session requests to the peer.
     pub fn is_accepted(&self) -> bool {
-        !self.state.is_blocked && (self.state.is_approved || self.conversation.outgoing.has_written())
+        !self.state.is_blocked
+            && !is_group_id(self.contact.id)
+            && (self.state.is_approved || self.conversation.outgoing.has_written())
     }
 
     /// Returns whether no cell at all may be sent to the peer.
     pub fn is_held(&self, directory: &Directory) -> Result<bool> {
+        if is_group_id(self.contact.id) {
+            return Ok(self.state.is_held_group);
+        }
         Ok(self.state.is_blocked
             || self.state.has_changed_key
             || directory.is_withheld(self.contact.id)
@@ -85,7 +94,8 @@ impl Peer {
             || messages.iter().any(|message| message.outbox_id.is_none());
         let tasks = [
             (Task::SendPart, first_queued.map(|message| message.outbox_id.unwrap_or(0))),
-            (Task::CheckTimeouts, outgoing.find_timeout_start()),
+            // A group sends no receipts.
+            (Task::CheckTimeouts, outgoing.find_timeout_start().filter(|_| !is_group_id(self.contact.id))),
             (Task::ScanOutbox, needs_scan.then_some(0)),
             (Task::CheckGaps, (incoming.has_messages() || files.incoming.needs_poll()).then_some(0)),
             (
@@ -123,6 +133,10 @@ impl<Raw: Readable> Records<Raw> {
 
     /// A store of release 0.1.0 has approvals, but no states.
     pub(super) fn get_peer_state(&self, id: ClientId) -> Result<PeerState> {
+        if is_group_id(id) {
+            let state = self.get(PEER_STATES, (id.0.into(), 0, 0))?.unwrap_or_default();
+            return Ok(PeerState { is_held_group: self.is_group_held(id)?, ..state });
+        }
         match self.get(PEER_STATES, (id.0.into(), 0, 0))? {
             Some(state) => Ok(PeerState { has_changed_key: self.has_changed_key(id)?, ..state }),
             None => Ok(PeerState { is_approved: self.find_approval(id)?.is_some(), ..PeerState::default() }),

@@ -10,12 +10,14 @@ use zeroize::Zeroizing;
 
 use super::chunks::CHUNKS;
 use super::file_transfers::MANIFESTS;
+use super::groups::{GROUP_CHUNKS, GROUPS};
 use super::v1_conversations::V1_FRAGMENTS;
 use super::{DRAFTS, INBOX, Key, OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::Result;
 
 /// The tables whose records are encrypted again at each rotation of the text key.
-pub(super) const TEXT_TABLES: &[u8] = &[DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, CHUNKS.0, V1_FRAGMENTS.0, MANIFESTS.0];
+pub(super) const TEXT_TABLES: &[u8] =
+    &[DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, CHUNKS.0, V1_FRAGMENTS.0, MANIFESTS.0, GROUPS.0, GROUP_CHUNKS.0];
 
 impl<Raw: Readable> Records<Raw> {
     /// See [`Self::list_erasable`].
@@ -49,7 +51,7 @@ impl<Raw: Readable> Records<Raw> {
         Ok(decode_value(&self.tables.decrypt_record(erasable)?.ok_or(StoreError::MismatchedKeyFile)?)?)
     }
 
-    fn has_texts(&self, peer: ClientId) -> Result<bool> {
+    pub fn has_texts(&self, peer: ClientId) -> Result<bool> {
         let peer_key = u64::from(peer.0);
         Ok(!self.list_last_entries(peer, 0..u64::MAX, 1)?.is_empty()
             || self.get(DRAFTS, (peer_key, 0, 0))?.is_some()

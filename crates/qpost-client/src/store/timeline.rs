@@ -8,13 +8,14 @@ use qpost_protocol::contact::Contact;
 use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
 
+use super::groups::INBOX_GROUPS;
 use super::outbox::ProgressCache;
 use super::{
     ALL_KEYS, DRAFTS, INBOX, InboxRecord, Key, OUTBOX_TEXTS, Readable, Records, SUMMARIES, TIMELINE, Transaction,
 };
 use crate::contacts::SearchQuery;
 use crate::error::Result;
-use crate::{ConversationMessage, ConversationSummary, Direction, SearchResult};
+use crate::{Author, ConversationMessage, ConversationSummary, Direction, SearchResult};
 
 const PREVIEW_CHARACTERS: usize = 100;
 
@@ -223,9 +224,11 @@ impl<Raw: Readable> Records<Raw> {
 
     fn load_message(&self, cache: &mut ProgressCache, entry: TimelineEntry) -> Result<Option<ConversationMessage>> {
         let TimelineEntry { position, unix_millis, reference } = entry;
+        let mut author = None;
         let content = match reference {
             MessageReference::Inbox(index) => self.get_erasable(INBOX, (index, 0, 0))?.map(|message| {
                 let InboxRecord { missing_count, is_sender_revoked, sent_unix_millis, .. } = message;
+                author = Some(Author { id: message.from_id, name: message.from });
                 (message.text, Direction::Incoming { index, missing_count, is_sender_revoked, sent_unix_millis })
             }),
             MessageReference::Outbox(id) => {
@@ -237,12 +240,17 @@ impl<Raw: Readable> Records<Raw> {
         };
         let copies = entry.get_outbox_id().map(|id| self.load_copies(cache, id)).transpose()?.unwrap_or_default();
         let file = self.find_file_status(reference)?;
+        let author = match reference {
+            MessageReference::Inbox(index) => self.get(INBOX_GROUPS, (index, 0, 0))?.and(author),
+            MessageReference::Outbox(_) => None,
+        };
         Ok(content.map(|(text, direction)| ConversationMessage {
             position,
             unix_millis,
             text,
             direction,
             copies,
+            author,
             file,
         }))
     }

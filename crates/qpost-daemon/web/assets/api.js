@@ -16,6 +16,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @property {boolean} has_unreadable_mail
  * @property {{cell_count: number, last_unix_millis: number} | null} undecryptable_mail
  * @property {number} withheld_message_count
+ * @property {import("./groups.js").Group} [group]
  *
  * @typedef {object} Conversation
  * @property {Contact} contact
@@ -30,7 +31,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @typedef {{text: string, also_to: number[]}} Draft
  *
  * @typedef {"queued" | "resending" | "saved" | "delivered" | "read" | "expired"} MessageState
- * @typedef {{direction: "incoming", missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
+ * @typedef {{direction: "incoming", index: number, author?: {name: string}, missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
  * @typedef {{is_held: boolean, is_receipt_overdue: boolean, resend_count: number, cancel_scope: string}} Delivery
  * @typedef {{id: number, to: string, state: MessageState} & Delivery} Copy
  * @typedef {{part_count: number, saved_part_count: number, is_awaiting_receipts: boolean, copies?: Copy[]} & Delivery} Progress
@@ -164,6 +165,9 @@ export const searchContacts = (query, limit) =>
 
 /** @type {(id: number) => Promise<Contact>} */
 export const getContact = (id) => sendRequest("GET", `contacts/${id}`);
+
+/** @type {(ids: number[]) => Promise<Contact[]>} */
+export const listContacts = async (ids) => (ids.length > 0 ? sendRequest("GET", `contacts/by-id?ids=${ids}`) : []);
 
 /** @type {(contact: Contact, isVerified: boolean) => Promise<Contact>} */
 export const approveKey = ({ id, fingerprint }, isVerified) =>

@@ -121,7 +121,10 @@ export const canLeaveConversation = async () => !isSending || sendResult;
 export function listenToComposer(onQueued) {
   listenToDrafts(updateEditor);
   listenToAttachments(
-    () => (isRecipientAllowed && !isSending && form.checkVisibility() ? recipientId : undefined),
+    () =>
+      isRecipientAllowed && !isSending && getTypedElement("attach", HTMLButtonElement).checkVisibility()
+        ? recipientId
+        : undefined,
     (isQueued) => (isQueued ? onQueued() : updateEditor()),
   );
   listenToRecipients((id, isRecipient) => {

@@ -2,15 +2,18 @@
 
 import { approveKey, getContact } from "./api.js";
 import { getElement, setText, showDialog } from "./dom.js";
+import { describeGroup, findGroupNotice } from "./groups.js";
 
 /** @typedef {import("./api.js").Contact} Contact */
+/** @typedef {{title: string, text: string, action?: string, isNormal?: boolean}} Notice A normal one is no warning. */
 
 /**
  * Returns the reason that nothing can be sent to `contact`, if there is one.
  * @param {Contact} contact
- * @returns {{title: string, text: string, action?: string} | undefined}
+ * @returns {Notice | undefined}
  */
 export function findNotice(contact) {
+  if (contact.group) return findGroupNotice(contact.group);
   if (contact.is_blocked) {
     const text =
       "This contact's messages are hidden, new ones are not fetched, and nothing is sent to it. It is not told.";
@@ -35,6 +38,7 @@ export function findNotice(contact) {
 
 /** @param {Contact} contact */
 export function describeTrust(contact) {
+  if (contact.group) return describeGroup(contact.group);
   return findNotice(contact)?.title ?? (contact.trust === "verified" ? "✓ Verified" : "Not verified");
 }
 

@@ -30,14 +30,18 @@ const enableEntries = bindSearchResults(search, getElement("entries"));
 /**
  * @param {Conversation[]} conversations
  * @param {import("./api.js").Contact[]} unreadableSenders
+ * @param {import("./api.js").Contact[]} groups
  * @param {number | undefined} openId
  */
-export async function renderList(conversations, unreadableSenders, openId) {
+export async function renderList(conversations, unreadableSenders, groups, openId) {
   const query = search.value.trim();
-  const [contacts, results] = query
+  const [found, results] = query
     ? await Promise.all([searchContacts(query, SEARCH_LIMIT), searchMessages(query, SEARCH_LIMIT)])
     : [selectContacts(conversations, unreadableSenders), []];
   if (query !== search.value.trim()) return;
+  const matches = groups.filter(({ name }) => name.toLowerCase().includes(query.toLowerCase()));
+  // A group without a message is first, since it is new or waits for the user's decision.
+  const contacts = [...matches.filter(({ id }) => found.every((contact) => contact.id !== id)), ...found];
   const conversationsById = new Map(conversations.map((conversation) => [conversation.contact.id, conversation]));
   const entries = contacts.map((contact) => createEntry(contact, conversationsById.get(contact.id), openId));
   const heading = results.length > 0 ? [createElement("li", { id: "results-heading" }, "Messages")] : [];
@@ -86,6 +90,7 @@ function createResult(result) {
   const range = result.match_range ?? { start: 0, end: 0 };
   const start = Math.max(range.start - EXCERPT_OFFSET, 0);
   const isSent = result.direction === "outgoing";
+  const author = !isSent && result.author ? [createElement("bdi", {}, result.author.name), " in "] : [];
   const button = createElement(
     "button",
     {
@@ -95,7 +100,13 @@ function createResult(result) {
       value: String(id),
       "data-match": JSON.stringify({ position, match_range: result.match_range }),
     },
-    createElement("span", { class: "name" }, isSent ? "To " : "From ", createElement("bdi", {}, result.name)),
+    createElement(
+      "span",
+      { class: "name" },
+      isSent ? "To " : "From ",
+      ...author,
+      createElement("bdi", {}, result.name),
+    ),
     createElement(
       "span",
       { class: "preview", dir: "auto" },
@@ -116,7 +127,9 @@ function createEntry(contact, conversation, openId) {
   const notice = findNotice(contact);
   const failureText = contact.undecryptable_mail ? "Some mail could not be read" : undefined;
   const waitingText = contact.withheld_message_count > 0 ? "New mail waits for an earlier message" : failureText;
-  const warning = notice?.title ?? (contact.has_unreadable_mail ? "Accept to read new mail" : waitingText);
+  const warning =
+    (notice?.isNormal ? undefined : notice?.title) ??
+    (contact.has_unreadable_mail ? "Accept to read new mail" : waitingText);
   const draftPrefix = conversation?.has_draft ? "Draft: " : "";
   const preview = warning ?? draftPrefix + (conversation?.preview ?? describeTrust(contact));
   const button = createElement(
@@ -128,9 +141,14 @@ function createEntry(contact, conversation, openId) {
       value: String(contact.id),
       "aria-current": String(contact.id === openId),
     },
-    createElement("span", { class: "avatar", "aria-hidden": "true" }, [...contact.name][0]?.toUpperCase() ?? ""),
+    createElement(
+      "span",
+      { class: contact.group ? "avatar group" : "avatar", "aria-hidden": "true" },
+      [...contact.name][0]?.toUpperCase() ?? "",
+    ),
     createElement("span", { class: "name", dir: "auto" }, contact.name),
   );
+  if (contact.group?.owner) button.append(createElement("span", { class: "visually-hidden" }, " group"));
   if (conversation?.unread_count && !contact.is_blocked) {
     const label = createElement("span", { class: "visually-hidden" }, " unread");
     button.append(createElement("span", { class: "badge" }, String(conversation.unread_count), label));

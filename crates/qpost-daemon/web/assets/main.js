@@ -16,6 +16,8 @@ import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { listenToFiles } from "./files.js";
 import { listenToFlooders, renderFlooders } from "./floods.js";
+import { forwardMessage } from "./forwarding.js";
+import { applyGroupAction, editMembers, listenToMembers, listGroups } from "./groups.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
 import { renderMailboxes } from "./mailboxes.js";
 import * as session from "./session.js";
@@ -37,6 +39,8 @@ let listVersion = "";
 let thread;
 /** @type {api.Contact[]} */
 let unreadableSenders = [];
+/** @type {api.Contact[]} */
+let groups = [];
 let isSearchQueued = false;
 let pendingSelectionCount = 0;
 let lastTask = Promise.resolve();
@@ -98,7 +102,8 @@ function showSignedOut(reason, isStopped = false) {
   listVersion = "";
   document.title = "qpost";
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-  for (const id of ["entries", "messages"]) getElement(id).replaceChildren();
+  for (const id of ["entries", "messages", "member-list", "member-matches", "forward-matches"])
+    getElement(id).replaceChildren();
   renderFlooders([]);
   setText("status-problem", "");
   app.hidden = true;
@@ -138,6 +143,7 @@ async function refreshPage() {
             (contact) => contact.has_unreadable_mail || contact.undecryptable_mail || contact.withheld_message_count,
           )
         : [];
+    groups = await api.listContacts((await listGroups()).map(({ id }) => id));
     listVersion = version;
   }
   let wasMarked = false;
@@ -182,7 +188,7 @@ async function refreshList() {
   const unreadCount = unblocked.reduce((sum, conversation) => sum + conversation.unread_count, 0);
   setText("announcement", unreadCount > 0 ? formatCount(unreadCount, "unread message") : "");
   document.title = unreadCount > 0 ? `(${unreadCount}) qpost` : "qpost";
-  await renderList(conversations, unreadableSenders, thread?.contact.id);
+  await renderList(conversations, unreadableSenders, groups, thread?.contact.id);
 }
 
 /** Queues at most one search, which uses the query of the time at which it runs. */
@@ -321,7 +327,17 @@ listenToButton("accept-contact", (contact) => api.approveKey(contact, false));
 listenToButton("load-earlier", () => thread?.addEarlierPage());
 listenToButton("load-later", () => thread?.addLaterPage());
 listenToButton("mark-read", ({ id }) => api.markRead(id, findConversation(id)?.end_position ?? 0));
+listenToMembers();
+listenToButton("show-members", ({ id }) => editMembers(id));
+listenToButton("dismiss-group-loss", ({ id }) => applyGroupAction(id, "dismiss"));
+listenToButton("decline-group", (contact) => applyGroupAction(contact.id, "leave").then(() => closeThread(contact)));
+getElement("new-group").addEventListener("click", async () => {
+  const group = await editMembers().catch(reportError);
+  if (group) await selectThread(group.id);
+});
 listenToButton("notice-action", (contact) => {
+  if (contact.group?.membership === "invited") return applyGroupAction(contact.id, "accept");
+  if (contact.group) return editMembers(contact.id);
   if (contact.is_blocked) return unblockContact(contact);
   const id = contact.replacement_id;
   return id === null ? compareFingerprints(ownId, contact) : selectThread(id);
@@ -330,6 +346,11 @@ listenToButton("reveal-messages", (contact) => api.revealMessages(contact.id));
 getElement("messages").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement && target.id.startsWith("cancel-"))
     runThreadAction(() => cancelMessage(Number(target.value)));
+  if (target instanceof HTMLButtonElement && target.id.startsWith("forward-"))
+    runThreadAction(async () => {
+      const id = await forwardMessage(Number(target.value));
+      if (id !== undefined) await selectThread(id);
+    });
 });
 listenToFiles(runThreadAction);
 getElement("history").addEventListener("scroll", () => thread?.recordSeenMessages());

@@ -15,11 +15,11 @@ const MAX_LISTED_NAMES = 12;
 const STATES = {
   queued: ["Queued", "Only on this device. Stay online until it is delivered."],
   resending: ["Resending", "It must be sent again. Stay online until it is delivered."],
-  held: ["Held, not sent", "The recipient is revoked or blocked."],
+  held: ["Held, not sent", "The recipient is revoked or blocked, or you may not write to this group."],
   saved: ["Saved", "Some servers have it. Stay online until it is delivered."],
   expired: ["Expired, never confirmed", "It is not sent again. Send it anew if it still matters."],
   unconfirmed: ["Delivered, never confirmed", "It may have expired unread. It is resent until it is confirmed."],
-  delivered: ["Delivered", "It is in the recipient's mailbox."],
+  delivered: ["Delivered", "The recipient's device, or those of a group's members, can fetch it."],
   read: ["On their device", "The recipient's device has fetched it. You are not told whether anybody has opened it."],
 };
 
@@ -96,6 +96,9 @@ export function createMessage(message, peer, marker, matchRange) {
     }
     details.append(createTime(message.sent_unix_millis, "full"));
     if (message.is_sender_revoked) details.append(" · ", createElement("span", { class: "error" }, "Sender revoked"));
+    const forwarding = { id: `forward-${message.index}`, type: "button", class: "link", value: String(message.index) };
+    details.append(" · ", createElement("button", forwarding, "Forward"));
+    if (message.author) item.append(createElement("bdi", { class: "author" }, message.author.name));
   }
   item.append(
     createElement("span", { class: "visually-hidden" }, isSent ? "Sent:" : "Received:"),

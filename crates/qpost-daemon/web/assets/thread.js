@@ -5,6 +5,7 @@ import { renderUndecryptableMail } from "./backups.js";
 import { setRecipientAllowed } from "./composer.js";
 import { describeTrust, findNotice } from "./contact.js";
 import { formatCount, getElement, setText, updateChildren } from "./dom.js";
+import { renderGroup } from "./groups.js";
 import { createMessage } from "./message.js";
 
 /** @typedef {import("./api.js").Message} Message */
@@ -194,9 +195,11 @@ function renderContact(contact, messages) {
   setText("contact-name", contact.name);
   setText("contact-trust", describeTrust(contact));
   getElement("contact-trust").dataset.trust = notice ? "" : contact.trust;
-  getElement("ask-block").hidden = contact.is_blocked;
+  getElement("ask-block").hidden = contact.is_blocked || Boolean(contact.group);
+  renderGroup(contact.group);
   setRecipientAllowed(!notice);
   getElement("notice").hidden = !notice;
+  getElement("notice").dataset.isNormal = String(Boolean(notice?.isNormal));
   setText("notice-title", notice?.title ?? "");
   setText("notice-text", notice?.text ?? "");
   setText("notice-action", notice?.action ?? "");

@@ -1,6 +1,7 @@
 //! Checks a history against the network's promises.
 
 mod files;
+mod groups;
 mod health;
 mod messages;
 mod presence;
@@ -18,6 +19,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use self::groups::Groups;
+pub use self::groups::LatencyHistogram;
 use self::health::Health;
 pub(crate) use self::messages::{Conversations, Message, match_messages};
 pub(crate) use self::presence::Presence;
@@ -30,6 +33,8 @@ pub const MAX_DELIVERY_ROUNDS: u64 = 5;
 pub const MAX_READ_ROUNDS: u64 = 4;
 /// The most rounds from the queueing of a reduced photo to its completion, in a healthy network.
 pub const MAX_PHOTO_ROUNDS: u64 = 40;
+/// The most rounds from the queueing of an announcement to its read by an online client, in a healthy network.
+pub const MAX_ANNOUNCEMENT_ROUNDS: u64 = 15;
 /// The most deadlines from a failure of up to 20% of the servers to a commit.
 pub const MAX_RECOVERY_ROUNDS: u64 = 3;
 /// The most rounds from a crash of up to 30% of the servers until every online client sends and reads new mail again.
@@ -61,6 +66,8 @@ pub enum Promise {
     UniformTraffic,
     /// Sending and reading resume within [`MAX_RESUMPTION_ROUNDS`] of a crash of up to 30% of the servers.
     Resumption,
+    /// Nobody reads a text to a group that was queued after its removal was delivered, or delivered before it was added.
+    Membership,
 }
 
 /// The violations of one promise.
@@ -98,6 +105,16 @@ pub struct Verdict {
     pub files_queued: usize,
     /// The files that were complete at their recipients.
     pub files_read: usize,
+    /// The texts to groups, and the announcements. They count as no messages.
+    pub group_texts_queued: usize,
+    /// Those that a removed writer could not queue.
+    pub group_texts_refused: usize,
+    /// Their reads, by all members.
+    pub group_reads: usize,
+    /// The latencies of the texts to groups.
+    pub group_rounds: LatencyHistogram,
+    /// Those of the announcements.
+    pub announcement_rounds: LatencyHistogram,
     /// The pairs of client and round in which an injected outage kept the client from sending.
     pub client_rounds_unreachable: usize,
     /// The rounds in which injected faults suspend the latency promise.
@@ -131,6 +148,14 @@ impl fmt::Display for Verdict {
         if self.files_queued > 0 {
             write!(formatter, ", {} of {} files complete", self.files_read, self.files_queued)?;
         }
+        if self.group_texts_queued > 0 {
+            write!(formatter, ", {} reads of {} texts to groups", self.group_reads, self.group_texts_queued)?;
+        }
+        for (latencies, label) in [(&self.group_rounds, "groups"), (&self.announcement_rounds, "announcements")] {
+            if !latencies.0.is_empty() {
+                write!(formatter, " ({label}: {latencies})")?;
+            }
+        }
         for (count, label) in [
             (self.messages_withdrawn, "withdrawn before they were saved"),
             (self.messages_delivered_recipient_absent, "delivered to an absent recipient"),
@@ -161,7 +186,9 @@ pub(crate) fn is_drained(history: &History, message_count: u64) -> bool {
     messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
     let files = files::match_files(history, &mut verdict);
     files::check_file_loss(history, &files, &conversations, &presence, &mut verdict);
-    verdict.messages_queued as u64 == message_count && !verdict.violations.contains_key(&Promise::NoLoss)
+    Groups::from_history(history, &mut verdict).check_loss(history, &presence, &mut verdict);
+    let queued_count = verdict.messages_queued + verdict.group_texts_queued + verdict.group_texts_refused;
+    queued_count as u64 == message_count && !verdict.violations.contains_key(&Promise::NoLoss)
 }
 
 /// Checks every promise. It uses nothing but the history.
@@ -180,6 +207,9 @@ pub fn check_history(history: &History) -> Verdict {
     let files = files::match_files(history, &mut verdict);
     files::check_file_loss(history, &files, &conversations, &presence, &mut verdict);
     files::check_photo_latency(&files, &conversations, &health, &presence, &mut verdict);
+    let groups = Groups::from_history(history, &mut verdict);
+    groups.check_loss(history, &presence, &mut verdict);
+    groups.check_latency(&conversations, &health, &presence, &mut verdict);
     reading::check_read_latency(history, &conversations, &files, &health, &presence, &mut verdict);
     resends::check_resends(history, &conversations, &mut verdict);
     resends::check_saved_resends(history, &health, &presence, &mut verdict);

@@ -576,3 +576,39 @@ fn file_must_be_complete_once_unaltered_and_a_photo_within_40_rounds() {
         assert_eq!(list_broken_promises(&history), expected);
     }
 }
+
+#[test]
+fn group_text_must_reach_exactly_its_members_once_and_in_order() {
+    use crate::history::GroupEvent::{Changed, Delivered, Gap, Missed, Queued, Read, Refused, RemovalsDelivered};
+    let group = Some(0);
+    let queue_text = |id: u64| Queued { id, from: 1, group, bytes: 1, sha256: id.to_string() };
+    let read_text = |to, id: u64| Read { from: 1, to, group, sha256: id.to_string() };
+    let cases = [
+        (vec![read_text(0, 10), read_text(0, 11), read_text(2, 10)], vec![]),
+        (vec![read_text(0, 10), read_text(0, 11), read_text(2, 11)], vec![Promise::Membership]),
+        (vec![read_text(0, 10), read_text(0, 11), read_text(3, 10)], vec![Promise::Membership]),
+        (vec![read_text(0, 10), read_text(0, 11), read_text(0, 11)], vec![Promise::ExactlyOnce]),
+        (vec![read_text(0, 11), read_text(0, 10)], vec![Promise::Order]),
+        (vec![read_text(0, 10), read_text(0, 11), read_text(0, 12)], vec![Promise::Authenticity]),
+        (vec![read_text(0, 11)], vec![Promise::NoLoss]),
+        (vec![Gap { from: 1, to: 0, group }, read_text(0, 11)], vec![]),
+        (vec![Gap { from: 1, to: 0, group }, read_text(0, 10)], vec![Promise::NoLoss]),
+        (vec![Missed { group, client: 0 }], vec![]),
+        (vec![Missed { group, client: 0 }, Refused { id: 12, from: 2, group }], vec![]),
+        (vec![Missed { group, client: 0 }, Refused { id: 12, from: 1, group }], vec![Promise::NoLoss]),
+    ];
+    for (reads, expected) in cases {
+        let events = [
+            Changed { group: 0, members: vec![0, 1, 2] },
+            queue_text(10),
+            Delivered { id: 10 },
+            Changed { group: 0, members: vec![0, 1, 3] },
+            RemovalsDelivered { group: 0, change_count: 2 },
+            queue_text(11),
+            Missed { group, client: 3 },
+        ];
+        let mut history = build_history(&[], &[]);
+        history.entries.extend(events.into_iter().chain(reads).map(|event| Entry::Group { round: 1, event }));
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}

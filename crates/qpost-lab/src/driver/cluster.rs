@@ -1,7 +1,7 @@
 //! What the driver needs from real processes and from a simulation.
 
 use anyhow::Result;
-use qpost_admin::ParameterChanges;
+use qpost_admin::{AdminError, OrderFile, Organizer};
 
 use crate::node::client::ClientCommand;
 use crate::node::server::FaultPlan;
@@ -10,6 +10,8 @@ use crate::workload::Action;
 
 /// The servers that [`Cluster::update_bootstrap`] adds. The newest may not have joined yet.
 pub(crate) const BOOTSTRAP_SERVER_COUNT: usize = 4;
+
+pub(crate) type OrderSigner<'a> = dyn Fn(&mut Organizer) -> Result<OrderFile, AdminError> + 'a;
 
 /// The nodes of one machine or simulation. The clients are already started, and so are the
 /// founding servers unless the run is distributed.
@@ -36,7 +38,7 @@ pub(crate) trait Cluster {
     /// Adds the newest servers to a client, as its user would with `qpost client add-server`.
     fn update_bootstrap(&mut self, client: usize) -> Result<()>;
     /// Signs an order, and submits it in the background until it is confirmed.
-    fn order_changes(&mut self, changes: &ParameterChanges) -> Result<()>;
+    fn submit_order(&mut self, sign_order: &OrderSigner) -> Result<()>;
     /// Applies an action on the network, or one for which [`Action::is_simulation_only`] holds.
     fn apply_fault(&mut self, action: &Action) -> Result<()>;
 }

@@ -1,7 +1,7 @@
 //! Applies and records the events of a workload.
 
 use anyhow::Result;
-use qpost_admin::ParameterChanges;
+use qpost_admin::{ParameterChanges, format_client_name};
 
 use super::{Cluster, Driver};
 use crate::node::client::{ClientCommand, Withdrawal};
@@ -56,6 +56,23 @@ impl<F: Cluster> Driver<'_, F> {
         self.send_fault_plan(server, first_index)
     }
 
+    /// Passes the new `members` of `group` to this machine's clients among them and among the earlier ones.
+    fn set_group_members(&mut self, group: usize, members: &[usize]) -> Result<()> {
+        let old_members = self.group_members.insert(group, members.to_vec()).unwrap_or_default();
+        for &client in
+            old_members.iter().chain(members).filter(|&&client| self.options.shard.clients.contains_node(client))
+        {
+            self.cluster
+                .command_client(client, ClientCommand::SetMembership { group, is_member: members.contains(&client) })?;
+        }
+        match self.options.shard.clients.contains_node(members[0]) {
+            true => {
+                self.cluster.command_client(members[0], ClientCommand::SetMembers { group, members: members.to_vec() })
+            }
+            false => Ok(()),
+        }
+    }
+
     /// Applies and records an event, unless it is another machine's or changes nothing. `index` is that of
     /// the workload's event that causes it.
     pub(super) fn apply_event(&mut self, index: usize, event: &Event) -> Result<()> {
@@ -77,6 +94,17 @@ impl<F: Cluster> Driver<'_, F> {
             }
             Action::SendFile { from, to, bytes } => {
                 return self.cluster.command_client(from, ClientCommand::SendFile { id, to, bytes });
+            }
+            Action::SendGroup { from, group, bytes } => {
+                return self.cluster.command_client(from, ClientCommand::SendGroup { id, group: Some(group), bytes });
+            }
+            Action::Announce { from, bytes } => {
+                return self.cluster.command_client(from, ClientCommand::SendGroup { id, group: None, bytes });
+            }
+            Action::GroupMembers { group, ref members } => return self.set_group_members(group, members),
+            Action::NetworkAnnouncers { clients: ref announcers } if clients.index == Some(0) => {
+                let names = Vec::from_iter(announcers.iter().map(|&client| format_client_name(client)));
+                self.cluster.submit_order(&|organizer| organizer.set_announcers(&names))?;
             }
             Action::ClientOffline { client } if self.offline_clients.insert(client) => {
                 let previous_round = self.record.timeline.first_round + event.get_time() as u64 - 1;
@@ -156,11 +184,8 @@ impl<F: Cluster> Driver<'_, F> {
                 }
             }
             Action::NetworkOrder { min_threshold, client_capacity } if clients.index == Some(0) => {
-                self.cluster.order_changes(&ParameterChanges {
-                    min_threshold,
-                    client_capacity,
-                    ..Default::default()
-                })?;
+                let changes = ParameterChanges { min_threshold, client_capacity, ..Default::default() };
+                self.cluster.submit_order(&|organizer| organizer.set_parameters(&changes))?;
             }
             // The server reports a kill at a phase itself, and the other events change nothing.
             _ => return Ok(()),

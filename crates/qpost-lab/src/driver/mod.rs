@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 
-pub(crate) use self::cluster::{BOOTSTRAP_SERVER_COUNT, Cluster};
+pub(crate) use self::cluster::{BOOTSTRAP_SERVER_COUNT, Cluster, OrderSigner};
 use self::committee::CommitteeKills;
 pub(crate) use self::resume::RecordStorage;
 use crate::check::is_drained;
+use crate::history::GroupEvent;
 use crate::record::{Observation, Record, RecordWriter, Shard, Timeline};
 use crate::workload::{Action, DiskState, Event, Workload};
 
@@ -64,6 +65,7 @@ struct Driver<'a, F> {
     paused_servers: BTreeSet<usize>,
     offline_clients: BTreeSet<usize>,
     next_message_id: u64,
+    group_members: BTreeMap<usize, Vec<usize>>,
     has_new_servers: bool,
     committee_kills: CommitteeKills,
 }
@@ -84,6 +86,7 @@ pub(crate) fn replay_workload(
         paused_servers: BTreeSet::new(),
         offline_clients: BTreeSet::new(),
         next_message_id: 0,
+        group_members: BTreeMap::new(),
         has_new_servers: false,
         committee_kills: CommitteeKills::from_workload(workload),
     };
@@ -235,7 +238,10 @@ impl<F: Cluster> Driver<'_, F> {
         let (mut send_count, mut kill_count) = (0_usize, 0_usize);
         for event in &self.workload.events {
             match event.action {
-                Action::Send { from, .. } | Action::SendFile { from, .. }
+                Action::Send { from, .. }
+                | Action::SendFile { from, .. }
+                | Action::SendGroup { from, .. }
+                | Action::Announce { from, .. }
                     if self.options.shard.clients.contains_node(from) =>
                 {
                     send_count += 1
@@ -248,7 +254,10 @@ impl<F: Cluster> Driver<'_, F> {
         }
         for (_, observation) in &self.record.observations {
             match observation {
-                Observation::Queued { .. } => send_count = send_count.saturating_sub(1),
+                Observation::Queued { .. }
+                | Observation::Group(GroupEvent::Queued { .. } | GroupEvent::Refused { .. }) => {
+                    send_count = send_count.saturating_sub(1)
+                }
                 Observation::KilledAtPhase { .. } => kill_count = kill_count.saturating_sub(1),
                 _ => {}
             }

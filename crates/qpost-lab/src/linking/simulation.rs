@@ -173,7 +173,7 @@ fn command_clients(scenario: &Scenario, nodes: &[Arc<ClientNode>], round: usize)
     for (client, node) in nodes.iter().enumerate() {
         match (scenario.presence[previous_round][client], scenario.presence[round][client]) {
             (false, true) => node.apply_command(ClientCommand::Start),
-            (true, false) => node.apply_command(stop),
+            (true, false) => node.apply_command(stop.clone()),
             _ => {}
         }
     }

@@ -16,19 +16,27 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::Sink;
+use super::groups::{GroupNode, parse_group_index};
 use super::instrumentation::Instrumentation;
+use crate::history::GroupEvent;
 use crate::record::Observation;
 use crate::text::{generate_file, generate_text, hash_text};
 
 const CAPTION_BYTES: usize = 40;
 
 /// An instruction of the driver.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ClientCommand {
     /// Queues the workload's message `id`.
     Send { id: u64, to: usize, bytes: usize },
     /// Queues a file of `bytes` bytes, whose caption is the workload's message `id`.
     SendFile { id: u64, to: usize, bytes: usize },
+    /// Queues the workload's message `id` for `group`, or else as an announcement.
+    SendGroup { id: u64, group: Option<usize>, bytes: usize },
+    /// Sets the members of an own group, once the messages of the earlier commands are queued.
+    SetMembers { group: usize, members: Vec<usize> },
+    /// Says whether the client is to expect an invitation to `group`.
+    SetMembership { group: usize, is_member: bool },
     /// Goes online.
     Start,
     /// Goes offline once the client has reported the traffic of `previous_round`, or after `timeout_millis`.
@@ -46,10 +54,23 @@ pub(crate) enum Withdrawal {
     Delete { peer: usize },
 }
 
+/// A command that follows the messages of earlier ones.
+#[derive(Clone)]
+enum Operation {
+    Withdraw(Withdrawal),
+    SetMembers { group: usize, members: Vec<usize> },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Recipient {
+    Client(usize),
+    Group(Option<usize>),
+}
+
 #[derive(Clone, Copy)]
 struct Message {
     id: u64,
-    to: usize,
+    to: Recipient,
     bytes: usize,
     file_bytes: Option<usize>,
 }
@@ -59,8 +80,8 @@ struct State {
     messages: Vec<Message>,
     /// The client's own identifier of each queued one of `messages`. They increase, and jump at a restore.
     outbox_ids: Vec<u64>,
-    /// The withdrawals that have not started, each with the number of messages that precede it.
-    withdrawals: VecDeque<(usize, Withdrawal)>,
+    /// The operations that have not started, each with the number of messages that precede it.
+    operations: VecDeque<(usize, Operation)>,
     /// The fields of the `Stop` command that is in effect.
     stop: Option<(Round, u64)>,
     /// The latest round whose traffic each mailbox has reported.
@@ -76,20 +97,36 @@ pub(crate) struct ClientNode {
     sink: Sink,
     instrumentation: Arc<Instrumentation>,
     state: watch::Sender<State>,
+    groups: GroupNode,
 }
 
 impl ClientNode {
     pub fn new(index: usize, text_seed: u64, sink: Sink, instrumentation: Arc<Instrumentation>) -> Arc<Self> {
-        Arc::new(Self { index, text_seed, sink, instrumentation, state: watch::Sender::default() })
+        let groups = GroupNode::new(index, sink.clone());
+        Arc::new(Self { index, text_seed, sink, instrumentation, state: watch::Sender::default(), groups })
     }
 
     pub fn apply_command(&self, command: ClientCommand) {
         self.state.send_modify(|state| match command {
-            ClientCommand::Send { id, to, bytes } => state.messages.push(Message { id, to, bytes, file_bytes: None }),
-            ClientCommand::SendFile { id, to, bytes } => {
-                state.messages.push(Message { id, to, bytes: CAPTION_BYTES, file_bytes: Some(bytes) })
+            ClientCommand::Send { id, to, bytes } => {
+                state.messages.push(Message { id, to: Recipient::Client(to), bytes, file_bytes: None })
             }
-            ClientCommand::Withdraw(withdrawal) => state.withdrawals.push_back((state.messages.len(), withdrawal)),
+            ClientCommand::SendFile { id, to, bytes } => state.messages.push(Message {
+                id,
+                to: Recipient::Client(to),
+                bytes: CAPTION_BYTES,
+                file_bytes: Some(bytes),
+            }),
+            ClientCommand::SendGroup { id, group, bytes } => {
+                state.messages.push(Message { id, to: Recipient::Group(group), bytes, file_bytes: None })
+            }
+            ClientCommand::SetMembers { group, members } => {
+                state.operations.push_back((state.messages.len(), Operation::SetMembers { group, members }))
+            }
+            ClientCommand::SetMembership { group, is_member } => self.groups.set_membership(group, is_member),
+            ClientCommand::Withdraw(withdrawal) => {
+                state.operations.push_back((state.messages.len(), Operation::Withdraw(withdrawal)))
+            }
             ClientCommand::Start => state.stop = None,
             ClientCommand::Stop { previous_round, timeout_millis } => {
                 state.stop = Some((previous_round, timeout_millis))
@@ -127,6 +164,7 @@ impl ClientNode {
             result = self.queue_messages(&client) => result,
             result = self.accept_unreadable_senders(&client) => result,
             result = self.follow_presence(&client) => result,
+            result = self.groups.follow_groups(&client) => result,
         }
     }
 
@@ -144,29 +182,53 @@ impl ClientNode {
     async fn queue_messages(&self, client: &Client) -> Result<Infallible> {
         let mut index = self.state.borrow().outbox_ids.len();
         loop {
-            let select_command = |state: &State| match state.withdrawals.front() {
-                Some(&(message_count, withdrawal)) if message_count <= index => Some(Either::Right(withdrawal)),
+            let select_command = |state: &State| match state.operations.front() {
+                Some((message_count, operation)) if *message_count <= index => Some(Either::Right(operation.clone())),
                 _ => state.messages.get(index).copied().map(Either::Left),
             };
             match self.wait_for_state(select_command).await {
-                Either::Left(message) => {
-                    self.queue_message(client, message).await?;
-                    index += 1;
+                Either::Left(message) if self.queue_message(client, message).await? => index += 1,
+                Either::Left(Message { id, to, .. }) => {
+                    let group = if let Recipient::Group(group) = to { group } else { None };
+                    self.groups.report_event(GroupEvent::Refused { id, from: self.index, group });
+                    self.state.send_modify(|state| {
+                        state.messages.remove(index);
+                        state.operations.iter_mut().for_each(|(message_count, _)| *message_count -= 1);
+                    });
                 }
-                Either::Right(withdrawal) => {
-                    self.state.send_modify(|state| _ = state.withdrawals.pop_front());
+                Either::Right(Operation::SetMembers { group, members }) => {
+                    self.groups.set_members(client, group, members).await?;
+                    self.state.send_modify(|state| _ = state.operations.pop_front());
+                }
+                Either::Right(Operation::Withdraw(withdrawal)) => {
+                    self.state.send_modify(|state| _ = state.operations.pop_front());
                     self.withdraw_messages(client, withdrawal, index).await?;
                 }
             }
         }
     }
 
-    /// A file's name is the identifier of its caption.
-    async fn queue_message(&self, client: &Client, Message { id, to, bytes, file_bytes }: Message) -> Result<()> {
-        let (name, text) = (format_client_name(to), generate_text(self.text_seed, id, bytes));
-        let Some(byte_count) = file_bytes else { return Ok(client.queue_message(&name, &text).await.map(drop)?) };
-        let file = NewFile { name: id.to_string(), content: generate_file(self.text_seed, id, byte_count).into() };
-        Ok(client.queue_file(Recipients::Names(vec![name]), &text, file).await.map(drop)?)
+    /// Returns false if a group refuses the message. A file's name is the identifier of its caption.
+    async fn queue_message(&self, client: &Client, Message { id, to, bytes, file_bytes }: Message) -> Result<bool> {
+        let text = generate_text(self.text_seed, id, bytes);
+        let result = match (to, file_bytes) {
+            (Recipient::Client(to), None) => client.queue_message(&format_client_name(to), &text).await.map(drop),
+            (Recipient::Client(to), Some(byte_count)) => {
+                let file =
+                    NewFile { name: id.to_string(), content: generate_file(self.text_seed, id, byte_count).into() };
+                client.queue_file(Recipients::Names(vec![format_client_name(to)]), &text, file).await.map(drop)
+            }
+            (Recipient::Group(group), _) => {
+                match self.groups.wait_until_writable(client, group, !self.instrumentation.refuses_early_texts).await? {
+                    Some(group_id) => client.queue_messages_by_id(vec![group_id], &text).await.map(drop),
+                    None => return Ok(false),
+                }
+            }
+        };
+        match result {
+            Err(ClientError::Group(_)) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
     }
 
     /// Applies `withdrawal` to the first `message_count` messages, and reports each that it erases.
@@ -174,7 +236,9 @@ impl ClientNode {
         let messages = self.state.borrow().messages[..message_count].to_vec();
         match withdrawal {
             Withdrawal::Cancel => {
-                let Some(Message { id, .. }) = messages.last().copied() else { return Ok(()) };
+                let Some(Message { id, to: Recipient::Client(_), .. }) = messages.last().copied() else {
+                    return Ok(());
+                };
                 let outbox_id = self.state.borrow().outbox_ids[message_count - 1];
                 match client.cancel_message(outbox_id).await {
                     Ok(may_arrive) => (self.sink)(Observation::Withdrawn { id, may_arrive }),
@@ -184,7 +248,7 @@ impl ClientNode {
             }
             Withdrawal::Delete { peer } => {
                 client.delete_conversation(ClientId(peer as u32), u64::MAX).await?;
-                for Message { id, .. } in messages.into_iter().filter(|message| message.to == peer) {
+                for Message { id, .. } in messages.into_iter().filter(|message| message.to == Recipient::Client(peer)) {
                     (self.sink)(Observation::Withdrawn { id, may_arrive: true });
                 }
             }
@@ -220,21 +284,58 @@ impl ClientNode {
     }
 
     fn report_event(&self, event: Event) {
+        let find_message = |outbox_id: u64| {
+            let state = self.state.borrow();
+            state.outbox_ids.binary_search(&outbox_id).ok().and_then(|index| state.messages.get(index).copied())
+        };
         let convert_message_event = |outbox_id: u64, convert: &dyn Fn(Message) -> Observation| {
-            let index = self.state.borrow().outbox_ids.binary_search(&outbox_id).ok();
-            let message = index.and_then(|index| self.state.borrow().messages.get(index).copied());
             let cause = || format!("client {} reported its message {outbox_id}, which was never sent", self.index);
-            message.map_or_else(|| Observation::Failure { cause: cause() }, convert)
+            find_message(outbox_id).map_or_else(|| Observation::Failure { cause: cause() }, convert)
+        };
+        let find_group_text_id = |outbox_id| {
+            find_message(outbox_id)
+                .filter(|message| matches!(message.to, Recipient::Group(_)))
+                .map(|message| message.id)
         };
         (self.sink)(match event {
+            Event::Delivered { id } if let Some(id) = find_group_text_id(id) => {
+                Observation::Group(GroupEvent::Delivered { id })
+            }
+            Event::Resend { id } | Event::Receipted { id } | Event::Saved { id, .. }
+                if find_group_text_id(id).is_some() =>
+            {
+                return;
+            }
+            Event::GroupRead { group, from, text, missing_count } => {
+                let (from, group) = (from.0 as usize, parse_group_index(&group));
+                if missing_count > 0 {
+                    self.groups.report_event(GroupEvent::Gap { from, to: self.index, group });
+                }
+                Observation::Group(GroupEvent::Read { from, to: self.index, group, sha256: hash_text(&text) })
+            }
+            Event::GroupCellsMissed { group } => {
+                Observation::Group(GroupEvent::Missed { group: parse_group_index(&group), client: self.index })
+            }
             Event::Queued { id: outbox_id, .. } => {
                 self.state.send_modify(|state| state.outbox_ids.push(outbox_id));
                 convert_message_event(outbox_id, &|Message { id, to, bytes, file_bytes }| {
+                    let sha256 = hash_text(generate_text(self.text_seed, id, bytes));
+                    let to = match to {
+                        Recipient::Client(to) => to,
+                        Recipient::Group(group) => {
+                            return Observation::Group(GroupEvent::Queued {
+                                id,
+                                from: self.index,
+                                group,
+                                bytes,
+                                sha256,
+                            });
+                        }
+                    };
                     if let Some(bytes) = file_bytes {
                         let sha256 = hash_text(generate_file(self.text_seed, id, bytes));
                         (self.sink)(Observation::FileQueued { id, from: self.index, to, bytes, sha256 });
                     }
-                    let sha256 = hash_text(generate_text(self.text_seed, id, bytes));
                     Observation::Queued { id, from: self.index, to, bytes, sha256 }
                 })
             }

@@ -42,6 +42,8 @@ impl Weakness {
             Self::Client(ClientWeakness::DroppedDummies) => "dropped_dummies",
             Self::Client(ClientWeakness::ContentRetries) => "content_retries",
             Self::Client(ClientWeakness::SumsByMail) => "sums_by_mail",
+            Self::Client(ClientWeakness::SumsByGroup) => "sums_by_group",
+            Self::Client(ClientWeakness::AnnouncementAfterMail) => "announcement_after_mail",
             Self::NoShuffle => "no_shuffle",
             Self::PairTag => "pair_tag",
             Self::EarlyEntries => "early_entries",
@@ -72,6 +74,8 @@ pub(crate) struct Instrumentation {
     pub shared_index_cache: Option<Arc<IndexCache>>,
     /// Whether clients draw the same nonces in runs with different mail.
     pub has_coupled_entropy: bool,
+    /// Whether a text is refused if its client may not write to the group yet. It would otherwise delay later commands.
+    pub refuses_early_texts: bool,
     pub weakness: Option<Weakness>,
     /// The clients that replace their bodies with ones that do not decrypt.
     pub crafting_clients: BTreeSet<usize>,

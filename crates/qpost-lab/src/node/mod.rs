@@ -2,6 +2,7 @@
 
 pub(crate) mod client;
 mod corruption;
+mod groups;
 pub(crate) mod instrumentation;
 pub(crate) mod organizer;
 pub(crate) mod published;

@@ -78,6 +78,7 @@ impl Network {
             committee_coin: [0; 32],
             ancestry: Default::default(),
             rendezvous: None,
+            announcers: Default::default(),
             is_v3: false,
             input_lanes: get_input_lanes(count, threshold),
             code_lanes: Code::from_membership(count, threshold).get_lanes(),

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qpost_admin::{DirectoryLock, NetworkLayout, Organizer, ParameterChanges, lock_directory};
+use qpost_admin::{DirectoryLock, NetworkLayout, Organizer, lock_directory};
 use qpost_runtime::{Clock, DirectoryDisk, Environment};
 
 use super::RunOptions;
@@ -15,7 +15,7 @@ use super::child::{ChildCommand, ChildConfig};
 use super::handle::ChildHandle;
 use super::provision::{Manifest, prepare_directory};
 use crate::disk;
-use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster};
+use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster, OrderSigner};
 use crate::node::client::ClientCommand;
 use crate::node::organizer::submit_with_retries;
 use crate::node::server::FaultPlan;
@@ -211,9 +211,9 @@ impl Cluster for ProcessCluster<'_> {
         Ok(endpoints.iter().try_for_each(|endpoint| qpost_client::add_bootstrap_server(&environment, endpoint))?)
     }
 
-    fn order_changes(&mut self, changes: &ParameterChanges) -> Result<()> {
+    fn submit_order(&mut self, sign_order: &OrderSigner) -> Result<()> {
         let environment = Environment::from_directory(&self.layout.get_organizer_directory())?;
-        let order = Organizer::open(&environment)?.set_parameters(changes)?;
+        let order = sign_order(&mut Organizer::open(&environment)?)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::spawn(move || runtime.block_on(submit_with_retries(environment, order)));
         Ok(())

@@ -102,6 +102,7 @@ impl Record {
             Observation::FileQueued { id, from, to, bytes, ref sha256 } => {
                 Entry::FileQueued { round, id, from, to, bytes, sha256: sha256.clone() }
             }
+            Observation::Group(ref event) => Entry::Group { round, event: event.clone() },
             Observation::FileDelivered { id } => Entry::FileDelivered { round, id },
             Observation::FileRead { id, from, to, ref sha256 } => {
                 Entry::FileRead { round, id, from, to, sha256: sha256.clone() }

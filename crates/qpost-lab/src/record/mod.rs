@@ -198,6 +198,7 @@ pub(crate) enum Observation {
         to: usize,
         sha256: String,
     },
+    Group(crate::history::GroupEvent),
 }
 
 /// An observation and its Unix time.

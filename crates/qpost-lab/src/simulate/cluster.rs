@@ -8,10 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use qpost_admin::restart::{RestartOptions, Survey, survey_network};
-use qpost_admin::{
-    Network, OrderFile, ParameterChanges, ProvisionOptions, ServerHost, StartTime, format_client_name,
-    provision_network,
-};
+use qpost_admin::{Network, OrderFile, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_network};
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Environment, MemoryDisk, Rng};
 use qpost_server::{ServerOptions, run_server};
@@ -23,7 +20,7 @@ use tokio::sync::Notify;
 use super::logging::set_log_time;
 use super::{LinkOptions, SimulationOptions};
 use crate::disk;
-use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster};
+use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster, OrderSigner};
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::instrumentation::Instrumentation;
@@ -349,7 +346,7 @@ impl Cluster for SimulatedCluster {
 
     fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()> {
         let (host, node) = &self.clients[client];
-        node.apply_command(command);
+        node.apply_command(command.clone());
         if matches!(command, ClientCommand::Start) && !self.simulation.is_running(*host) {
             self.simulation.restart_host(*host);
         }
@@ -362,8 +359,8 @@ impl Cluster for SimulatedCluster {
         Ok(endpoints.iter().try_for_each(|endpoint| qpost_client::add_bootstrap_server(&environment, endpoint))?)
     }
 
-    fn order_changes(&mut self, changes: &ParameterChanges) -> Result<()> {
-        let order = self.network.organizer.set_parameters(changes)?;
+    fn submit_order(&mut self, sign_order: &OrderSigner) -> Result<()> {
+        let order = sign_order(&mut self.network.organizer)?;
         self.start_submission(order);
         Ok(())
     }

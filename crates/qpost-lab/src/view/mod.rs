@@ -20,7 +20,7 @@ use self::scenario::{Mail, Scenario};
 use crate::node::instrumentation::Weakness;
 use crate::simulate::spawn_simulation_thread;
 
-const CONTROLS: [Weakness; 13] = [
+const CONTROLS: [Weakness; 15] = [
     Weakness::Client(ClientWeakness::PollsByMail),
     Weakness::Client(ClientWeakness::DroppedDummies),
     Weakness::Client(ClientWeakness::ContentRetries),
@@ -34,6 +34,8 @@ const CONTROLS: [Weakness; 13] = [
     Weakness::Client(ClientWeakness::SumsByMail),
     Weakness::Client(ClientWeakness::SecondPartByMail),
     Weakness::Client(ClientWeakness::CanaryWithMail),
+    Weakness::Client(ClientWeakness::SumsByGroup),
+    Weakness::Client(ClientWeakness::AnnouncementAfterMail),
 ];
 /// The servers, clients and rounds of a control. A weakness is no harder to detect in a larger run.
 const CONTROL_SIZES: (usize, usize, u64) = (10, 16, 12);
@@ -73,6 +75,8 @@ pub struct ControlResult {
 pub struct ViewReport {
     /// The honest clients' messages that were read in each run. The first run has none.
     pub read_counts: Vec<usize>,
+    /// Likewise, the reads of texts to their groups.
+    pub group_read_counts: Vec<usize>,
     /// The messages, opened values, log lines and other entries that were compared.
     pub entry_count: usize,
     /// The bytes that differ, and are uniformly distributed.
@@ -86,7 +90,11 @@ pub struct ViewReport {
 }
 
 /// Runs `scenario` with each of `mails` side by side, and compares the first view with the others.
-fn compare_runs(scenario: &Scenario, mails: &[Mail], weakness: Option<Weakness>) -> Result<(Comparison, Vec<usize>)> {
+fn compare_runs(
+    scenario: &Scenario,
+    mails: &[Mail],
+    weakness: Option<Weakness>,
+) -> Result<(Comparison, Vec<(usize, usize)>)> {
     std::thread::scope(|scope| {
         let start_run = |&mail| {
             let (sender, receiver) = sync_channel(ENTRY_QUEUE_LENGTH);
@@ -98,7 +106,7 @@ fn compare_runs(scenario: &Scenario, mails: &[Mail], weakness: Option<Weakness>)
         for (thread, mail) in threads.into_iter().zip(mails) {
             let result = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             let summary = result.with_context(|| format!("the run with mail {mail:?} failed"))?;
-            read_counts.push(summary.read_count);
+            read_counts.push((summary.read_count, summary.group_read_count));
             // They come first, because a leak can change the coins, and so cause other differences.
             comparison.difference_count += summary.faults.len();
             comparison.differences.splice(..0, summary.faults);
@@ -120,8 +128,10 @@ pub fn run_view_test(&ViewOptions { servers, clients, rounds, seed }: &ViewOptio
         let threads = CONTROLS.map(|weakness| scope.spawn(move || run_control(weakness)));
         let (comparison, read_counts) = compare_runs(&scenario, &[Mail::None, Mail::Light, Mail::Heavy], None)?;
         let controls = threads.map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        let (read_counts, group_read_counts) = read_counts.into_iter().unzip();
         Ok(ViewReport {
             read_counts,
+            group_read_counts,
             entry_count: comparison.entry_count,
             random_byte_count: comparison.random_byte_count,
             difference_count: comparison.difference_count,
@@ -148,8 +158,12 @@ impl ViewReport {
 
 impl fmt::Display for ViewReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { read_counts, entry_count, random_byte_count, difference_count, differences, controls } = self;
-        writeln!(formatter, "Honest messages read in each run: {read_counts:?}")?;
+        let Self { read_counts, entry_count, random_byte_count, difference_count, differences, controls, .. } = self;
+        writeln!(
+            formatter,
+            "Honest messages read in each run: {read_counts:?}, and in groups: {:?}",
+            self.group_read_counts
+        )?;
         writeln!(
             formatter,
             "{entry_count} entries: {difference_count} differences, apart from {random_byte_count} random bytes"

@@ -25,6 +25,7 @@ use super::entries::EntryRecord;
 use super::scenario::{Mail, Scenario};
 use super::shuffle::ShuffleRecord;
 use crate::disk::count_stored_bytes;
+use crate::history::GroupEvent;
 use crate::node::instrumentation::{Instrumentation, Weakness};
 use crate::node::published::RowDecoder;
 use crate::record::Observation;
@@ -172,6 +173,8 @@ impl Observer for Recorder {
 pub(super) struct RunSummary {
     /// The honest clients' messages that were read.
     pub read_count: usize,
+    /// The reads of texts to their groups.
+    pub group_read_count: usize,
     /// The evidence that the published order is not random, or that tags or masks leak.
     pub faults: Vec<String>,
 }
@@ -193,6 +196,7 @@ pub(super) fn record_view(
     let (recorder_run, log_run) = (run.clone(), Arc::downgrade(&run));
     let instrumentation = Arc::new(Instrumentation {
         has_coupled_entropy: true,
+        refuses_early_texts: true,
         weakness,
         crafting_clients: scenario.list_crafting_clients(),
         create_recorder: Some(Box::new(move |server, environment| {
@@ -207,19 +211,24 @@ pub(super) fn record_view(
     });
     let simulate = || {
         simulate_instrumented_workload(
-            &scenario.build_workload(mail),
+            &scenario.build_workload(mail)?,
             &scenario.options,
             scenario.seed,
             instrumentation.clone(),
         )
     };
     let (record, mut read_count) = (tracing::dispatcher::with_default(&dispatch, simulate)?, 0);
+    let mut group_read_count = 0;
     for (unix_millis, observation) in &record.observations {
         match *observation {
             // A text is derived from its index among all sends, so its hash differs between the runs.
             Observation::Read { from, to, .. } if to >= scenario.honest_count => {
                 run.add_entry("colluder's read", json!([unix_millis, from, to]), Vec::new());
             }
+            Observation::Group(GroupEvent::Read { from, to, group: None, .. }) if to >= scenario.honest_count => {
+                run.add_entry("colluder's announcement", json!([unix_millis, from, to]), Vec::new());
+            }
+            Observation::Group(GroupEvent::Read { group: Some(_), .. }) => group_read_count += 1,
             Observation::Traffic { client, .. } if client >= scenario.honest_count => {
                 run.add_entry("colluder's traffic", json!([unix_millis, observation]), Vec::new());
             }
@@ -233,5 +242,5 @@ pub(super) fn record_view(
     let honest_bodies = bodies.iter().filter(|(id, _)| (id.client.0 as usize) < scenario.honest_count);
     let mut faults = run.table.lock().list_leaks(&Vec::from_iter(honest_bodies.map(|(_, &body)| body)));
     faults.extend(run.shuffles.lock().find_predictable_positions(&bodies));
-    Ok(RunSummary { read_count, faults })
+    Ok(RunSummary { read_count, group_read_count, faults })
 }

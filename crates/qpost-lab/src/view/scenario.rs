@@ -10,7 +10,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::simulate::{Fault, SimulationOptions, build_workload};
-use crate::workload::{Action, Corruption, CorruptionMode, Event, Header, Workload};
+use crate::workload::{
+    Action, Corruption, CorruptionMode, Event, GeneratorOptions, GroupOptions, Header, Workload, generate_group_events,
+};
 
 /// The kinds of colluding client: one floods, one sends markers, one crafts bodies, and one writes to colluders.
 const ROLE_COUNT: usize = 4;
@@ -18,6 +20,8 @@ const MIN_CLIENTS: usize = 2 * ROLE_COUNT;
 /// The probability that a reporter goes offline or returns in a round.
 const PRESENCE_CHANGE_PROBABILITY: f64 = 0.25;
 const EPOCH_ROUNDS: u64 = 7;
+/// The flooded client makes the same announcements in every run, one in this many rounds.
+const ANNOUNCEMENT_ROUNDS: usize = 3;
 /// The steps that the coalition's servers alter, in turn. The first spoils replies that only a real poll would notice.
 const DEVIATIONS: [(&[&str], CorruptionMode); 5] = [
     (&["poll reply"], CorruptionMode::SecondHalf),
@@ -38,7 +42,7 @@ const FAULTS: [Fault; 9] = [
     Fault::ClientRestore,
 ];
 
-/// What the honest clients write to each other.
+/// What the honest clients write to each other. With any mail, they also have groups whose members change.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Mail {
     None,
@@ -83,6 +87,12 @@ fn list_colluders_mail(colluders: Range<usize>, rounds: u64) -> Vec<Event> {
     events
 }
 
+fn list_announcements(rounds: u64) -> impl Iterator<Item = Event> {
+    let order = Event { action: Action::NetworkAnnouncers { clients: vec![0] }, round: 0, offset: 0.0 };
+    let create_event = |round| Event { action: Action::Announce { from: 0, bytes: 100 }, round, offset: 0.0 };
+    std::iter::once(order).chain((4..rounds).step_by(ANNOUNCEMENT_ROUNDS).map(create_event))
+}
+
 impl Scenario {
     /// Draws the coalition and the events. Honest nodes fail only if `has_faults`.
     pub fn generate_events(
@@ -113,7 +123,8 @@ impl Scenario {
         let mut options = SimulationOptions { faults, ..SimulationOptions::default() };
         // With random latencies, the order of two writes in one millisecond would change all later times.
         options.links.round_trip_millis = Some(40);
-        let base = build_workload(Some(&base), &options, seed)?;
+        let mut base = build_workload(Some(&base), &options, seed)?;
+        base.insert_events(list_announcements(rounds));
         Ok(Self { seed, options, coalition_servers, honest_count, base })
     }
 
@@ -121,11 +132,11 @@ impl Scenario {
         (self.honest_count + 2..self.base.header.clients).step_by(ROLE_COUNT).collect()
     }
 
-    pub fn build_workload(&self, mail: Mail) -> Workload {
+    pub fn build_workload(&self, mail: Mail) -> Result<Workload> {
         let (mut workload, mut rng) = (self.base.clone(), ChaCha8Rng::seed_from_u64(self.seed));
         rng.set_stream(mail as u64);
         let (send_probability, editor_probability, max_bytes) = match mail {
-            Mail::None => return workload,
+            Mail::None => return Ok(workload),
             Mail::Light => (0.1, 0.0, CELL_TEXT_BYTES),
             Mail::Heavy => (1.0, 0.5, 2 * CELL_TEXT_BYTES),
         };
@@ -144,7 +155,16 @@ impl Scenario {
                 Action::SendFile { from, to: from + 1, bytes: rng.random_range(CELL_TEXT_BYTES..8 * CELL_TEXT_BYTES) };
             events.push(Event { action, round: 0, offset: 0.0 });
         }
+        let group_options = GroupOptions {
+            groups: self.honest_count / 4,
+            group_members: 3,
+            group_text_probability: 0.5,
+            member_change_probability: 0.2,
+            ..GroupOptions::default()
+        };
+        let sizes = GeneratorOptions::from_sizes(0, self.honest_count, workload.header.rounds, rng.random());
+        events.extend(generate_group_events(&GeneratorOptions { group_options, ..sizes })?);
         workload.insert_events(events);
-        workload
+        Ok(workload)
     }
 }

@@ -78,6 +78,14 @@ pub enum Action {
     Send { from: usize, to: usize, bytes: usize },
     /// Likewise, a random file of `bytes` bytes with a short caption.
     SendFile { from: usize, to: usize, bytes: usize },
+    /// Likewise, a random text to `group`, once the client has joined it. Its later sends wait for that.
+    SendGroup { from: usize, group: usize, bytes: usize },
+    /// Likewise, an announcement, once the client is an announcer.
+    Announce { from: usize, bytes: usize },
+    /// The first of `members` creates `group`, or changes its members. The next 50 may write, and all accept.
+    GroupMembers { group: usize, members: Vec<usize> },
+    /// The organizer submits an order that names the announcers.
+    NetworkAnnouncers { clients: Vec<usize> },
     /// The client shuts down.
     ClientOffline { client: usize },
     /// The client starts.
@@ -166,7 +174,7 @@ impl Action {
 
     /// Returns whether the action queues a message, which takes the next identifier.
     pub fn is_send(&self) -> bool {
-        matches!(self, Self::Send { .. } | Self::SendFile { .. })
+        matches!(self, Self::Send { .. } | Self::SendFile { .. } | Self::SendGroup { .. } | Self::Announce { .. })
     }
 
     /// Returns the client that performs the action.
@@ -174,6 +182,8 @@ impl Action {
         match *self {
             Self::Send { from: client, .. }
             | Self::SendFile { from: client, .. }
+            | Self::SendGroup { from: client, .. }
+            | Self::Announce { from: client, .. }
             | Self::ClientOffline { client }
             | Self::ClientOnline { client }
             | Self::CommitteeKill { client, .. }

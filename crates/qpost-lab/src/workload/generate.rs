@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Action, Event, Header, Workload};
+use super::{Action, Event, GroupOptions, Header, Workload, generate_group_events};
 use crate::TYPICAL_REAL_FRACTION;
 
 /// The cells per round that a recipient is assumed to read. Receipts and equal columns use its other polls.
@@ -90,6 +90,9 @@ pub struct GeneratorOptions {
     /// The round of the mass kill or pause [default: a third of the rounds]
     #[arg(long)]
     pub fault_round: Option<u64>,
+    /// The groups and announcements
+    #[command(flatten)]
+    pub group_options: GroupOptions,
 }
 
 impl GeneratorOptions {
@@ -115,6 +118,7 @@ impl GeneratorOptions {
             pause_fraction: 0.0,
             pause_rounds: 3,
             fault_round: None,
+            group_options: GroupOptions::default(),
         }
     }
 
@@ -140,6 +144,9 @@ impl GeneratorOptions {
             ("--churn-per-hour", self.churn_per_hour, 60.0),
             ("--kill-fraction", self.kill_fraction, 1.0),
             ("--pause-fraction", self.pause_fraction, 1.0),
+            ("--group-text-probability", self.group_options.group_text_probability, 1.0),
+            ("--member-change-probability", self.group_options.member_change_probability, 1.0),
+            ("--announcement-probability", self.group_options.announcement_probability, 1.0),
         ] {
             ensure!((0.0..=limit).contains(&value), "{name} is {value}, expected 0 to {limit}");
         }
@@ -164,6 +171,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let mut workload = Workload { header, events: generate_traffic(options, &mut rng)? };
     workload.insert_events(generate_server_faults(options, &mut rng));
+    workload.insert_events(generate_group_events(options)?);
     Ok(workload)
 }
 

@@ -2,6 +2,7 @@
 
 mod event;
 mod generate;
+mod groups;
 mod random_scenarios;
 mod resize;
 mod scenario;
@@ -14,12 +15,14 @@ use std::num::NonZeroU8;
 
 use anyhow::{Context, Result, ensure};
 use qpost_admin::ParameterChanges;
-use qpost_client::MAX_FILE_BYTES;
+use qpost_client::{MAX_FILE_BYTES, MAX_GROUP_MEMBERS};
 use qpost_protocol::parameters::{COMMITTEE_SIZE, MAX_TEXT_BYTES, MIN_SERVERS};
 use serde::{Deserialize, Serialize};
 
 pub use self::event::{Action, Corruption, CorruptionMode, DiskState, Event, Partition};
 pub use self::generate::{GeneratorOptions, Load, generate_workload};
+pub use self::groups::GroupOptions;
+pub(crate) use self::groups::{MAX_GROUP_TEXT_BYTES, generate_group_events};
 pub(crate) use self::scenario::PHASES;
 pub use self::scenario::{Scenario, generate_scenario};
 pub use self::stall::Stall;
@@ -103,10 +106,18 @@ impl Header {
         let mut servers = Vec::from_iter(action.get_server());
         let mut clients = Vec::from_iter(action.get_client());
         match action {
-            Action::Send { to, bytes, .. } => {
+            Action::Send { from: _, to: client, bytes }
+            | Action::SendGroup { from: client, bytes, .. }
+            | Action::Announce { from: client, bytes } => {
                 ensure!((1..=MAX_TEXT_BYTES).contains(bytes), "bytes is {bytes}, expected 1 to {MAX_TEXT_BYTES}");
-                clients.push(*to);
+                clients.push(*client);
             }
+            Action::GroupMembers { members, .. } => {
+                let count = members.len();
+                ensure!((1..=MAX_GROUP_MEMBERS).contains(&count), "{count} members, expected 1 to {MAX_GROUP_MEMBERS}");
+                clients.extend(members);
+            }
+            Action::NetworkAnnouncers { clients: announcers } => clients.extend(announcers),
             Action::SendFile { to, bytes, .. } => {
                 ensure!(*bytes <= MAX_FILE_BYTES, "bytes is {bytes}, expected at most {MAX_FILE_BYTES}");
                 clients.push(*to);

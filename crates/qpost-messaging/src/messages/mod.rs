@@ -7,6 +7,7 @@
 mod compression;
 mod content;
 pub mod files;
+mod group_streams;
 mod id;
 mod incoming;
 mod kem;
@@ -31,7 +32,7 @@ pub use content::{CompressedContent, Content, Message};
 pub use id::MessageId;
 pub use incoming::{Action, ChunkSet, History, HistoryEntry, Incoming, ShownMessage};
 pub use outgoing::{CancelScope, Cancellation, IdleMessage, IdleScope, Outgoing, Progress};
-pub use payload::{CHUNK_BYTES, MAX_PAYLOAD_BYTES, Payload};
+pub use payload::{CHUNK_BYTES, MAX_NOTICE_BYTES, MAX_PAYLOAD_BYTES, Payload};
 pub use resend_timeouts::ResendTimeouts;
 pub use sealing::{EncapsulatedKey, SealedMessage, Sealing};
 pub use transmission::Transmission;
@@ -47,7 +48,7 @@ pub struct ReceivedPayload {
     payload: Payload,
     /// Whether it shows that its sender has accepted the recipient. Release 0.1.0 answered everybody.
     pub is_answer: bool,
-    /// Releases up to 0.3.0 stated a sequence number, from which only a lower bound of the floor follows.
+    /// Releases up to 0.3.0 stated a sequence number, from which only a lower bound of the floor follows. A notice has none.
     is_floor_exact: bool,
 }
 
@@ -56,7 +57,8 @@ impl ReceivedPayload {
     pub fn from_bytes(bytes: &[u8], secret: &MessageSecret, sender: &Contact) -> Option<Self> {
         match bytes.strip_prefix(&payload::VERSION_MARKER) {
             Some(bytes) => {
-                Some(Self { payload: Payload::from_versioned_bytes(bytes)?, is_answer: true, is_floor_exact: true })
+                let payload = Payload::from_notice_bytes(bytes).or_else(|| Payload::from_versioned_bytes(bytes))?;
+                Some(Self { is_answer: true, is_floor_exact: payload.notice.is_empty(), payload })
             }
             None => v1::convert_payload(bytes, secret, sender),
         }
@@ -65,6 +67,11 @@ impl ReceivedPayload {
     /// Returns the round of its first submission.
     pub fn get_round(&self) -> Round {
         self.payload.round
+    }
+
+    /// Returns the [notice of a group](crate::groups::Notice), which is empty unless the payload has nothing else.
+    pub fn get_notice(&self) -> &[u8] {
+        &self.payload.notice
     }
 
     /// Iterates over the identifier of each part.

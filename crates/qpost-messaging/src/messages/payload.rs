@@ -12,6 +12,8 @@ use super::sealing::{MAX_SEALED_BYTES, Sealing};
 pub const CHUNK_BYTES: usize = 3600;
 /// The length of the longest encoded [`Payload`]. It holds a full chunk with its header, and two receipts.
 pub const MAX_PAYLOAD_BYTES: usize = PAYLOAD_OVERHEAD_BYTES + 2 * RECEIPT_BYTES + PART_CAPACITY_BYTES;
+/// The length of the longest encoded [`crate::groups::Notice`].
+pub const MAX_NOTICE_BYTES: usize = MAX_PAYLOAD_BYTES - PAYLOAD_OVERHEAD_BYTES;
 
 /// The space for the parts of one cell.
 pub(super) const PART_CAPACITY_BYTES: usize = PART_OVERHEAD_BYTES + MAX_HEADER_BYTES + CHUNK_BYTES;
@@ -26,6 +28,8 @@ const MAX_PART_COUNT: usize = MAX_SEALED_BYTES.div_ceil(CHUNK_BYTES);
 /// An overlong encoding of 0, with which no payload of a release up to 0.3.0 starts.
 pub(super) const VERSION_MARKER: [u8; 2] = [0x80, 0];
 const PAYLOAD_VERSION: u8 = 3;
+/// Takes the position of the version in a payload that has only a round and a notice.
+const NOTICE_VERSION: u8 = 4;
 
 /// The position of a message in its sender's order. It is fixed when it first leaves the device.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -67,6 +71,9 @@ pub struct Payload {
     pub round: Round,
     /// The recipient need not wait for a message with a lower identifier.
     pub floor: MessageId,
+    /// An encoded [`crate::groups::Notice`], or nothing.
+    #[serde(skip)]
+    pub(super) notice: Vec<u8>,
     pub(super) receipts: Vec<Receipt>,
     pub(super) parts: Vec<Part>,
     /// They follow the encoding of the other fields, unless there are none.
@@ -75,8 +82,22 @@ pub struct Payload {
 }
 
 impl Payload {
+    /// Returns the payload that carries only `notice`.
+    pub fn from_notice(round: Round, notice: crate::groups::Notice) -> Self {
+        Self { round, notice: notice.into_bytes(), ..Self::default() }
+    }
+
+    /// Like [`Self::from_versioned_bytes`], for the result of [`Self::from_notice`].
+    pub(super) fn from_notice_bytes(bytes: &[u8]) -> Option<Self> {
+        let (round, notice): (Round, Vec<u8>) = decode(bytes.strip_prefix(&[NOTICE_VERSION])?).ok()?;
+        (!notice.is_empty()).then(|| Self { round, notice, ..Self::default() })
+    }
+
     /// Returns at most [`MAX_PAYLOAD_BYTES`].
     pub fn to_bytes(&self) -> Vec<u8> {
+        if !self.notice.is_empty() {
+            return encode(&(VERSION_MARKER, NOTICE_VERSION, self.round, &self.notice));
+        }
         let file_bytes = if self.file_items.is_empty() { Vec::new() } else { encode(&self.file_items) };
         [encode(&(VERSION_MARKER, PAYLOAD_VERSION, self)), file_bytes].concat()
     }
@@ -88,6 +109,10 @@ impl Payload {
         if !file_bytes.is_empty() {
             payload.file_items = decode(file_bytes).ok()?;
         }
+        payload.is_well_formed().then_some(payload)
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
         let is_well_formed = |part: &Part| {
             matches!(part.sealing, Sealing::Hpke(_))
                 && part.index < part.count
@@ -95,13 +120,12 @@ impl Payload {
                 && part.chunk.len() <= CHUNK_BYTES
                 && part.header.as_ref().is_none_or(|header| header.cancelled_ids.len() <= MAX_CANCELLED_RANGES)
         };
-        (payload.parts.iter().all(is_well_formed) && payload.file_items.iter().all(FileItem::is_well_formed))
-            .then_some(payload)
+        self.parts.iter().all(is_well_formed) && self.file_items.iter().all(FileItem::is_well_formed)
     }
 
     /// Returns all but the round.
     pub fn get_content(&self) -> impl Serialize {
-        (self.floor, &self.receipts, &self.parts, &self.file_items)
+        (self.floor, &self.notice, &self.receipts, &self.parts, &self.file_items)
     }
 
     /// Returns the value of the message's identifier, and the index, of each part. A file's chunk has a key that

@@ -40,8 +40,8 @@ pub enum ChainError {
     /// The certified hash belongs to other data.
     #[error("the data does not match the latest certified digest")]
     DigestMismatch,
-    /// The parameters or the rendezvous names lack the organizer's signature.
-    #[error("the parameters or the rendezvous names are not signed by the organizer")]
+    /// The parameters, the rendezvous names or the announcers lack the organizer's signature.
+    #[error("the parameters, the rendezvous names or the announcers are not signed by the organizer")]
     UnsignedParameters,
     /// The epoch would weaken privacy.
     #[error("privacy threshold is {threshold}, below the required {required}")]
@@ -187,6 +187,7 @@ impl ThresholdBound {
     pub fn verify_epoch(self, network: NetworkId, epoch: &Epoch) -> Result<(), ChainError> {
         if !epoch.parameters.is_signed_by(network, &network)
             || !epoch.rendezvous.iter().all(|rendezvous| rendezvous.is_signed_by(network, &network))
+            || !epoch.announcers.iter().all(|term| term.announcers.is_signed_by(network, &network))
         {
             return Err(ChainError::UnsignedParameters);
         }

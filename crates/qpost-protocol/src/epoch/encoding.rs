@@ -50,6 +50,7 @@ impl V3Fields {
             committee_coin,
             ancestry: Default::default(),
             rendezvous: None,
+            announcers: Default::default(),
             is_v3: true,
         }
     }

@@ -50,6 +50,7 @@ pub fn build_epoch<'a>(
         committee_coin,
         ancestry: Default::default(),
         rendezvous: None,
+        announcers: Default::default(),
         is_v3: false,
     }
 }
@@ -118,6 +119,7 @@ impl LedgerState {
             || epoch.threshold != self.threshold
             || epoch.parameters != self.parameters
             || epoch.rendezvous != self.rendezvous
+            || epoch.announcers != self.announcers
             || epoch.holders.iter().any(|holder| self.revocations.servers.contains(holder.id))
             || (is_unusable && self.is_epoch_outdated())
     }
@@ -189,7 +191,8 @@ impl LedgerState {
         let holders = holders.into_iter().filter_map(|id| self.members.get(&id));
         let (number, sharing) = (number.max(min_number), (self.threshold, self.codes.polled_lanes));
         let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.commits.coin);
-        let epoch = Epoch { ancestry: self.restarts.ancestry.clone(), rendezvous: self.rendezvous.clone(), ..epoch };
+        let (rendezvous, announcers) = (self.rendezvous.clone(), self.announcers.clone());
+        let epoch = Epoch { ancestry: self.restarts.ancestry.clone(), rendezvous, announcers, ..epoch };
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         let lost = self.get_lost_key_members();
         if !lost.is_empty() {

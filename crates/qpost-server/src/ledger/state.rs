@@ -8,6 +8,7 @@ use qpost_consensus::Validators;
 use qpost_dropbox::{DecoderSlots, V1Code};
 use qpost_mpc::{BodyLayout, get_commit_quorum};
 use qpost_protocol::admission::{Genesis, Order, ServerAdmission};
+use qpost_protocol::announcers::AnnouncerTerm;
 use qpost_protocol::chain::ChainElement;
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
@@ -51,6 +52,8 @@ pub struct LedgerState {
     /// The latest order for parameters.
     pub parameter_order: Option<Arc<Signed<Order>>>,
     pub rendezvous: Option<Box<Signed<Rendezvous>>>,
+    /// Oldest first.
+    pub announcers: Box<[AnnouncerTerm]>,
     /// t, the privacy threshold.
     pub threshold: usize,
     pub chain: ChainState,
@@ -110,6 +113,7 @@ impl LedgerState {
             parameters: genesis.parameters.clone(),
             parameter_order: None,
             rendezvous: None,
+            announcers: Default::default(),
             threshold,
             chain: ChainState::from_root(
                 ChainElement::Root(genesis.signers.clone()),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use qpost_protocol::Round;
 use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
+use qpost_protocol::announcers::{AnnouncerTerm, MAX_ANNOUNCER_TERMS};
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::ownership::{find_claimed_owner, is_added_mailbox, is_mailbox_of};
@@ -240,6 +241,9 @@ impl LedgerState {
             Order::AddMailbox(mailbox) => {
                 self.directory.find_client(mailbox.get_id()).is_some_and(|known| known.keys.value == mailbox.keys.value)
             }
+            Order::SetAnnouncers(announcers) => {
+                self.announcers.last().is_some_and(|term| term.announcers == **announcers)
+            }
             Order::RevokeOnlineKeysBefore(unix_millis) => {
                 *unix_millis <= self.revocations.online_key_cutoff_unix_millis
             }
@@ -265,6 +269,9 @@ impl LedgerState {
             Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
             Order::AddMailbox(mailbox) => return self.check_client_admission(mailbox, round),
             Order::SetRendezvous(new) => self.rendezvous.as_ref().is_none_or(|old| old.value < new.value),
+            Order::SetAnnouncers(new) => {
+                self.announcers.last().is_none_or(|old| old.announcers.value.version < new.value.version)
+            }
             Order::V2Restart(retired) | Order::V3Restart(retired) => match *retired {},
             Order::RevokeOnlineKeysBefore(_)
             | Order::RegisterOnlineKey(..)
@@ -402,6 +409,12 @@ impl LedgerState {
             Order::RevokeOperatorKey(key) => self.revoke_operator(key),
             Order::AddMailbox(mailbox) => self.apply_transaction(&Transaction::JoinClient(mailbox.clone())),
             Order::SetRendezvous(rendezvous) => self.rendezvous = Some(rendezvous.clone()),
+            Order::SetAnnouncers(announcers) => {
+                let (first_row, first_line) = (self.rows.end, self.lines.get_lines().end);
+                let kept = &self.announcers[self.announcers.len().saturating_sub(MAX_ANNOUNCER_TERMS - 1)..];
+                let term = AnnouncerTerm { announcers: (**announcers).clone(), first_row, first_line };
+                self.announcers = [kept, &[term]].concat().into();
+            }
             Order::RevokeInvitation(key) => _ = self.revocations.invitation_keys.insert(*key),
         }
     }

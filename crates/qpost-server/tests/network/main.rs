@@ -21,6 +21,7 @@ mod endorsement;
 mod expiry;
 mod floods;
 mod grades;
+mod groups;
 mod incarnations;
 mod lineages;
 mod long_scans;

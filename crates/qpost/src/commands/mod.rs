@@ -39,6 +39,13 @@ enum Command {
     Open(web::OpenArgs),
     /// Queue a message and print its id
     Send(mail::SendArgs),
+    /// Queue a public text to every client and print its id; only the organizer's announcers may
+    Announce(mail::AnnounceArgs),
+    /// Queue the text of a received message for a group or a contact, and print its id
+    Forward(mail::ForwardArgs),
+    /// Create, change, join and leave groups
+    #[command(subcommand)]
+    Group(mail::GroupCommand),
     /// Show the messages read so far
     Inbox(mail::InboxArgs),
     /// Show the state of each sent message
@@ -81,6 +88,9 @@ pub fn run_command(cli: Cli) -> Result<()> {
         Command::Demo => localnet::run_demo(),
         Command::Open(args) => web::run_open(args),
         Command::Send(args) => mail::run_send(args),
+        Command::Announce(args) => mail::run_announce(args),
+        Command::Forward(args) => mail::run_forward(args),
+        Command::Group(command) => mail::run_group(command),
         Command::Inbox(args) => mail::run_inbox(args),
         Command::Outbox(args) => mail::run_outbox(args),
         Command::File(command) => mail::run_file(command),

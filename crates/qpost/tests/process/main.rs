@@ -6,6 +6,7 @@ mod copies;
 mod demo;
 mod device_faults;
 mod files;
+mod groups;
 mod guides;
 mod hangup;
 mod localnet;

@@ -1,5 +1,6 @@
 //! One client's real schedules and backlog, against a dropbox that holds only positions.
 
+mod groups;
 mod mail;
 mod network;
 
@@ -20,6 +21,7 @@ use qpost_runtime::Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+use self::groups::{ModelGroup, add_group_polls};
 use self::mail::Deliveries;
 pub use self::network::{MassReturn, ModelNetwork};
 use super::{Backlog, CellKey, Extent, MailboxReading, Poll};
@@ -43,6 +45,7 @@ pub struct Model {
     contacts: Vec<ClientId>,
     pub(crate) backlog: Backlog,
     pub(crate) deliveries: Deliveries,
+    pub(crate) groups: Vec<ModelGroup>,
     /// The cells that decrypt, and have not been read.
     pub unread: BTreeSet<Position>,
     /// The round in which each cell was read, in ascending order.
@@ -75,6 +78,7 @@ impl Model {
             contacts: Vec::new(),
             backlog: Backlog::default(),
             deliveries: Deliveries::default(),
+            groups: Vec::new(),
             unread: BTreeSet::new(),
             read_rounds: Vec::new(),
             poll_count: 0,
@@ -190,7 +194,9 @@ impl Model {
             let header = schedule.choose_header(&inputs);
             let waiting = self.second_parts.iter().map(|(.., poll)| poll);
             let unanswered = Vec::from_iter(fetches.iter().flat_map(|fetch| &fetch.2).chain(waiting));
-            let mut polls = self.backlog.choose_polls(&schedule.forecast_scans(&inputs, header), &unanswered);
+            let scans = schedule.forecast_scans(&inputs, header);
+            let mut polls = self.backlog.choose_polls(&scans, &unanswered);
+            add_group_polls(&self.groups, &scans, &unanswered, &mut polls);
             if has_routine_canary {
                 let column = self.fault_rng.random_range(0..FETCH_CELLS);
                 (polls[column], polls[get_partner_column(column)]) = (None, None);
@@ -218,13 +224,16 @@ impl Model {
             let sums = self.deliveries.compute_sums(inputs.mailbox)[sum_set.get_indices()].to_vec();
             let rows = self.network.get_rows(self.reset_round).end..self.row_count;
             let reading = MailboxReading { sums, rows, table: summary.table, round };
+            let lines = summary.table.first_line..summary.table.line_count;
             schedule.record_mailbox(round, summary);
             self.backlog.apply_reading(inputs.mailbox, Some(reading));
+            self.record_group_extents(lines);
             if header.is_mailbox_only {
                 continue;
             }
             let has_cells = !deferred.contains(&SubmissionId { round, client: inputs.mailbox });
-            schedule.record_reply(inputs, ReplySummary { has_cells, priority_limit, ..ReplySummary::default() });
+            self.mailboxes[inputs.mailbox_index]
+                .record_reply(inputs, ReplySummary { has_cells, priority_limit, ..ReplySummary::default() });
             if !has_cells {
                 continue;
             }
@@ -276,7 +285,8 @@ impl Model {
                     let submissions = self.deliveries.submissions.range((sender, 0)..=(sender, cell_round));
                     submissions.rev().take(MAX_SENDER_SUBMISSIONS).any(|(_, other)| other.1 == position)
                 };
-                if !is_altered && sender.is_none_or(is_sender) && self.unread.remove(&position) {
+                let is_mail = !is_altered && sender.is_none_or(is_sender) && self.unread.remove(&position);
+                if is_mail || (!is_altered && self.groups.iter_mut().any(|group| group.unread.remove(&cell))) {
                     self.backlog.remove_cell(cell, round);
                     self.read_rounds.push(reply_round + 1);
                 } else {
@@ -284,6 +294,7 @@ impl Model {
                 }
             }
             Poll::Page { page, .. } => {
+                self.answer_group_page((page, column), &window.pages, content);
                 self.deliveries.answer_page(
                     &mut self.backlog,
                     &self.network,
@@ -307,6 +318,7 @@ impl Model {
     /// Runs rounds until no cell waits, apart from those of flooders.
     pub fn finish_reading(&mut self) {
         while self.unread.last().is_some_and(|position| position.row >= self.get_first_row())
+            || self.has_unread_group_cells()
             || (self.flooders.is_empty() && self.backlog.count_waiting_cells(u64::MAX) > 0)
         {
             self.run_round(0);

@@ -1,5 +1,6 @@
 mod backlog;
 mod floods;
+mod groups;
 mod headers;
 mod latency;
 mod mass_return;

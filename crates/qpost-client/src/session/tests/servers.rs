@@ -194,6 +194,7 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
         committee_coin: [number as u8; 32],
         ancestry: Default::default(),
         rendezvous: None,
+        announcers: Default::default(),
         is_v3: false,
     }
 }

@@ -141,6 +141,7 @@ impl Scenario {
             committee_coin: [0; 32],
             ancestry: Default::default(),
             rendezvous: None,
+            announcers: Default::default(),
             is_v3: false,
         };
         let mut network = MemoryNetwork::new(1);

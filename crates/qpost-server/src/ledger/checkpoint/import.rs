@@ -77,6 +77,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         parameters: convert_value(&old.parameters),
         parameter_order: convert_value(&activation.parameter_order),
         rendezvous: None,
+        announcers: Default::default(),
         threshold: old.threshold,
         chain: import_chain(&old.chain),
         members: import_members(old).collect(),

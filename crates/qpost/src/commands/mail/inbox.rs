@@ -10,12 +10,14 @@ use clap::Args;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use qpost_client::{
-    Direction, FileStatus, InboxFilter, InboxMessage, MessageReference, SearchQuery, SearchResult, Trust,
+    ANNOUNCEMENTS_ID, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageReference, SearchQuery,
+    SearchResult, Trust, is_group_id,
 };
 use qpost_daemon::LocalClient;
 use serde::Serialize;
 
 use super::file::describe_file;
+use super::group::list_reading_warnings;
 use super::{escape_line, wait_until};
 use crate::arguments::parse_seconds;
 use crate::commands::passphrase::open_client;
@@ -124,6 +126,15 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
         ));
     }
     notices.iter().filter_map(crate::commands::backup::describe_undecryptable_mail).for_each(print_remark);
+    for group in client.list_groups()? {
+        list_reading_warnings(&group).into_iter().for_each(print_remark);
+        if let (Membership::Invited, Some(owner)) = (group.membership, &group.owner) {
+            print_remark(format!(
+                "{owner:?} invites you to the group {:?}. `qpost group accept` joins it.",
+                group.name
+            ));
+        }
+    }
     let senders = SearchQuery::new(&args.from);
     let mut filter = InboxFilter { is_unread: args.unread || args.mark_read, ..InboxFilter::default() };
     // A wait counts the messages beyond the limit too.
@@ -192,16 +203,15 @@ fn write_message(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> 
     let warning = match (message.is_sender_revoked, entry.is_sender_key_changed) {
         (true, _) => " (revoked)",
         (false, true) => KEY_CHANGE_WARNING,
-        (false, false) if !entry.is_sender_accepted => " (not accepted)",
+        (false, false) if !entry.is_sender_accepted && message.group.is_none() => " (not accepted)",
         (false, false) => "",
     };
-    write_text(
-        output,
-        &format!("From {sender}{warning}"),
-        message.sent_unix_millis,
-        &message.text,
-        message.file.as_ref(),
-    )
+    let heading = match &message.group {
+        None => format!("From {sender}{warning}"),
+        Some(_) if message.group_id == Some(ANNOUNCEMENTS_ID) => format!("Announcement from {sender}{warning}"),
+        Some(group) => format!("In group \"{}\" from {sender}{warning}", escape_line(group)),
+    };
+    write_text(output, &heading, message.sent_unix_millis, &message.text, message.file.as_ref())
 }
 
 /// Indents every line of the text, so that a sender cannot imitate the heading of another message.
@@ -253,7 +263,13 @@ pub fn run_search(args: SearchArgs) -> Result<()> {
 }
 
 fn write_search_result(output: &mut impl Write, result: SearchResult, is_key_changed: bool) -> io::Result<()> {
-    let SearchResult { name, message, .. } = result;
+    let SearchResult { peer_id, mut name, message, .. } = result;
+    if is_group_id(peer_id) {
+        name = format!(
+            "{}group {name:?}",
+            message.author.map(|author| format!("{} in ", author.name)).unwrap_or_default()
+        );
+    }
     let (heading, unix_millis) = match message.direction {
         Direction::Incoming { sent_unix_millis, is_sender_revoked: true, .. } => {
             (format!("From {name} (revoked)"), sent_unix_millis)
@@ -284,6 +300,7 @@ mod tests {
                 text: "text".to_owned(),
                 direction,
                 copies: Vec::new(),
+                author: None,
                 file: None,
             };
             let (result, mut output) =
@@ -303,6 +320,8 @@ mod tests {
             missing_count: 2,
             is_sender_revoked: false,
             sent_unix_millis: u64::MAX,
+            group: None,
+            group_id: None,
             file: None,
         };
         let mut output = Vec::new();

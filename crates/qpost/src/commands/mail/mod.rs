@@ -1,6 +1,7 @@
 //! The commands that write and read messages.
 
 mod file;
+mod group;
 mod inbox;
 mod outbox;
 mod send;
@@ -16,9 +17,10 @@ use qpost_client::escape_line;
 use qpost_daemon::LocalClient;
 
 pub use file::{FileCommand, run_file};
+pub use group::{GroupCommand, run_group};
 pub use inbox::{InboxArgs, SearchArgs, format_time, run_inbox, run_search};
 pub use outbox::{CancelArgs, OutboxArgs, describe_queue, run_cancel, run_outbox};
-pub use send::{SendArgs, run_send};
+pub use send::{AnnounceArgs, ForwardArgs, SendArgs, run_announce, run_forward, run_send};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

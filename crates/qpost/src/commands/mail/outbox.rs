@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanDuration;
-use qpost_client::{Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord};
+use qpost_client::{Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord, is_group_id};
 
 use super::escape_line;
 use super::file::describe_file;
@@ -54,7 +54,8 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
         let OutboxRecord { id, state, byte_count, to, .. } = &message.record;
         let details = describe_delivery(message).map(|details| format!("  ({details})")).unwrap_or_default();
         let file = message.file.as_ref().map(|file| format!("  [{}]", describe_file(file))).unwrap_or_default();
-        writeln!(output, "{id:>id_width$}  {state:<9}  {byte_count:>5}  {}{file}{details}", escape_line(to))?;
+        let kind = if is_group_id(message.to_id) { "group " } else { "" };
+        writeln!(output, "{id:>id_width$}  {state:<9}  {byte_count:>5}  {kind}{}{file}{details}", escape_line(to))?;
     }
     writeln!(output, "Outbox: {}.", describe_queue(&client.get_status()?))?;
     Ok(output.flush()?)
@@ -109,6 +110,10 @@ fn print_cancellation(outbox_ids: &[u64], may_arrive: bool) -> Result<()> {
 pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
     let Delivery { part_count, saved_part_count, is_held, is_receipt_overdue, .. } = message.delivery;
     Some(match message.state {
+        _ if is_held && is_group_id(message.to_id) => {
+            "HELD, because you may not write there; `qpost group list` says why, and `qpost cancel` removes it"
+                .to_owned()
+        }
         _ if is_held => "HELD, because the recipient is revoked or blocked; `qpost cancel` removes it".to_owned(),
         _ if message.delivery.is_awaiting_receipts => {
             "waits until the recipient confirms earlier files, which it does only once it has accepted you".to_owned()

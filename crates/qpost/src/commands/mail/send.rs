@@ -1,13 +1,16 @@
-//! `qpost send`.
+//! `qpost send`, `announce` and `forward`.
 
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use qpost_client::{ClientError, MessageState, OutboxMessage};
+use qpost_client::{
+    ANNOUNCEMENTS_ID, ClientError, GroupError, GroupSummary, MessageState, Obstacle, OutboxMessage, is_group_id,
+};
 use qpost_daemon::LocalClient;
+use qpost_protocol::ClientId;
 use qpost_protocol::admission::MAX_NAME_BYTES;
 
 use super::file::read_new_file;
@@ -20,14 +23,19 @@ use crate::commands::passphrase::open_client;
 use crate::output::{print_line, print_remark, start_spinner};
 use crate::text_input::read_text;
 
+/// The rounds for which `announce` waits to learn that the client is an announcer, and the limit of that wait.
+const ANNOUNCER_GRACE_ROUNDS: u64 = 3;
+const MAX_ANNOUNCER_GRACE: Duration = Duration::from_secs(10);
+
 /// The arguments of `qpost send`.
 #[derive(Args)]
 pub struct SendArgs {
     /// The client's directory
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: PathBuf,
-    /// The recipient's complete name; case and spacing do not matter
-    recipient: String,
+    /// The recipient's complete name, unless --group is given; case and spacing do not matter
+    #[arg(required_unless_present = "group")]
+    recipient: Option<String>,
     /// The text, of at most 64 KiB, or - for standard input [default: standard input]
     text: Option<String>,
     /// Send this file, of at most 512 KiB, with the text as its caption; a photo is reduced and stripped of its metadata
@@ -39,6 +47,48 @@ pub struct SendArgs {
     /// Send a copy to this contact too; may be repeated, and no recipient sees the others
     #[arg(long, value_name = "RECIPIENT")]
     also: Vec<String>,
+    /// Send the text to this group, in one cell for all members
+    #[arg(long, value_name = "GROUP", conflicts_with_all = ["text", "also", "file"])]
+    group: Option<String>,
+    #[command(flatten)]
+    waiting: WaitArgs,
+}
+
+/// The arguments of `qpost announce`.
+#[derive(Args)]
+pub struct AnnounceArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The text, of at most 64 KiB, or - for standard input [default: standard input]; servers can read it
+    text: Option<String>,
+    #[command(flatten)]
+    waiting: WaitArgs,
+}
+
+/// The arguments of `qpost forward`.
+#[derive(Args)]
+pub struct ForwardArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The message's index, which `qpost inbox --show-index` prints
+    index: u64,
+    /// The recipient's complete name, unless --group is given
+    #[arg(required_unless_present = "group")]
+    recipient: Option<String>,
+    /// Forward it to this group
+    #[arg(long, value_name = "GROUP", conflicts_with = "recipient")]
+    group: Option<String>,
+    /// Omit the line that names its sender and its time
+    #[arg(long)]
+    anonymous: bool,
+    #[command(flatten)]
+    waiting: WaitArgs,
+}
+
+#[derive(Args)]
+struct WaitArgs {
     /// Wait until the message has reached this state
     #[arg(long, value_name = "STATE")]
     wait: Option<AwaitedState>,
@@ -60,35 +110,104 @@ enum AwaitedState {
 /// Queues a message for each recipient, prints their identifiers, and waits for the requested state.
 pub fn run_send(args: SendArgs) -> Result<()> {
     let client = open_client(&args.directory);
+    if let Some(name) = &args.group {
+        let group = client.resolve_group(name, false)?.summary;
+        return send_to_group(&client, &group, args.recipient.as_deref(), &args.waiting);
+    }
+    let recipient = args.recipient.as_deref().unwrap_or_default();
     let ids = match &args.file {
         Some(path) => {
             let (file, remark) = read_new_file(path, args.original)?;
-            let ids = client.queue_file(&args.recipient, &args.also, &read_caption(&client, &args)?, file)?;
+            let ids = client.queue_file(recipient, &args.also, &read_caption(&client, &args)?, file)?;
             print_remark(remark);
             ids
         }
         None => {
             let text = read_message_text(&client, &args)?;
             ensure!(!text.trim().is_empty(), ClientError::EmptyText);
-            client.queue_messages(&args.recipient, &args.also, &text)?
+            client.queue_messages(recipient, &args.also, &text)?
         }
     };
-    ids.iter()
-        .try_for_each(print_line)
-        .with_context(|| format!("the text is queued, but its ids {ids:?} cannot be printed"))?;
-    // The messages are queued, so a missing status must not look like a failure to send.
-    if (args.file.is_some() || io::stderr().is_terminal())
-        && let Ok(status) = client.get_status()
-    {
-        print_remark(format!("Outbox: {}.", describe_queue(&status)));
-    }
     if args.file.is_none()
         && io::stderr().is_terminal()
         && args.text.as_ref().is_some_and(|text| Path::new(text).is_file())
     {
         print_remark("The text is the name of a file, and only that name is sent. `--file PATH` sends a file.");
     }
-    let Some(awaited_state) = args.wait else { return Ok(()) };
+    report_queued_messages(&client, &ids, args.file.is_some(), &args.waiting)
+}
+
+/// Queues an announcement like [`run_send`].
+pub fn run_announce(args: AnnounceArgs) -> Result<()> {
+    let client = open_client(&args.directory);
+    let status = client.get_status()?;
+    ensure!(!status.is_revoked, ClientError::RevokedDevice);
+    // The order that has named this client can be in effect shortly before the client has its epoch.
+    let grace_millis =
+        status.round_millis.filter(|_| status.network.is_some()).unwrap_or(0).saturating_mul(ANNOUNCER_GRACE_ROUNDS);
+    let deadline = Instant::now() + Duration::from_millis(grace_millis).min(MAX_ANNOUNCER_GRACE);
+    loop {
+        let groups = client.list_groups()?;
+        if let Some(group) = groups.iter().find(|group| group.id == ANNOUNCEMENTS_ID && group.can_write) {
+            return send_to_group(&client, group, args.text.as_deref(), &args.waiting);
+        }
+        ensure!(Instant::now() < deadline, GroupError::NotAnnouncer);
+        std::thread::sleep(super::POLL_INTERVAL);
+    }
+}
+
+/// Queues a received text again like [`run_send`].
+pub fn run_forward(args: ForwardArgs) -> Result<()> {
+    let client = open_client(&args.directory);
+    let to_id = match (&args.group, &args.recipient) {
+        (Some(name), _) => client.resolve_group(name, false)?.summary.id,
+        (None, name) => client.resolve_contact(name.as_deref().unwrap_or_default())?.id,
+    };
+    args.waiting.check_recipient(to_id)?;
+    report_queued_messages(&client, &client.forward_message(args.index, to_id, args.anonymous)?, false, &args.waiting)
+}
+
+impl WaitArgs {
+    fn check_recipient(&self, id: ClientId) -> Result<()> {
+        let needs_receipt = matches!(self.wait, Some(AwaitedState::Read));
+        ensure!(
+            !(needs_receipt && is_group_id(id)),
+            "nothing was queued: groups send no receipts, so use --wait delivered"
+        );
+        Ok(())
+    }
+}
+
+fn send_to_group(client: &LocalClient, group: &GroupSummary, argument: Option<&str>, waiting: &WaitArgs) -> Result<()> {
+    waiting.check_recipient(group.id)?;
+    let text = read_argument_or_input(client, argument, || {
+        let GroupSummary { name, obstacle, .. } = group.clone();
+        match obstacle.filter(|_| !group.can_write) {
+            Some(obstacle) => bail!(GroupError::CannotWrite { name, obstacle }),
+            None => Ok(if group.owner.is_some() { format!("the group {name}") } else { "EVERYBODY, in public".into() }),
+        }
+    })?;
+    ensure!(!text.trim().is_empty(), ClientError::EmptyText);
+    let id = client.queue_group_text(group.id, &text)?;
+    if let Some(cause) = group.obstacle_description.as_ref().filter(|_| group.obstacle != Some(Obstacle::PendingChange))
+    {
+        print_remark(format!("The text is queued, but {cause}."));
+    }
+    report_queued_messages(client, &[id], false, waiting)
+}
+
+/// Prints `ids`, and the time to stay online on a terminal or if the messages `are_long`. Then waits for the requested state.
+fn report_queued_messages(client: &LocalClient, ids: &[u64], are_long: bool, waiting: &WaitArgs) -> Result<()> {
+    ids.iter()
+        .try_for_each(print_line)
+        .with_context(|| format!("the text is queued, but its ids {ids:?} cannot be printed"))?;
+    // The messages are queued, so a missing status must not look like a failure to send.
+    if (are_long || io::stderr().is_terminal())
+        && let Ok(status) = client.get_status()
+    {
+        print_remark(format!("Outbox: {}.", describe_queue(&status)));
+    }
+    let Some(awaited_state) = waiting.wait else { return Ok(()) };
     let spinner = start_spinner("");
     let report_pending = |description: String| {
         if client.get_status()?.is_revoked {
@@ -97,9 +216,9 @@ pub fn run_send(args: SendArgs) -> Result<()> {
         spinner.set_message(description.clone());
         Ok(Some(description))
     };
-    wait_until(&client, args.timeout, || {
-        for &id in &ids {
-            if let Some(description) = describe_pending(&client, &client.get_outbox_message(id)?, awaited_state)? {
+    wait_until(client, waiting.timeout, || {
+        for &id in ids {
+            if let Some(description) = describe_pending(client, &client.get_outbox_message(id)?, awaited_state)? {
                 return report_pending(description);
             }
         }
@@ -120,28 +239,35 @@ fn read_caption(client: &LocalClient, args: &SendArgs) -> Result<String> {
 }
 
 fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
-    if let Some(text) = args.text.as_ref().filter(|text| *text != "-") {
+    read_argument_or_input(client, args.text.as_deref(), || {
+        let results = Vec::from_iter(args.recipient.iter().chain(&args.also).map(|name| client.resolve_contact(name)));
+        let errors = Vec::from_iter(results.iter().filter_map(|result| Some(result.as_ref().err()?.to_string())));
+        ensure!(errors.is_empty(), errors.join("; "));
+        Ok(Vec::from_iter(results.into_iter().flatten().map(|card| card.name)).join(", "))
+    })
+}
+
+/// Returns the text `argument`, or else standard input. A terminal's prompt has the result of `describe_recipients`.
+fn read_argument_or_input(
+    client: &LocalClient,
+    argument: Option<&str>,
+    describe_recipients: impl FnOnce() -> Result<String>,
+) -> Result<String> {
+    if let Some(text) = argument.filter(|text| *text != "-") {
         let is_text_a_name = || text.len() <= MAX_NAME_BYTES && client.resolve_contact(text).is_ok();
         ensure!(
             !has_unused_input(is_text_a_name).context("cannot inspect standard input")?,
             "nothing was queued, because there is both a text argument and standard input; name further recipients \
              with --also, or add `< /dev/null` to send only the argument"
         );
-        return Ok(text.clone());
+        return Ok(text.to_owned());
     }
     if io::stdin().is_terminal() {
         // A revocation or a wrong name must fail before the user types a long text.
         ensure!(!client.get_status()?.is_revoked, ClientError::RevokedDevice);
-        let names = std::iter::once(&args.recipient).chain(&args.also);
-        let results = Vec::from_iter(names.map(|name| client.resolve_contact(name)));
-        let errors = Vec::from_iter(results.iter().filter_map(|result| Some(result.as_ref().err()?.to_string())));
-        ensure!(errors.is_empty(), errors.join("; "));
-        let names = Vec::from_iter(results.into_iter().flatten().map(|card| card.name));
+        let recipients = escape_line(&describe_recipients()?);
         let input = TerminalInput::open()?;
-        print_remark(format!(
-            "Type the message to {}, and then press Ctrl+D on an empty line.",
-            escape_line(&names.join(", "))
-        ));
+        print_remark(format!("Type the message to {recipients}, and then press Ctrl+D on an empty line."));
         return read_text(&input.read_bytes()?[..]);
     }
     read_text(io::stdin())
@@ -164,6 +290,13 @@ fn describe_pending(
         _ if message.delivery.is_held => bail!("message {id} is not sent{details}"),
         (_, MessageState::Delivered) if !client.get_contact(message.to_id)?.has_answered => {
             Ok(Some(format!("message {id} is delivered, and gets a receipt once its recipient accepts you or replies")))
+        }
+        _ if is_group_id(message.to_id) => {
+            let cause = client.get_group(message.to_id)?.summary.obstacle_description;
+            Ok(Some(format!(
+                "message {id} is still in state {state}{}",
+                cause.map_or(details, |cause| format!(" ({cause})"))
+            )))
         }
         _ => Ok(Some(format!("message {id} is still in state {state}{details}"))),
     }

@@ -167,6 +167,19 @@ pub enum NetworkCommand {
         #[arg(long)]
         clear: bool,
     },
+    /// Sign an order that replaces the clients that may write to everybody with `qpost announce`
+    ///
+    /// The text, the writer and the time of an announcement are public.
+    SetAnnouncers {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// All announcers, at most 3
+        #[arg(value_name = "NAME", required_unless_present = "clear", conflicts_with = "clear")]
+        names: Vec<String>,
+        /// Remove all announcers
+        #[arg(long)]
+        clear: bool,
+    },
     /// Restart a network that has lost too many servers or shares
     #[command(subcommand)]
     Restart(super::restart::RestartCommand),

@@ -104,6 +104,9 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
         NetworkCommand::SetRendezvous { signing, names, .. } => {
             write_signed(&signing, |organizer| orders::sign_rendezvous_names(organizer, &names))
         }
+        NetworkCommand::SetAnnouncers { signing, names, .. } => {
+            write_signed(&signing, |organizer| Ok(orders::encode_orders(&organizer.set_announcers(&names)?)))
+        }
         NetworkCommand::Restart(command) => restart::run_restart(command),
         NetworkCommand::Submit { order, members } => orders::run_submit(&order, members),
         NetworkCommand::AuthorizeMonitor { signing, valid_days } => write_signed(&signing, |organizer| {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use qpost_admin::{
     Confirmers, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, describe_order, encode_token,
-    find_threshold_obstacle, list_remaining_namesakes, load_token, open_environment, submit_order,
+    find_threshold_obstacle, list_remaining_namesakes, load_token, open_environment, submit_order, wait_for_announcers,
 };
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::parameters::Parameters;
@@ -51,7 +51,7 @@ pub fn sign_reinstatement(organizer: &mut Organizer, names: &[String]) -> Result
 }
 
 /// Returns the token of `file`, and a remark that lists its orders.
-fn encode_orders(file: &OrderFile) -> (String, String) {
+pub fn encode_orders(file: &OrderFile) -> (String, String) {
     let lines: String = file.orders.iter().map(|order| format!("Signed {}.\n", describe_order(&order.value))).collect();
     (encode_token(file), lines + ORDER_REMARK)
 }
@@ -133,6 +133,9 @@ fn submit_file(file: &OrderFile) -> Result<()> {
     let spinner = start_spinner("Waiting for the servers to confirm the order");
     run_interruptibly(submit_order(&create_diskless_environment(), file))?;
     let obstacle = run_interruptibly(find_threshold_obstacle(&create_diskless_environment(), file));
+    if !matches!(run_interruptibly(wait_for_announcers(&create_diskless_environment(), file)), Ok(true)) {
+        print_remark("Clients learn the announcers with the next epoch, which the servers have not certified yet.");
+    }
     drop(spinner);
     match obstacle {
         Ok(None) => print_line("The order is in effect."),

@@ -1,0 +1,426 @@
+//! The lines of the sender table that a member of a group has yet to read, and the choice of their pages.
+//!
+//! A gateway can alter a page unnoticed, but never twice in the same way. A line is therefore finished only by two equal
+//! readings. Those of a growing page overlap, so most lines need no further poll.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::reply::get_partner_column;
+use qpost_protocol::table::{Entry, Page, PageGeometry, PageShape};
+use qpost_protocol::window::{PASS_ROUNDS, PageRanges, PageWindow, intersect_rows};
+use qpost_protocol::{ClientId, Round};
+use qpost_rounds::schedule::ScanForecast;
+use serde::{Deserialize, Serialize};
+
+use super::gap::list_covered_blocks;
+use super::page_readings::{Geometries, compute_fingerprint};
+use super::{Backlog, CellKey, Poll};
+
+/// The unconfirmed readings of one writer above which the oldest are forgotten, and so need two more.
+const MAX_READINGS: usize = 64;
+/// The finished cells that a scan remembers, so that a second reading of their entries causes no poll.
+const MAX_FINISHED_CELLS: usize = 256;
+/// The lines after two different readings in which second readings are urgent.
+const ALERT_LINES: u64 = 1024;
+
+/// A page's *urgency* is the age in lines of its first unread one, up to this age. The other constants are on that scale.
+const MAX_RECENT_AGE: u64 = 54;
+/// That of an older short page. New messages thus wait for 18 lines at most while a member catches up.
+const CATCH_UP_URGENCY: u64 = 18;
+/// That of a long page, which only the windows after an absence have.
+const LONG_URGENCY: u64 = 60;
+/// The lines from which a long page is better than short ones.
+const MIN_LONG_LINES: u64 = 37;
+/// The urgency of a second reading rises by 1 in this many lines, up to the maximum. Up to three pages in one column are then
+/// confirmed completely.
+const CONFIRMATION_AGE_DIVISOR: u64 = 4;
+const MAX_CONFIRMATION_URGENCY: u64 = 7;
+/// The factor of the announcers' urgencies.
+const ANNOUNCER_WEIGHT: u64 = 4;
+/// The passes of which one lets an announcer's page displace other polls, so that no flood stops the announcements.
+const DISPLACEMENT_PASSES: u64 = 4;
+
+/// Consecutive lines of one writer that are not finished.
+#[derive(Clone, Serialize, Deserialize)]
+struct Segment {
+    lines: Range<u64>,
+    state: SegmentState,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum SegmentState {
+    Unread,
+    /// They have been read, but no later reading can be compared with that one.
+    Forgotten,
+    /// The fingerprint of one reading of exactly these lines.
+    Unconfirmed(u32),
+}
+
+/// A cell that an entry has named.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct FoundCell {
+    /// That of its submission.
+    round: Round,
+    is_finished: bool,
+}
+
+/// What a member has yet to read of one group.
+#[derive(Default, Serialize, Deserialize)]
+pub struct GroupScan {
+    is_announcements: bool,
+    /// No earlier line is read.
+    first_line: u64,
+    /// The row count and the line count of some earlier mailbox replies, and of the latest one, oldest first.
+    checkpoints: Vec<(u64, u64)>,
+    /// In ascending order.
+    segments: BTreeMap<ClientId, Vec<Segment>>,
+    found_cells: BTreeMap<CellKey, FoundCell>,
+    /// The writers of which a message waits for its predecessor. The caller keeps it current.
+    pub awaited_writers: BTreeSet<ClientId>,
+    alert_end_line: u64,
+}
+
+/// Replaces the segments that overlap `lines` with their parts outside of it, and returns the overlaps.
+fn extract_lines(
+    segments: &mut Vec<Segment>,
+    lines: &Range<u64>,
+    is_selected: impl Fn(&Segment) -> bool,
+) -> Vec<Segment> {
+    let mut overlaps = Vec::new();
+    for segment in std::mem::take(segments) {
+        let overlap = intersect_rows(&segment.lines, lines);
+        if overlap.is_empty() || !is_selected(&segment) {
+            segments.push(segment);
+            continue;
+        }
+        let is_comparable = segment.state == SegmentState::Unread || overlap == segment.lines;
+        let state = if is_comparable { segment.state } else { SegmentState::Forgotten };
+        let parts = [segment.lines.start..overlap.start, overlap.end..segment.lines.end];
+        segments.extend(parts.into_iter().filter(|part| !part.is_empty()).map(|lines| Segment { lines, state }));
+        overlaps.push(Segment { lines: overlap, state });
+    }
+    overlaps
+}
+
+/// Returns the last lines of the short page that has `line`. Their second reading would take a poll from newer lines, so an
+/// announcer repeats a cell that may be in one of them instead.
+fn get_block_tail(code: Code, line: u64) -> Range<u64> {
+    let geometry = PageGeometry::new(PageShape::Short, code);
+    let end_line = geometry.get_lines(geometry.get_blocks(&(line..line + 1)).start).end;
+    end_line - PASS_ROUNDS..end_line
+}
+
+/// Returns whether one of `lines` is among the last of its page, which clients read only once for the announcements.
+pub fn has_block_tail(code: Code, lines: &Range<u64>) -> bool {
+    !lines.is_empty() && get_block_tail(code, lines.start).start < lines.end
+}
+
+fn count_readings(segments: &[Segment]) -> usize {
+    segments.iter().filter(|segment| matches!(segment.state, SegmentState::Unconfirmed(_))).count()
+}
+
+/// Sorts `segments`, bounds their readings, and joins those that need the same readings.
+fn normalize_segments(segments: &mut Vec<Segment>) {
+    segments.sort_unstable_by_key(|segment| segment.lines.start);
+    let excess_count = count_readings(segments).saturating_sub(MAX_READINGS);
+    let readings = segments.iter_mut().filter(|segment| matches!(segment.state, SegmentState::Unconfirmed(_)));
+    readings.take(excess_count).for_each(|segment| segment.state = SegmentState::Forgotten);
+    let is_large = segments.len() > 2 * MAX_READINGS;
+    segments.dedup_by(|next, previous| {
+        let is_joined = match (previous.state, next.state) {
+            (SegmentState::Unread, SegmentState::Unread) => previous.lines.end == next.lines.start,
+            (SegmentState::Forgotten, SegmentState::Forgotten) => previous.lines.end == next.lines.start || is_large,
+            _ => false,
+        };
+        if is_joined {
+            previous.lines.end = next.lines.end;
+        }
+        is_joined
+    });
+}
+
+impl GroupScan {
+    /// Returns the scan of the announcements, which reads no line before `first_line`.
+    pub fn for_announcements(first_line: u64) -> Self {
+        Self { is_announcements: true, first_line, ..Self::default() }
+    }
+
+    /// Returns the line count of the latest [`Self::record_extent`], if there was one.
+    pub fn get_end_line(&self) -> Option<u64> {
+        self.checkpoints.last().map(|&(_, line_count)| line_count)
+    }
+
+    /// Marks `lines` of `writer` as unread.
+    pub fn add_lines(&mut self, writer: ClientId, lines: Range<u64>) {
+        let lines = lines.start.max(self.first_line)..lines.end;
+        if !lines.is_empty() {
+            let segments = self.segments.entry(writer).or_default();
+            extract_lines(segments, &lines, |_| true);
+            segments.push(Segment { lines, state: SegmentState::Unread });
+            normalize_segments(segments);
+        }
+    }
+
+    /// Adds the new ones of the retained `lines` for `writers`, and drops what has left the retained `rows`. Returns whether a
+    /// line or a cell has expired unread.
+    pub fn record_extent(
+        &mut self,
+        (rows, lines): (Range<u64>, Range<u64>),
+        writers: &[ClientId],
+        backlog: &Backlog,
+    ) -> bool {
+        let end_line = self.get_end_line().unwrap_or(lines.end);
+        if self.checkpoints.is_empty() || end_line < lines.end {
+            writers.iter().for_each(|&writer| self.add_lines(writer, end_line..lines.end));
+            self.checkpoints.push((rows.end, lines.end));
+            self.checkpoints.dedup_by_key(|&mut (_, line_count)| (lines.end - line_count).checked_ilog2());
+        }
+        let mut has_loss = false;
+        self.segments.retain(|_, segments| {
+            let expired = extract_lines(segments, &(0..lines.start), |_| true);
+            has_loss |= expired.iter().any(|segment| segment.state == SegmentState::Unread);
+            !segments.is_empty()
+        });
+        self.found_cells.retain(|key, cell| {
+            let is_expired = key.position.row < rows.start;
+            has_loss |= is_expired && !cell.is_finished && !backlog.cells.is_blocked(key.sender);
+            cell.is_finished |= !backlog.is_pending(*key);
+            !is_expired
+        });
+        let excess_count =
+            self.found_cells.values().filter(|cell| cell.is_finished).count().saturating_sub(MAX_FINISHED_CELLS);
+        self.found_cells.extract_if(.., |_, cell| cell.is_finished).take(excess_count).for_each(drop);
+        has_loss
+    }
+
+    /// Forgets the lines that a restart can have replaced. The next [`Self::record_extent`] adds them again.
+    pub fn truncate_rows(&mut self, row_count: u64) {
+        let Some(&(first_row_count, first_line_count)) = self.checkpoints.first() else { return };
+        self.checkpoints.retain(|&(other, _)| other <= row_count);
+        if self.checkpoints.is_empty() {
+            // Each line has a row of its own.
+            self.checkpoints.push((row_count, first_line_count.saturating_sub(first_row_count - row_count)));
+        }
+        let end_line = self.get_end_line().unwrap_or(0);
+        (self.first_line, self.alert_end_line) = (self.first_line.min(end_line), self.alert_end_line.min(end_line));
+        self.segments.values_mut().for_each(|segments| _ = extract_lines(segments, &(end_line..u64::MAX), |_| true));
+        self.found_cells.retain(|key, _| key.position.row < row_count);
+    }
+
+    /// Returns whether some lines have had no reading, apart from the newest `line_count`.
+    pub fn has_unread_lines(&self, line_count: u64) -> bool {
+        let end_line = self.get_end_line().unwrap_or(0).saturating_sub(line_count);
+        self.segments
+            .values()
+            .flatten()
+            .any(|segment| segment.state == SegmentState::Unread && segment.lines.start < end_line)
+    }
+
+    /// Returns the submission round of `key`, if an entry of this group has named it.
+    pub fn find_cell_round(&self, key: CellKey) -> Option<Round> {
+        self.found_cells.get(&key).map(|cell| cell.round)
+    }
+
+    /// Returns the lowest row that may have a cell of `writer` which has not been read.
+    pub fn find_lowest_pending_row(&self, writer: ClientId, backlog: &Backlog) -> Option<u64> {
+        let first_line = self.segments.get(&writer).and_then(|segments| Some(segments.first()?.lines.start));
+        let find_row =
+            |line| self.checkpoints.iter().rfind(|&&(_, line_count)| line_count <= line).map_or(0, |entry| entry.0);
+        let cell = self.found_cells.keys().find(|&&key| key.sender == Some(writer) && backlog.is_pending(key));
+        first_line.map(find_row).into_iter().chain(cell.map(|key| key.position.row)).min()
+    }
+
+    /// Records a reading of `page` in a fetch with `window`, and adds the cells that it names to `backlog`. `read_entries`
+    /// returns a writer's entries in some of its lines, and `open_entries` the group's cells among them, with their rounds.
+    pub fn record_page(
+        &mut self,
+        (page, column): (Page, usize),
+        (code, window): (Code, &PageWindow),
+        backlog: &mut Backlog,
+        read_entries: impl Fn(ClientId, Range<u64>) -> Vec<Entry>,
+        open_entries: impl Fn(ClientId, &[Entry]) -> Vec<(CellKey, Round)>,
+    ) {
+        let geometry = PageGeometry::new(page.shape, code);
+        let lines = intersect_rows(&geometry.get_lines(page.block), &window.get_lines());
+        for writer in geometry.iter_senders(page, column).filter(|_| page.shape != PageShape::Tags) {
+            let entries = self.record_lines((writer, &lines), (code, window), |lines| read_entries(writer, lines));
+            for (key, round) in if entries.is_empty() { Vec::new() } else { open_entries(writer, &entries) } {
+                self.found_cells.entry(key).or_insert_with(|| {
+                    backlog.cells.insert(key, Some(round));
+                    FoundCell { round, is_finished: false }
+                });
+            }
+        }
+    }
+
+    /// Records a reading of `lines` of `writer`, and returns the entries of those that it does not confirm.
+    ///
+    /// While the window has long pages, a reading of one waits for the next, and a short page does not replace it.
+    fn record_lines(
+        &mut self,
+        (writer, lines): (ClientId, &Range<u64>),
+        (code, window): (Code, &PageWindow),
+        read_entries: impl Fn(Range<u64>) -> Vec<Entry>,
+    ) -> Vec<Entry> {
+        let (has_long_pages, mut new_entries) = (window.long_line_count > 0, Vec::new());
+        let Some(segments) = self.segments.get_mut(&writer) else { return new_entries };
+        let is_selected = |segment: &Segment| {
+            !(has_long_pages && matches!(segment.state, SegmentState::Unconfirmed(_)))
+                || intersect_rows(&segment.lines, lines) == segment.lines
+        };
+        let mut read_ranges: Vec<Range<u64>> = Vec::new();
+        for Segment { lines, state } in extract_lines(segments, lines, is_selected) {
+            if let SegmentState::Unconfirmed(fingerprint) = state {
+                if fingerprint == compute_fingerprint(&read_entries(lines.clone())) {
+                    continue;
+                }
+                self.alert_end_line = self.checkpoints.last().map_or(0, |&(_, line_count)| line_count + ALERT_LINES);
+            }
+            match read_ranges.last_mut().filter(|last| last.end == lines.start) {
+                Some(last) => last.end = lines.end,
+                None => read_ranges.push(lines),
+            }
+        }
+        for lines in read_ranges {
+            let entries = read_entries(lines.clone());
+            if !(self.is_announcements && intersect_rows(&lines, &get_block_tail(code, lines.start)) == lines) {
+                segments.push(Segment { lines, state: SegmentState::Unconfirmed(compute_fingerprint(&entries)) });
+            }
+            new_entries.extend(entries);
+        }
+        normalize_segments(segments);
+        new_entries
+    }
+
+    /// Returns the urgency of the page of `shape` that has `lines` of `writer`, unless it would be useless, and its order among
+    /// pages of that urgency.
+    fn rank_page(
+        &self,
+        writer: ClientId,
+        shape: PageShape,
+        lines: &Range<u64>,
+        has_long_pages: bool,
+    ) -> Option<(u64, u64)> {
+        let (segments, end_line) = (&self.segments[&writer], self.get_end_line()?);
+        let later = &segments[segments.partition_point(|segment| segment.lines.end <= lines.start)..];
+        let (mut unread, mut read) = (None, None);
+        for segment in later.iter().take_while(|segment| segment.lines.start < lines.end) {
+            let overlap = intersect_rows(&segment.lines, lines);
+            let total = match segment.state {
+                SegmentState::Unread => &mut unread,
+                SegmentState::Unconfirmed(_) if overlap == segment.lines => &mut read,
+                SegmentState::Unconfirmed(_) if has_long_pages => continue,
+                // The reading that this would start could be forgotten before its confirmation.
+                _ if count_readings(segments) >= MAX_READINGS / 2 => continue,
+                _ => &mut read,
+            };
+            total.get_or_insert((overlap.start, 0)).1 += overlap.end - overlap.start;
+        }
+        let is_suspect = self.awaited_writers.contains(&writer) || end_line < self.alert_end_line;
+        let is_long = |line_count| shape == PageShape::Long && line_count >= MIN_LONG_LINES;
+        let first_rank = unread.map(|(first_line, line_count)| match end_line - first_line {
+            _ if is_long(line_count) => (LONG_URGENCY, !first_line),
+            age @ ..=MAX_RECENT_AGE => (age, !first_line),
+            _ => (CATCH_UP_URGENCY, !first_line),
+        });
+        let second_rank =
+            read.map(|(first_line, line_count)| match (end_line - first_line) / CONFIRMATION_AGE_DIVISOR {
+                _ if is_long(line_count) => (CATCH_UP_URGENCY + u64::from(is_suspect), 0),
+                // An altered entry of a missing predecessor is probably recent.
+                _ if self.awaited_writers.contains(&writer) => (CATCH_UP_URGENCY, first_line),
+                age => (age.min(if is_suspect { CATCH_UP_URGENCY } else { MAX_CONFIRMATION_URGENCY }), first_line),
+            });
+        first_rank.max(second_rank)
+    }
+}
+
+/// The best page of each column for the groups of a client.
+pub struct GroupPageChoice<'a> {
+    scans: &'a ScanForecast,
+    pages: PageRanges,
+    geometries: Geometries,
+    /// The polls of other fetches whose reply may still arrive.
+    unanswered: &'a [&'a Poll],
+    best: [Option<(PageRank, Page)>; COLUMN_COUNT],
+    /// The same among the announcers' pages with unread lines.
+    best_announced: [Option<(PageRank, Page)>; COLUMN_COUNT],
+}
+
+/// The greatest is preferred.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct PageRank {
+    is_not_polled: bool,
+    urgency: u64,
+    order: u64,
+}
+
+impl<'a> GroupPageChoice<'a> {
+    pub fn new(scans: &'a ScanForecast, unanswered: &'a [&'a Poll]) -> Self {
+        Self {
+            scans,
+            pages: scans.get_header().window.list_pages(&scans.inputs.scheme, scans.inputs.round),
+            geometries: Geometries::new(scans.inputs.scheme.code),
+            unanswered,
+            best: Default::default(),
+            best_announced: Default::default(),
+        }
+    }
+
+    /// Offers the pages that `scan` needs, and that the fetch covers.
+    pub fn offer_pages(&mut self, scan: &GroupScan) {
+        let is_announcements = scan.is_announcements;
+        let first_line = scan.segments.values().filter_map(|segments| Some(segments.first()?.lines.start)).min();
+        let lines = intersect_rows(&(first_line.unwrap_or(u64::MAX)..u64::MAX), &self.pages.window.get_lines());
+        let blocks = list_covered_blocks(&lines, &self.pages, &self.geometries);
+        let has_long_pages = self.pages.window.long_line_count > 0;
+        for (shape, block, lines) in blocks.into_iter().filter(|&(shape, ..)| shape != PageShape::Tags) {
+            for &writer in scan.segments.keys() {
+                let (page, column) = self.geometries.get_geometry(shape).locate_sender(writer, block);
+                let rank = self
+                    .pages
+                    .find_table_entry(page)
+                    .and_then(|_| scan.rank_page(writer, shape, &lines, has_long_pages));
+                let Some((urgency, order)) = rank else { continue };
+                let is_not_polled = !self.unanswered.contains(&&Poll::Page { column, page });
+                let weight = if is_announcements { ANNOUNCER_WEIGHT } else { 1 };
+                let candidate = Some((PageRank { is_not_polled, urgency: urgency * weight, order }, page));
+                self.best[column] = self.best[column].max(candidate);
+                if is_announcements && is_not_polled && urgency > MAX_CONFIRMATION_URGENCY {
+                    self.best_announced[column] = self.best_announced[column].max(candidate);
+                }
+            }
+        }
+    }
+
+    /// Replaces the dummies among `polls`, which the backlog has chosen, with the best pages.
+    ///
+    /// A page would delay its partner by a round, so it is no partner of the backlog's polls. Only an overdue page of an
+    /// announcer takes their place or delays them.
+    pub fn fill_polls(self, polls: &mut [Option<Poll>; COLUMN_COUNT]) {
+        if self.scans.get_header().is_mailbox_only {
+            return;
+        }
+        let is_displacing = (self.scans.inputs.round / PASS_ROUNDS).is_multiple_of(DISPLACEMENT_PASSES);
+        let sparse_end = self.scans.find_sparse_end();
+        // A long window may not offer such a row again soon.
+        let is_sparse = |poll: &Option<Poll>| matches!(poll, Some(Poll::Cell(key)) if key.position.row < sparse_end);
+        for pair in (0..FETCH_CELLS).map(|column| [column, get_partner_column(column)]) {
+            let candidates = match pair.map(|column| &polls[column]) {
+                [None, None] => &self.best,
+                pair_polls if is_displacing && !pair_polls.into_iter().any(is_sparse) => &self.best_announced,
+                _ => continue,
+            };
+            let mut columns = Vec::from_iter(pair.into_iter().filter(|&column| candidates[column].is_some()));
+            if !columns.is_empty() && !self.scans.has_second_part {
+                columns = Vec::from_iter(columns.into_iter().max_by_key(|&column| candidates[column]));
+                pair.into_iter().for_each(|column| polls[column] = None);
+            }
+            for column in columns {
+                polls[column] = candidates[column].map(|(_, page)| Poll::Page { column, page });
+            }
+        }
+    }
+}

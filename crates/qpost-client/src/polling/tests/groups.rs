@@ -1,0 +1,94 @@
+//! The scans of groups and announcements in the reading model.
+
+use qpost_protocol::ClientId;
+use rand::SeedableRng;
+
+use super::model::*;
+
+/// Returns a client that has read the pages of `writer_count` random writers for 40 rounds.
+fn start_member(writer_count: usize, is_announcements: bool, seed: u64) -> Model {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+    let ids = rand::seq::index::sample(&mut qpost_runtime::Rng::seed_from_u64(seed), 5000, writer_count);
+    model.join_group(ids.into_iter().map(|id| ClientId(id as u32)).collect(), is_announcements);
+    model.run_rounds(40 + seed % 18);
+    model
+}
+
+/// Returns the rounds from the submission of one text until it is read, while `mail_count` cells arrive in each.
+fn measure_text(model: &mut Model, mail_count: usize) -> u64 {
+    let start_round = model.inputs.round;
+    model.run_round(mail_count);
+    model.add_group_cells(0, 1, 1);
+    while model.has_unread_group_cells() {
+        model.run_round(mail_count);
+        assert!(model.inputs.round < start_round + 200, "the text is not read");
+    }
+    model.inputs.round - start_round
+}
+
+#[test]
+fn headers_are_the_same_without_a_group_and_with_texts_of_50_writers() {
+    let [without_group, with_group] = [0, 50].map(|writer_count| {
+        let mut model = start_member(writer_count, false, 1);
+        (model.loss_probability, model.alteration_probability) = (0.2, 0.2);
+        let run_session = |absent_rounds| {
+            model.publish_rounds(absent_rounds, 0, 0);
+            model.add_group_cells(0, 30, absent_rounds);
+            model.run_rounds(60)
+        };
+        [10, 100, 3000].map(run_session)
+    });
+    assert_eq!(without_group, with_group);
+}
+
+#[test]
+fn announcement_takes_6_rounds_and_a_text_of_50_writers_a_median_of_10() {
+    let list_rounds = |writer_count, is_announcements| {
+        let measure_seed = |seed| measure_text(&mut start_member(writer_count, is_announcements, seed), 0);
+        let mut rounds = Vec::from_iter((0..21).map(measure_seed));
+        rounds.sort_unstable();
+        rounds
+    };
+    let (announcements, texts) = (list_rounds(1, true), list_rounds(50, false));
+    assert!(announcements[19] <= 6 && announcements[20] <= 15 && texts[10] <= 10, "{announcements:?} {texts:?}");
+}
+
+#[test]
+fn flood_of_every_column_does_not_stop_an_announcement() {
+    for seed in 0..3 {
+        let mut model = start_member(1, true, seed);
+        (0..10).for_each(|_| _ = model.run_round(8));
+        measure_text(&mut model, 8);
+    }
+}
+
+#[test]
+fn altered_and_lost_replies_hide_no_text_online_or_after_an_absence() {
+    for seed in 0..4 {
+        let mut model = start_member(5, false, seed);
+        (model.loss_probability, model.alteration_probability) = (0.2, 0.3);
+        (0..5).for_each(|_| _ = measure_text(&mut model, 0));
+        model.publish_rounds(300, 0, 0);
+        model.add_group_cells(0, 20, 300);
+        model.run_rounds(300);
+        assert!(!model.has_unread_group_cells() && !model.groups[0].has_loss, "seed {seed}");
+    }
+}
+
+#[test]
+fn absence_beyond_the_retention_is_reported_as_a_loss() {
+    let mut model = start_member(3, false, 0);
+    model.publish_rounds(RETENTION_ROUNDS + 10, 0, 0);
+    model.run_rounds(2);
+    assert!(model.groups[0].has_loss);
+}
+
+#[test]
+fn pages_of_a_group_delay_no_mail() {
+    let [without_group, with_group] = [0, 50].map(|writer_count| {
+        let mut model = start_member(writer_count, false, 2);
+        (0..60).for_each(|round| _ = model.run_round(round % 4));
+        model.read_rounds
+    });
+    assert_eq!(without_group, with_group);
+}

@@ -1,0 +1,261 @@
+//! The reading of groups: their writers' pages, the cells that those name, and the passing of their epochs.
+
+use qpost_field::Fp;
+use qpost_messaging::groups::{DropboxSize, Group, Membership, OpenedCell, OwnerCells, Reading};
+use qpost_messaging::{Arrival, Watermark};
+use qpost_protocol::contact::{Contact, get_ledger_id};
+use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_protocol::reply::MailboxFormat;
+use qpost_protocol::row_writers::RowChanges;
+use qpost_protocol::table::{PageGeometry, TableExtent};
+use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_rounds::schedule::ScanForecast;
+use qpost_rounds::{Directory, Fetch, View};
+use qpost_runtime::Entropy;
+
+use super::{CellVerdict, Reader};
+use crate::contacts::resolve_local_id;
+use crate::error::Result;
+use crate::groups::ANNOUNCEMENTS_ID;
+use crate::polling::{CellKey, GroupPageChoice, GroupScan, Poll, REPLY_ROUNDS, locate_cell};
+use crate::session::senders::list_other_mailboxes;
+use crate::store::{ALL_KEYS, DEFERRED_CELLS, Transaction};
+
+/// The lines before a client's first epoch with announcers that it reads. That epoch can arrive later than its first lines.
+const EARLIER_ANNOUNCEMENT_LINES: u64 = 72;
+/// The rounds in which an owner checks once whether each member is replaced or blocked.
+const MEMBER_CHECK_ROUNDS: u64 = 16;
+
+/// The latest verified mailbox reply of this process.
+#[derive(Clone, Copy)]
+pub struct LatestReading {
+    round: Round,
+    commit_round: Round,
+    row_count: u64,
+    table: TableExtent,
+}
+
+impl Reader {
+    /// See [`crate::polling::Backlog::find_line_count`].
+    pub fn find_line_count(&self) -> Option<u64> {
+        self.backlog.find_line_count()
+    }
+
+    /// Returns whether a mailbox reply of the lineage of `view` has been applied.
+    pub fn has_lineage_of(&self, view: &View) -> bool {
+        view.epoch.ancestry.row_writers == self.row_writers
+    }
+
+    /// Applies the verified reply to `fetch` to each group. It has caused `changes`, and follows one with `old_line_count`.
+    pub fn update_groups(
+        &mut self,
+        records: &mut Transaction,
+        Fetch { view, id, .. }: &Fetch,
+        format: &MailboxFormat,
+        (changes, old_line_count): (Option<RowChanges>, Option<u64>),
+        entropy: &Entropy,
+    ) -> Result<()> {
+        let latest = LatestReading {
+            round: id.round,
+            commit_round: format.commit_round,
+            row_count: format.version,
+            table: format.table,
+        };
+        let is_repeated = |old: LatestReading| {
+            latest.row_count < old.row_count || (latest.round, latest.row_count) == (old.round, old.row_count)
+        };
+        if changes.is_none() && self.latest_reading.is_some_and(is_repeated) {
+            return Ok(());
+        }
+        self.latest_reading = Some(latest);
+        let (own_id, TableExtent { first_line, line_count, .. }) = (self.secret.get_id(), latest.table);
+        if !view.epoch.announcers.is_empty() && records.find_group(ANNOUNCEMENTS_ID)?.is_none() {
+            records.insert_group(&Group::create_announcements(own_id))?;
+            // The oldest lines would expire before their first reading.
+            let earlier_count = EARLIER_ANNOUNCEMENT_LINES.min(view.get_parameters().get_min_retention_rounds() / 2);
+            let start_line = old_line_count.unwrap_or(line_count).min(line_count).saturating_sub(earlier_count);
+            records.store_group_scan(ANNOUNCEMENTS_ID, Some(&GroupScan::for_announcements(start_line)))?;
+        }
+        if records.list_groups()?.is_empty() {
+            return Ok(());
+        }
+        let directory = self.files.open_directory()?;
+        let reading = Reading {
+            round: id.round,
+            commit_round: latest.commit_round,
+            size: DropboxSize { lineage: view.epoch.ancestry.lineage, row_count: latest.row_count, line_count },
+            first_line,
+            epoch_rounds: view.get_parameters().get_min_retention_rounds(),
+            has_unread_own_cell: self.find_unread_row(records, own_id, 0)?.is_some(),
+        };
+        let (mut expired_ids, rng) = (Vec::new(), &mut entropy.create_rng());
+        records.update_groups(|records, id, group| {
+            let scan = records.find_group_scan(id)?;
+            // An announcer of an earlier term can have written since the previous reading.
+            let writers = group.list_active_writers(scan.as_ref().and_then(GroupScan::get_end_line).unwrap_or(0));
+            self.update_members(records, view, &directory, reading.round, group)?;
+            group.handle_reading(&reading, rng);
+            if !matches!(group.membership, Membership::Joined | Membership::Removed) {
+                let is_expired = group.membership == Membership::Invited && group.list_key_numbers().is_empty();
+                expired_ids.extend(is_expired.then_some(id));
+                return Ok(());
+            }
+            let mut scan = scan.unwrap_or_default();
+            changes.inspect(|changes| scan.truncate_rows(changes.first_replaced_row));
+            let rows = self.backlog.get_first_row()..latest.row_count;
+            let has_expiry = scan.record_extent((rows.clone(), first_line..line_count), &writers, &self.backlog);
+            group.poll_new_epochs(&reading).into_iter().for_each(|(writer, lines)| scan.add_lines(writer, lines));
+            scan.awaited_writers = records.list_withheld_counts(id)?.into_iter().map(|(writer, _)| writer).collect();
+            records.store_group_scan(id, Some(&scan))?;
+            records.open_group_conversation(id, group, self.identity.network)?;
+            if has_expiry || changes.is_some_and(|changes| changes.first_voided_row < u64::MAX) {
+                records.set_group_loss(id, true)?;
+            }
+            records.expire_group_texts(id, rows.start)?;
+            group.find_exclusion_row().map_or(Ok(()), |row| records.requeue_group_texts(id, row))
+        })?;
+        expired_ids.into_iter().try_for_each(|id| records.remove_invitation(id))
+    }
+
+    /// Gives `group` the announcers of `view`, or what `directory` says of its owner and its members.
+    fn update_members(
+        &self,
+        records: &Transaction,
+        view: &View,
+        directory: &Directory,
+        round: Round,
+        group: &mut Group,
+    ) -> Result<()> {
+        match group.owner {
+            None => {
+                let is_admitted = |id, name: &str| {
+                    directory
+                        .contains_contact(&Contact { id, name: name.to_owned(), message_key: [0; 32] })
+                        .unwrap_or(false)
+                };
+                let network = (self.identity.network, view.epoch.ancestry.lineage);
+                group.handle_announcers(network, &view.epoch.announcers, is_admitted);
+            }
+            Some(_) if directory.is_partial() => {}
+            Some(owner) if owner == self.secret.get_id() => {
+                for id in group.list_members().into_iter().skip(1).map(|member| member.id) {
+                    let is_checked = (round + u64::from(id.0)).is_multiple_of(MEMBER_CHECK_ROUNDS);
+                    if directory.get_revoked().contains(get_ledger_id(id))
+                        || (is_checked && records.is_contact_held(directory, id)?)
+                    {
+                        group.handle_unreachable_client(id);
+                    }
+                }
+            }
+            Some(owner) => group.is_owner_unreachable = records.is_contact_held(directory, owner)?,
+        }
+        Ok(())
+    }
+
+    /// Returns the lowest row from `min_row` on that may have an unread cell of `sender` to this client's mailboxes.
+    fn find_unread_row(&self, records: &Transaction, sender: ClientId, min_row: u64) -> Result<Option<u64>> {
+        let deferred = records.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.pop().map(|cell| cell.position.row);
+        let (other_mailboxes, scans) = match self.backlog.is_empty() {
+            true => Default::default(),
+            false => (list_other_mailboxes(&self.files, sender)?, records.list_group_scans()?),
+        };
+        let is_mail = |key| scans.iter().all(|(_, scan)| scan.find_cell_round(key).is_none());
+        let pending = self.backlog.find_pending_row(min_row, |mailbox| !other_mailboxes.contains(mailbox), is_mail);
+        Ok([pending, deferred, records.find_waiting_row(sender)?].into_iter().flatten().min())
+    }
+
+    /// Returns what this client knows of the cells from the owner of `group`, unless it has had no mailbox reply.
+    pub fn find_owner_cells(&self, records: &Transaction, group: &Group) -> Result<Option<OwnerCells>> {
+        let Some((latest, owner)) = self.latest_reading.zip(group.owner) else { return Ok(None) };
+        let start = group.get_newest_start();
+        let min_row = if start.lineage == self.row_writers.get_lineage() { start.row_count } else { 0 };
+        Ok(Some(OwnerCells {
+            reading_round: latest.round,
+            commit_round: latest.commit_round,
+            row_count: latest.row_count,
+            lowest_unread_row: self.find_unread_row(records, owner, min_row)?,
+        }))
+    }
+
+    /// Spends the dummies among `polls` on the pages of the groups' writers.
+    pub(super) fn add_group_polls(
+        &self,
+        records: &Transaction,
+        scans: &ScanForecast,
+        unanswered: &[&Poll],
+        polls: &mut [Option<Poll>; COLUMN_COUNT],
+    ) -> Result<()> {
+        let mut choice = GroupPageChoice::new(scans, unanswered);
+        records.list_group_scans()?.iter().for_each(|(_, scan)| choice.offer_pages(scan));
+        choice.fill_polls(polls);
+        Ok(())
+    }
+
+    /// Searches the `pages` that `fetch` has returned for the entries of each group.
+    pub(super) fn search_group_pages(
+        &mut self,
+        records: &mut Transaction,
+        fetch: &Fetch,
+        pages: &[(Poll, Vec<Fp>)],
+    ) -> Result<()> {
+        let Some(LatestReading { row_count, table, .. }) = self.latest_reading else { return Ok(()) };
+        let (window, code) = (fetch.secrets.get_context().header.window.pages, fetch.view.epoch.get_code());
+        let rounds = table.first_round..=fetch.id.round + REPLY_ROUNDS;
+        for (id, mut scan) in records.list_group_scans()? {
+            let group = records.get_group(id)?;
+            // Servers can cause a reply of zeros at will.
+            for (poll, cell) in pages.iter().filter(|(_, cell)| cell.last() == Some(&Fp::ONE)) {
+                let &Poll::Page { column, page } = poll else { continue };
+                let geometry = PageGeometry::new(page.shape, code);
+                let read_entries = |writer, lines| geometry.read_entries(writer, page.block, cell, lines);
+                let open_entries = |writer, entries: &[_]| {
+                    let locate_entry = |(round, element)| Some((locate_cell(writer, element, &(0..row_count))?, round));
+                    group.open_entries(writer, entries, rounds.clone()).into_iter().filter_map(locate_entry).collect()
+                };
+                scan.record_page((page, column), (code, &window), &mut self.backlog, read_entries, open_entries);
+            }
+            records.store_group_scan(id, Some(&scan))?;
+        }
+        Ok(())
+    }
+
+    /// Decrypts and authenticates `body` for the group whose entry has named `key`, and passes its parts to that group.
+    pub(super) fn receive_group_cell(
+        &self,
+        records: &mut Transaction,
+        arrival: Arrival,
+        body: &[Fp],
+        key: CellKey,
+    ) -> Result<CellVerdict> {
+        for (id, scan) in records.list_group_scans()? {
+            let Some((round, client)) = scan.find_cell_round(key).zip(key.sender) else { continue };
+            let Some(admission) = self.files.open_directory()?.find_admission(client)? else {
+                return Ok(CellVerdict::UnknownMailbox);
+            };
+            let link_key = admission.keys.value.link_key;
+            match records.get_group(id)?.open_cell(SubmissionId { round, client }, &link_key, arrival.row, body) {
+                None => continue,
+                Some(OpenedCell::Rejected) => {}
+                Some(OpenedCell::Accepted { payload, first_sequence }) => {
+                    let listed = Contact::from(admission);
+                    let writer = Contact { id: resolve_local_id(&listed, |id| records.find_id_holder(id))?, ..listed };
+                    records.record_group_payload((id, &writer), payload, first_sequence, arrival)?;
+                }
+            }
+            return Ok(CellVerdict::Accepted);
+        }
+        Ok(CellVerdict::Invalid)
+    }
+
+    /// Shows the groups' messages that need not wait any longer. `common` has the round and the retention.
+    pub(super) fn read_group_messages(&self, records: &mut Transaction, common: Watermark) -> Result<()> {
+        for id in records.list_waiting_groups()? {
+            let scan = records.find_group_scan(id)?.unwrap_or_default();
+            records.read_group_messages(id, (self.identity.network, &self.files.open_directory()?), |writer| {
+                let scheduled = self.backlog.extend_watermark(common, |mailbox| mailbox == writer);
+                Some(Watermark { lowest_pending_row: scan.find_lowest_pending_row(writer, &self.backlog), ..scheduled })
+            })?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! The stored groups. Each is a conversation under a local identifier that no client has, so it has a timeline, a draft, an
+//! outbox and an erasable key like a contact's.
+
+mod notices;
+mod receiving;
+mod sending;
+
+use qpost_messaging::groups::{Group, Obstacle};
+use qpost_protocol::codec::encode;
+use qpost_protocol::keys::NetworkId;
+use qpost_protocol::{ClientId, ClientSet};
+use qpost_store::{Erasable, KeyKind};
+use zeroize::Zeroizing;
+
+pub(super) use self::receiving::{GROUP_CHUNKS, INBOX_GROUPS};
+use super::{ALL_KEYS, Key, Readable, Records, SINGLE_KEY, Table, Transaction};
+use crate::error::Result;
+use crate::groups::{ANNOUNCEMENTS_ID, GroupError, create_group_contact};
+use crate::polling::GroupScan;
+
+/// By group, under the text key of [`KEY_OWNER`].
+pub(super) const GROUPS: Table<Erasable<(ClientId, Group)>> = Table::new(190);
+/// By each group whose texts wait for the user, and not only for the owner.
+const HELD_GROUPS: Table<()> = Table::with_version(191, 1);
+/// By each group that this client reads.
+const SCANS: Table<(ClientId, GroupScan)> = Table::with_version(192, 1);
+/// By group: the time at which some of its lines or cells were last found to be lost unread.
+const LOSS_TIMES: Table<u64> = Table::with_version(193, 1);
+/// The number of identifiers that groups have had.
+const GROUP_COUNT: Table<u32> = Table::with_version(194, 1);
+/// Its text key encrypts [`GROUPS`]. It is replaced whenever an epoch's key is dropped.
+const KEY_OWNER: ClientId = ClientId(u32::MAX - 1);
+
+fn get_group_key(id: ClientId) -> Key {
+    (id.0.into(), 0, 0)
+}
+
+impl<Raw: Readable> Records<Raw> {
+    pub fn list_groups(&self) -> Result<Vec<(ClientId, Group)>> {
+        self.list_erasable(GROUPS, ALL_KEYS)
+    }
+
+    pub fn find_group(&self, id: ClientId) -> Result<Option<Group>> {
+        Ok(self.get_erasable(GROUPS, get_group_key(id))?.map(|(_, group)| group))
+    }
+
+    pub fn get_group(&self, id: ClientId) -> Result<Group> {
+        Ok(self.find_group(id)?.ok_or(GroupError::UnknownId(id))?)
+    }
+
+    pub(super) fn is_group_held(&self, id: ClientId) -> Result<bool> {
+        Ok(self.get(HELD_GROUPS, get_group_key(id))?.is_some())
+    }
+
+    pub fn list_group_scans(&self) -> Result<Vec<(ClientId, GroupScan)>> {
+        self.list_values(SCANS, ALL_KEYS, usize::MAX)
+    }
+
+    pub fn find_group_scan(&self, id: ClientId) -> Result<Option<GroupScan>> {
+        Ok(self.get(SCANS, get_group_key(id))?.map(|(_, scan)| scan))
+    }
+
+    pub fn find_group_loss_time(&self, id: ClientId) -> Result<Option<u64>> {
+        self.get(LOSS_TIMES, get_group_key(id))
+    }
+}
+
+impl Transaction<'_> {
+    /// Stores the new `group`, and returns its identifier.
+    pub fn insert_group(&mut self, group: &Group) -> Result<ClientId> {
+        let mut id = ANNOUNCEMENTS_ID;
+        if group.owner.is_some() {
+            let count = self.get_single(GROUP_COUNT)? + 1;
+            self.insert(GROUP_COUNT, SINGLE_KEY, &count)?;
+            id.0 = id.0.checked_add(count).filter(|&id| id < KEY_OWNER.0).ok_or(GroupError::TooManyGroups)?;
+        }
+        self.store_group(id, group).map(|()| id)
+    }
+
+    /// Starts the conversation of group `id`, unless it has one.
+    pub fn open_group_conversation(&mut self, id: ClientId, group: &Group, network: NetworkId) -> Result<()> {
+        if self.find_contact(id)?.is_some() {
+            return Ok(());
+        }
+        self.add_contact(&create_group_contact(id, group, network))
+    }
+
+    fn store_group(&mut self, id: ClientId, group: &Group) -> Result<()> {
+        match group.find_obstacle(&ClientSet::default()).is_none_or(Obstacle::is_transient) {
+            true => self.remove(HELD_GROUPS, get_group_key(id))?,
+            false => self.insert(HELD_GROUPS, get_group_key(id), &())?,
+        }
+        self.insert_text(Table::new(GROUPS.0), get_group_key(id), KEY_OWNER, &(id, group))
+    }
+
+    /// Makes the earlier states of all groups unreadable.
+    fn erase_group_states(&mut self) -> Result<()> {
+        let groups = self.list_groups()?;
+        self.rotate_key(KEY_OWNER, KeyKind::Text)?;
+        groups.iter().try_for_each(|(id, group)| self.store_group(*id, group))
+    }
+
+    /// Runs `function` on group `id`, and stores that if it has changed.
+    pub fn update_group<T>(
+        &mut self,
+        id: ClientId,
+        function: impl FnOnce(&mut Self, &mut Group) -> Result<T>,
+    ) -> Result<T> {
+        let mut group = self.get_group(id)?;
+        let (old_bytes, old_numbers) = (Zeroizing::new(encode(&group)), group.list_key_numbers());
+        let output = function(self, &mut group)?;
+        if old_bytes != Zeroizing::new(encode(&group)) {
+            self.store_group(id, &group)?;
+            let numbers = group.list_key_numbers();
+            if !old_numbers.iter().all(|number| numbers.contains(number)) {
+                self.erase_group_states()?;
+            }
+        }
+        Ok(output)
+    }
+
+    /// Applies [`Self::update_group`] to each group.
+    pub fn update_groups(
+        &mut self,
+        mut function: impl FnMut(&mut Self, ClientId, &mut Group) -> Result<()>,
+    ) -> Result<()> {
+        for id in self.tables.list_keys(GROUPS)?.into_iter().map(|key| ClientId(key.0 as u32)) {
+            self.update_group(id, |records, group| function(records, id, group))?;
+        }
+        Ok(())
+    }
+
+    /// Removes an invitation that the user has not accepted.
+    pub fn remove_invitation(&mut self, id: ClientId) -> Result<()> {
+        // The user may have been a member earlier, and have its messages.
+        if self.find_contact(id)?.is_some() {
+            return self.update_group(id, |_, group| {
+                group.leave_group();
+                Ok(())
+            });
+        }
+        self.remove(GROUPS, get_group_key(id))?;
+        self.remove(HELD_GROUPS, get_group_key(id))?;
+        self.erase_group_states()
+    }
+
+    /// Stores the `scan` of group `id`, or removes it.
+    pub fn store_group_scan(&mut self, id: ClientId, scan: Option<&GroupScan>) -> Result<()> {
+        match scan {
+            Some(scan) => self.insert(Table::with_version(SCANS.0, 1), get_group_key(id), &(id, scan)),
+            None => self.remove(SCANS, get_group_key(id)),
+        }
+    }
+
+    /// Records that messages of group `id` may have been lost unread, or that the user has seen that notice.
+    pub fn set_group_loss(&mut self, id: ClientId, has_loss: bool) -> Result<()> {
+        if !has_loss {
+            return self.remove(LOSS_TIMES, get_group_key(id));
+        }
+        self.events.extend(self.find_contact(id)?.map(|group| crate::Event::GroupCellsMissed { group: group.name }));
+        self.insert(LOSS_TIMES, get_group_key(id), &{ self.unix_millis })
+    }
+}

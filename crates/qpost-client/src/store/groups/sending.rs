@@ -1,0 +1,89 @@
+//! This client's texts to its groups.
+
+use qpost_messaging::SubmittedPayload;
+use qpost_messaging::groups::{CellContent, Group, OwnerCells, WritePermit};
+use qpost_messaging::messages::IdleScope;
+use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_rounds::Directory;
+
+use super::super::sending::PART_COUNTS;
+use super::super::task_index::Task;
+use super::super::{Readable, Records, Transaction};
+use crate::error::Result;
+use crate::groups::is_group_id;
+
+impl<Raw: Readable> Records<Raw> {
+    /// Returns the groups that have a queued part.
+    pub fn list_sending_groups(&self) -> Result<Vec<ClientId>> {
+        Ok(self.list_due_peers(Task::SendPart, u64::MAX)?.into_iter().filter(|&id| is_group_id(id)).collect())
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the permit for the queued parts of group `id` in `round`, unless they must wait.
+    pub fn poll_group_permit(
+        &mut self,
+        id: ClientId,
+        directory: &Directory,
+        round: Round,
+        find_owner_cells: impl FnOnce(&Self, &Group) -> Result<Option<OwnerCells>>,
+    ) -> Result<Option<WritePermit>> {
+        // The rest of the download may revoke a member.
+        if directory.is_partial() {
+            return Ok(None);
+        }
+        self.update_group(id, |records, group| {
+            group.find_exclusion_row().map_or(Ok(()), |row| records.requeue_group_texts(id, row))?;
+            let cells = find_owner_cells(records, group)?;
+            let scope =
+                if group.is_epoch_change_due(round) { IdleScope::All } else { IdleScope::Neighbors(Vec::new()) };
+            let permit = records.update_peer_in_scope(id, scope, |_, peer| {
+                Ok(group.poll_permit(&mut peer.conversation.outgoing, round, cells, directory.get_revoked()))
+            });
+            permit.map(Option::flatten)
+        })
+    }
+
+    /// Returns the content of the next cell to group `id`, which has `permit`.
+    pub fn take_group_content(
+        &mut self,
+        id: ClientId,
+        permit: &WritePermit,
+        submission: SubmissionId,
+    ) -> Result<Option<(CellContent, SubmittedPayload)>> {
+        self.update_peer_in_scope(id, IdleScope::Neighbors(Vec::new()), |records, peer| {
+            let mut sealed_messages = records.load_next_messages(peer)?;
+            sealed_messages.retain(|&id, _| id <= permit.last_id);
+            let payload = peer.conversation.outgoing.poll_group_payload(submission, &sealed_messages);
+            let submitted = SubmittedPayload { peer: id, part_keys: payload.list_part_keys(), is_request: false };
+            Ok((CellContent { start: permit.start, payload }, submitted))
+        })
+    }
+
+    /// Queues the texts to group `id` again that can have been in a row from `first_row` on.
+    pub fn requeue_group_texts(&mut self, id: ClientId, first_row: u64) -> Result<()> {
+        self.update_conversation(id, |conversation| conversation.outgoing.handle_rollback(first_row))
+    }
+
+    /// Resends the texts and the notices that can have been in a row from `first_lost_row` on.
+    pub(in crate::store) fn handle_group_rollback(&mut self, first_lost_row: u64) -> Result<()> {
+        self.lower_group_floors()?;
+        self.update_groups(|records, id, group| {
+            group.handle_rollback(first_lost_row);
+            records.requeue_group_texts(id, first_lost_row)
+        })
+    }
+
+    /// Forgets the sealed texts to group `id` whose cells precede `first_row`.
+    pub fn expire_group_texts(&mut self, id: ClientId, first_row: u64) -> Result<()> {
+        if !self.find_peer(id)?.is_some_and(|peer| peer.conversation.outgoing.has_expired_message(first_row)) {
+            return Ok(());
+        }
+        self.update_peer(id, |records, peer| {
+            let messages = peer.conversation.outgoing.remove_expired_messages(first_row).into_iter();
+            let mut long_messages = messages.filter(|&(_, part_count)| part_count > 1);
+            long_messages.try_for_each(|(outbox_id, count)| records.insert(PART_COUNTS, (outbox_id, 0, 0), &count))
+        })?;
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+// Groups, announcements and forwarding, in a real browser and on real processes.
+
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import {
+  checkErrorsAndRequests,
+  checkView,
+  DESKTOP,
+  network,
+  openClientPage,
+  PHONE,
+  retryUntilSuccess,
+  sendFromPage,
+} from "./browser.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const GROUP_NAME = "Foreign desk <b>north</b>";
+
+/** @type {Page} */
+let owner;
+/** @type {Page} */
+let member;
+
+/** @type {(page: Page, name: string | RegExp) => Promise<void>} */
+const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+async function openConversation(page, name) {
+  if (!(await page.getByRole("searchbox").first().isVisible())) await page.locator("#back").click();
+  await page.locator("#entries button", { hasText: name }).first().click();
+}
+
+before(async () => {
+  await network.startWithClients({ ana: "Ana", ben: "Ben" });
+  for (const [directory, name] of Object.entries({ ana: "Ben", ben: "Ana", "net/clients/client0": "Ana" }))
+    await retryUntilSuccess(() => network.runQpost(`contacts --dir ${directory} --accept ${name}`));
+  [owner, member] = [await openClientPage("ana", PHONE), await openClientPage("ben", PHONE)];
+});
+
+test("an owner creates a group, and a member joins it and writes", async () => {
+  await checkView(owner, "group-list");
+  await clickButton(owner, "New group");
+  for (const name of ["Ben", "client0"]) {
+    await owner.getByLabel("Add a member by name").fill(name);
+    await clickButton(owner, `Add ${name}`);
+  }
+  await clickButton(owner, "Read-only: client0");
+  await clickButton(owner, "Create");
+  await owner.locator("#members-error", { hasText: "name" }).waitFor();
+  await owner.getByLabel("Group name").fill(GROUP_NAME);
+  await checkView(owner, "group-creation");
+  await clickButton(owner, "Create");
+  await sendFromPage(owner, "Welcome to the desk");
+
+  await openConversation(member, GROUP_NAME);
+  await member.getByText("Ana invites you to this group").waitFor();
+  await checkView(member, "group-invitation");
+  await clickButton(member, "Join");
+  await member.locator("#messages").getByText("Welcome to the desk").waitFor();
+  await sendFromPage(member, "I am at the border");
+  await owner.locator("#messages li", { hasText: /Ben.*I am at the border/ }).waitFor();
+  await checkView(owner, "group-conversation");
+});
+
+test("an editor forwards a received message to the group", async () => {
+  await network.runQpost("send --dir net/clients/client0 Ana", "The bridge is closed");
+  await openConversation(owner, "client0");
+  await owner.locator("#messages").getByText("The bridge is closed").waitFor();
+  await clickButton(owner, "Forward");
+  await owner.locator("#forward-matches button", { hasText: GROUP_NAME }).waitFor();
+  await checkView(owner, "forwarding");
+  await owner.locator("#forward-matches button", { hasText: GROUP_NAME }).click();
+  await member.locator("#messages li", { hasText: /Forwarded from client0.*The bridge is closed/s }).waitFor();
+});
+
+test("a removed member is told, and cannot write", async () => {
+  await openConversation(owner, GROUP_NAME);
+  await clickButton(owner, "Members");
+  await clickButton(owner, "Remove: Ben");
+  await checkView(owner, "group-members");
+  await clickButton(owner, "Apply");
+  await member.getByText("The owner has removed you").waitFor();
+  assert.equal(await member.getByRole("textbox", { name: "Message" }).isVisible(), false);
+  await checkView(member, "group-removed");
+  await owner.setViewportSize(DESKTOP);
+  await checkView(owner, "group-desktop");
+});
+
+test("an announcer is warned that it writes in public, and everybody else only reads", async () => {
+  await network.runQpost("network set-announcers --dir net/organizer Ana --output order");
+  await network.runQpost("network submit order");
+  await openConversation(owner, "Announcements");
+  await owner.getByText("An announcement is public").waitFor();
+  await sendFromPage(owner, "The office is closed on Monday");
+  await checkView(owner, "announcer");
+  await openConversation(member, "Announcements");
+  await member.locator("#messages li", { hasText: /Ana.*The office is closed on Monday/ }).waitFor();
+  assert.equal(await member.getByRole("textbox", { name: "Message" }).isVisible(), false);
+  await checkView(member, "announcements");
+  checkErrorsAndRequests();
+});

@@ -1,0 +1,136 @@
+//! What an owner and a member tell each other inside their ratchet.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::contact::get_ledger_id;
+use qpost_protocol::keys::Secret;
+use qpost_protocol::lineage::Lineage;
+use qpost_protocol::{ClientId, Round};
+use serde::{Deserialize, Serialize};
+
+use crate::messages::MAX_NOTICE_BYTES;
+
+/// The most members of a group, besides its owner.
+pub const MAX_MEMBERS: usize = 200;
+/// The most members that may write, besides the owner.
+pub const MAX_WRITERS: usize = 50;
+/// The length of the longest name of a group.
+pub const MAX_GROUP_NAME_BYTES: usize = 100;
+/// The most epochs that a client keeps of one group.
+pub(super) const MAX_EPOCHS: usize = 64;
+
+/// Identifies a group among those of its owner. Only its members and former members know it.
+pub type GroupId = [u8; 16];
+
+/// The size of the dropbox in one lineage.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct DropboxSize {
+    /// A restart can number rows and lines anew.
+    pub lineage: Lineage,
+    /// The number of rows.
+    pub row_count: u64,
+    /// The number of lines of the sender table.
+    pub line_count: u64,
+}
+
+/// A key, and who may write under it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GroupEpoch {
+    /// A later epoch has a higher one.
+    pub number: u64,
+    /// `None` for a client that is no member of the epoch.
+    pub key: Option<Secret>,
+    /// The dropbox before the first cell of the epoch.
+    pub start: DropboxSize,
+    /// The rounds in which its cells may be submitted.
+    pub rounds: Range<Round>,
+    /// Whether it has the members of its predecessor, which writers then use until its first round.
+    pub is_renewal: bool,
+    /// Their ledger identifiers.
+    pub writers: Vec<ClientId>,
+}
+
+/// A client that gets the keys of a group.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its identifier in the owner's store, from which [`get_ledger_id`] gives that of its admission.
+    pub id: ClientId,
+    /// Whether it may write.
+    pub is_writer: bool,
+    /// The number of the epoch with which it was added.
+    pub first_epoch: u64,
+}
+
+/// All that one client may know of a group. A later snapshot makes the earlier ones unnecessary.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The group.
+    pub id: GroupId,
+    /// Its name, which is untrusted.
+    pub name: String,
+    /// The members of the newest epoch, the owner first. A removed client gets none.
+    pub members: Vec<Member>,
+    /// Oldest first.
+    pub epochs: Vec<GroupEpoch>,
+}
+
+/// The answer of a member that has accepted the invitation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It has the snapshot. The reply advances the ratchet of the next one.
+    Joined,
+    /// It could not decrypt a cell of the owner, and needs the snapshot again.
+    Outdated,
+    /// It has left.
+    Left,
+}
+
+/// The payload of a cell that carries no message.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Notice {
+    /// From the owner.
+    Snapshot(Snapshot),
+    /// To the owner.
+    Reply {
+        /// The group.
+        id: GroupId,
+        /// The newest epoch that the member knows.
+        epoch: u64,
+        /// The answer.
+        reply: Reply,
+    },
+}
+
+impl Snapshot {
+    fn is_well_formed(&self) -> bool {
+        let ids = BTreeSet::from_iter(self.members.iter().map(|member| get_ledger_id(member.id)));
+        let is_valid = |epoch: &GroupEpoch| {
+            epoch.writers.len() <= MAX_WRITERS + 1 && epoch.writers.iter().all(|&id| id == get_ledger_id(id))
+        };
+        (1..=MAX_GROUP_NAME_BYTES).contains(&self.name.len())
+            && self.members.len() == ids.len().min(MAX_MEMBERS + 1)
+            && (1..=MAX_EPOCHS).contains(&self.epochs.len())
+            && self.epochs.is_sorted_by(|left, right| left.number < right.number)
+            && self.epochs.iter().all(is_valid)
+    }
+}
+
+impl Notice {
+    /// Returns at most [`MAX_NOTICE_BYTES`]. A snapshot omits its oldest epochs if necessary.
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        loop {
+            let bytes = encode(&self);
+            match &mut self {
+                Self::Snapshot(snapshot) if bytes.len() > MAX_NOTICE_BYTES => drop(snapshot.epochs.remove(0)),
+                _ => return bytes,
+            }
+        }
+    }
+
+    /// Returns the notice of `bytes`, if it is well-formed.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).ok().filter(|notice| !matches!(notice, Self::Snapshot(snapshot) if !snapshot.is_well_formed()))
+    }
+}

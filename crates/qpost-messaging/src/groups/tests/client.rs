@@ -1,0 +1,307 @@
+//! One modelled client: the real state machines of a group, with their tables in memory.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+
+use super::model::{Cell, Commit, EPOCH_ROUNDS, Network};
+use super::*;
+use crate::messages::{Action, ChunkSet, Conversation, History, TransitionKind};
+use crate::{MessageState, Watermark};
+
+pub const OWNER: ClientId = ClientId(0);
+
+/// The messages of one other writer.
+#[derive(Clone, Default)]
+struct Stream {
+    incoming: Incoming,
+    history: History,
+    chunks: BTreeMap<ChunkSet, BTreeMap<u16, Vec<u8>>>,
+    unread_lines: BTreeSet<u64>,
+    /// The submission round of each unread cell, by row.
+    unread_cells: BTreeMap<u64, Round>,
+}
+
+impl Stream {
+    fn apply_actions(&mut self, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::StoreChunk { chunks, index, bytes } => {
+                    _ = self.chunks.entry(chunks).or_default().insert(index, bytes)
+                }
+                Action::DiscardChunks(chunks) => _ = self.chunks.remove(&chunks),
+                Action::RecordHistory(id, entry) => _ = self.history.insert(id, entry),
+            }
+        }
+    }
+}
+
+/// A text in an inbox.
+#[derive(Clone, Copy)]
+pub struct ShownText {
+    pub index: usize,
+    pub missing_count: u64,
+}
+
+/// A clone is a backup.
+#[derive(Clone)]
+pub struct Client {
+    id: ClientId,
+    pub group: Option<Group>,
+    conversation: Conversation,
+    run_tag: u32,
+    sealed_messages: BTreeMap<MessageId, SealedMessage>,
+    /// By the index of the text.
+    pub outbox: BTreeMap<usize, (MessageId, MessageState)>,
+    pub inbox: Vec<ShownText>,
+    streams: BTreeMap<ClientId, Stream>,
+    reading: Option<Reading>,
+    /// The size of the dropbox at the latest reading, which outlasts a restore.
+    size: DropboxSize,
+    /// The rows of the unread notices.
+    unread_notices: BTreeSet<u64>,
+    unresolved_rounds: BTreeSet<Round>,
+}
+
+impl Client {
+    pub fn new(id: ClientId, rng: &mut Rng) -> Self {
+        Self {
+            id,
+            group: (id == OWNER).then(|| Group::create_group(id, "desk".into(), rng)),
+            conversation: Conversation::default(),
+            run_tag: 0,
+            sealed_messages: BTreeMap::new(),
+            outbox: BTreeMap::new(),
+            inbox: Vec::new(),
+            streams: BTreeMap::new(),
+            reading: None,
+            size: DropboxSize::default(),
+            unread_notices: BTreeSet::new(),
+            unresolved_rounds: BTreeSet::new(),
+        }
+    }
+
+    pub fn restore_backup(&self, rng: &mut Rng) -> Self {
+        let mut client = Self { run_tag: rng.random(), reading: None, ..self.clone() };
+        client.conversation.outgoing.handle_restore();
+        client.group.iter_mut().for_each(Group::handle_restore);
+        client
+    }
+
+    pub fn count_withheld_messages(&self) -> usize {
+        self.streams.values().map(|stream| stream.incoming.count_withheld_messages()).sum()
+    }
+
+    /// Queues the text with `index`, unless the client refuses that. Every fifth one takes two cells.
+    pub fn queue_text(&mut self, index: usize, network: &Network, rng: &mut Rng) -> bool {
+        let is_writable = |group: &&Group| group.find_obstacle(&network.revoked_ids).is_none_or(Obstacle::is_transient);
+        let Some(group) = self.group.as_ref().filter(is_writable) else { return false };
+        let (unix_millis, outgoing) = (network.round * 60_000, &mut self.conversation.outgoing);
+        let padding = qpost_fixtures::create_random_text(index, if index % 5 == 4 { 5000 } else { 1 });
+        let id = outgoing.allocate_id(unix_millis, self.run_tag);
+        let sealed = seal_text(group, id, &format!("{index} {padding}"), rng);
+        outgoing.handle_new_message(id, index as u64, unix_millis, &sealed);
+        self.sealed_messages.insert(id, sealed);
+        self.outbox.insert(index, (id, MessageState::Queued));
+        true
+    }
+
+    fn apply_transitions(&mut self, transitions: Vec<crate::messages::Transition>) {
+        for transition in transitions.into_iter().chain(self.conversation.outgoing.poll_transitions()) {
+            self.outbox.entry(transition.outbox_id as usize).and_modify(|(_, state)| {
+                *state = match transition.kind {
+                    TransitionKind::Saved(_) => MessageState::Saved,
+                    TransitionKind::Delivered => MessageState::Delivered,
+                    _ => MessageState::Resending,
+                }
+            });
+        }
+    }
+
+    fn find_unread_row(&self, network: &Network, sender: ClientId) -> Option<u64> {
+        self.unread_notices
+            .iter()
+            .copied()
+            .find(|&row| network.rows.get(row as usize).is_none_or(|(id, _)| id.client == sender))
+    }
+
+    /// Returns the cell of the current round.
+    pub fn take_cell(&mut self, network: &Network, rng: &mut Rng) -> Option<Cell> {
+        let id = SubmissionId { round: network.round, client: self.id };
+        self.requeue_rejected_texts();
+        let cells = self.reading.map(|Reading { round, commit_round, size, .. }| OwnerCells {
+            reading_round: round,
+            commit_round,
+            row_count: size.row_count,
+            lowest_unread_row: self.find_unread_row(network, OWNER),
+        });
+        let (group, outgoing) = (self.group.as_mut()?, &mut self.conversation.outgoing);
+        let may_write = outgoing.has_queued_part() && self.size.lineage == network.get_size().lineage;
+        let permit = may_write.then(|| group.poll_permit(outgoing, id.round, cells, &network.revoked_ids)).flatten();
+        let cell = match (group.find_snapshot_recipient(), permit) {
+            (Some((recipient, _)), _) if network.revoked_ids.contains(recipient) => {
+                group.handle_unreachable_client(recipient);
+                return None;
+            }
+            (Some((recipient, is_urgent)), permit) if is_urgent || permit.is_none() || id.round % 2 == 1 => {
+                Cell::Notice { recipient, bytes: group.poll_snapshot(recipient, id).into_bytes() }
+            }
+            _ if group.is_reply_due() && rng.random_bool(0.2) => {
+                Cell::Notice { recipient: OWNER, bytes: group.poll_reply(id).into_bytes() }
+            }
+            (_, permit) => {
+                let WritePermit { key, start, last_id } = permit?;
+                let allowed =
+                    self.sealed_messages.range(..=last_id).map(|(&id, sealed)| (id, sealed.clone())).collect();
+                let content = CellContent { start, payload: outgoing.poll_group_payload(id, &allowed) };
+                let has_part = |id: MessageId| content.payload.list_part_keys().iter().any(|key| key.0 == id.0);
+                let texts = self.outbox.iter().filter(|(_, (id, _))| has_part(*id)).map(|(&index, _)| index).collect();
+                let body = seal_cell(&key, &get_link_secret(self.id), id, &content, rng);
+                Cell::Group { body, key: *key.expose_bytes(), texts }
+            }
+        };
+        self.unresolved_rounds.insert(id.round);
+        Some(cell)
+    }
+
+    fn handle_rollback(&mut self, size: DropboxSize) {
+        self.size = DropboxSize {
+            row_count: self.size.row_count.min(size.row_count),
+            line_count: self.size.line_count.min(size.line_count),
+            ..size
+        };
+        self.unread_notices.retain(|&row| row < size.row_count);
+        for stream in self.streams.values_mut() {
+            stream.unread_lines.retain(|&line| line < size.line_count);
+            stream.incoming.handle_group_rollback();
+            stream.unread_cells.retain(|&row, _| row < size.row_count);
+        }
+        self.group.iter_mut().for_each(|group| group.handle_rollback(size.row_count));
+        let transitions = self.conversation.outgoing.handle_rollback(size.row_count);
+        self.apply_transitions(transitions);
+    }
+
+    /// Applies the mailbox reply of the current round.
+    pub fn read_mailbox(&mut self, network: &Network, rng: &mut Rng) {
+        network.rollbacks[self.size.lineage as usize..].iter().for_each(|&size| self.handle_rollback(size));
+        let (size, first_line) = (network.get_size(), network.get_first_line());
+        for round in self.unresolved_rounds.clone() {
+            let id = SubmissionId { round, client: self.id };
+            let outcome = match network.rows.iter().any(|(other, _)| *other == id) {
+                true => CellOutcome::Delivered { row_count: size.row_count },
+                false if network.pending.iter().any(|(other, _)| *other == id) => continue,
+                false => CellOutcome::Failed,
+            };
+            self.unresolved_rounds.remove(&round);
+            self.group.iter_mut().for_each(|group| group.handle_outcome(id, outcome));
+            let transitions = self.conversation.handle_outcome(id, outcome);
+            self.apply_transitions(transitions);
+        }
+        let is_own =
+            |&row: &u64| matches!(network.rows[row as usize].1, Cell::Notice { recipient, .. } if recipient == self.id);
+        self.unread_notices.extend((self.size.row_count..size.row_count).filter(is_own));
+        self.unread_notices.retain(|&row| row >= network.get_first_row());
+        let (commit_round, has_unread_own_cell) =
+            (network.commits.last().map_or(0, |commit| commit.round), self.find_unread_row(network, self.id).is_some());
+        let reading = Reading {
+            round: network.round,
+            commit_round,
+            size,
+            first_line,
+            epoch_rounds: EPOCH_ROUNDS,
+            has_unread_own_cell,
+        };
+        let new_lines = std::mem::replace(&mut self.size, size).line_count..size.line_count;
+        self.reading = Some(reading);
+        let Some(group) = &mut self.group else { return };
+        let mut scans =
+            Vec::from_iter(group.list_active_writers(new_lines.start).into_iter().map(|id| (id, new_lines.clone())));
+        let revoked = group.list_members().into_iter().filter(|member| network.revoked_ids.contains(member.id));
+        revoked.for_each(|member| group.handle_unreachable_client(member.id));
+        group.handle_reading(&reading, rng);
+        scans.extend(group.poll_new_epochs(&reading));
+        scans
+            .into_iter()
+            .for_each(|(writer, lines)| self.streams.entry(writer).or_default().unread_lines.extend(lines));
+        self.requeue_rejected_texts();
+    }
+
+    fn requeue_rejected_texts(&mut self) {
+        let exclusion_row = self.group.as_ref().and_then(Group::find_exclusion_row);
+        let transitions = exclusion_row.map(|row| self.conversation.outgoing.handle_rollback(row));
+        self.apply_transitions(transitions.unwrap_or_default());
+    }
+
+    /// Reads some notices in any order. Returns the senders of those that it could not decrypt, which `has_faults` allows.
+    pub fn read_notices(&mut self, network: &Network, has_faults: bool, rng: &mut Rng) -> Vec<ClientId> {
+        let mut senders = Vec::new();
+        for row in Vec::from_iter(self.unread_notices.extract_if(.., |_| rng.random_bool(0.5))) {
+            let (SubmissionId { client: sender, .. }, Cell::Notice { bytes, .. }) = &network.rows[row as usize] else {
+                continue;
+            };
+            match (Notice::from_bytes(bytes).unwrap(), &mut self.group) {
+                (_, group) if has_faults && rng.random_bool(0.1) => {
+                    group.iter_mut().for_each(|group| group.handle_undecrypted_cell(*sender, row));
+                    senders.push(*sender);
+                }
+                (Notice::Snapshot(snapshot), Some(group)) => group.handle_snapshot(snapshot, row),
+                (Notice::Snapshot(snapshot), group) => *group = Group::from_snapshot(self.id, OWNER, snapshot),
+                (Notice::Reply { epoch, reply, .. }, group) => {
+                    group.as_mut().unwrap().handle_reply(*sender, epoch, reply)
+                }
+            }
+        }
+        senders
+    }
+
+    /// Reads some lines and cells in any order. Returns the row of each accepted cell.
+    pub fn read_cells(&mut self, network: &Network, rng: &mut Rng) -> Vec<u64> {
+        let (Some(group), round, mut rows) = (&self.group, network.round, Vec::new()) else { return Vec::new() };
+        for (&writer, stream) in &mut self.streams {
+            for (row, cell_round) in Vec::from_iter(stream.unread_cells.extract_if(.., |_, _| rng.random_bool(0.6))) {
+                let Cell::Group { body, .. } = &network.rows[row as usize].1 else { panic!("row {row} has a notice") };
+                let (id, link_key) =
+                    (SubmissionId { round: cell_round, client: writer }, network.link_keys[writer.0 as usize]);
+                if let Some(OpenedCell::Accepted { payload, first_sequence }) =
+                    group.open_cell(id, &link_key, row, body)
+                {
+                    let find_entry = |id| Ok::<_, ()>(stream.history.get(&id).copied());
+                    let actions = stream.incoming.handle_group_payload(
+                        payload,
+                        first_sequence,
+                        Arrival { round, row },
+                        find_entry,
+                    );
+                    stream.apply_actions(actions.unwrap());
+                    rows.push(row);
+                }
+            }
+            stream.unread_lines.retain(|&line| line >= network.get_first_line());
+            for line in Vec::from_iter(stream.unread_lines.extract_if(.., |_| rng.random_bool(0.5))) {
+                let entries = network.list_entries(line, writer);
+                let cells = group.open_entries(writer, &entries, 0..=round).into_iter();
+                stream.unread_cells.extend(cells.map(|(round, element)| (u64::from(element.value()), round)));
+            }
+            let get_row = |&line: &u64| network.commits.get(line as usize).map_or(0, |Commit { rows, .. }| rows.start);
+            let lowest_pending_row =
+                stream.unread_lines.first().map(get_row).into_iter().chain(stream.unread_cells.keys().copied()).min();
+            let watermark =
+                Watermark { round, retention_rounds: u64::MAX, lowest_pending_row, lowest_scheduled_row: None };
+            let (messages, actions) = stream.incoming.poll_group_messages(Some(watermark));
+            for message in messages {
+                let bytes = Vec::from_iter(stream.chunks.remove(&message.chunks).unwrap().into_values().flatten());
+                let sender = qpost_protocol::contact::Contact { id: writer, name: String::new(), message_key: [0; 32] };
+                let text = group
+                    .derive_sealing_secret(qpost_fixtures::get_network())
+                    .open_message(&sender, message.chunks, &bytes)
+                    .unwrap();
+                self.inbox.push(ShownText {
+                    index: text.split(' ').next().unwrap().parse().unwrap(),
+                    missing_count: message.missing_count,
+                });
+            }
+            stream.apply_actions(actions);
+        }
+        rows
+    }
+}

@@ -1,0 +1,184 @@
+//! The formats of groups. The [`model`] has the rules.
+
+mod client;
+mod model;
+
+use qpost_protocol::keys::{ExchangeSecret, IdentitySeed};
+use qpost_protocol::parameters::BODY_ELEMENTS;
+use qpost_simulation::{fuzz_parser, fuzz_values};
+use rand::SeedableRng;
+
+use super::owner::MAX_UNDELIVERED_EPOCHS;
+use super::*;
+use crate::messages::{CompressedContent, Incoming, MAX_NOTICE_BYTES, MessageId, Outgoing, SealedMessage};
+use crate::{Arrival, create_dummy_body};
+
+const SUBMISSION: SubmissionId = SubmissionId { round: 7, client: ClientId(1) };
+
+fn get_link_secret(id: ClientId) -> ExchangeSecret {
+    IdentitySeed(Secret::from_bytes([id.0 as u8; 32])).get_link_secret()
+}
+
+fn seal_text(group: &Group, id: MessageId, text: &str, rng: &mut Rng) -> SealedMessage {
+    let message_key = group.derive_sealing_secret(qpost_fixtures::get_network()).get_public_key();
+    let recipient = qpost_protocol::contact::Contact { id: ClientId(0), name: String::new(), message_key };
+    SealedMessage::seal_content(&recipient, id, &CompressedContent::from_text(text), rng)
+}
+
+/// Returns the content of a cell with a full part.
+fn create_full_content(rng: &mut Rng) -> CellContent {
+    let mut outgoing = Outgoing::default();
+    let id = outgoing.allocate_id(0, 0);
+    let sealed =
+        seal_text(&Group::create_announcements(ClientId(0)), id, &qpost_fixtures::create_random_text(0, 4096), rng);
+    outgoing.handle_new_message(id, 0, u64::MAX, &sealed);
+    let payload = outgoing.poll_group_payload(SUBMISSION, &[(id, sealed)].into());
+    assert!(!outgoing.has_queued_part(), "a random text of 4,096 bytes takes one cell");
+    CellContent { start: EpochStart { previous_epoch: Some(u64::MAX), sequence: u64::MAX }, payload }
+}
+
+#[test]
+fn cell_opens_only_unchanged_under_its_key_and_for_its_signer_and_round() {
+    let (rng, key) = (&mut Rng::seed_from_u64(0), Secret::from_bytes([1; 32]));
+    let [writer, other] = [SUBMISSION.client, ClientId(2)].map(get_link_secret);
+    let (content, link_key) = (create_full_content(rng), writer.get_public_key());
+    let body = seal_cell(&key, &writer, SUBMISSION, &content, rng);
+    assert!(open_cell(&key, SUBMISSION, &link_key, &body).unwrap().payload == content.payload);
+    assert!(open_cell(&Secret::from_bytes([2; 32]), SUBMISSION, &link_key, &body).is_none());
+    for submission in [SubmissionId { round: 8, ..SUBMISSION }, SubmissionId { client: ClientId(2), ..SUBMISSION }] {
+        assert!(open_cell(&key, submission, &link_key, &body).is_none());
+    }
+    let forged = seal_cell(&key, &other, SUBMISSION, &content, rng);
+    assert!(open_cell(&key, SUBMISSION, &link_key, &forged).is_none(), "a member has forged a cell");
+    for index in (1..BODY_ELEMENTS - 1).step_by(53) {
+        let mut changed = body.clone();
+        changed[index] += Fp::ONE;
+        assert!(open_cell(&key, SUBMISSION, &link_key, &changed).is_none());
+    }
+}
+
+#[test]
+fn every_bit_of_a_cell_is_as_balanced_as_that_of_a_dummy() {
+    const BODY_COUNT: u64 = 1024;
+    let (rng, key, secret) = (&mut Rng::seed_from_u64(1), Secret::from_bytes([1; 32]), get_link_secret(ClientId(1)));
+    let (content, mut one_counts) = (create_full_content(rng), vec![0u64; BODY_ELEMENTS * 31]);
+    for round in 0..BODY_COUNT {
+        let body = seal_cell(&key, &secret, SubmissionId { round, ..SUBMISSION }, &content, rng);
+        assert_eq!(body.len(), create_dummy_body(rng).len());
+        for (index, count) in one_counts.iter_mut().enumerate() {
+            *count += u64::from(body[index / 31].value() >> (index % 31) & 1);
+        }
+    }
+    // The standard deviation is 16.
+    assert!(one_counts.iter().all(|count| count.abs_diff(BODY_COUNT / 2) < 96));
+}
+
+fn create_reading(round: Round) -> Reading {
+    let size = DropboxSize { lineage: 1 << 41, row_count: 1 << 32, line_count: 1 << 27 };
+    Reading { round, commit_round: round, size, first_line: 0, epoch_rounds: 1 << 20, has_unread_own_cell: false }
+}
+
+/// Returns the owner's state of a group of the maximum size, whose members have the identifiers from `first_id` on.
+fn create_largest_group(first_id: u32, rng: &mut Rng) -> Group {
+    let mut group = Group::create_group(ClientId(first_id), "x".repeat(MAX_GROUP_NAME_BYTES), rng);
+    let add_member = |index| Change::Add { id: ClientId(first_id + index as u32), is_writer: index <= MAX_WRITERS };
+    group.request_changes(&Vec::from_iter((1..=MAX_MEMBERS).map(add_member))).unwrap();
+    assert_eq!(group.request_changes(&[add_member(MAX_MEMBERS + 1)]), Err(ChangeError::TooManyMembers));
+    let promotion = Change::Add { id: ClientId(first_id + MAX_MEMBERS as u32), is_writer: true };
+    assert_eq!(group.request_changes(&[promotion]), Err(ChangeError::TooManyWriters));
+    group
+}
+
+#[test]
+fn snapshot_of_the_largest_group_has_every_epoch_that_a_member_can_lack() {
+    let rng = &mut Rng::seed_from_u64(2);
+    let mut group = create_largest_group(60_000, rng);
+    for round in (1 << 27)..(1 << 27) + 20 {
+        group.confirm_members().unwrap();
+        group.handle_reading(&create_reading(round), rng);
+    }
+    assert_eq!(group.epochs.len(), MAX_UNDELIVERED_EPOCHS);
+    let bytes = group.poll_snapshot(ClientId(60_001), SUBMISSION).into_bytes();
+    let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(&bytes) else { panic!("the snapshot is malformed") };
+    assert!(bytes.len() <= MAX_NOTICE_BYTES);
+    assert_eq!((snapshot.members.len(), snapshot.epochs.len()), (MAX_MEMBERS + 1, MAX_UNDELIVERED_EPOCHS));
+}
+
+#[test]
+fn writer_that_is_added_again_before_it_learns_of_its_removal_repeats_the_rejected_texts() {
+    let (rng, [owner_id, id]) = (&mut Rng::seed_from_u64(3), [0, 1].map(ClientId));
+    let mut owner = Group::create_group(owner_id, "desk".into(), rng);
+    let mut apply_change = |change, round| {
+        let size = DropboxSize { row_count: 10 * round, ..DropboxSize::default() };
+        owner.request_changes(&[change]).unwrap();
+        owner.handle_reading(&Reading { size, ..create_reading(round) }, rng);
+        let Notice::Snapshot(snapshot) = owner.poll_snapshot(id, SUBMISSION) else { unreachable!() };
+        snapshot
+    };
+    let addition = Change::Add { id, is_writer: true };
+    let (mut writer, mut outgoing) =
+        (Group::from_snapshot(id, owner_id, apply_change(addition, 1)).unwrap(), Outgoing::default());
+    let mut start_epoch = |writer: &mut Group, round| {
+        let cells = OwnerCells { reading_round: round, commit_round: round, row_count: 0, lowest_unread_row: None };
+        assert!(writer.poll_permit(&mut outgoing, round, Some(cells), &Default::default()).is_some());
+    };
+    writer.accept_invitation();
+    start_epoch(&mut writer, 1);
+    apply_change(Change::Remove(id), 2);
+    writer.handle_snapshot(apply_change(addition, 3), 30);
+    assert_eq!((writer.find_exclusion_row(), writer.list_key_numbers()), (Some(20), vec![1, 3]));
+    start_epoch(&mut writer, 4);
+    assert_eq!(writer.find_exclusion_row(), None);
+}
+
+#[test]
+fn fuzz_notices_of_a_deviating_owner_cause_no_panic_and_no_membership() {
+    let rng = &mut Rng::seed_from_u64(3);
+    let mut owner = Group::create_group(ClientId(0), "desk".into(), rng);
+    owner.request_changes(&[Change::Add { id: ClientId(1), is_writer: true }]).unwrap();
+    owner.handle_reading(&create_reading(5), rng);
+    let Notice::Snapshot(first) = owner.poll_snapshot(ClientId(1), SUBMISSION) else { panic!("it is a reply") };
+    let mut invited = Group::from_snapshot(ClientId(1), ClientId(0), first).unwrap();
+    owner.confirm_members().unwrap();
+    owner.handle_reading(&create_reading(6), rng);
+    let notices = [
+        owner.poll_snapshot(ClientId(1), SUBMISSION),
+        owner.poll_snapshot(ClientId(2), SUBMISSION),
+        invited.poll_reply(SUBMISSION),
+    ];
+    fuzz_parser(&notices.map(Notice::into_bytes), 3000, |bytes| {
+        match Notice::from_bytes(bytes) {
+            Some(Notice::Snapshot(snapshot)) => {
+                let mut group = invited.clone();
+                group.handle_snapshot(snapshot.clone(), 0);
+                group.handle_snapshot(snapshot, 1);
+                assert!(matches!(group.membership, Membership::Invited | Membership::Left));
+                group.accept_invitation();
+                group.handle_reading(&create_reading(9), rng);
+                group.poll_new_epochs(&create_reading(9));
+                group.open_entries(ClientId(0), &[Entry::default()], 0..=9);
+                group.poll_permit(&mut Outgoing::default(), 9, None, &Default::default());
+            }
+            Some(Notice::Reply { epoch, reply, .. }) => owner.clone().handle_reply(ClientId(1), epoch, reply),
+            None => return false,
+        }
+        true
+    });
+}
+
+#[test]
+fn fuzz_cells_of_a_deviating_writer_cause_no_panic() {
+    let (rng, key, secret) = (&mut Rng::seed_from_u64(4), Secret::from_bytes([1; 32]), get_link_secret(ClientId(1)));
+    fuzz_values(&[create_full_content(rng)], 500, |content| {
+        if qpost_protocol::codec::encode(&content).len() > 4000 {
+            return;
+        }
+        let body = seal_cell(&key, &secret, SUBMISSION, &content, rng);
+        let Some(CellContent { start, payload }) = open_cell(&key, SUBMISSION, &secret.get_public_key(), &body) else {
+            return;
+        };
+        let (mut incoming, arrival) = (Incoming::default(), Arrival { round: 0, row: 0 });
+        incoming.handle_group_payload(payload, Some(start.sequence), arrival, |_| Ok::<_, ()>(None)).unwrap();
+        incoming.poll_group_messages(None);
+    });
+}

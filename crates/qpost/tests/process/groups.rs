@@ -1,0 +1,61 @@
+//! Groups, announcements and forwarding.
+
+use std::path::Path;
+
+use crate::localnet::NetworkDirectory;
+use crate::support::{assert_failure, list_strings, lock_network, query_json, run_qpost};
+
+fn wait_for_texts(root: &Path, client: usize, count: usize) -> Vec<String> {
+    let inbox = query_json(root, &format!("inbox --dir net/clients/client{client} --wait-count {count} --timeout 90"));
+    list_strings(&inbox, "text").into_iter().map(str::to_owned).collect()
+}
+
+#[test]
+fn desk_gets_texts_forwarded_mail_and_announcements_and_a_removed_member_only_the_latter() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let root = directory.0.path();
+    let [owner, member, removed] = [0, 1, 2].map(|index| format!("--dir net/clients/client{index}"));
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 3 --round-seconds 1");
+    for (arguments, cause) in [
+        (format!("announce {owner} text"), "announcer"),
+        (format!("send {owner} --group desk text"), "\"desk\""),
+        (format!("group create {owner} desk nobody client1"), "unknown recipient \"nobody\""),
+        (format!("group create {owner} announcements client1"), "name"),
+        (format!("group accept {member} desk --timeout 0.1"), "no invitation"),
+        (format!("forward {owner} 7 client1"), "7"),
+        ("network set-announcers --dir net/organizer nobody --output order".into(), "nobody"),
+    ] {
+        assert_failure(root, &arguments, cause);
+    }
+    run_qpost(root, "network set-announcers --dir net/organizer client0 --output order");
+    run_qpost(root, "network submit order");
+    run_qpost(root, &format!("group create {owner} desk client1 client2"));
+    assert_failure(root, &format!("group create {owner} Desk client1"), "already");
+    [&member, &removed]
+        .iter()
+        .for_each(|client| _ = run_qpost(root, &format!("group accept {client} desk --timeout 60")));
+    assert_failure(root, &format!("group remove {member} desk client2"), "owner");
+    run_qpost(root, &format!("send {removed} --group desk first"));
+    assert_eq!(wait_for_texts(root, 1, 1), ["first"]);
+    assert_eq!(query_json(root, &format!("inbox {member}"))[0]["group"], "desk");
+
+    run_qpost(root, &format!("group remove {owner} desk client2 --wait --timeout 60"));
+    run_qpost(root, &format!("send {removed} client0 tip"));
+    assert_eq!(wait_for_texts(root, 0, 2), ["first", "tip"]);
+    run_qpost(root, &format!("forward {owner} 1 --group desk --anonymous"));
+    assert_eq!(wait_for_texts(root, 1, 2), ["first", "tip"]);
+    run_qpost(root, &format!("announce {owner} closing --wait delivered --timeout 60"));
+    assert_eq!(wait_for_texts(root, 2, 1), ["closing"]);
+    assert_eq!(wait_for_texts(root, 1, 3), ["first", "tip", "closing"]);
+    assert_failure(root, &format!("send {removed} --group desk second"), "member");
+
+    // The commands also work without a daemon.
+    run_qpost(root, "localnet down --dir net");
+    let output = run_qpost(root, &format!("inbox {member}"));
+    assert!(output.contains("In group \"desk\" from") && output.contains("Announcement from"), "{output}");
+    assert_eq!(
+        list_strings(&query_json(root, &format!("group show {member} desk"))["members"], "name"),
+        ["client0", "client1"]
+    );
+    assert!(run_qpost(root, &format!("group leave {member} desk")).contains("you have left"));
+}
