@@ -12,8 +12,8 @@ use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{ELEMENT_BYTES, get_spare_count};
 use crate::publish::Delivery;
-use crate::shuffle::{Basis, Grid, TERM_COUNT};
-use crate::{BodyLayout, Lanes, Layout, Step, balance_lanes};
+use crate::shuffle::{Basis, Grid, TERM_COUNT, list_grid_lanes, list_stages};
+use crate::{BodyLayout, Lanes, Layout, Step, balance_lanes, choose_batch_size};
 
 /// The headers, masks and check that a layer sends to each other server.
 const LAYER_BYTES_PER_PEER: usize = 70;
@@ -32,6 +32,8 @@ pub struct Traffic {
     live_count: usize,
     threshold: usize,
     lanes: Lanes,
+    /// The lanes of products after a failure.
+    narrow_lanes: usize,
 }
 
 /// One request of a layer.
@@ -54,9 +56,40 @@ impl Traffic {
         Self::from_lanes(live_count, threshold, Lanes::choose(server_count, live_count, threshold))
     }
 
+    /// Returns the empty prediction for a network that has its wide lanes, if there are any.
+    pub fn from_healthy_network(server_count: usize, threshold: usize) -> Self {
+        Self {
+            lanes: Lanes::choose_healthy(server_count, threshold),
+            ..Self::new(server_count, server_count, threshold)
+        }
+    }
+
     pub(crate) fn from_lanes(live_count: usize, threshold: usize, lanes: Lanes) -> Self {
         let (share_bytes, message_bytes) = Default::default();
-        Self { share_bytes, message_bytes, layer_count: 0, opening_count: 0, live_count, threshold, lanes }
+        let narrow_lanes = lanes.product;
+        Self {
+            share_bytes,
+            message_bytes,
+            layer_count: 0,
+            opening_count: 0,
+            live_count,
+            threshold,
+            lanes,
+            narrow_lanes,
+        }
+    }
+
+    fn list_grids(&self, cell_count: usize, batch_size: usize) -> Vec<Grid> {
+        let grid_lanes = list_grid_lanes(batch_size, self.lanes.product, self.narrow_lanes);
+        grid_lanes.into_iter().map(|lanes| Grid::choose(cell_count, lanes)).collect()
+    }
+
+    /// Adds one round's part of `batch`, which is the traffic of `round_count` rounds.
+    fn add_mean(&mut self, batch: Self, round_count: usize) {
+        batch.share_bytes.into_iter().for_each(|(step, byte_count)| self.add_bytes(step, byte_count / round_count));
+        batch.message_bytes.into_iter().for_each(|(step, byte_count)| self.record_message(step, byte_count));
+        self.layer_count += batch.layer_count / round_count;
+        self.opening_count += batch.opening_count.div_ceil(round_count);
     }
 
     /// Returns the bytes of the layers that `share_bytes` omits.
@@ -128,11 +161,10 @@ impl Traffic {
 
     /// Adds one round's part of a batch of `batch_size` preparations for `cell_count` cells.
     pub fn add_preparation(&mut self, cell_count: usize, batch_size: usize) {
-        let (lanes, Grid { block_size, block_count }) =
-            (self.lanes.product, Grid::choose(cell_count, self.lanes.product));
+        let (lanes, grids) = (self.lanes.product, self.list_grids(cell_count, batch_size));
         let mut batch = Self::from_lanes(self.live_count, self.threshold, self.lanes);
         let (mut layer_count, mut sum_count, mut sum_lanes) = (0, 0, 1);
-        for (size, count) in [(block_size, batch_size * block_count), (block_count, batch_size * block_size)] {
+        for (size, count) in list_stages(&grids) {
             let basis = Basis::choose(size);
             let plane_counts = Vec::from_iter(basis.iter_plane_counts());
             // Each layer transposes, and the last one leaves the blocks in the lanes.
@@ -150,29 +182,25 @@ impl Traffic {
             sum_lanes = sum_lanes.max(balance_lanes(power_count, lanes));
         }
         batch.add_opening(Step::PowerSums, sum_count.div_ceil(self.threshold + sum_lanes) * (sum_lanes + 1));
-        batch.add_dealings(
-            Step::Inversion,
-            &[self.describe_factor([batch_size * block_size, block_count, block_size], lanes)],
-        );
-        batch.add_dealings(Step::Positions, &[self.describe_product([batch_size, block_size, block_count], lanes)]);
-        batch.add_equation(&vec![[block_size, block_count]; batch_size], &vec![block_size; batch_size]);
-        for (step, bytes) in batch.share_bytes {
-            *self.share_bytes.entry(step).or_default() += bytes / batch_size;
-        }
-        batch.message_bytes.into_iter().for_each(|(step, byte_count)| self.record_message(step, byte_count));
-        self.layer_count += (layer_count + 4) / batch_size;
-        self.opening_count += 1;
+        let describe_matrices =
+            |grid: &Grid| self.describe_factor([grid.block_size, grid.block_count, grid.block_size], lanes);
+        batch.add_dealings(Step::Inversion, &Vec::from_iter(grids.iter().map(describe_matrices)));
+        let describe_positions = |grid: &Grid| self.describe_product([1, grid.block_size, grid.block_count], lanes);
+        batch.add_dealings(Step::Positions, &Vec::from_iter(grids.iter().map(describe_positions)));
+        let (products, sums): (Vec<_>, Vec<_>) =
+            grids.iter().map(|grid| ([grid.block_size, grid.block_count], grid.block_size)).unzip();
+        batch.add_equation(&products, &sums);
+        (batch.layer_count, batch.opening_count) = (layer_count + 4, 1);
+        self.add_mean(batch, batch_size);
     }
 
-    /// Adds the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes.
+    /// Adds the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes. That is the mean over
+    /// the grids of a batch of preparations.
     pub fn add_round(&mut self, cell_count: usize, client_capacity: usize, input_lanes: usize, code: Code) {
-        self.add_shuffle(
-            Grid::choose(cell_count, self.lanes.product),
-            cell_count,
-            client_capacity,
-            &[input_lanes],
-            code,
-        );
+        let grids = self.list_grids(cell_count, choose_batch_size(cell_count) as usize);
+        let mut batch = Self::from_lanes(self.live_count, self.threshold, self.lanes);
+        grids.iter().for_each(|&grid| batch.add_shuffle(grid, cell_count, client_capacity, &[input_lanes], code));
+        self.add_mean(batch, grids.len());
     }
 
     /// Like [`Self::add_round`] on `grid`, with one input group for each of `input_lanes`.

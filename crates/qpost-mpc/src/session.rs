@@ -78,6 +78,8 @@ pub struct Session<C> {
     pub(crate) latest_receivers: ServerSet,
     /// Some servers, and how many of them the receivers of each layer should include.
     pub(crate) required_holders: (ServerSet, usize),
+    /// A layer with fewer receivers fails.
+    pub(crate) min_receiver_count: usize,
     /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
@@ -112,6 +114,7 @@ impl<C: Channel> Session<C> {
             rng,
             latest_receivers: participants.clone(),
             required_holders: Default::default(),
+            min_receiver_count: 0,
             convicted: ServerSet::default(),
             trace: Vec::new(),
             evidence: Evidence::default(),
@@ -160,6 +163,12 @@ impl<C: Channel> Session<C> {
     /// Replaces [`SessionConfig::quorum`], which can depend on the participants.
     pub fn set_quorum(&mut self, quorum: usize) {
         self.config.quorum = quorum;
+    }
+
+    /// Like [`Self::set_quorum`], but a layer fails instead of continuing with fewer receivers. An attempt that cannot commit
+    /// then ends early.
+    pub fn require_receivers(&mut self, count: usize) {
+        (self.config.quorum, self.min_receiver_count) = (count, count);
     }
 
     /// Accuses `servers`, and bars them from dealing. All servers with this transcript must pass the same ones.

@@ -113,7 +113,7 @@ pub struct Cost {
 pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presence: Presence, usage: Usage) -> Cost {
     let FetchScheme { threshold, code, holder_count: server_count, .. } = scheme;
     let input_lanes = get_input_lanes(server_count, threshold);
-    let (lanes, capacity) = (Lanes::choose(server_count, server_count, threshold), parameters.client_capacity);
+    let (lanes, capacity) = (Lanes::choose_healthy(server_count, threshold), parameters.client_capacity);
     let cell_count = add_slot_margin(presence.online_count).min(capacity);
     let rows_per_round = predict_row_count(cell_count, lanes) as u64 + count_line_rows(capacity as u64);
     let retained_rounds =
@@ -123,7 +123,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     // A newcomer repairs a full dropbox in about an hour.
     let reads = (scheme, Repliers::new(scheme, usage.hourly_churn * (1.0 - usage.returning_fraction)));
     let fetches = list_fetches(reads, presence, rows_per_round, retained_rounds * rows_per_round, capacity as u32);
-    let mut traffic = Traffic::new(server_count, server_count, threshold);
+    let mut traffic = Traffic::from_healthy_network(server_count, threshold);
     traffic.add_preparation(cell_count, choose_batch_size(cell_count) as usize);
     traffic.add_round(cell_count, capacity, input_lanes, code);
     add_selectors(&mut traffic, parameters, reads, &fetches);

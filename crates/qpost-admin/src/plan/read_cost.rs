@@ -155,7 +155,7 @@ pub(super) fn add_fetch_steps(
     let selector_bytes = predict_upload(scheme.get_max_input_rows()) - predict_upload(0) + syndrome_bytes;
 
     // A quorum of shares with one element of their MAC, and t checksums with both.
-    let mailbox_lanes = Lanes::choose(server_count, server_count, threshold).mailbox;
+    let mailbox_lanes = Lanes::choose_healthy(server_count, threshold).mailbox;
     let quorum = get_dealer_quorum(threshold, get_degree(threshold, mailbox_lanes));
     let count_rows = |&(header, count): &(FetchHeader, usize)| {
         count

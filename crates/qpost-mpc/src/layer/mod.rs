@@ -137,7 +137,7 @@ struct Plan<'a> {
     holders: ServerSet,
     /// The dealers that the parts need.
     quorum: Quorum,
-    /// The fewest receivers that can pass the check.
+    /// The fewest receivers that can pass the check, or those that the session requires.
     min_receiver_count: usize,
     /// Whether all holders deal, and the leader prefers enough dealers to locate `threshold` wrong ones.
     is_exhaustive: bool,
@@ -167,8 +167,9 @@ impl<'a> Plan<'a> {
             .insert(0, describe_masks(&parts, config.participants.len(), threshold, 1 + usize::from(config.is_robust)));
         let mut quorum = Quorum::default();
         parts.iter().for_each(|part| quorum.require_count(&part.holders, part.min_dealer_count));
-        let min_receiver_count =
-            get_dealer_quorum(threshold, parts[0].layout.degree).max(config.get_transcript_quorum());
+        let min_receiver_count = get_dealer_quorum(threshold, parts[0].layout.degree)
+            .max(config.get_transcript_quorum())
+            .max(session.min_receiver_count);
         Ok(Self { step, requests, holders: parts[0].holders.clone(), parts, quorum, min_receiver_count, is_exhaustive })
     }
 

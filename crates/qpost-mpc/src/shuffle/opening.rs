@@ -13,32 +13,36 @@ use crate::{Channel, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 pub(super) async fn open_rows<C: Channel>(
     session: &mut Session<C>,
     step: Step,
-    tensors: [&Shared; 2],
-) -> Result<[Vec<Vec<Fp>>; 2], MpcError> {
-    let layouts @ [first, second] = tensors.map(Shared::get_layout);
-    let (lanes, degree) = (first.lanes.max(second.lanes), first.degree.max(second.degree));
-    let sharing_count = first.get_share_count() + second.get_share_count();
+    tensors: &[&Shared],
+) -> Result<Vec<Vec<Vec<Fp>>>, MpcError> {
+    let layouts = Vec::from_iter(tensors.iter().map(|tensor| tensor.get_layout()));
+    let (lanes, degree) =
+        layouts.iter().fold((1, 0), |(lanes, degree), layout| (layout.lanes.max(lanes), layout.degree.max(degree)));
+    let sharing_count = layouts.iter().map(Layout::get_share_count).sum();
     let code_lanes = balance_lanes(sharing_count, degree + 1);
     let code_layout = Layout::new([1, lanes, sharing_count], code_lanes, code_lanes - 1);
     let (participants, tile_count) = (session.config.participants.clone(), code_layout.get_tile_count());
 
-    let symbols = tensors[0].as_ref().zip(tensors[1].as_ref()).map(|(first, second)| {
-        let mut shares = [first.get_shares(), second.get_shares()].concat();
-        shares.resize(tile_count * code_lanes, Fp::ZERO);
-        let symbols = compute_interpolation_matrix(&get_lane_points(code_lanes), &get_server_points(&participants))
-            .multiply(&Matrix::from_vec(tile_count, code_lanes, shares).transpose());
-        let layout = Layout::new([1, tile_count, lanes], lanes, degree);
-        let create_tensor = |index| Tensor::from_fn(layout, |_, _, tile| symbols[(index, tile)]);
-        participants.iter().zip((0..).map(create_tensor)).collect()
-    });
+    let symbols =
+        Shared::zip_all(tensors.iter().map(|&tensor| tensor.as_ref().map(Tensor::get_shares))).map(|shares| {
+            let mut shares = shares.concat();
+            shares.resize(tile_count * code_lanes, Fp::ZERO);
+            let symbols = compute_interpolation_matrix(&get_lane_points(code_lanes), &get_server_points(&participants))
+                .multiply(&Matrix::from_vec(tile_count, code_lanes, shares).transpose());
+            let layout = Layout::new([1, tile_count, lanes], lanes, degree);
+            let create_tensor = |index| Tensor::from_fn(layout, |_, _, tile| symbols[(index, tile)]);
+            participants.iter().zip((0..).map(create_tensor)).collect()
+        });
     let own_symbols = (open_privately(session, step, symbols).await?)
         .map(|symbols| Tensor::from_fn(code_layout, |tile, _, lane| symbols.get_value(0, tile, lane)));
     let [values] = open(session, step, [&Shared::new(code_layout, participants, own_symbols)]).await?;
 
-    Ok([(layouts[0], 0), (layouts[1], first.get_share_count())].map(|(layout, first_sharing)| {
-        let Layout { row_count, column_count, lanes, .. } = layout;
+    let mut end = 0;
+    Ok(Vec::from_iter(layouts.into_iter().map(|layout| {
+        let (Layout { row_count, column_count, lanes, .. }, first_sharing) = (layout, end);
+        end += layout.get_share_count();
         let get_value =
             |row, column| values.get_value(0, column % lanes, first_sharing + column / lanes * row_count + row);
         (0..row_count).map(|row| (0..column_count).map(|column| get_value(row, column)).collect()).collect()
-    }))
+    })))
 }

@@ -38,21 +38,36 @@ fn sort_keys(powers: Shared, power_sums: &[Vec<Fp>]) -> Result<Shared, MpcError>
     Ok(powers.map(|powers| compute_matrices(&powers, &keys)))
 }
 
-/// Returns the verified permutations of the first stage, `[j, b; i]`, and of the second, `[m, j; b]`. The blocks of
-/// `grid_count` grids are concatenated.
+/// Returns the verified permutations of the first stage, `[j, b; i]`, and of the second, `[m, j; b]`, for each of `grids`.
 pub(super) async fn generate_permutations<C: Channel>(
     session: &mut Session<C>,
-    grid: Grid,
+    grids: &[Grid],
     lanes: Lanes,
-    grid_count: usize,
-) -> Result<[Shared; 2], MpcError> {
-    let stages = [(grid.block_size, grid_count * grid.block_count), (grid.block_count, grid_count * grid.block_size)];
-    let [first, second] = compute_powers(session, stages, lanes).await?;
-    let [first_sums, second_sums] = open_rows(session, Step::PowerSums, [&first.sums, &second.sums]).await?;
-    let permutations = [sort_keys(first.table, &first_sums)?, sort_keys(second.table, &second_sums)?];
+) -> Result<Vec<[Shared; 2]>, MpcError> {
+    let powers = compute_powers(session, &list_stages(grids), lanes).await?;
+    let sums = open_rows(session, Step::PowerSums, &Vec::from_iter(powers.iter().map(|stage| &stage.sums))).await?;
+    let stages = powers.into_iter().zip(sums).map(|(stage, sums)| sort_keys(stage.table, &sums));
     #[cfg(feature = "lab")]
-    let permutations = permutations.map(|stage| crate::lab::weaken_permutations(session, stage));
+    let stages = stages.map(|stage| Ok(crate::lab::weaken_permutations(session, stage?)));
+    let stages = stages.collect::<Result<Vec<_>, MpcError>>()?;
+    let mut permutations = Vec::new();
+    for (run, stages) in grids.chunk_by(Grid::eq).zip(stages.chunks(2)) {
+        permutations.extend(run.iter().enumerate().map(|(index, grid)| {
+            [(&stages[0], grid.block_count), (&stages[1], grid.block_size)].map(|(blocks, count)| {
+                blocks.as_ref().map(|blocks| blocks.slice_rows(index * count..(index + 1) * count))
+            })
+        }));
+    }
     Ok(permutations)
+}
+
+/// Returns the block size and the block count of both stages of each run of equal `grids`, whose blocks are concatenated.
+pub(crate) fn list_stages(grids: &[Grid]) -> Vec<(usize, usize)> {
+    let list_run_stages = |run: &[Grid]| {
+        let Grid { block_size, block_count } = run[0];
+        [(block_size, run.len() * block_count), (block_count, run.len() * block_size)]
+    };
+    grids.chunk_by(Grid::eq).flat_map(list_run_stages).collect()
 }
 
 #[cfg(test)]
@@ -73,8 +88,9 @@ mod tests {
         for _ in 0..50 {
             let protocol = async |session: &mut Session<_>| {
                 let [_, second] =
-                    generate_permutations(session, grid, Lanes { product: 2, check: 1, body: 1, mailbox: 1 }, 1)
-                        .await?;
+                    generate_permutations(session, &[grid], Lanes { product: 2, check: 1, body: 1, mailbox: 1 })
+                        .await?
+                        .remove(0);
                 open(session, Step::PowerSums, [&second]).await
             };
             let mut results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;

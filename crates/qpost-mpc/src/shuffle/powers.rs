@@ -8,7 +8,7 @@ use std::ops::Range;
 use qpost_field::{Fp, Prf};
 
 use crate::coin::draw_challenges;
-use crate::layer::{Request, Shared, run_layer, take_array};
+use crate::layer::{Request, Shared, run_requests};
 use crate::products::weights::{combine_planes, create_unit_weights, gather_weights};
 use crate::products::{Equation, Factors, LeftFactor, Product, ProductChecks};
 use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
@@ -136,23 +136,23 @@ async fn run_product_layer<C: Channel>(
     }
 }
 
-/// Draws the keys of two stages with the given block size and block count, and returns their powers.
+/// Draws the keys of stages with the given block size and block count, and returns their powers.
 pub(super) async fn compute_powers<C: Channel>(
     session: &mut Session<C>,
-    stages: [(usize, usize); 2],
+    stages: &[(usize, usize)],
     lanes: Lanes,
-) -> Result<[Powers; 2], MpcError> {
-    let bases = stages.map(|(block_size, _)| Basis::choose(block_size));
-    let extensions = bases.map(|basis| Vec::from_iter(basis.iter_extensions()));
+) -> Result<Vec<Powers>, MpcError> {
+    let bases = Vec::from_iter(stages.iter().map(|&(block_size, _)| Basis::choose(block_size)));
+    let extensions = Vec::from_iter(bases.iter().map(|basis| Vec::from_iter(basis.iter_extensions())));
     // Each extension transposes the tensor, which must end as `[plane, i; b]`.
     let request_keys = |stage: usize| {
         let ((block_size, block_count), is_even) = (stages[stage], extensions[stage].len().is_multiple_of(2));
         let shape = if is_even { [1, block_size, block_count] } else { [1, block_count, block_size] };
         Request::randomize(shape, lanes.fit_columns(shape[2]))
     };
-    let mut tensors = run_layer(session, Step::Powers, [0, 1].map(request_keys)).await?;
+    let mut tensors = run_requests(session, Step::Powers, (0..stages.len()).map(request_keys).collect()).await?.results;
     let mut checks = ProductChecks::new(lanes);
-    for layer in 0..extensions[0].len().max(extensions[1].len()) {
+    for layer in 0..extensions.iter().map(Vec::len).fold(0, usize::max) {
         let (mut products, mut requests, mut extended) = (Vec::new(), Vec::new(), Vec::new());
         for (tensor, extensions) in tensors.iter_mut().zip(&extensions) {
             let Some(planes) = extensions.get(layer).cloned() else { continue };
@@ -174,7 +174,8 @@ pub(super) async fn compute_powers<C: Channel>(
         }
     }
 
-    let products = [0, 1].map(|stage| bases[stage].factor_all_powers(&tensors[stage], lanes));
+    let products =
+        Vec::from_iter(bases.iter().zip(&tensors).map(|(basis, tensor)| basis.factor_all_powers(tensor, lanes)));
     let build_equation = |results: &[Shared], stream: &mut Prf| {
         let mut equation = Equation::default();
         for ((basis, tensor), results) in bases.iter().zip(&tensors).zip(results.chunks(2)) {
@@ -183,10 +184,10 @@ pub(super) async fn compute_powers<C: Channel>(
         equation
     };
     let inputs = (products.as_flattened(), Vec::new());
-    let mut results = run_product_layer(session, &mut checks, Step::Permutations, inputs, build_equation).await?;
+    let results = run_product_layer(session, &mut checks, Step::Permutations, inputs, build_equation).await?;
     checks.verify_all(session).await?;
-    let [first_table, first_sums, second_table, second_sums] = take_array(&mut results);
-    Ok([Powers { table: first_table, sums: first_sums }, Powers { table: second_table, sums: second_sums }])
+    let mut results = results.into_iter();
+    Ok(std::iter::from_fn(|| Some(Powers { table: results.next()?, sums: results.next()? })).collect())
 }
 
 #[cfg(test)]
@@ -250,7 +251,7 @@ mod tests {
             network.set_configuration(move |config| config.is_robust = is_robust);
             let results = network.run_attempt(&servers, ServerId(19), 4, async |session| {
                 let lanes = Lanes { product: 4, check: 2, body: 1, mailbox: 1 };
-                let [Powers { table, sums }, _] = compute_powers(session, [(24, 2), (24, 3)], lanes).await?;
+                let Powers { table, sums } = compute_powers(session, &[(24, 2), (24, 3)], lanes).await?.remove(0);
                 let [table, sums] = open(session, Step::PowerSums, [&table, &sums]).await?;
                 let sum_powers = |exponent| table.get_row(0, 1).iter().map(|key| key.pow(exponent)).sum::<Fp>();
                 Ok(sums.get_row(0, 1).into_iter().zip(1..).all(|(sum, exponent)| sum == sum_powers(exponent)))

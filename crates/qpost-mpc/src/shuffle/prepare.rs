@@ -12,7 +12,7 @@ use super::permutation::generate_permutations;
 use super::positions::compute_positions;
 use crate::error::require_argument;
 use crate::layer::Shared;
-use crate::{Channel, Lanes, Layout, MpcError, Session, Tensor, balance_lanes};
+use crate::{Channel, Lanes, Layout, MpcError, Session, SessionConfig, Tensor, balance_lanes};
 
 /// The most preparations that one attempt computes.
 pub const MAX_BATCH_SIZE: u64 = 8;
@@ -26,13 +26,18 @@ pub struct PreparationId {
     pub serial: u64,
     transcript: Digest,
     cell_count: usize,
+    /// The most lanes of its sharings.
     lanes: usize,
+    /// The lanes for which its grid was chosen.
+    grid_lanes: usize,
+    /// Whether that grid is another than the one of narrow lanes, with which a shuffle of it would cost far more.
+    pub has_wide_grid: bool,
     threshold: usize,
 }
 
 impl PreparationId {
     fn get_grid(&self) -> Grid {
-        Grid::choose(self.cell_count, self.lanes)
+        Grid::choose(self.cell_count, self.grid_lanes)
     }
 
     /// Returns whether it can share a shuffle with `other`. Both must be valid.
@@ -58,6 +63,7 @@ impl PreparationId {
     /// Returns whether it was made for `threshold` and for at most `client_capacity` cells.
     pub fn is_valid(&self, client_capacity: usize, threshold: usize) -> bool {
         (1..=usize::from(u16::MAX)).contains(&self.lanes)
+            && (1..=self.lanes).contains(&self.grid_lanes)
             && self.threshold == threshold
             && self.cell_count <= client_capacity
     }
@@ -85,20 +91,13 @@ pub(super) struct Permutations {
 }
 
 impl Permutations {
-    /// Computes and verifies those of `grid_count` grids.
+    /// Computes and verifies those of each of `grids`.
     pub async fn generate_batch<C: Channel>(
         session: &mut Session<C>,
-        grid: Grid,
+        grids: &[Grid],
         lanes: Lanes,
-        grid_count: usize,
     ) -> Result<Vec<Self>, MpcError> {
-        let [first, second] = generate_permutations(session, grid, lanes, grid_count).await?;
-        let extract_grid = |index: usize| {
-            [(&first, grid.block_count), (&second, grid.block_size)].map(|(blocks, count)| {
-                blocks.as_ref().map(|blocks| blocks.slice_rows(index * count..(index + 1) * count))
-            })
-        };
-        let grids = Vec::from_iter((0..grid_count).map(extract_grid));
+        let grids = generate_permutations(session, grids, lanes).await?;
         let positions = compute_positions(session, lanes, &grids).await?;
         let combine_parts =
             |([first, second], positions): ([Shared; 2], _)| Self { first, second: vec![second], positions };
@@ -151,6 +150,12 @@ pub fn choose_batch_size(cell_count: usize) -> u64 {
     ((MAX_BATCH_CELLS / cell_count.max(1)) as u64).clamp(2, MAX_BATCH_SIZE)
 }
 
+/// Returns the lanes for which each grid of a batch is chosen. The last suits `narrow_lanes`, and is used last. The retry of
+/// a shuffle with wide lanes thus always has a preparation.
+pub(crate) fn list_grid_lanes(batch_size: usize, lanes: usize, narrow_lanes: usize) -> Vec<usize> {
+    [vec![lanes; batch_size.saturating_sub(1)], vec![narrow_lanes.min(lanes)]].concat()
+}
+
 /// Concatenates the rows of one or more `parts`.
 fn concatenate_blocks(parts: Vec<Tensor>) -> Tensor {
     let row_count = parts.iter().map(|part| part.get_layout().row_count).sum();
@@ -201,16 +206,28 @@ pub async fn prepare_shuffles<C: Channel>(
     serials: Range<u64>,
 ) -> Result<Vec<Preparation>, MpcError> {
     session.extend_transcript(&("prepare", lanes, cell_count, &serials));
-    let (grid, grid_count) = (Grid::choose(cell_count, lanes.product), serials.clone().count());
-    let result = Permutations::generate_batch(session, grid, lanes, grid_count.max(1)).await;
+    let SessionConfig { member_count, ref participants, threshold, .. } = session.config;
+    let narrow_lanes = Lanes::choose(member_count, participants.len(), threshold).product;
+    let grid_lanes = list_grid_lanes(serials.clone().count(), lanes.product, narrow_lanes);
+    let grids = Vec::from_iter(grid_lanes.iter().map(|&lanes| Grid::choose(cell_count, lanes)));
+    let result = Permutations::generate_batch(session, &grids, lanes).await;
     let batch = session.abort_on_error(result)?;
-    let (transcript, threshold) = (session.get_transcript(), session.config.threshold);
-    let create_preparation = |(serial, Permutations { first, second, positions })| {
+    let transcript = session.get_transcript();
+    let create_preparation = |((serial, grid_lanes), Permutations { first, second, positions })| {
+        let has_wide_grid = Some(&Grid::choose(cell_count, grid_lanes)) != grids.last();
         let tensors = Shared::zip_all([first].into_iter().chain(second).chain([positions])).into_held()?;
         Some(Preparation {
-            id: PreparationId { serial, transcript, cell_count, lanes: lanes.product, threshold },
+            id: PreparationId {
+                serial,
+                transcript,
+                cell_count,
+                lanes: lanes.product,
+                grid_lanes,
+                has_wide_grid,
+                threshold,
+            },
             tensors,
         })
     };
-    Ok(serials.zip(batch).filter_map(create_preparation).collect())
+    Ok(serials.zip(grid_lanes).zip(batch).filter_map(create_preparation).collect())
 }

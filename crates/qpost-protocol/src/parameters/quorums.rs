@@ -8,9 +8,11 @@
 
 #[cfg(test)]
 mod tests;
+mod wide;
 
 use serde::Serialize;
 
+pub use self::wide::{HEALTHY_COMMIT_COUNT, WIDE_FAILURE_ROUNDS, WideLanes};
 use crate::mailbox::SumSet;
 use crate::poll::MIN_SHORT_SELECTOR_LENGTH;
 
@@ -157,7 +159,8 @@ pub fn get_commit_quorum(
     let preferred_quorum =
         (body_quorum + get_body_margin(member_count)).max(mailbox_quorum + get_mailbox_margin(member_count));
     let awaited_count = NominalSize::new(member_count, threshold).get_awaited_count(participant_count);
-    awaited_count.clamp(body_quorum.max(mailbox_quorum), preferred_quorum)
+    let quorum = awaited_count.clamp(body_quorum.max(mailbox_quorum), preferred_quorum);
+    quorum.max(wide::get_wide_holder_quorum(member_count, threshold, mailbox_lanes))
 }
 
 /// The most lanes of each kind of sharing in an attempt.
@@ -207,6 +210,12 @@ impl Lanes {
     /// Returns the lanes of an attempt of `participant_count` of `member_count` servers.
     pub fn choose(member_count: usize, participant_count: usize, threshold: usize) -> Self {
         Self::fit_attempt(NominalSize::new(member_count, threshold), participant_count, participant_count, threshold)
+    }
+
+    /// Returns the lanes of a healthy network: the wide ones, unless it is too small for those.
+    pub fn choose_healthy(member_count: usize, threshold: usize) -> Self {
+        let narrow = Self::choose(member_count, member_count, threshold);
+        WideLanes::choose(member_count, threshold).map_or(narrow, |wide| wide.lanes)
     }
 
     /// Like [`Self::choose`], after two failed attempts. The lanes of products are the same.

@@ -193,13 +193,7 @@ impl Attempt<'_> {
             tokio::time::sleep(self.timeouts.tick).await;
             reports = self.decode_reports();
         }
-        let (participants, light_servers) = {
-            let state = self.driver.inbox.state.lock();
-            let ready = self.find_ready_servers(&state).intersection(&self.state.get_member_set());
-            let participants = ready.union(&reports.keys().copied().collect());
-            let light_servers = state.collect_links(&participants).select_light_servers(self.state.threshold);
-            (participants, light_servers)
-        };
+        let (participants, light_servers) = self.select_participants(&reports);
         let is_robust = self.expects_deviations();
         let manifest =
             encode(&Manifest { leader, participants, light_servers, is_robust, inputs: select_inputs(&reports)? });
@@ -208,6 +202,15 @@ impl Attempt<'_> {
             self.send_message(to, "manifest", MessageKind::Manifest, &manifest);
         }
         Ok(())
+    }
+
+    /// Returns the participants and the light servers of a manifest that this server sends now.
+    pub(super) fn select_participants<Report>(&self, reports: &BTreeMap<ServerId, Report>) -> (ServerSet, ServerSet) {
+        let state = self.driver.inbox.state.lock();
+        let ready = self.find_ready_servers(&state).intersection(&self.state.get_member_set());
+        let participants = ready.union(&reports.keys().copied().collect());
+        let light_servers = state.collect_links(&participants).select_light_servers(self.state.threshold);
+        (participants, light_servers)
     }
 
     fn find_reporters(&self, state: &InboxState, members: &ServerSet) -> ServerSet {

@@ -13,6 +13,7 @@ mod overload;
 mod session;
 mod synchronization;
 mod thread;
+mod wide;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_mpc::MpcError;
 use qpost_protocol::schedule::Timeouts;
-use qpost_protocol::{ServerId, ServerSet};
+use qpost_protocol::{Round, ServerId, ServerSet};
 use tokio::time::{Instant, sleep_until};
 
 pub use self::driver::{AttemptOutcome, AttemptPipeline, run_attempts, wait_for_due_attempt};
@@ -71,6 +72,8 @@ pub struct AttemptDriver {
     pub history: Arc<AttemptHistory>,
     /// The attempts that have failed after their manifest since the last one that succeeded.
     failure_count: Mutex<u32>,
+    /// The latest round in which an attempt with wide lanes failed.
+    wide_failure_round: Mutex<Option<Round>>,
     /// How often failures under overload have doubled the timeouts.
     doubling_count: Mutex<u32>,
     pause: Mutex<Option<overload::Pause>>,
@@ -91,6 +94,7 @@ impl AttemptDriver {
             evidence,
             history,
             failure_count: Mutex::default(),
+            wide_failure_round: Mutex::default(),
             doubling_count: Mutex::default(),
             pause: Mutex::default(),
         }
@@ -128,6 +132,7 @@ pub struct Attempt<'a> {
     transfer_millis: OnceLock<Arc<AtomicU64>>,
     /// The participants of the session, once it has started.
     participants: OnceLock<ServerSet>,
+    has_wide_lanes: Mutex<bool>,
     trace: Mutex<AttemptTrace>,
 }
 
@@ -161,6 +166,7 @@ impl<'a> Attempt<'a> {
             own_report: OnceLock::new(),
             transfer_millis: OnceLock::new(),
             participants: OnceLock::new(),
+            has_wide_lanes: Mutex::default(),
             trace: Mutex::new(trace),
         }
     }
@@ -196,11 +202,10 @@ impl<'a> Attempt<'a> {
                 Err(AttemptError::Superseded)
             }
         };
-        let failure_count = &mut *self.driver.failure_count.lock();
-        if result.is_ok() {
-            *failure_count = 0;
-        } else if self.trace.lock().leader.is_some() {
-            *failure_count = failure_count.saturating_add(1);
+        match &result {
+            Ok(_) => *self.driver.failure_count.lock() = 0,
+            Err(error) if self.trace.lock().leader.is_some() => self.count_failure(error),
+            Err(_) => {}
         }
         if self.trace.lock().leader.is_some() {
             self.driver.adapt_timeouts(start.elapsed(), result.is_err());

@@ -76,6 +76,8 @@ pub struct Action {
     pub transcript: Digest,
     /// The attempts that this stage needed.
     pub attempt_count: u32,
+    /// Whether the participants would have sufficed for wide lanes.
+    pub has_spare_servers: bool,
     /// What the attempt computed.
     pub result: RoundResult,
     /// The cell identifier of each accepted submission, in ascending order of submission. Those that exceed a block are omitted.

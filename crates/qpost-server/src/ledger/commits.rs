@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use qpost_mpc::{BodyLayout, MailboxLayout, ShuffledLayout};
+use qpost_protocol::parameters::{HEALTHY_COMMIT_COUNT, WIDE_FAILURE_ROUNDS};
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -61,9 +62,32 @@ pub struct Commits {
     pub recent_rounds: Vec<Round>,
     /// The latest commit has found the pending submissions before this round stranded, so their senders resend them.
     pub stranded_end_round: Round,
+    /// The further commits with spare servers after which attempts have wide lanes.
+    pub narrow_commit_count: u64,
 }
 
 impl LedgerState {
+    /// Returns whether the attempt with `index` in `round` is the first that follows the latest commit.
+    fn is_first_attempt(&self, round: Round, index: u32) -> bool {
+        index == 0 && self.committed.as_ref().is_some_and(|committed| committed.round + 1 == round)
+    }
+
+    /// Returns whether the attempt with `index` in `round` has wide lanes if its own participants suffice.
+    pub fn allows_wide_lanes(&self, round: Round, index: u32) -> bool {
+        self.commits.narrow_commit_count == 0 && self.is_first_attempt(round, index)
+    }
+
+    /// Returns [`Commits::narrow_commit_count`] after `action`.
+    fn count_narrow_commits(&self, action: &Action) -> u64 {
+        let is_first = self.is_first_attempt(action.result.round, action.attempt_count.saturating_sub(1));
+        let has_failed = self.committed.is_some() && !is_first;
+        match self.commits.narrow_commit_count {
+            0 if has_failed => WIDE_FAILURE_ROUNDS,
+            count if has_failed || !action.has_spare_servers => count.saturating_sub(1).max(HEALTHY_COMMIT_COUNT),
+            count => count.saturating_sub(1),
+        }
+    }
+
     /// Applies the `action` of this stage.
     pub(super) fn apply_commit(&mut self, action: &Action) {
         let result = &action.result;
@@ -103,6 +127,7 @@ impl LedgerState {
         let result = &action.result;
         self.commits.first_retained_row = self.find_first_pollable_row(result.round + 1);
         self.commits.stranded_end_round = self.find_stranded_end_round(result.round, &action.participants);
+        self.commits.narrow_commit_count = self.count_narrow_commits(action);
         let commits = &mut self.commits;
         (commits.threshold, commits.wiped_servers) = (self.threshold, ServerSet::default());
         commits.revoked_count = self.revocations.client_orders.len() as u32;

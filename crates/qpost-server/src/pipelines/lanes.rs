@@ -40,13 +40,24 @@ pub fn check_participants(attempt: &Attempt<'_>, participants: &ServerSet) -> Re
     Ok(())
 }
 
-/// Returns the session and its lanes.
+/// Returns whether a shuffle has wide lanes if its own participants suffice.
+pub fn allows_wide_shuffle(attempt: &Attempt<'_>) -> bool {
+    attempt.state.allows_wide_lanes(attempt.id.round, attempt.id.index.into())
+}
+
+/// Returns the session and its lanes. They are wide if `allows_wide_lanes`, and `manifest` has the spare servers.
 pub fn start_session<'a, Inputs: Serialize>(
     attempt: &'a Attempt<'_>,
     manifest: &Manifest<Inputs>,
+    allows_wide_lanes: bool,
 ) -> (AttemptSession<'a>, Lanes) {
     let (state, participant_count) = (attempt.state, manifest.participants.len());
     let mut session = attempt.start_session(manifest);
+    if let Some(wide) = attempt.find_wide_lanes(manifest).filter(|_| allows_wide_lanes) {
+        attempt.record_wide_lanes();
+        session.require_receivers(wide.receiver_count);
+        return (session, wide.lanes);
+    }
     session.set_quorum(get_receiver_quorum(state.members.len(), participant_count, state.threshold));
     (session, choose_lanes(attempt, participant_count))
 }

@@ -49,3 +49,4 @@ mod traffic;
 mod traffic_limit;
 mod used_invitations;
 mod whole_rows;
+mod wide_lanes;

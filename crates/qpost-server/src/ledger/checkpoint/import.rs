@@ -273,6 +273,7 @@ fn import_commits(old: &V3State) -> Commits {
         repeated_failure_round: old.extension.repeated_failure_round,
         recent_rounds: old.recent_seal_rounds.clone(),
         stranded_end_round: 0,
+        narrow_commit_count: qpost_protocol::parameters::HEALTHY_COMMIT_COUNT,
     }
 }
 

@@ -236,6 +236,7 @@ impl LedgerState {
             lanes: 1,
             transcript: [0; 32],
             attempt_count: 1,
+            has_spare_servers: false,
             result,
             cell_ids: Vec::new(),
         };

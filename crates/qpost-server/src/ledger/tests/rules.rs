@@ -226,3 +226,31 @@ fn next_epoch_does_not_shorten_the_overlap_of_the_previous_one() {
     };
     assert_eq!([7, 8, 9, 11].map(list_epochs), [&[0, 1, 2][..], &[0, 1, 2], &[1, 2], &[2]]);
 }
+
+/// Commits the state's round, or a later one, and returns whether the next round's first attempt may have wide lanes.
+fn commit_attempt(state: &mut LedgerState, skipped_count: u64, attempt_count: u32, has_spare_servers: bool) -> bool {
+    state.round += skipped_count;
+    let mut block = state.create_action_block(&state.get_member_set());
+    block.action = block.action.map(|action| Action { attempt_count, has_spare_servers, ..action });
+    *state = state.apply_block(&block).unwrap();
+    assert!(!state.allows_wide_lanes(state.round, 1) && !state.allows_wide_lanes(state.round + 1, 0));
+    state.allows_wide_lanes(state.round, 0)
+}
+
+#[test]
+fn wide_lanes_return_8_commits_after_a_lack_of_spares_and_64_after_their_failure() {
+    let mut state = create_genesis_state(10);
+    assert!(!state.allows_wide_lanes(0, 0) && commit_attempt(&mut state, 0, 1, true));
+    for (commits, expected_count) in [
+        (&[(0, 1, false)][..], 8),
+        (&[(0, 1, false), (0, 2, true)], 8),
+        (&[(0, 2, true)], 64),
+        (&[(1, 1, true)], 64),
+        (&[(0, 2, true), (0, 3, false)], 63),
+    ] {
+        for &(skipped_count, attempt_count, has_spare_servers) in commits {
+            assert!(!commit_attempt(&mut state, skipped_count, attempt_count, has_spare_servers));
+        }
+        assert_eq!((1..100).find(|_| commit_attempt(&mut state, 0, 1, true)), Some(expected_count), "{commits:?}");
+    }
+}

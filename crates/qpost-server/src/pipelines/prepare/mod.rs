@@ -11,6 +11,7 @@ use qpost_mpc::{
 use qpost_protocol::parameters::{get_dealer_quorum, get_degree};
 use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
 use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
 
 pub use self::pool::MAX_POOL_SIZE;
 use self::pool::PreparationPool;
@@ -86,26 +87,40 @@ fn is_valid(state: &LedgerState, id: &PreparationId) -> bool {
         && id.get_degree() >= get_degree(state.threshold, min_lanes)
 }
 
-/// Returns the number of this server's unused preparations that have half of a new one's margin, and are not oversized.
+/// Returns the number of this server's unused preparations that have half of a new one's margin, are not oversized, and suit the
+/// lanes of the next shuffle.
 fn count_suitable_preparations(preparations: &Preparations, state: &LedgerState) -> u64 {
     let (last_count, client_count) = count_clients(state);
     let slot_count = last_count.midpoint(add_slot_margin(last_count)).min(client_count);
     let ids = preparations.pool.list_unused(state).into_iter().map(|preparation| preparation.get_id());
+    let ids = ids.filter(|id| !id.has_wide_grid || state.commits.narrow_commit_count == 0);
     ids.filter(|id| is_valid(state, id) && id.get_slot_count() >= slot_count && !id.is_oversized(last_count)).count()
         as u64
 }
 
+/// The leader's choice.
+#[derive(Serialize, Deserialize)]
+struct BatchDetails {
+    is_full: bool,
+    allows_wide_lanes: bool,
+}
+
 /// Computes a full batch if most servers need one, and a single preparation otherwise.
 async fn compute_batch(preparations: &Preparations, attempt: &Attempt<'_>) -> Result<Vec<Preparation>, AttemptError> {
-    let is_batch_needed =
-        |reports: &BTreeMap<ServerId, bool>| Ok(2 * reports.values().filter(|&&is_low| is_low).count() > reports.len());
+    let select_details = |reports: &BTreeMap<ServerId, bool>| {
+        Ok(BatchDetails {
+            is_full: 2 * reports.values().filter(|&&is_low| is_low).count() > reports.len(),
+            // The servers can be at different stages, and the ledger does not record failed preparations.
+            allows_wide_lanes: attempt.state.commits.narrow_commit_count == 0 && !attempt.has_recent_wide_failure(),
+        })
+    };
     let is_low = preparations.is_pool_low(attempt.state);
-    let manifest = attempt.agree_on_manifest(&is_low, |_| true, is_batch_needed).await?;
+    let manifest = attempt.agree_on_manifest(&is_low, |_| true, select_details).await?;
     let ((mut session, lanes), (last_count, client_count)) =
-        (start_session(attempt, &manifest), count_clients(attempt.state));
+        (start_session(attempt, &manifest, manifest.inputs.allows_wide_lanes), count_clients(attempt.state));
     let (first_serial, cell_count) =
         (attempt.id.round * MAX_BATCH_SIZE + 1, add_slot_margin(last_count).min(client_count));
-    let serials = first_serial..first_serial + if manifest.inputs { choose_batch_size(cell_count) } else { 1 };
+    let serials = first_serial..first_serial + if manifest.inputs.is_full { choose_batch_size(cell_count) } else { 1 };
     Ok(prepare_shuffles(&mut session, lanes, cell_count, serials).await?)
 }
 
@@ -153,6 +168,7 @@ pub fn select_preparations<'a>(
     attempt: &Attempt<'_>,
     pools: impl Iterator<Item = (ServerId, &'a Vec<PreparationId>)>,
     submission_count: usize,
+    has_wide_lanes: bool,
 ) -> Vec<(PreparationId, ServerSet)> {
     let (state, mut candidates) = (attempt.state, BTreeMap::<PreparationId, ServerSet>::new());
     for (holder, pool) in pools {
@@ -161,19 +177,25 @@ pub fn select_preparations<'a>(
     // Byzantine servers could otherwise fail every attempt by claiming a preparation that too few others hold.
     let spare_count = if attempt.id.index < 2 { state.threshold / 4 } else { state.threshold };
     candidates.retain(|id, holders| {
-        is_valid(state, id) && holders.len() >= get_dealer_quorum(state.threshold, id.get_degree()) + spare_count
+        is_valid(state, id)
+            && (has_wide_lanes || !id.has_wide_grid)
+            && holders.len() >= get_dealer_quorum(state.threshold, id.get_degree()) + spare_count
     });
     let sufficient = candidates.iter().filter(|(id, _)| id.get_slot_count() >= submission_count);
     if let Some((&id, holders)) = sufficient.min_by_key(|(id, _)| id.is_oversized(submission_count)) {
         return vec![(id, holders.clone())];
     }
-    let (newest, mut selected) = (candidates.keys().next_back().copied(), Vec::new());
-    for (id, holders) in candidates.into_iter().filter(|(id, _)| newest.is_some_and(|newest| id.is_compatible(&newest)))
-    {
-        selected.push((id, holders));
-        if selected.iter().map(|(id, _)| id.get_slot_count()).sum::<usize>() >= submission_count {
-            return selected;
+    let select_compatible = |newest: &PreparationId| {
+        let (mut selected, mut slot_count) = (Vec::new(), 0);
+        for (&id, holders) in candidates.iter().filter(|(id, _)| id.is_compatible(newest)) {
+            selected.push((id, holders.clone()));
+            slot_count += id.get_slot_count();
+            if slot_count >= submission_count {
+                return Some(selected);
+            }
         }
-    }
-    Vec::new()
+        None
+    };
+    // The newest preparation of a batch with wide lanes has another grid than the others.
+    candidates.keys().rev().take(2).find_map(select_compatible).unwrap_or_default()
 }

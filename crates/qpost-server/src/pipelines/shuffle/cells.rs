@@ -19,7 +19,7 @@ use crate::attempt::{Attempt, AttemptError};
 use crate::entry::reconstruct_forwarded_pieces;
 use crate::inputs::{InputManifest, InputReport, ManifestFault};
 use crate::ledger::LedgerView;
-use crate::pipelines::lanes::{check_participants, count_awaited_servers, start_session};
+use crate::pipelines::lanes::{allows_wide_shuffle, check_participants, count_awaited_servers, start_session};
 use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 
 /// What a server holds besides submissions.
@@ -53,7 +53,8 @@ fn select_inputs(
     let selections = select_submissions(attempt, reports);
     let submission_count = selections.values().map(|selection| selection.inputs.len()).sum();
     let pools = reports.iter().map(|(&id, report)| (id, &report.details.preparations));
-    let preparations = select_preparations(attempt, pools, submission_count);
+    let has_wide_lanes = allows_wide_shuffle(attempt) && attempt.expects_wide_lanes(reports);
+    let preparations = select_preparations(attempt, pools, submission_count, has_wide_lanes);
     let mailbox_holders = reports.iter().filter(|(_, own)| own.details.has_mailboxes).map(|(&id, _)| id).collect();
     let recovery_reports = reports.iter().map(|(&id, report)| (id, report.details.recovery));
     let recovery = Recovery::from_reports(attempt.state, &mailbox_holders, &recovery_reports.collect());
@@ -117,7 +118,7 @@ pub async fn run_shuffle(
 
     tracing::debug!(round, preparation_count = preparations.len(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
-    let (mut session, lanes) = start_session(attempt, &manifest);
+    let (mut session, lanes) = start_session(attempt, &manifest, allows_wide_shuffle(attempt));
     let shuffle = async {
         if let Some(recovery) = recovery {
             let shares = tagged_shares.as_ref();
@@ -131,5 +132,5 @@ pub async fn run_shuffle(
     check_participants(attempt, participants).map_err(|reason| manifest.describe_refusal(reason))?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     let cell_ids = list_cell_ids(submissions, &rejections);
-    build_result(attempt, manifest.participants, (round, accepted, rejected), cell_ids, serial, output)
+    build_result(attempt, &manifest, (round, accepted, rejected), cell_ids, serial, output)
 }

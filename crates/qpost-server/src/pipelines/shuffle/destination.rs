@@ -7,7 +7,7 @@ use qpost_protocol::codec::{encode, hash_value};
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
 
-use crate::attempt::{Attempt, AttemptError};
+use crate::attempt::{Attempt, AttemptError, Manifest};
 use crate::ledger::{Action, LedgerState, RoundResult};
 use crate::pipelines::lanes::has_recent_failures;
 
@@ -54,9 +54,9 @@ pub fn build_empty_destination(attempt: &Attempt<'_>) -> Destination {
 }
 
 /// `cell_ids` is parallel to `accepted`, or empty.
-pub fn build_result(
+pub fn build_result<Inputs>(
     attempt: &Attempt<'_>,
-    participants: ServerSet,
+    manifest: &Manifest<Inputs>,
     (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
     mut cell_ids: Vec<Fp>,
     preparation_serial: u64,
@@ -68,7 +68,16 @@ pub fn build_result(
     // The senders of the omitted identifiers resend their mail. That needs over 30,000 cells in one commit.
     cell_ids.truncate(MAX_ACTION_BYTES.saturating_sub(encode(&result).len()) / size_of::<Fp>());
     let lanes = body_layout.lanes.max(mailbox_layout.lanes);
-    let action = Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, result, cell_ids };
+    let action = Action {
+        stage: attempt.id.stage,
+        participants: manifest.participants.clone(),
+        lanes,
+        transcript,
+        attempt_count,
+        has_spare_servers: attempt.find_wide_lanes(manifest).is_some(),
+        result,
+        cell_ids,
+    };
     match attempt.state.find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {
         Some(quorum) => Err(AttemptError::TooFewHolders { shares: "results", holder_count: holders.len(), quorum }),
         None => Ok((action, shares)),

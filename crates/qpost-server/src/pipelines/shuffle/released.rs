@@ -36,11 +36,11 @@ pub async fn run_completion(
         encode_stamp(seal.accepted.iter_rounds().map(|(round, _)| round).fold(seal.round, u64::min)..=seal.round);
 
     rounds.context.report_phase(seal.round, Phase::Shuffle);
-    let (mut session, lanes) = start_session(attempt, &manifest);
+    let (mut session, lanes) = start_session(attempt, &manifest, false);
     let output = complete_sealed_round(&mut session, lanes, (seal.layout, holders, shares), stamp, destination).await?;
     build_result(
         attempt,
-        manifest.participants,
+        &manifest,
         (seal.round, seal.accepted.clone(), SubmissionSet::default()),
         Vec::new(),
         0,
