@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 
 use qpost_field::dense;
 use qpost_protocol::code::Code;
-use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
+use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, get_degree};
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 
 use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{ELEMENT_BYTES, get_spare_count};
-use crate::publish::Delivery;
+use crate::publish::{Delivery, DeliveryInputs, get_merged_layout};
 use crate::shuffle::{Basis, Grid, TERM_COUNT, list_grid_lanes, list_stages};
-use crate::{BodyLayout, Lanes, Layout, Step, balance_lanes, choose_batch_size};
+use crate::{BodyLayout, Lanes, Layout, MailboxLayout, Step, balance_lanes, choose_batch_size};
 
 /// The headers, masks and check that a layer sends to each other server.
 const LAYER_BYTES_PER_PEER: usize = 70;
@@ -254,19 +254,24 @@ impl Traffic {
         (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 4);
     }
 
-    fn add_delivery(&mut self, [block_count, plane_count]: [usize; 2], client_capacity: usize) {
-        let lanes = self.lanes;
-        let delivery =
-            Delivery::choose(client_capacity, self.get_layout([1, block_count, plane_count], lanes.product), lanes);
+    fn add_delivery(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) {
+        let (lanes, digits) = (self.lanes, self.get_layout([1, block_count, plane_count], self.lanes.product));
+        let Layout { lanes: mailbox_lanes, degree, .. } = self.get_layout([1, 1, MAILBOX_ELEMENTS], lanes.mailbox);
+        let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set: SumSet::All };
+        let inputs = DeliveryInputs { client_count, digits, previous: Some(previous), allows_merging: true };
+        let delivery = Delivery::choose(inputs, lanes);
         let ((high_count, low_count), area) = (delivery.get_rectangle_counts(), delivery.get_lanes());
-        let sources = [
-            self.get_layout([(high_count + low_count) * block_count, area, plane_count], lanes.product),
-            self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox),
-        ];
-        self.add_dealings(
-            Step::Addresses,
-            &sources.map(|source| Transposition { source, lanes: area, surplus_count: 0 }),
-        );
+        let sides = [(high_count, 0), (low_count, digits.lanes)].map(|(count, first_lane)| Layout {
+            plane_count: count * block_count,
+            row_count: area,
+            first_lane,
+            ..digits
+        });
+        let mut sources =
+            get_merged_layout(sides).filter(|_| delivery.is_merged).map_or(sides.into(), |layout| vec![layout]);
+        sources.push(self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox));
+        let describe_source = |source| Transposition { source, lanes: area, surplus_count: 0 };
+        self.add_dealings(Step::Addresses, &Vec::from_iter(sources.into_iter().map(describe_source)));
         let mailboxes = self.describe_product([high_count * low_count, MAILBOX_ELEMENTS, area], lanes.mailbox);
         self.add_dealings(Step::Mailboxes, &[mailboxes]);
     }

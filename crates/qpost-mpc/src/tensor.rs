@@ -22,7 +22,7 @@ pub struct Layout {
     pub lanes: usize,
     /// The degree of each sharing.
     pub degree: usize,
-    /// The index of the first lane's point. It is nonzero only in the selectors of polls.
+    /// The index of the first lane's point. It is nonzero only in the selectors of polls, and in the low digits.
     pub first_lane: usize,
 }
 

@@ -10,14 +10,15 @@ use qpost_field::{Fp, Prf};
 use qpost_protocol::ServerSet;
 use qpost_protocol::cell::{combine_digits, split_address};
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
-use qpost_protocol::parameters::CellLayout;
+use qpost_protocol::parameters::{CellLayout, get_dealer_quorum, get_degree};
 
+use super::merging::{get_merged_layout, merge_tensors, split_transposition};
 use super::{MailboxLayout, MailboxShares};
 use crate::coin::draw_challenges;
-use crate::layer::Shared;
+use crate::layer::{Shared, get_spare_count, take_array};
 use crate::products::weights::{combine_planes, create_unit_weights, gather_weights, multiply_pairs};
-use crate::products::{Equation, Factors, LeftFactor, PowerFamily, evaluate_polynomials};
-use crate::{Lanes, Layout, Tensor, balance_lanes};
+use crate::products::{Equation, Factors, LeftFactor, PowerFamily, ProductChecks, evaluate_polynomials};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// The mailboxes of the latest commit.
 pub struct PreviousMailboxes {
@@ -48,12 +49,22 @@ impl PreviousSums {
 
 /// The addresses of the cells.
 pub(crate) struct Addresses {
-    /// `[digit, b; i]`: the elements of the high digit times the cell's position, and then those of the low digit.
-    pub digits: Shared,
-    /// The elements of the high digit.
-    pub high_digit_base: usize,
+    /// Each `[element, b; i]`: the high digit times the cell's position, and the low digit.
+    pub digits: [Shared; 2],
     /// The sums of a mailbox, with the locator of each (b, i).
     pub families: Vec<PowerFamily>,
+}
+
+/// What the choice of a [`Delivery`] depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct DeliveryInputs {
+    pub client_count: usize,
+    /// The layout of the high digit.
+    pub digits: Layout,
+    /// The layout of the previous mailboxes, if they are reshared.
+    pub previous: Option<MailboxLayout>,
+    /// Whether the digits have adjacent lanes, and are dealt without syndromes.
+    pub allows_merging: bool,
 }
 
 /// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
@@ -62,26 +73,42 @@ pub(crate) struct Delivery {
     client_count: usize,
     high_lanes: usize,
     low_lanes: usize,
+    /// Whether both digits are dealt as [one sharing](super::merging).
+    pub is_merged: bool,
 }
 
 impl Delivery {
-    /// Returns the arrangement with the fewest bytes, for addresses of layout `digits`.
-    pub fn choose(client_count: usize, digits: Layout, lanes: Lanes) -> Self {
-        let sharing_count = digits.row_count * digits.get_tile_count();
-        let Lanes { product: max_lanes, mailbox: mailbox_lanes, .. } = lanes;
+    /// Returns the arrangement with the fewest bytes.
+    pub fn choose(
+        DeliveryInputs { client_count, digits, previous, allows_merging }: DeliveryInputs,
+        lanes: Lanes,
+    ) -> Self {
+        let (threshold, sharing_count) = (digits.degree + 1 - digits.lanes, digits.row_count * digits.get_tile_count());
         let CellLayout { high_digit_base: high_base, low_digit_base } = CellLayout::from_capacity(client_count);
-        let create_candidate = |high_limit: usize| {
+        let create_candidate = |high_limit: usize, is_merged| {
             let high_lanes = balance_lanes(high_base, high_limit);
-            let low_lanes = balance_lanes(low_digit_base, max_lanes / high_lanes);
-            Self { client_count, high_lanes, low_lanes }
+            let low_lanes = balance_lanes(low_digit_base, lanes.product / high_lanes);
+            Self { client_count, high_lanes, low_lanes, is_merged }
         };
-        let count_sharings = |candidate: &Self| {
-            let (high_count, low_count) = candidate.get_rectangle_counts();
-            // The mailboxes are reshared linearly and then as a product, which has twice the dealers.
-            high_count * low_count * 3 * MAILBOX_ELEMENTS.div_ceil(mailbox_lanes)
-                + (high_count + low_count) * sharing_count
+        let count_dealings = |candidate: &Self| {
+            let ((high_count, low_count), spare_count) =
+                (candidate.get_rectangle_counts(), get_spare_count(5 * threshold));
+            let (side_count, digit_degree) = match candidate.is_merged {
+                true => (high_count.max(low_count), digits.degree + digits.lanes),
+                false => (high_count + low_count, digits.degree),
+            };
+            let (row_count, degree) = previous.map_or((0, 0), |layout| (layout.get_row_count(), layout.degree));
+            let product_degree = 2 * get_degree(threshold, candidate.get_lanes());
+            (side_count * sharing_count + high_count * low_count * row_count)
+                * (digit_degree.max(degree) + 1 + spare_count)
+                + high_count * low_count * MAILBOX_ELEMENTS.div_ceil(lanes.mailbox) * (product_degree + 1 + spare_count)
         };
-        (1..=max_lanes).map(create_candidate).min_by_key(count_sharings).unwrap_or(create_candidate(1))
+        // The test of a merged reshare must need no more dealers than a product does.
+        let can_merge = allows_merging
+            && get_dealer_quorum(threshold, digits.degree + digits.lanes) <= lanes.get_product_quorum(threshold);
+        let candidates =
+            (1..=lanes.product).flat_map(|limit| [false, can_merge].map(|each| create_candidate(limit, each)));
+        candidates.min_by_key(count_dealings).unwrap_or(create_candidate(1, false))
     }
 
     pub fn get_lanes(&self) -> usize {
@@ -127,32 +154,53 @@ impl Delivery {
         PreviousSums { shares: Shared::new(source_layout, holders, source), indices }
     }
 
-    /// Turns `addresses` into `[(side, b), lane; i]`. There is one side for each range of `high_lanes` high digits, then
-    /// one for each range of `low_lanes` low digits.
-    pub fn arrange_digits(&self, Addresses { digits, high_digit_base, .. }: &Addresses) -> Shared {
+    /// Turns each of `digits` into `[(side, b), lane; i]`. A side is a range of `high_lanes` high digits, or of `low_lanes` low ones.
+    fn arrange_digits(&self, [high, low]: &[Shared; 2]) -> [Shared; 2] {
         let (high_count, low_count) = self.get_rectangle_counts();
-        let Layout { plane_count, row_count: block_count, .. } = digits.get_layout();
-        let get_source = |plane: usize, lane: usize| {
-            let side = plane / block_count;
-            let digit = match side.checked_sub(high_count) {
-                None => (0..*high_digit_base).nth(side * self.high_lanes + lane / self.low_lanes),
-                Some(side) => (*high_digit_base..plane_count).nth(side * self.low_lanes + lane % self.low_lanes),
+        let sides = [(high, high_count, self.high_lanes, self.low_lanes), (low, low_count, self.low_lanes, 1)];
+        sides.map(|(digit, side_count, side_length, stride)| {
+            let Layout { plane_count, row_count: block_count, .. } = digit.get_layout();
+            let get_source = |plane: usize, lane: usize| {
+                let element = plane / block_count * side_length + lane / stride % side_length;
+                (element < plane_count).then_some((element, plane % block_count))
             };
-            Some((digit?, plane % block_count))
-        };
-        digits
-            .as_ref()
-            .map(|digits| digits.gather_rows((high_count + low_count) * block_count, self.get_lanes(), get_source))
+            digit.as_ref().map(|digit| digit.gather_rows(side_count * block_count, self.get_lanes(), get_source))
+        })
     }
 
-    /// Returns the factors of `previous` plus the new power sums, `[rectangle, e; lane]`. `digits` is
-    /// `[(side, b), i; lane]`.
-    pub fn factor_mailboxes(&self, digits: Tensor, families: Vec<PowerFamily>, previous: Option<Tensor>) -> Factors {
-        let (high_count, low_count) = self.get_rectangle_counts();
-        let sides = digits.reshape_planes(high_count + low_count);
-        let [tensor, right] =
-            [0..high_count, high_count..high_count + low_count].map(|range| sides.slice_planes(range));
-        Factors::new(LeftFactor::Powers { tensor, families, row_count: MAILBOX_ELEMENTS }, right).with_addend(previous)
+    /// Replicates the digits, and transposes the `previous` mailboxes. Returns the factors of their sum with the new power
+    /// sums, `[rectangle, e; lane]`.
+    pub(super) async fn factor_mailboxes<C: Channel>(
+        &self,
+        session: &mut Session<C>,
+        checks: &mut ProductChecks,
+        Addresses { digits, families }: &Addresses,
+        previous: Option<&PreviousSums>,
+    ) -> Result<Shared<Factors>, MpcError> {
+        let ([high, low], own_point) = (self.arrange_digits(digits), session.get_own_point());
+        let layouts = [high.get_layout(), low.get_layout()];
+        let merged_layout = get_merged_layout(layouts).filter(|_| self.is_merged);
+        let mut sources = match merged_layout {
+            Some(layout) => vec![high.zip(low).map(|(high, low)| merge_tensors([&high, &low], layout, own_point))],
+            None => vec![high, low],
+        };
+        sources.extend(previous.map(|sums| sums.shares.clone()));
+        let sources = sources.into_iter().map(|source| (source, self.get_lanes())).collect();
+        let results = checks.run_linear_layer(session, Step::Addresses, sources).await?;
+        Ok(Shared::zip_all(results).map(|mut results| {
+            let addend = previous.and_then(|previous| Some(previous.pad_sums(&results.pop()?)));
+            let [high, low] = match merged_layout {
+                Some(_) => split_transposition(&results.remove(0), layouts),
+                None => take_array(&mut results),
+            };
+            let (high_count, low_count) = self.get_rectangle_counts();
+            let (tensor, families) = (high.reshape_planes(high_count), families.clone());
+            Factors::new(
+                LeftFactor::Powers { tensor, families, row_count: MAILBOX_ELEMENTS },
+                low.reshape_planes(low_count),
+            )
+            .with_addend(addend)
+        }))
     }
 
     /// Returns the equation that `mailboxes` are `previous`, both `[rectangle, lane; e]`, plus the cells of `addresses`.
@@ -179,24 +227,21 @@ impl Delivery {
             equation.add_sum(shares, [weights[0], weights[1], &exponents]);
         }
 
-        let &Addresses { ref digits, high_digit_base, ref families } = addresses;
-        let layout @ Layout { plane_count, column_count, lanes, .. } = digits.get_layout();
+        let Addresses { digits: [high, low], families } = addresses;
+        let layout @ Layout { column_count, lanes, .. } = high.get_layout();
         let values = evaluate_polynomials(exponents, families);
         let values = Tensor::from_public_values(
             Layout { plane_count: values.row_count(), degree: lanes - 1, ..layout },
             own_point,
             |challenge, block, index| values[(challenge, block * column_count + index)],
         );
-        let digit_weights = [
-            gather_weights(&multiply_pairs(high_sides, high_lanes), plane_count, |plane| {
-                (0..high_digit_base).nth(plane)
-            }),
-            gather_weights(&multiply_pairs(low_sides, low_lanes), plane_count, |plane| {
-                plane.checked_sub(high_digit_base)
-            }),
-        ];
-        let factors = digits.as_ref().map(|digits| {
-            let [high, low] = digit_weights.map(|weights| combine_planes(digits, &weights));
+        let factors = high.as_ref().zip(low.as_ref()).map(|(high, low)| {
+            let [high, low] =
+                [(high, high_sides, high_lanes), (low, low_sides, low_lanes)].map(|(digit, sides, lanes)| {
+                    let weights = multiply_pairs(sides, lanes);
+                    let get_source = |plane| (plane < weights.column_count()).then_some(plane);
+                    combine_planes(digit, &gather_weights(&weights, digit.get_layout().plane_count, get_source))
+                });
             [high.multiply_elements(&values), low]
         });
         equation.add_product(factors, create_unit_weights(column_count));
@@ -227,8 +272,12 @@ mod tests {
             [1, 2, 17, 300, 5000].into_iter().flat_map(|count| [1, 2, 9, 75].map(|lanes| (count, lanes)))
         {
             let delivery = Delivery::choose(
-                client_count,
-                Layout::new([1, 256, 1], 1, 1),
+                DeliveryInputs {
+                    client_count,
+                    digits: Layout::new([1, 256, 1], 1, 1),
+                    previous: None,
+                    allows_merging: true,
+                },
                 Lanes { product: max_lanes, check: 1, body: max_lanes, mailbox: max_lanes },
             );
             let (high_count, low_count) = delivery.get_rectangle_counts();

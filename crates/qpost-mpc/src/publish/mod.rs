@@ -4,6 +4,7 @@ mod authentication;
 mod deliver;
 mod entries;
 mod mailbox;
+mod merging;
 mod rows;
 
 use std::ops::Range;
@@ -15,9 +16,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::authentication::{RoundTags, authenticate_round, recover_mailboxes, recover_rows};
 pub use self::deliver::PreviousMailboxes;
-pub(crate) use self::deliver::{Addresses, Delivery};
+pub(crate) use self::deliver::{Addresses, Delivery, DeliveryInputs};
 pub(crate) use self::entries::{assemble_bodies, replace_tags};
 pub use self::mailbox::{MailboxLayout, MailboxShares};
+pub(crate) use self::merging::get_merged_layout;
 pub use self::rows::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use crate::error::require_argument;
 use crate::layer::{Request, Shared};
@@ -142,16 +144,16 @@ pub(crate) async fn deliver_cells<C: Channel>(
     addresses: Addresses,
     mut destination: Destination,
 ) -> Result<RoundOutput, MpcError> {
-    let delivery = Delivery::choose(destination.client_capacity, addresses.digits.get_layout(), lanes);
+    let digits = addresses.digits.each_ref().map(Shared::get_layout);
+    let inputs = DeliveryInputs {
+        client_count: destination.client_capacity,
+        digits: digits[0],
+        previous: destination.mailboxes.as_ref().map(|mailboxes| mailboxes.layout),
+        allows_merging: !session.config.is_robust && get_merged_layout(digits).is_some(),
+    };
+    let delivery = Delivery::choose(inputs, lanes);
     let previous = destination.mailboxes.take().map(|mailboxes| delivery.arrange_previous(mailboxes));
-    let sources =
-        [delivery.arrange_digits(&addresses)].into_iter().chain(previous.iter().map(|sums| sums.shares.clone()));
-    let sources = sources.zip([delivery.get_lanes(); 2]).collect();
-    let factors =
-        Shared::zip_all(checks.run_linear_layer(session, Step::Addresses, sources).await?).map(|mut results| {
-            let previous = previous.as_ref().map(|previous| previous.pad_sums(&results[1]));
-            delivery.factor_mailboxes(results.remove(0), addresses.families.clone(), previous)
-        });
+    let factors = delivery.factor_mailboxes(session, &mut checks, &addresses, previous.as_ref()).await?;
 
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
     destination.require_holders(session, bodies.get_holders().clone(), [body_layout.lanes, lanes.mailbox]);

@@ -10,7 +10,7 @@ use qpost_protocol::parameters::CellLayout;
 use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
 
 use super::grid::Slot;
-use crate::layer::Shared;
+use crate::layer::{Request, Shared};
 use crate::products::{Factors, LeftFactor, PowerFamily};
 use crate::publish::Addresses;
 use crate::{Layout, Tensor};
@@ -33,31 +33,35 @@ impl Bypass {
         Factors::new(LeftFactor::Diagonal(positions), high_digit.concatenate_planes(&used_slots))
     }
 
-    /// Returns the low digit, the tag and the mask of `cells`, `[w, i; b]`.
-    pub fn select_other_elements(&self, cells: &Tensor) -> Tensor {
+    /// Requests the transpositions of the low digit, and of the tag and the mask, of `cells`, `[w, i; b]`. The low digit gets
+    /// the lanes after those of the high digit, so that the delivery can merge them.
+    pub fn request_other_elements(&self, cells: &Shared, lanes: usize) -> [Request; 2] {
         let low_digit = self.cell_layout.get_low_digit_index()..self.cell_layout.get_element_count();
-        let elements = Vec::from_iter(low_digit.chain([TAG_INDEX, MASK_INDEX]));
-        cells.gather_rows(elements.len(), cells.get_layout().row_count, |index, plane| Some((elements[index], plane)))
+        let entries = cells.as_ref().map(|cells| {
+            cells.gather_rows(2, cells.get_layout().row_count, |index, plane| {
+                Some(([TAG_INDEX, MASK_INDEX][index], plane))
+            })
+        });
+        [
+            Request::transpose(cells.as_ref().map(|cells| cells.slice_planes(low_digit)), lanes).with_first_lane(lanes),
+            Request::transpose(entries, lanes),
+        ]
     }
 
-    /// Turns the transpositions of the two into the addresses, and the entries `[2, b; i]`: the tag, and x plus the mask.
-    pub fn combine_results(&self, products: Shared, others: Shared) -> (Addresses, Shared) {
-        let CellLayout { high_digit_base, low_digit_base } = self.cell_layout;
-        let (layout, results) = (products.get_layout(), products.zip(others));
-        let digits = results.as_ref().map(|(products, others)| {
-            products.slice_planes(0..high_digit_base).concatenate_planes(&others.slice_planes(0..low_digit_base))
-        });
-        let entries = results.map(|(products, others)| {
-            let [tags, mut masks] =
-                [low_digit_base, low_digit_base + 1].map(|plane| others.slice_planes(plane..plane + 1));
+    /// Turns the results of both into the addresses, and the entries `[2, b; i]`: the tag, and x plus the mask.
+    pub fn combine_results(&self, products: Shared, [low_digit, entries]: [Shared; 2]) -> (Addresses, Shared) {
+        let (layout, high_digit_base) = (products.get_layout(), self.cell_layout.high_digit_base);
+        let digits = [products.as_ref().map(|products| products.slice_planes(0..high_digit_base)), low_digit];
+        let entries = products.zip(entries).map(|(products, entries)| {
+            let mut masks = entries.slice_planes(1..2);
             masks.add_tensor(&products.slice_planes(high_digit_base..high_digit_base + 1));
-            tags.concatenate_planes(&masks)
+            entries.slice_planes(0..1).concatenate_planes(&masks)
         });
         let families = vec![
             PowerFamily { rows: SENDER_SUMS, points: self.list_locators(layout, |id| get_sender_locator(id.client)) },
             PowerFamily { rows: CELL_SUMS, points: self.list_locators(layout, get_cell_locator) },
         ];
-        (Addresses { digits, high_digit_base, families }, entries)
+        (Addresses { digits, families }, entries)
     }
 
     /// Returns the locator of each (b, i) of `layout`.

@@ -160,17 +160,16 @@ async fn run_first_stage<C: Channel>(
         let plane_count = part.get_layout().plane_count;
         part.gather_rows(plane_count, stripe_count * block_size, |plane, row| Some((plane, row % block_size)))
     };
-    requests
-        .insert(0, Request::transpose_factor(lanes, cells.as_ref().map(|cells| bypass.select_other_elements(cells))));
+    requests.splice(..0, bypass.request_other_elements(cells, lanes.fit_columns(input_plane_count)));
     requests.extend(
         second_permutations.iter().map(|part| Request::transpose_factor(lanes, part.as_ref().map(repeat_blocks))),
     );
     let mut checks = ProductChecks::new(lanes);
     let mut results = checks.run_layer(session, Step::FirstStage, &products, requests).await?;
     let permutations = results.split_off(results.len() - second_permutations.len());
-    let (permutations, other_results) = (Shared::zip_all(permutations).map(build_block_diagonal), results.split_off(3));
-    let [cells, products, other_elements] = take_array(&mut results);
-    let (addresses, entries) = bypass.combine_results(products, other_elements);
+    let (permutations, other_results) = (Shared::zip_all(permutations).map(build_block_diagonal), results.split_off(4));
+    let [cells, products, low_digit, entries] = take_array(&mut results);
+    let (addresses, entries) = bypass.combine_results(products, [low_digit, entries]);
     Ok((
         FirstStageResult { stage: SecondStage { cells, permutations, stripe_count, checks }, addresses, entries },
         other_results,

@@ -89,7 +89,10 @@ pub async fn complete_sealed_round<C: Channel>(
         let indices = (0..block_count).flat_map(|block| (0..block_size).map(move |index| index * block_count + block));
         let points = indices.map(|index| encode_position(Position::from_linear_index(first_index + index as u64)));
         let families = vec![PowerFamily { rows: POWER_SUMS, points: points.collect() }];
-        let addresses = Addresses { digits, high_digit_base: cell_layout.high_digit_base, families };
+        let CellLayout { high_digit_base: high_base, low_digit_base } = cell_layout;
+        let digits = [0..high_base, high_base..high_base + low_digit_base]
+            .map(|planes| digits.as_ref().map(|digits| digits.slice_planes(planes)));
+        let addresses = Addresses { digits, families };
         deliver_cells(session, lanes, stage.checks, bodies, addresses, destination).await
     };
     let result = deliver.await;

@@ -19,12 +19,13 @@ const LANES: Lanes = Lanes { product: 4, check: 2, body: 3, mailbox: 4 };
 const CLIENT_COUNT: usize = 60;
 const RECIPIENT_COUNT: usize = 9;
 /// Each deferred reshare, by its step and its index in the layer.
-const RESHARES: [(Step, usize); 6] = [
+const RESHARES: [(Step, usize); 7] = [
     (Step::FirstStage, 0),
     (Step::FirstStage, 1),
     (Step::SecondStage, 0),
     (Step::Addresses, 0),
     (Step::Addresses, 1),
+    (Step::Addresses, 2),
     (Step::Mailboxes, 0),
 ];
 
@@ -48,6 +49,15 @@ async fn deliver_cells(
     network: &mut MemoryNetwork,
     preparations: &BTreeMap<ServerId, Preparation>,
     are_dummies: bool,
+) -> BTreeMap<ServerId, Result<MailboxShares, MpcError>> {
+    deliver_with_lanes(network, preparations, are_dummies, (LANES, true)).await
+}
+
+async fn deliver_with_lanes(
+    network: &mut MemoryNetwork,
+    preparations: &BTreeMap<ServerId, Preparation>,
+    are_dummies: bool,
+    (lanes, has_mailboxes): (Lanes, bool),
 ) -> BTreeMap<ServerId, Result<MailboxShares, MpcError>> {
     let (servers, mut rng) = (list_servers(), ChaCha20Rng::seed_from_u64(1));
     let (cell_layout, degree) = (CellLayout::from_capacity(CLIENT_COUNT), THRESHOLD + LANES.product - 1);
@@ -76,7 +86,7 @@ async fn deliver_cells(
             PreparedShuffle { id: preparation.get_id(), holders: servers.clone(), shares: Some(preparation) };
         let layout = MailboxLayout { client_count: CLIENT_COUNT, lanes: LANES.mailbox, degree, sum_set: SumSet::All };
         let shares = MailboxShares::new(layout, vec![Fp::ZERO; CLIENT_COUNT * layout.get_row_count()].into());
-        let mailboxes = Some(PreviousMailboxes { layout, holders: servers.clone(), shares });
+        let mailboxes = has_mailboxes.then(|| PreviousMailboxes { layout, holders: servers.clone(), shares });
         let destination = Destination {
             mailboxes,
             client_capacity: CLIENT_COUNT,
@@ -84,7 +94,7 @@ async fn deliver_cells(
             first_line: 0,
             spare_holder_count: 0,
         };
-        let (output, _) = shuffle_cells(session, LANES, vec![group], vec![prepared], destination).await?;
+        let (output, _) = shuffle_cells(session, lanes, vec![group], vec![prepared], destination).await?;
         Ok(output.shares.unwrap().mailboxes)
     };
     network.run_attempt(&servers, ServerId(19), THRESHOLD, protocol).await
@@ -151,5 +161,25 @@ async fn error_in_a_weighted_digit_reveals_dummies_only_without_the_secret_facto
         );
         // The product's own error reveals only itself. An error of its replication reveals a random value.
         assert_eq!(real_values == dummy_values, step == Step::FirstStage);
+    }
+}
+
+/// Without previous mailboxes, and with spare lanes, the address layer has a single source.
+#[tokio::test(start_paused = true)]
+async fn wrong_value_of_merged_digits_reveals_a_random_value_and_accuses_only_its_dealers() {
+    let (preparations, lanes) = (create_preparations().await, Lanes { product: 5, ..LANES });
+    for (index, are_dummies) in [(1, false), (0, false), (0, true)] {
+        INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index }));
+        let mut network = MemoryNetwork::new(1);
+        let get_values = record_equation_values(&mut network, THRESHOLD, LANES);
+        let results = deliver_with_lanes(&mut network, &preparations, are_dummies, (lanes, false)).await;
+        let accused = ServerSet::from_iter(network.take_evidence().iter().flat_map(|(_, own)| own.accused.iter()));
+        if index == 1 {
+            assert!(results.values().all(Result::is_ok) && accused.is_empty());
+        } else {
+            assert!(results.values().all(|result| matches!(result, Err(MpcError::NonzeroSyndrome))));
+            assert!(!accused.is_empty() && accused.is_subset(&list_byzantine_servers()));
+            assert!(!get_values().contains(&Fp::ZERO));
+        }
     }
 }

@@ -213,3 +213,12 @@ async fn a_server_with_invalid_arguments_leaves_alone() {
     assert!(matches!(results.remove(&get_server(9)), Some(Err(MpcError::InvalidArgument(_)))));
     world.commit_round(&unwrap_results(results), &messages);
 }
+
+#[tokio::test(start_paused = true)]
+async fn merged_digits_deliver_in_grids_of_one_and_of_several_tiles() {
+    for (client_count, cell_count, product) in [(9, 5, 6), (40, 100, 5), (31, 300, 7)] {
+        let mut world = World::new(25, client_count, 1);
+        world.lanes = Lanes { product, check: 2, body: 4, mailbox: 4 };
+        world.run_round(cell_count, cell_count).await;
+    }
+}
