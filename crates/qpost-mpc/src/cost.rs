@@ -17,6 +17,8 @@ use crate::{BodyLayout, Lanes, Layout, MailboxLayout, Step, balance_lanes, choos
 
 /// The headers, masks and check that a layer sends to each other server.
 const LAYER_BYTES_PER_PEER: usize = 70;
+/// One in this many participants has joined since the epoch began, and so holds no submission.
+const NEWCOMER_DIVISOR: usize = 20;
 
 /// The mean of what a server sends in the joint computations of a round, without message headers.
 #[derive(Clone, Debug)]
@@ -225,7 +227,9 @@ impl Traffic {
             ..matrices
         });
         self.add_dealings(Step::Input, &Vec::from_iter(groups.chain([matrices])));
-        self.add_opening(Step::CellIds, cell_count.div_ceil(lanes.product));
+        let symbol_bytes = cell_count.div_ceil(lanes.product) * ELEMENT_BYTES;
+        self.record_message(Step::CellIds, symbol_bytes);
+        self.add_bytes(Step::CellIds, symbol_bytes * (self.live_count / NEWCOMER_DIVISOR));
 
         let stripe_count = grid.choose_stripe_count(lanes.product);
         let (striped_size, striped_planes) =
@@ -251,7 +255,7 @@ impl Traffic {
         let message_bytes = dense::get_byte_count(bodies.get_message_elements(code));
         self.record_message(Step::Rows, message_bytes);
         self.add_bytes(Step::Rows, message_bytes * receiver_count);
-        (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 4);
+        (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 3);
     }
 
     fn add_delivery(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qpost_field::Fp;
+use qpost_field::{Elements, Fp};
 use qpost_protocol::confirmation::get_cell_id;
 use qpost_protocol::parameters::{CellLayout, get_degree};
 use qpost_protocol::poll::Nonce;
@@ -13,13 +13,13 @@ use super::grid::{Grid, Slot};
 use crate::coin::Coin;
 use crate::correction::ClientSharings;
 use crate::error::require_argument;
-use crate::layer::{ClientInputs, Request, Shared, open, run_input_layer, take_array};
+use crate::layer::{ClientInputs, Request, Shared, open_privately, run_input_layer, take_array};
 use crate::tensor::compute_lane_weights;
 use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// The submissions of one epoch. Everything but `shares`, `refuted` and `nonces` is the same on all participants.
 pub struct InputGroup {
-    /// The servers that deal first. One that lacks a submission abstains. If there are none, the attempt starts with a
+    /// The servers that deal first. One that lacks a submission fails. If there are none, the attempt starts with a
     /// correction. The caller must ensure that the honest ones have the same nonce for each submission.
     pub dealers: ServerSet,
     /// The servers that deal in a correction, which include `dealers`.
@@ -102,14 +102,15 @@ pub(super) struct Inputs {
     pub coin: Coin,
 }
 
-/// Tells all participants the cell identifiers of `group`, which are the first elements of the public nonces. No share of a
-/// cell is involved.
+/// Returns the cell identifiers of a group, which are the first elements of the public nonces. No share of a cell is involved.
 ///
-/// All honest dealers have the nonces of the sharings that they have dealt. Each sends its symbol of their Reed-Solomon
-/// code, which has up to `max_lanes` of them per codeword.
-async fn broadcast_cell_ids<C: Channel>(
+/// All honest dealers have the nonces of the sharings that they have dealt. Unless a correction has replaced the
+/// `first_dealers`, those use their own. One of them fails unless it `has_all_inputs`. Each dealer sends every other participant its symbol of
+/// their Reed-Solomon code, which has up to `max_lanes` of them per codeword.
+async fn distribute_cell_ids<C: Channel>(
     session: &mut Session<C>,
     ClientInputs { sharings, dealers, nonces }: &ClientInputs,
+    (first_dealers, has_all_inputs): (ServerSet, bool),
     max_lanes: usize,
 ) -> Result<Vec<Fp>, MpcError> {
     let lanes = balance_lanes(sharings.input_count, max_lanes.min(sharings.degree + 1));
@@ -119,8 +120,20 @@ async fn broadcast_cell_ids<C: Channel>(
         nonces.iter().skip(tile * lanes).zip(&weights).map(|(nonce, &weight)| get_cell_id(nonce) * weight).sum()
     };
     let symbols = sharings.shares.as_ref().map(|_| Tensor::from_fn(layout, encode_tile));
-    let [cell_ids] = open(session, Step::CellIds, [&Shared::new(layout, dealers.clone(), symbols)]).await?;
-    Ok(cell_ids.get_row(0, 0))
+    let informed_servers = if first_dealers == *dealers { first_dealers } else { ServerSet::default() };
+    let receivers = session.config.participants.difference(&informed_servers);
+    let symbols = Shared::new(layout, dealers.clone(), symbols)
+        .map(|symbols| receivers.iter().map(|receiver| (receiver, symbols.clone())).collect());
+    let cell_ids = match open_privately(session, Step::CellIds, symbols).await? {
+        Some(opened) => opened.get_row(0, 0),
+        None => {
+            let is_complete = has_all_inputs && nonces.len() == sharings.input_count;
+            require_argument(is_complete, "a dealer must have every submission of its group")?;
+            nonces.iter().map(get_cell_id).collect()
+        }
+    };
+    session.extend_transcript(&Elements(cell_ids.clone()));
+    Ok(cell_ids)
 }
 
 /// Reshares `groups`, in the order that the transcript seeds, and transposes `factors`.
@@ -154,12 +167,15 @@ pub(super) async fn reshare_inputs<C: Channel>(
             .map(|(shares, layout)| shares.as_ref().map(|shares| layout.arrange_shares(shares)));
         sources.chain(factors.clone()).map(|source| Request::transpose(source, block_lanes)).collect()
     };
+    let first_dealers = Vec::from_iter(
+        inputs.iter().map(|group| (group.dealers.clone(), group.sharings.get_complete_shares().is_some())),
+    );
     let (mut layer, corrections) =
         run_input_layer(session, Step::Input, &mut inputs, lanes.product, create_requests).await?;
 
     let mut cell_ids = Vec::new();
-    for group in &inputs {
-        cell_ids.extend(broadcast_cell_ids(session, group, lanes.product).await?);
+    for (group, first_dealers) in inputs.iter().zip(first_dealers) {
+        cell_ids.extend(distribute_cell_ids(session, group, first_dealers, lanes.product).await?);
     }
 
     let (mut invalid, mut unproven, mut first_index) = (BTreeSet::new(), Vec::new(), 0);
