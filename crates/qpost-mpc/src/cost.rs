@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use qpost_field::dense;
 use qpost_protocol::code::Code;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
-use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, get_degree};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBOX_RESHARE_ROUNDS, get_degree};
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 
 use crate::coin::CHALLENGE_COUNT;
@@ -36,6 +36,7 @@ pub struct Traffic {
     lanes: Lanes,
     /// The lanes of products after a failure.
     narrow_lanes: usize,
+    keeps_mailboxes: bool,
 }
 
 /// One request of a layer.
@@ -78,6 +79,7 @@ impl Traffic {
             threshold,
             lanes,
             narrow_lanes,
+            keeps_mailboxes: false,
         }
     }
 
@@ -197,12 +199,16 @@ impl Traffic {
     }
 
     /// Adds the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes. That is the mean over
-    /// the grids of a batch of preparations.
+    /// the grids of a batch of preparations, and over the rounds that keep the mailboxes.
     pub fn add_round(&mut self, cell_count: usize, client_capacity: usize, input_lanes: usize, code: Code) {
         let grids = self.list_grids(cell_count, choose_batch_size(cell_count) as usize);
         let mut batch = Self::from_lanes(self.live_count, self.threshold, self.lanes);
-        grids.iter().for_each(|&grid| batch.add_shuffle(grid, cell_count, client_capacity, &[input_lanes], code));
-        self.add_mean(batch, grids.len());
+        let period = if self.lanes.product > self.narrow_lanes { MAILBOX_RESHARE_ROUNDS as usize } else { 1 };
+        for (&grid, round) in grids.iter().flat_map(|grid| (0..period).map(move |round| (grid, round))) {
+            batch.keeps_mailboxes = round > 0;
+            batch.add_shuffle(grid, cell_count, client_capacity, &[input_lanes], code);
+        }
+        self.add_mean(batch, grids.len() * period);
     }
 
     /// Like [`Self::add_round`] on `grid`, with one input group for each of `input_lanes`.
@@ -245,9 +251,10 @@ impl Traffic {
         let cells = self.describe_product([striped_planes, block_count, striped_size], lanes.body);
         self.add_dealings(Step::SecondStage, &[cells, self.describe_factor([2, block_count, plane_count], lanes.body)]);
         self.add_delivery([block_count, plane_count], client_capacity);
+        let sum_count = if self.keeps_mailboxes { 1 } else { 4 } * MAILBOX_ELEMENTS;
         let first_factors = [plane_count, block_count];
         let products = [first_factors, first_factors, [block_count, striped_size], [block_count, plane_count]];
-        self.add_equation(&products, &[striped_size, 3 * plane_count, block_count, 4 * MAILBOX_ELEMENTS]);
+        self.add_equation(&products, &[striped_size, 3 * plane_count, block_count, sum_count]);
 
         let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.body);
         let bodies = BodyLayout::from_tensor_layout(bodies, CommitLines { line_count: 1, ..CommitLines::default() });
@@ -262,7 +269,12 @@ impl Traffic {
         let (lanes, digits) = (self.lanes, self.get_layout([1, block_count, plane_count], self.lanes.product));
         let Layout { lanes: mailbox_lanes, degree, .. } = self.get_layout([1, 1, MAILBOX_ELEMENTS], lanes.mailbox);
         let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set: SumSet::All };
-        let inputs = DeliveryInputs { client_count, digits, previous: Some(previous), allows_merging: true };
+        let inputs = DeliveryInputs {
+            client_count,
+            digits,
+            previous: (!self.keeps_mailboxes).then_some(previous),
+            allows_merging: true,
+        };
         let delivery = Delivery::choose(inputs, lanes);
         let ((high_count, low_count), area) = (delivery.get_rectangle_counts(), delivery.get_lanes());
         let sides = [(high_count, 0), (low_count, digits.lanes)].map(|(count, first_lane)| Layout {
@@ -273,7 +285,9 @@ impl Traffic {
         });
         let mut sources =
             get_merged_layout(sides).filter(|_| delivery.is_merged).map_or(sides.into(), |layout| vec![layout]);
-        sources.push(self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox));
+        sources.extend(
+            inputs.previous.map(|_| self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox)),
+        );
         let describe_source = |source| Transposition { source, lanes: area, surplus_count: 0 };
         self.add_dealings(Step::Addresses, &Vec::from_iter(sources.into_iter().map(describe_source)));
         let mailboxes = self.describe_product([high_count * low_count, MAILBOX_ELEMENTS, area], lanes.mailbox);

@@ -1,6 +1,6 @@
 //! The mailboxes, as servers store them between rounds.
 
-use qpost_field::{Elements, Fp};
+use qpost_field::{Elements, Fp, add_assign};
 use qpost_protocol::ClientId;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,11 @@ impl MailboxShares {
         let shares: Vec<Fp> =
             (0..layout.client_count * row_count).map(|index| get_share(index / row_count, index % row_count)).collect();
         Self { layout, shares: shares.into() }
+    }
+
+    /// Adds `other`, which has the same layout.
+    pub(super) fn add_shares(&mut self, other: &Self) {
+        add_assign(&mut self.shares.0, &other.shares);
     }
 
     /// Returns the layout.

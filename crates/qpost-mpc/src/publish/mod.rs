@@ -10,6 +10,8 @@ mod rows;
 use std::ops::Range;
 
 use qpost_field::{Elements, Prf};
+use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::parameters::get_degree;
 use qpost_protocol::table::CommitLines;
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,9 @@ use crate::{Channel, Lanes, MpcError, Session, Step, balance_lanes, get_commit_q
 pub struct Destination {
     /// The mailboxes so far, or `None` if they are all zero.
     pub mailboxes: Option<PreviousMailboxes>,
+    /// Whether the holders of `mailboxes` add to their shares, if the lanes allow it. That saves their reshare, but no other
+    /// server gets shares of the round.
+    pub keeps_mailboxes: bool,
     /// The number of mailboxes after the round.
     pub client_capacity: usize,
     /// The number of the first new dropbox row.
@@ -43,8 +48,22 @@ pub struct Destination {
 impl Destination {
     pub(crate) fn extend_transcript<C: Channel>(&self, session: &mut Session<C>) -> Result<(), MpcError> {
         let previous = self.mailboxes.as_ref().map(|mailboxes| (mailboxes.layout, &mailboxes.holders));
-        session.extend_transcript(&("deliver", previous, self.client_capacity, self.first_row, self.first_line));
+        session.extend_transcript(&(
+            "deliver",
+            previous,
+            self.keeps_mailboxes,
+            self.client_capacity,
+            self.first_row,
+            self.first_line,
+        ));
         require_argument(previous.is_none_or(|(layout, _)| layout.is_valid()), "the mailbox layout is out of range")
+    }
+
+    /// Returns the previous mailboxes if they are kept, which needs the layout of the new ones.
+    fn find_kept_mailboxes(&self, threshold: usize, lanes: usize) -> Option<&PreviousMailboxes> {
+        let degree = get_degree(threshold, lanes);
+        let layout = MailboxLayout { client_count: self.client_capacity, lanes, degree, sum_set: SumSet::All };
+        self.mailboxes.as_ref().filter(|mailboxes| self.keeps_mailboxes && mailboxes.layout == layout)
     }
 
     /// Makes the next layer wait for enough of `candidates` to commit the round. A server stores the round only if it receives
@@ -52,6 +71,8 @@ impl Destination {
     fn require_holders<C: Channel>(&self, session: &mut Session<C>, candidates: ServerSet, lanes: [usize; 2]) {
         let config = &session.config;
         let quorum = get_commit_quorum(config.member_count, config.participants.len(), config.threshold, lanes);
+        let kept = self.find_kept_mailboxes(config.threshold, lanes[1]);
+        let candidates = kept.map_or(&candidates, |kept| &kept.holders).intersection(&candidates);
         session.require_holders(candidates, quorum + self.spare_holder_count);
     }
 }
@@ -64,6 +85,8 @@ pub struct RoundOutput {
     pub mailbox_layout: MailboxLayout,
     /// The servers that may hold shares.
     pub holders: ServerSet,
+    /// The participants that hold none because they lacked the kept mailboxes.
+    pub non_holders: ServerSet,
     /// The holders that send shares of the rows unasked. Light servers do only if the others are too few.
     pub row_senders: ServerSet,
     /// This server's shares, or `None` if it was too late to receive them.
@@ -144,15 +167,17 @@ pub(crate) async fn deliver_cells<C: Channel>(
     addresses: Addresses,
     mut destination: Destination,
 ) -> Result<RoundOutput, MpcError> {
+    let is_kept = destination.find_kept_mailboxes(session.config.threshold, lanes.mailbox).is_some();
+    let reshared = destination.mailboxes.take_if(|_| !is_kept);
     let digits = addresses.digits.each_ref().map(Shared::get_layout);
     let inputs = DeliveryInputs {
         client_count: destination.client_capacity,
         digits: digits[0],
-        previous: destination.mailboxes.as_ref().map(|mailboxes| mailboxes.layout),
+        previous: reshared.as_ref().map(|mailboxes| mailboxes.layout),
         allows_merging: !session.config.is_robust && get_merged_layout(digits).is_some(),
     };
     let delivery = Delivery::choose(inputs, lanes);
-    let previous = destination.mailboxes.take().map(|mailboxes| delivery.arrange_previous(mailboxes));
+    let previous = reshared.map(|mailboxes| delivery.arrange_previous(mailboxes));
     let factors = delivery.factor_mailboxes(session, &mut checks, &addresses, previous.as_ref()).await?;
 
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
@@ -167,6 +192,18 @@ pub(crate) async fn deliver_cells<C: Channel>(
     checks.verify_all(session).await?;
 
     let mailbox_layout = delivery.get_mailbox_layout(mailboxes.get_layout());
+    let (mut mailboxes, mut non_holders) =
+        (mailboxes.map(|sums| delivery.extract_mailboxes(&sums)), ServerSet::default());
+    if let Some(PreviousMailboxes { layout, holders, shares }) = destination.mailboxes {
+        // The new sums are a fresh sharing of every mailbox, so adding them also refreshes the shares.
+        let shares = shares.filter(|shares| shares.get_layout() == layout && holders.contains(session.config.own_id));
+        non_holders = session.config.participants.difference(&holders);
+        let kept = Shared::from_option(holders, shares.map(Some), || None);
+        mailboxes = mailboxes.zip(kept).map(|(mut sums, kept)| {
+            kept.iter().for_each(|kept| sums.add_shares(kept));
+            sums
+        });
+    }
     let holders = bodies.get_holders().intersection(mailboxes.get_holders());
     let mut row_senders = holders.difference(&session.config.light_servers);
     if row_senders.len() < body_layout.count_first_senders(holders.len(), session.config.threshold) {
@@ -174,8 +211,16 @@ pub(crate) async fn deliver_cells<C: Channel>(
     }
     let shares = bodies.zip(mailboxes).into_held().map(|(bodies, mailboxes)| RoundShares {
         bodies: bodies.into_elements(),
-        mailboxes: delivery.extract_mailboxes(&mailboxes),
+        mailboxes,
         tags: None,
     });
-    Ok(RoundOutput { body_layout, mailbox_layout, holders, row_senders, shares, transcript: session.get_transcript() })
+    Ok(RoundOutput {
+        body_layout,
+        mailbox_layout,
+        holders,
+        non_holders,
+        row_senders,
+        shares,
+        transcript: session.get_transcript(),
+    })
 }

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha20Rng;
 use super::*;
 use crate::memory::{MemoryNetwork, reconstruct_elements, share_tensor};
 use crate::products::tests::{HAS_SECRET_FACTORS, INJECTED_ERROR, InjectedError, record_equation_values};
+use crate::publish::{Delivery, DeliveryInputs};
 use crate::{MailboxLayout, MailboxShares, PreviousMailboxes};
 
 const THRESHOLD: usize = 4;
@@ -89,6 +90,7 @@ async fn deliver_with_lanes(
         let mailboxes = has_mailboxes.then(|| PreviousMailboxes { layout, holders: servers.clone(), shares });
         let destination = Destination {
             mailboxes,
+            keeps_mailboxes: false,
             client_capacity: CLIENT_COUNT,
             first_row: 0,
             first_line: 0,
@@ -168,18 +170,17 @@ async fn error_in_a_weighted_digit_reveals_dummies_only_without_the_secret_facto
 #[tokio::test(start_paused = true)]
 async fn wrong_value_of_merged_digits_reveals_a_random_value_and_accuses_only_its_dealers() {
     let (preparations, lanes) = (create_preparations().await, Lanes { product: 5, ..LANES });
-    for (index, are_dummies) in [(1, false), (0, false), (0, true)] {
-        INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index }));
+    let digits = Layout::new([1, 5, 12], 4, THRESHOLD + 3);
+    let inputs = DeliveryInputs { client_count: CLIENT_COUNT, digits, previous: None, allows_merging: true };
+    assert!(Delivery::choose(inputs, lanes).is_merged);
+    for are_dummies in [false, true] {
+        INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index: 0 }));
         let mut network = MemoryNetwork::new(1);
         let get_values = record_equation_values(&mut network, THRESHOLD, LANES);
         let results = deliver_with_lanes(&mut network, &preparations, are_dummies, (lanes, false)).await;
         let accused = ServerSet::from_iter(network.take_evidence().iter().flat_map(|(_, own)| own.accused.iter()));
-        if index == 1 {
-            assert!(results.values().all(Result::is_ok) && accused.is_empty());
-        } else {
-            assert!(results.values().all(|result| matches!(result, Err(MpcError::NonzeroSyndrome))));
-            assert!(!accused.is_empty() && accused.is_subset(&list_byzantine_servers()));
-            assert!(!get_values().contains(&Fp::ZERO));
-        }
+        assert!(results.values().all(|result| matches!(result, Err(MpcError::NonzeroSyndrome))));
+        assert!(!accused.is_empty() && accused.is_subset(&list_byzantine_servers()));
+        assert!(!get_values().contains(&Fp::ZERO));
     }
 }

@@ -222,3 +222,27 @@ async fn merged_digits_deliver_in_grids_of_one_and_of_several_tiles() {
         world.run_round(cell_count, cell_count).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn kept_mailboxes_stay_with_their_holders_until_a_reshare_or_a_change_of_lanes() {
+    let mut world = World::new(20, 40, 1);
+    world.run_round(10, 10).await;
+    let missing = create_servers([3]);
+    let mut address_bytes = Vec::new();
+    for (keeps_mailboxes, lanes, is_kept) in [(true, 0, true), (false, 0, false), (true, 1, false)] {
+        world.mailboxes.remove(&get_server(3));
+        (world.keeps_mailboxes, world.lanes.mailbox) = (keeps_mailboxes, world.lanes.mailbox + lanes);
+        let messages = world.create_messages(10, 10);
+        let group = world.share_messages(&messages);
+        let shuffled = unwrap_results(world.run_shuffle(&[group]).await);
+        world.commit_round(&shuffled, &messages);
+        let (output, expected) =
+            (&shuffled[&get_server(3)].0, if is_kept { missing.clone() } else { Default::default() });
+        assert_eq!((&output.non_holders, &output.holders), (&expected, &world.servers.difference(&expected)));
+        assert_eq!(output.shares.is_none(), is_kept);
+        let sent_bytes =
+            world.network.get_sent_bytes().into_iter().filter(|((_, step), _)| *step == qpost_mpc::Step::Addresses);
+        address_bytes.push(sent_bytes.map(|(_, byte_count)| byte_count).sum::<u64>());
+    }
+    assert!(address_bytes[1] > 3 * address_bytes[0], "{address_bytes:?}");
+}

@@ -48,3 +48,22 @@ async fn mailbox_sharings_have_full_degree() {
     assert_eq!(reconstruct_elements(&shares, layout.lanes, layout.degree), Some(vec![Fp::ZERO; layout.lanes]));
     assert_eq!(reconstruct_elements(&shares, layout.lanes, layout.degree - 1), None);
 }
+
+/// Shares of two rounds fit one polynomial if the later round adds no randomness. An empty round adds nothing else.
+#[tokio::test(start_paused = true)]
+async fn empty_round_refreshes_every_share_of_kept_mailboxes() {
+    let mut world = World::new(15, 9, 2);
+    world.run_round(5, 5).await;
+    let (previous, layout) = (world.mailboxes.clone(), world.mailboxes[&get_server(0)].get_layout());
+    world.keeps_mailboxes = true;
+    world.run_round(0, 0).await;
+    for (client, row) in
+        (0..9).map(ClientId).flat_map(|client| (0..layout.get_row_count()).map(move |row| (client, row)))
+    {
+        let get_difference =
+            |id| vec![world.mailboxes[&id].get_share(client)[row] - previous[&id].get_share(client)[row]];
+        let differences = world.servers.iter().map(|id| (id, get_difference(id))).collect();
+        assert_eq!(reconstruct_elements(&differences, layout.lanes, layout.degree), Some(vec![Fp::ZERO; layout.lanes]));
+        assert_eq!(reconstruct_elements(&differences, layout.lanes, layout.degree - 1), None);
+    }
+}

@@ -132,3 +132,20 @@ async fn constraints_apply_to_corrected_cells() {
     corrupt_shares(&mut group, 5, [3, 4]);
     assert_rejections(&mut world, &[group], messages, &[3]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_servers_that_are_no_dealers_receive_cell_ids_and_they_correct_wrong_symbols() {
+    let (mut world, dealers) = (World::new(20, 40, 1), create_servers(0..18));
+    let messages = world.create_messages(30, 5);
+    let (group, informed_servers) = (world.share_cells(&world.build_cells(&messages), &dealers, 4), dealers.clone());
+    world.network.set_interceptor(move |envelope| {
+        assert!(envelope.step != qpost_mpc::Step::CellIds || !informed_servers.contains(envelope.receiver));
+        if envelope.step == qpost_mpc::Step::CellIds && create_servers(1..5).contains(envelope.sender) {
+            corrupt_payload(envelope);
+        }
+        qpost_mpc::memory::Action::Deliver
+    });
+    let shuffled = unwrap_results(world.run_shuffle(&[group]).await);
+    assert!(shuffled.values().all(|(_, own)| own.cell_ids.iter().copied().eq((0..30).map(create_cell_id))));
+    assert_eq!(world.take_accused(&create_servers(1..5)), create_servers(1..5));
+}

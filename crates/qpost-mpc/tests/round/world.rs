@@ -85,6 +85,7 @@ pub struct World {
     pub code: Code,
     pub rng: ChaCha20Rng,
     pub mailboxes: BTreeMap<ServerId, MailboxShares>,
+    pub keeps_mailboxes: bool,
     row_count: u64,
     line_count: u64,
     /// The expected sums of each mailbox that is not empty.
@@ -103,6 +104,7 @@ impl World {
             parameters,
             rng: ChaCha20Rng::seed_from_u64(seed),
             mailboxes: BTreeMap::new(),
+            keeps_mailboxes: false,
             row_count: 7,
             line_count: 556,
             delivered: BTreeMap::new(),
@@ -223,11 +225,12 @@ impl World {
     pub fn build_destination_factory(&self) -> impl Fn(ServerId) -> Destination + use<> {
         let (all, client_capacity, first_row, first_line) =
             (self.mailboxes.clone(), self.parameters.client_capacity, self.row_count, self.line_count);
+        let keeps_mailboxes = self.keeps_mailboxes;
         move |own_id| {
             let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
             let mailboxes =
                 all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares });
-            Destination { mailboxes, client_capacity, first_row, first_line, spare_holder_count: 0 }
+            Destination { mailboxes, keeps_mailboxes, client_capacity, first_row, first_line, spare_holder_count: 0 }
         }
     }
 

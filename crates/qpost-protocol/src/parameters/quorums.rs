@@ -12,7 +12,7 @@ mod wide;
 
 use serde::Serialize;
 
-pub use self::wide::{HEALTHY_COMMIT_COUNT, WIDE_FAILURE_ROUNDS, WideLanes};
+pub use self::wide::{HEALTHY_COMMIT_COUNT, MAILBOX_RESHARE_ROUNDS, WIDE_FAILURE_ROUNDS, WideLanes};
 use crate::mailbox::SumSet;
 use crate::poll::MIN_SHORT_SELECTOR_LENGTH;
 

@@ -103,6 +103,8 @@ pub struct RoundResult {
     pub row_senders: ServerSet,
     /// The shape of the mailbox shares.
     pub mailbox_layout: MailboxLayout,
+    /// The participants that have no shares because they lacked the mailboxes, which the round has kept.
+    pub non_holders: ServerSet,
 }
 
 impl Action {

@@ -33,6 +33,8 @@ pub struct CommittedRound {
     pub round: Round,
     pub attempt_count: u32,
     pub participants: ServerSet,
+    /// Those of them that are known to have no shares.
+    pub non_holders: ServerSet,
     pub delivered: SubmissionSet,
     pub mailbox_layout: MailboxLayout,
 }
@@ -142,6 +144,7 @@ impl LedgerState {
             round: result.round,
             attempt_count: action.attempt_count,
             participants: action.participants.clone(),
+            non_holders: result.non_holders.clone(),
             delivered: result.accepted.clone(),
             mailbox_layout: result.mailbox_layout,
         });

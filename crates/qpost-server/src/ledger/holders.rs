@@ -143,6 +143,7 @@ impl LedgerState {
         let holder_count = committed
             .participants
             .intersection(servers)
+            .difference(&committed.non_holders)
             .difference(&self.commits.wiped_servers)
             .iter()
             .filter(has_disk)

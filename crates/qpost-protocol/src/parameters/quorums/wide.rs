@@ -11,6 +11,8 @@ use crate::{Round, ServerSet};
 pub const HEALTHY_COMMIT_COUNT: Round = 8;
 /// The rounds without wide lanes after an attempt with them has failed.
 pub const WIDE_FAILURE_ROUNDS: Round = 64;
+/// The mailboxes are reshared in one of this many rounds at least, so that newcomers and late servers get shares.
+pub const MAILBOX_RESHARE_ROUNDS: Round = 8;
 
 /// Returns the fewest of `holder_count` servers that are expected to survive the crash of a random 30%.
 fn count_crash_survivors(holder_count: usize) -> usize {
@@ -66,6 +68,12 @@ impl WideLanes {
         })
     }
 
+    /// Returns whether an attempt of `round` keeps the mailboxes, of which `holder_count` participants have shares. Those
+    /// alone must then leave the spares.
+    pub fn keeps_mailboxes(&self, round: Round, holder_count: usize) -> bool {
+        holder_count >= self.receiver_count + self.spare_count && !round.is_multiple_of(MAILBOX_RESHARE_ROUNDS)
+    }
+
     /// Returns whether `participants` include the spares. No product may need one of `light_servers` as a dealer.
     pub fn has_spare_servers(&self, participants: &ServerSet, light_servers: &ServerSet) -> bool {
         participants.len() >= self.receiver_count + self.spare_count
@@ -94,6 +102,9 @@ mod tests {
                 expected
             );
         }
+        let choices =
+            [(7, 478), (7, 477), (8, 500)].map(|(round, holder_count)| wide.keeps_mailboxes(round, holder_count));
+        assert_eq!(choices, [true, false, false]);
         assert!(WideLanes::choose(54, 10).is_none());
     }
 

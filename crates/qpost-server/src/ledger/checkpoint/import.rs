@@ -244,6 +244,7 @@ fn import_latest_commit(old: &V3State) -> Option<CommittedRound> {
         round: committed.round,
         attempt_count: committed.attempt_count,
         participants: convert_value(&committed.participants),
+        non_holders: Default::default(),
         delivered: convert_value(&committed.delivered),
         mailbox_layout: MailboxLayout {
             client_count: layout.client_count,

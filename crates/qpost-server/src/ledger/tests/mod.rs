@@ -223,6 +223,7 @@ impl LedgerState {
                 lines: Default::default(),
             },
             row_senders: participants.clone(),
+            non_holders: ServerSet::default(),
             mailbox_layout: MailboxLayout {
                 client_count: 8,
                 lanes: 1,

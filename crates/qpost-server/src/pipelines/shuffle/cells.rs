@@ -119,6 +119,9 @@ pub async fn run_shuffle(
     tracing::debug!(round, preparation_count = preparations.len(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest, allows_wide_shuffle(attempt));
+    let holder_count = destination.mailboxes.as_ref().map_or(0, |mailboxes| mailboxes.holders.len());
+    destination.keeps_mailboxes = allows_wide_shuffle(attempt)
+        && attempt.find_wide_lanes(&manifest).is_some_and(|wide| wide.keeps_mailboxes(round, holder_count));
     let shuffle = async {
         if let Some(recovery) = recovery {
             let shares = tagged_shares.as_ref();

@@ -46,6 +46,7 @@ pub fn build_empty_destination(attempt: &Attempt<'_>) -> Destination {
     let state = attempt.state;
     Destination {
         mailboxes: None,
+        keeps_mailboxes: false,
         client_capacity: state.get_parameters().client_capacity,
         first_row: state.rows.end,
         first_line: state.lines.get_lines().end,
@@ -60,11 +61,20 @@ pub fn build_result<Inputs>(
     (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
     mut cell_ids: Vec<Fp>,
     preparation_serial: u64,
-    RoundOutput { body_layout, mailbox_layout, holders, row_senders, shares, transcript }: RoundOutput,
+    RoundOutput { body_layout, mailbox_layout, holders, non_holders, row_senders, shares, transcript }: RoundOutput,
 ) -> Result<AttemptResult, AttemptError> {
     let (coin, attempt_count) = (hash_value("round coin", &transcript), u32::from(attempt.id.index) + 1);
-    let result =
-        RoundResult { round, accepted, rejected, coin, preparation_serial, body_layout, row_senders, mailbox_layout };
+    let result = RoundResult {
+        round,
+        accepted,
+        rejected,
+        coin,
+        preparation_serial,
+        body_layout,
+        row_senders,
+        mailbox_layout,
+        non_holders,
+    };
     // The senders of the omitted identifiers resend their mail. That needs over 30,000 cells in one commit.
     cell_ids.truncate(MAX_ACTION_BYTES.saturating_sub(encode(&result).len()) / size_of::<Fp>());
     let lanes = body_layout.lanes.max(mailbox_layout.lanes);
