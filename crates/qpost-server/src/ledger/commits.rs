@@ -79,6 +79,11 @@ impl LedgerState {
         self.commits.narrow_commit_count == 0 && self.is_first_attempt(round, index)
     }
 
+    /// Returns the failed attempts before the one with `index` in `round`, without one that may have had wide lanes.
+    pub fn count_narrow_failures(&self, round: Round, index: u32) -> u32 {
+        index.saturating_sub(self.allows_wide_lanes(round, 0).into())
+    }
+
     /// Returns [`Commits::narrow_commit_count`] after `action`.
     fn count_narrow_commits(&self, action: &Action) -> u64 {
         let is_first = self.is_first_attempt(action.result.round, action.attempt_count.saturating_sub(1));
@@ -129,13 +134,14 @@ impl LedgerState {
         let result = &action.result;
         self.commits.first_retained_row = self.find_first_pollable_row(result.round + 1);
         self.commits.stranded_end_round = self.find_stranded_end_round(result.round, &action.participants);
+        let failure_count = self.count_narrow_failures(result.round, action.attempt_count.saturating_sub(1));
         self.commits.narrow_commit_count = self.count_narrow_commits(action);
         let commits = &mut self.commits;
         (commits.threshold, commits.wiped_servers) = (self.threshold, ServerSet::default());
         commits.revoked_count = self.revocations.client_orders.len() as u32;
         (commits.body_layout, commits.row_senders) = (Some(result.body_layout), result.row_senders.clone());
         commits.preparation_serial = commits.preparation_serial.max(result.preparation_serial);
-        if action.attempt_count > 2 {
+        if failure_count >= 2 {
             commits.repeated_failure_round = Some(result.round);
         }
         self.committed = Some(CommittedRound {

@@ -11,10 +11,15 @@ use crate::inputs::ManifestFault;
 /// The rounds for which the attempts after a commit with two failures expect them again.
 const FAILURE_MEMORY_ROUNDS: Round = 8;
 
-/// Returns whether this round or a recent one has had two failed attempts.
+/// Returns whether two attempts of this round have failed with narrow lanes.
+pub fn has_failed_twice(attempt: &Attempt<'_>) -> bool {
+    attempt.state.count_narrow_failures(attempt.id.round, attempt.id.index.into()) >= 2
+}
+
+/// Returns whether this round or a recent one has had two such failures.
 pub fn has_recent_failures(attempt: &Attempt<'_>) -> bool {
     let failure_round = attempt.state.commits.repeated_failure_round;
-    attempt.id.index >= 2
+    has_failed_twice(attempt)
         || failure_round.is_some_and(|round| attempt.id.round.saturating_sub(round) <= FAILURE_MEMORY_ROUNDS)
 }
 

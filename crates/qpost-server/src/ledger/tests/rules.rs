@@ -254,3 +254,13 @@ fn wide_lanes_return_8_commits_after_a_lack_of_spares_and_64_after_their_failure
         assert_eq!((1..100).find(|_| commit_attempt(&mut state, 0, 1, true)), Some(expected_count), "{commits:?}");
     }
 }
+
+#[test]
+fn failure_with_wide_lanes_does_not_count_toward_reduced_lanes() {
+    let mut state = create_genesis_state(10);
+    commit_attempt(&mut state, 0, 1, true);
+    for is_counted in [false, true] {
+        commit_attempt(&mut state, 0, 3, true);
+        assert_eq!(state.commits.repeated_failure_round.is_some(), is_counted);
+    }
+}

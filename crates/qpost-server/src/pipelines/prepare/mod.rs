@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::pool::MAX_POOL_SIZE;
 use self::pool::PreparationPool;
-use super::lanes::start_session;
+use super::lanes::{has_failed_twice, start_session};
 use crate::ServerError;
 use crate::attempt::{Attempt, AttemptDriver, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline};
 use crate::context::Context;
@@ -175,7 +175,7 @@ pub fn select_preparations<'a>(
         pool.iter().take(MAX_POOL_SIZE).for_each(|&id| _ = candidates.entry(id).or_default().insert(holder));
     }
     // Byzantine servers could otherwise fail every attempt by claiming a preparation that too few others hold.
-    let spare_count = if attempt.id.index < 2 { state.threshold / 4 } else { state.threshold };
+    let spare_count = if has_failed_twice(attempt) { state.threshold } else { state.threshold / 4 };
     candidates.retain(|id, holders| {
         is_valid(state, id)
             && (has_wide_lanes || !id.has_wide_grid)
