@@ -36,16 +36,15 @@ const SERVER_STEPS: [&str; 11] = [
 /// The steps in which a gateway can spoil a fetch.
 const GATEWAY_STEPS: [&str; 3] = ["poll forward", "poll reply", "mailbox reply"];
 
-const DEALING_STEPS: [&str; 12] = [
+const DEALING_STEPS: [&str; 11] = [
     "powers",
     "permutations",
     "inversion",
     "positions",
     "input",
     "first_stage",
-    "second_stage",
     "addresses",
-    "mailboxes",
+    "results",
     "product_check",
     "poll_selectors",
     "poll_products",
@@ -303,7 +302,7 @@ fn delivery_continues_although_a_server_corrupts_one_layer_for_twenty_rounds() {
 #[test]
 fn byzantine_server_is_excluded_again_after_its_exclusion_expires() {
     // Dealers take turns, so a server that corrupts only one layer does not deviate in every round.
-    let steps = ["input", "first_stage", "second_stage", "addresses", "mailboxes"];
+    let steps = ["input", "first_stage", "addresses", "results"];
     let scenario = Scenario::new(10, 1, &steps, CorruptionMode::LastElement);
     let outcome = assert_delivery(&Scenario { round_count: 20, ..scenario });
     let retried_rounds = Vec::from_iter(outcome.history.entries.iter().filter_map(|entry| match *entry {

@@ -87,12 +87,12 @@ define_steps! {
     /// Reshares the ciphertexts after the first permutation, the addresses and entries with their positions, the compressed
     /// constraints and the second stage's permutations.
     FirstStage = "first_stage",
-    /// Reshares the ciphertexts after the second permutation, and the entries.
+    /// Reshares the addresses of a round that 0.1.0 has sealed, after the second permutation.
     SecondStage = "second_stage",
     /// Reshares the addresses and the previous mailboxes to the layout of the delivery.
     Addresses = "addresses",
-    /// Reshares the updated mailboxes.
-    Mailboxes = "mailboxes",
+    /// Reshares the ciphertexts after the second permutation, the entries and the updated mailboxes.
+    Results = "results",
     /// Reshares the compressed factors and results of products, and after a failure what each dealer has dealt.
     ProductCheck = "product_check",
     /// Opens the error of those products, and after a failure that of each dealer.

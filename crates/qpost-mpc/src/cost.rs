@@ -249,8 +249,9 @@ impl Traffic {
         self.add_opening(Step::Validation, CHALLENGE_COUNT * plane_count.div_ceil(lanes.check));
 
         let cells = self.describe_product([striped_planes, block_count, striped_size], lanes.body);
-        self.add_dealings(Step::SecondStage, &[cells, self.describe_factor([2, block_count, plane_count], lanes.body)]);
-        self.add_delivery([block_count, plane_count], client_capacity);
+        let entries = self.describe_factor([2, block_count, plane_count], lanes.body);
+        let mailboxes = self.add_addresses([block_count, plane_count], client_capacity);
+        self.add_dealings(Step::Results, &[cells, entries, mailboxes]);
         let sum_count = if self.keeps_mailboxes { 1 } else { 4 } * MAILBOX_ELEMENTS;
         let first_factors = [plane_count, block_count];
         let products = [first_factors, first_factors, [block_count, striped_size], [block_count, plane_count]];
@@ -262,10 +263,11 @@ impl Traffic {
         let message_bytes = dense::get_byte_count(bodies.get_message_elements(code));
         self.record_message(Step::Rows, message_bytes);
         self.add_bytes(Step::Rows, message_bytes * receiver_count);
-        (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 3);
+        (self.layer_count, self.opening_count) = (self.layer_count + 5, self.opening_count + 3);
     }
 
-    fn add_delivery(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) {
+    /// Adds the layer of the addresses, and describes the transposition of the mailboxes.
+    fn add_addresses(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) -> Transposition {
         let (lanes, digits) = (self.lanes, self.get_layout([1, block_count, plane_count], self.lanes.product));
         let Layout { lanes: mailbox_lanes, degree, .. } = self.get_layout([1, 1, MAILBOX_ELEMENTS], lanes.mailbox);
         let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set: SumSet::All };
@@ -290,7 +292,6 @@ impl Traffic {
         );
         let describe_source = |source| Transposition { source, lanes: area, surplus_count: 0 };
         self.add_dealings(Step::Addresses, &Vec::from_iter(sources.into_iter().map(describe_source)));
-        let mailboxes = self.describe_product([high_count * low_count, MAILBOX_ELEMENTS, area], lanes.mailbox);
-        self.add_dealings(Step::Mailboxes, &[mailboxes]);
+        self.describe_product([high_count * low_count, MAILBOX_ELEMENTS, area], lanes.mailbox)
     }
 }

@@ -39,7 +39,7 @@ impl Equation {
     }
 
     /// Adds `other`, whose weights must be independent of those so far.
-    pub(super) fn add_equation(&mut self, other: Self) {
+    pub fn add_equation(&mut self, other: Self) {
         self.sums.extend(other.sums);
         self.products.extend(other.products);
     }

@@ -38,7 +38,7 @@ pub(crate) struct ProductChecks {
 }
 
 /// Returns the equation between `products` and their `results`: Freivalds' test.
-fn build_product_equation(products: &[Product], results: &[Shared], stream: &mut Prf) -> Equation {
+pub(crate) fn build_product_equation(products: &[Product], results: &[Shared], stream: &mut Prf) -> Equation {
     let mut equation = Equation::default();
     for ((factors, _), result) in products.iter().zip(results) {
         let columns = draw_challenges(stream, result.get_layout().row_count);

@@ -24,8 +24,8 @@ pub use self::mailbox::{MailboxLayout, MailboxShares};
 pub(crate) use self::merging::get_merged_layout;
 pub use self::rows::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use crate::error::require_argument;
-use crate::layer::{Request, Shared};
-use crate::products::{Factors, LeftFactor, ProductChecks};
+use crate::layer::{Request, Shared, take_array};
+use crate::products::{Factors, LeftFactor, ProductChecks, build_product_equation};
 use crate::{Channel, Lanes, MpcError, Session, Step, balance_lanes, get_commit_quorum};
 
 /// Where the cells of a round go. Everything but the shares is the same on all participants.
@@ -41,7 +41,7 @@ pub struct Destination {
     pub first_row: u64,
     /// The number of the first new line of the sender table.
     pub first_line: u64,
-    /// The receivers beyond the commit quorum for which the layers of the results wait.
+    /// The receivers beyond the commit quorum for which the layer of the results waits.
     pub spare_holder_count: usize,
 }
 
@@ -66,13 +66,12 @@ impl Destination {
         self.mailboxes.as_ref().filter(|mailboxes| self.keeps_mailboxes && mailboxes.layout == layout)
     }
 
-    /// Makes the next layer wait for enough of `candidates` to commit the round. A server stores the round only if it receives
-    /// the layers of both the bodies and the mailboxes.
-    fn require_holders<C: Channel>(&self, session: &mut Session<C>, candidates: ServerSet, lanes: [usize; 2]) {
+    /// Makes the next layer wait for enough receivers to commit the round.
+    fn require_holders<C: Channel>(&self, session: &mut Session<C>, lanes: [usize; 2]) {
         let config = &session.config;
         let quorum = get_commit_quorum(config.member_count, config.participants.len(), config.threshold, lanes);
         let kept = self.find_kept_mailboxes(config.threshold, lanes[1]);
-        let candidates = kept.map_or(&candidates, |kept| &kept.holders).intersection(&candidates);
+        let candidates = kept.map_or(&config.participants, |kept| &kept.holders).clone();
         session.require_holders(candidates, quorum + self.spare_holder_count);
     }
 }
@@ -119,54 +118,46 @@ pub(crate) struct SecondStage {
 }
 
 impl SecondStage {
-    /// Returns `elements` of the permuted cells as `[w, j; m]`, and the transpositions of `others`, all with `lanes`.
+    /// Returns the factors of `elements` of the permuted cells.
+    fn factor_elements(&self, elements: &Range<usize>) -> Shared<Factors> {
+        let planes = elements.start / self.stripe_count..elements.end.div_ceil(self.stripe_count);
+        (self.cells.as_ref().zip(self.permutations.clone()))
+            .map(|(cells, matrices)| Factors::new(LeftFactor::Dense(matrices), cells.slice_planes(planes)))
+    }
+
+    /// Turns the transposed product of those factors into `[w, j; m]`.
+    fn extract_elements(&self, result: Shared, elements: &Range<usize>) -> Shared {
+        let (plane_count, start) =
+            (result.get_layout().plane_count * self.stripe_count, elements.start % self.stripe_count);
+        result.map(|cells| cells.reshape_planes(plane_count).slice_planes(start..start + elements.len()))
+    }
+
+    /// Returns `elements` of the permuted cells as `[w, j; m]`, with `lanes`.
     pub async fn permute_elements<C: Channel>(
         &mut self,
         session: &mut Session<C>,
         elements: Range<usize>,
         lanes: usize,
-        others: Vec<Shared>,
-    ) -> Result<(Shared, Vec<Shared>), MpcError> {
-        let stripe_count = self.stripe_count;
-        let planes = elements.start / stripe_count..elements.end.div_ceil(stripe_count);
-        let (plane_count, start) = (planes.len() * stripe_count, elements.start % stripe_count);
-        let factors = (self.cells.as_ref().zip(self.permutations.clone()))
-            .map(|(cells, matrices)| Factors::new(LeftFactor::Dense(matrices), cells.slice_planes(planes)));
-        let requests = others.into_iter().map(|source| Request::transpose(source, lanes)).collect();
-        let mut results = self.checks.run_layer(session, Step::SecondStage, &[(factors, lanes)], requests).await?;
-        let cells = results
-            .remove(0)
-            .map(|cells| cells.reshape_planes(plane_count).slice_planes(start..start + elements.len()));
-        Ok((cells, results))
-    }
-
-    /// Like [`Self::permute_elements`] for the first `element_count` elements, with the lanes and the holders of stored
-    /// bodies. The cell at position m of block j is cell `m * block_count + j` of the new rows.
-    pub async fn permute_bodies<C: Channel>(
-        &mut self,
-        session: &mut Session<C>,
-        lanes: Lanes,
-        destination: &Destination,
-        element_count: usize,
-        others: Vec<Shared>,
-    ) -> Result<(Shared, Vec<Shared>), MpcError> {
-        let body_lanes = balance_lanes(self.cells.get_layout().row_count, lanes.body);
-        destination.require_holders(session, session.config.participants.clone(), [body_lanes, lanes.mailbox]);
-        let results = self.permute_elements(session, 0..element_count, body_lanes, others).await;
-        session.require_holders(ServerSet::default(), 0);
-        results
+    ) -> Result<Shared, MpcError> {
+        let products = [(self.factor_elements(&elements), lanes)];
+        let result = self.checks.run_layer(session, Step::SecondStage, &products, Vec::new()).await?.remove(0);
+        Ok(self.extract_elements(result, &elements))
     }
 }
 
-/// Adds the cells of `addresses` to the mailboxes, and verifies all products.
+/// Adds the cells of `addresses` to the mailboxes, permutes their first `element_count` elements, and verifies all products.
+///
+/// `assemble_bodies` gets those as `[w, j; m]`, and the transpositions of `others`. The cell at position m of block j is
+/// cell `m * block_count + j` of the new rows.
 pub(crate) async fn deliver_cells<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
-    mut checks: ProductChecks,
-    (bodies, lines): (Shared, CommitLines),
+    (mut stage, element_count, others): (SecondStage, usize, Vec<Shared>),
     addresses: Addresses,
     mut destination: Destination,
+    assemble_bodies: impl FnOnce(Shared, Vec<Shared>) -> (Shared, CommitLines),
 ) -> Result<RoundOutput, MpcError> {
+    let mut checks = std::mem::take(&mut stage.checks);
     let is_kept = destination.find_kept_mailboxes(session.config.threshold, lanes.mailbox).is_some();
     let reshared = destination.mailboxes.take_if(|_| !is_kept);
     let digits = addresses.digits.each_ref().map(Shared::get_layout);
@@ -180,17 +171,26 @@ pub(crate) async fn deliver_cells<C: Channel>(
     let previous = reshared.map(|mailboxes| delivery.arrange_previous(mailboxes));
     let factors = delivery.factor_mailboxes(session, &mut checks, &addresses, previous.as_ref()).await?;
 
-    let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
-    destination.require_holders(session, bodies.get_holders().clone(), [body_layout.lanes, lanes.mailbox]);
-    let (products, own_point) = (&[(factors, lanes.mailbox)], session.get_own_point());
+    // Both results are products with the same dealers, so they share a layer.
+    let (elements, body_lanes) = (0..element_count, balance_lanes(stage.cells.get_layout().row_count, lanes.body));
+    let products = [(stage.factor_elements(&elements), body_lanes), (factors, lanes.mailbox)];
+    let requests = others.into_iter().map(|source| Request::transpose(source, body_lanes)).collect();
+    let own_point = session.get_own_point();
     let build_equation = |results: &[Shared], stream: &mut Prf| {
-        delivery.build_equation(&addresses, (previous.as_ref(), &results[0]), own_point, stream)
+        let mut equation = build_product_equation(&products[..1], results, stream);
+        equation.add_equation(delivery.build_equation(&addresses, (previous.as_ref(), &results[1]), own_point, stream));
+        equation
     };
-    let mailboxes =
-        checks.run_layer_with_equation(session, Step::Mailboxes, products, Vec::new(), build_equation).await?.remove(0);
+    destination.require_holders(session, [body_lanes, lanes.mailbox]);
+    let mut results =
+        checks.run_layer_with_equation(session, Step::Results, &products, requests, build_equation).await?;
     session.require_holders(ServerSet::default(), 0);
+    drop(products);
     checks.verify_all(session).await?;
 
+    let (others, [bodies, mailboxes]) = (results.split_off(2), take_array(&mut results));
+    let (bodies, lines) = assemble_bodies(stage.extract_elements(bodies, &elements), others);
+    let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
     let mailbox_layout = delivery.get_mailbox_layout(mailboxes.get_layout());
     let (mut mailboxes, mut non_holders) =
         (mailboxes.map(|sums| delivery.extract_mailboxes(&sums)), ServerSet::default());

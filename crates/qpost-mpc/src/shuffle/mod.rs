@@ -114,14 +114,14 @@ async fn run_shuffle<C: Channel>(
     drop(cells);
     invalid.extend(malformed);
 
-    let FirstStageResult { mut stage, addresses, entries } = result;
-    let (ciphertexts, mut entries) =
-        stage.permute_bodies(session, lanes, &destination, CIPHERTEXT_ELEMENTS.len(), vec![entries]).await?;
-    let [entries] = take_array(&mut entries);
+    let FirstStageResult { stage, addresses, entries } = result;
     #[cfg(feature = "lab")]
     crate::lab::open_early_entries(session, &entries).await?;
-    let bodies = assemble_bodies(ciphertexts, entries, &bypass.submissions, destination.first_line, own_point);
-    let output = deliver_cells(session, lanes, stage.checks, bodies, addresses, destination).await?;
+    let (bodies, first_line) = ((stage, CIPHERTEXT_ELEMENTS.len(), vec![entries]), destination.first_line);
+    let assemble = |ciphertexts, mut entries: Vec<Shared>| {
+        assemble_bodies(ciphertexts, entries.remove(0), &bypass.submissions, first_line, own_point)
+    };
+    let output = deliver_cells(session, lanes, bodies, addresses, destination, assemble).await?;
     Ok((output, Rejections { invalid: invalid.into_iter().collect(), unproven, cell_ids }))
 }
 

@@ -81,10 +81,8 @@ pub async fn complete_sealed_round<C: Channel>(
     let [cells, permutations] = run_layer(session, Step::FirstStage, requests).await?;
     let mut stage = SecondStage { cells, permutations, stripe_count: 1, checks: ProductChecks::new(lanes) };
     let deliver = async {
-        let (bodies, _) = stage.permute_bodies(session, lanes, &destination, BODY_ELEMENTS, Vec::new()).await?;
-        let bodies = (bodies.map(|bodies| replace_tags(bodies, stamp)), CommitLines::default());
         let elements = CellLayout::HIGH_DIGIT_INDEX..cell_layout.get_element_count();
-        let (digits, _) = stage.permute_elements(session, elements, lanes.fit_columns(block_size), Vec::new()).await?;
+        let digits = stage.permute_elements(session, elements, lanes.fit_columns(block_size)).await?;
         let (block_count, first_index) = (digits.get_layout().row_count, destination.first_row * COLUMN_COUNT as u64);
         let indices = (0..block_count).flat_map(|block| (0..block_size).map(move |index| index * block_count + block));
         let points = indices.map(|index| encode_position(Position::from_linear_index(first_index + index as u64)));
@@ -93,7 +91,8 @@ pub async fn complete_sealed_round<C: Channel>(
         let digits = [0..high_base, high_base..high_base + low_digit_base]
             .map(|planes| digits.as_ref().map(|digits| digits.slice_planes(planes)));
         let addresses = Addresses { digits, families };
-        deliver_cells(session, lanes, stage.checks, bodies, addresses, destination).await
+        let assemble = |bodies: Shared, _| (bodies.map(|bodies| replace_tags(bodies, stamp)), CommitLines::default());
+        deliver_cells(session, lanes, (stage, BODY_ELEMENTS, Vec::new()), addresses, destination, assemble).await
     };
     let result = deliver.await;
     session.abort_on_error(result)

@@ -23,11 +23,11 @@ const RECIPIENT_COUNT: usize = 9;
 const RESHARES: [(Step, usize); 7] = [
     (Step::FirstStage, 0),
     (Step::FirstStage, 1),
-    (Step::SecondStage, 0),
     (Step::Addresses, 0),
     (Step::Addresses, 1),
     (Step::Addresses, 2),
-    (Step::Mailboxes, 0),
+    (Step::Results, 0),
+    (Step::Results, 1),
 ];
 
 /// Every run of dealers includes one of them, and one is among the lowest, from which the result is interpolated.

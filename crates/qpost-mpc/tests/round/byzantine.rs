@@ -85,7 +85,7 @@ async fn a_server_with_a_wrong_share_does_not_return_it() {
     let mut world = World::new(20, 4, 3);
     world.network.set_interceptor(|envelope| {
         let is_affected = envelope.receiver == get_server(12) && create_servers([1, 6, 14]).contains(envelope.sender);
-        if envelope.step == Step::SecondStage && is_affected && envelope.payload.len() > 1000 {
+        if envelope.step == Step::Results && is_affected && envelope.payload.len() > 1000 {
             let index = envelope.payload.len() - 1000;
             envelope.payload[index] ^= 1;
         }

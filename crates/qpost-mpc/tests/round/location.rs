@@ -13,7 +13,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::world::*;
 
 /// Each step that deals, and the first step that must not follow its corruption, since it reveals something.
-const DEALING_STEPS: [(Step, Option<Step>); 10] = [
+const DEALING_STEPS: [(Step, Option<Step>); 9] = [
     (Step::Powers, Some(Step::PowerSums)),
     (Step::ProductCheck, Some(Step::ProductErrors)),
     (Step::Permutations, Some(Step::Input)),
@@ -21,9 +21,8 @@ const DEALING_STEPS: [(Step, Option<Step>); 10] = [
     (Step::Positions, Some(Step::Input)),
     (Step::Input, Some(Step::FirstStage)),
     (Step::FirstStage, Some(Step::Validation)),
-    (Step::SecondStage, Some(Step::Addresses)),
-    (Step::Addresses, Some(Step::Mailboxes)),
-    (Step::Mailboxes, None),
+    (Step::Addresses, Some(Step::Results)),
+    (Step::Results, None),
 ];
 
 /// Runs a round in which all holders deal, and `byzantine_servers` corrupt their dealings of `step` for `victims`. Returns the world, and

@@ -82,7 +82,7 @@ fn submissions_are_forwarded_before_the_deadline_and_a_round_is_one_attempt() {
 #[test]
 fn retry_keeps_its_preparation() {
     let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
-    withhold_steps(&cluster, 1..10, &["mailboxes"]);
+    withhold_steps(&cluster, 1..10, &["results"]);
     let log = cluster.servers[0].log.clone();
     cluster.simulation.run_until(ROUND, || !log.lock().abort_reasons.is_empty()).unwrap();
     withhold_steps(&cluster, 1..10, &["powers"]);

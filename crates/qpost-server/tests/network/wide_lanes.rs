@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
-use qpost_protocol::parameters::{WIDE_FAILURE_ROUNDS, WideLanes};
+use qpost_protocol::parameters::{MAILBOX_RESHARE_ROUNDS, WIDE_FAILURE_ROUNDS, WideLanes};
 use qpost_protocol::{Round, ServerId};
 use qpost_server::{Observer, Phase};
 
@@ -28,7 +28,7 @@ struct SizeRecorder(Arc<Mutex<MessageSizes>>);
 
 impl Observer for SizeRecorder {
     fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
-        if let ("input" | "mailboxes" | "powers", Some((1.., round, index))) = (step, parse_attempt(payload)) {
+        if let ("input" | "results" | "powers", Some((1.., round, index))) = (step, parse_attempt(payload)) {
             let mut sizes = self.0.lock();
             let size = sizes.entry((round, index)).or_default().entry(step.into()).or_default();
             *size = payload.len().max(*size);
@@ -41,8 +41,7 @@ struct FirstAttemptEraser;
 
 impl Observer for FirstAttemptEraser {
     fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
-        let is_dealing =
-            matches!(step, "powers" | "input" | "first_stage" | "second_stage" | "addresses" | "mailboxes");
+        let is_dealing = matches!(step, "powers" | "input" | "first_stage" | "addresses" | "results");
         if (is_dealing || step == "report") && matches!(parse_attempt(payload), Some((_, _, 0))) {
             payload.clear();
         }
@@ -65,9 +64,9 @@ fn list_unprepared_attempts(sizes: &MessageSizes) -> Vec<(Round, u8)> {
     sizes.iter().filter(|(_, steps)| steps.contains_key("powers")).map(|(&attempt, _)| attempt).collect()
 }
 
-/// Returns whether each attempt that reached the mailboxes dealt as few sharings of them as the first, which is wide.
+/// Returns whether each attempt that reached the results dealt as few sharings of them as the first, which is wide.
 fn list_widths(sizes: &MessageSizes) -> Vec<bool> {
-    let byte_counts = Vec::from_iter(sizes.values().filter_map(|steps| steps.get("mailboxes")));
+    let byte_counts = Vec::from_iter(sizes.values().filter_map(|steps| steps.get("results")));
     byte_counts.iter().map(|&&byte_count| byte_count < byte_counts[0] * 11 / 10).collect()
 }
 
@@ -85,6 +84,24 @@ fn crash_of_a_fifth_during_a_wide_attempt_costs_one_retry_and_no_preparation() {
     assert_eq!(attempt_counts, [2, 1, 1, 1, 1]);
     assert_eq!(list_unprepared_attempts(&sizes.lock()), []);
     assert_eq!(list_widths(&sizes.lock())[..3], [true, false, false]);
+}
+
+#[test]
+fn server_with_stale_mailboxes_holds_no_shares_until_the_next_reshare() {
+    let (mut cluster, _) = start_wide_network();
+    cluster.crash_servers(1..2);
+    cluster.run_rounds(1);
+    cluster.restart_server(1);
+    cluster.send_text(1, 0);
+    let log = cluster.servers[1].log.clone();
+    let has_committed = |round| log.lock().commits.last().is_some_and(|commit| commit.0 >= round);
+    cluster.simulation.run_until(6 * ROUND, || has_committed(MAILBOX_RESHARE_ROUNDS - 1)).unwrap();
+    cluster.simulation.run_for(ROUND / 4).unwrap();
+    assert_eq!((cluster.get_status(1).rounds_served, cluster.get_status(1).missing_row_count), (0, 0));
+    cluster.assert_all_read(0);
+    cluster.run_rounds(1);
+    assert_eq!(cluster.get_status(1).rounds_served, 1);
+    assert!(log.lock().commits.iter().all(|commit| commit.1 == 1));
 }
 
 /// Runs `round_count` rounds in which a fifth of the servers try to fail every wide attempt. Returns the rounds with a retry,
