@@ -130,7 +130,7 @@ fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_po
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     for &host in &hosts {
         cluster.simulation.set_host_bandwidth(host, NonZeroU64::new(6_000_000));
-        cluster.simulation.set_host_delay(host, Duration::from_millis(120));
+        cluster.simulation.set_host_delay(host, Duration::from_millis(140));
     }
     cluster.run_rounds(2);
     let steady_delay = get_commit_delay(&cluster);
