@@ -3,6 +3,7 @@
 mod cost_model;
 mod read_cost;
 mod steps;
+mod wide;
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use serde::Serialize;
 use self::cost_model::predict_cost;
 pub use self::cost_model::{ByteBreakdown, Cost};
 use self::steps::Presence;
+pub use self::wide::WidePlan;
+use self::wide::compute_wide_plan;
 use crate::error::AdminError;
 use crate::organizer::derive_parameters;
 
@@ -100,6 +103,8 @@ pub struct Plan {
     pub quorums: Quorums,
     /// The failures that the network survives.
     pub failures_tolerated: FailureTolerance,
+    /// The wide lanes, if the network is large enough. All other lanes and quorums are the narrow ones.
+    pub wide: Option<WidePlan>,
     /// The predicted cost.
     pub cost: Cost,
 }
@@ -209,6 +214,7 @@ pub fn compute_plan(
             committee_before_save: committee.member_count - committee.save_count,
             committee_after_save: committee.save_count - committee.reconstruct_count,
         },
+        wide: compute_wide_plan(scheme, presence.online_count, parameters.client_capacity),
         cost: predict_cost(&parameters, scheme, presence, usage),
     })
 }
@@ -298,6 +304,17 @@ mod tests {
         assert!(costs.iter().all(|cost| cost.server_bytes_per_round.total == mean_bytes));
         let [none, tenth, fifth, all] = costs.map(|cost| cost.busiest_server_bytes_per_round);
         assert!(mean_bytes < none && none < tenth && tenth < fifth && fifth == all);
+    }
+
+    #[test]
+    fn wide_lanes_save_over_2_megabytes_in_the_reference_network() {
+        let [small, wide] =
+            [54, 500].map(|count| compute_plan(count, 5000, ROUND_DURATION, Usage::default()).unwrap().wide);
+        assert_eq!(
+            (small.map(|small| small.lanes), wide.map(|wide| (wide.lanes, wide.servers_per_attempt))),
+            (None, Some((90, 72)))
+        );
+        assert!(wide.is_some_and(|wide| wide.narrow_round_bytes > 2_000_000), "{wide:?}");
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use qpost_mpc::cost::Traffic;
-use qpost_mpc::{Step, add_slot_margin};
+use qpost_mpc::{Lanes, Step, add_slot_margin};
 use qpost_protocol::ServerId;
 use qpost_protocol::parameters::get_input_lanes;
 
@@ -98,4 +98,24 @@ async fn measures_the_reference_network_with_a_fifth_online() {
 #[ignore = "only measures"]
 async fn measures_a_grid_of_several_tiles() {
     measure_round(200, 200, 2000, 2000).await;
+}
+
+/// Prints the mean bytes of a round that computes its own permutations, with each part of the wide lanes alone.
+#[tokio::test(start_paused = true)]
+#[ignore = "only measures"]
+async fn measures_wide_lanes() {
+    let (narrow, wide) = (Lanes::choose(200, 200, 40), Lanes::choose_healthy(200, 40));
+    let (wide_mailboxes, wide_products) =
+        (Lanes { mailbox: wide.mailbox, ..narrow }, Lanes { mailbox: narrow.mailbox, ..wide });
+    for (lanes, keeps_mailboxes) in
+        [(narrow, false), (narrow, true), (wide_mailboxes, false), (wide_products, false), (wide, false), (wide, true)]
+    {
+        let mut world = World::new(200, 2000, 1);
+        (world.lanes, world.keeps_mailboxes) = (lanes, keeps_mailboxes);
+        world.run_round(0, 0).await;
+        let initial_bytes: u64 = world.network.get_sent_bytes().into_values().sum();
+        world.run_round(2000, 100).await;
+        let byte_count = world.network.get_sent_bytes().into_values().sum::<u64>() - initial_bytes;
+        println!("{lanes:?}, keeps_mailboxes {keeps_mailboxes}: {} bytes per server", byte_count / 200);
+    }
 }

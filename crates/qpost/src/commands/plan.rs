@@ -95,6 +95,16 @@ fn print_plan(plan: &Plan) -> Result<()> {
         ("committee members, after saving", failures.committee_after_save.to_string()),
     ])?;
 
+    if let Some(wide) = plan.wide {
+        print_line("\nWide lanes, which the cost assumes")?;
+        print_fields(&[
+            ("lanes among servers", wide.lanes.to_string()),
+            ("servers failing during an attempt", wide.servers_per_attempt.to_string()),
+            ("more per server and round without them", DecimalBytes(wide.narrow_round_bytes).to_string()),
+            ("sent in a failed attempt, at most", DecimalBytes(wide.failed_attempt_bytes).to_string()),
+        ])?;
+    }
+
     let (cost, Usage { online_fraction, extra_mailboxes, hourly_churn, returning_fraction, slow_fraction }) =
         (&plan.cost, plan.usage);
     let [online_percent, churn_percent, returning_percent, slow_percent] =
