@@ -39,7 +39,7 @@ pub(crate) use self::digests::MAX_PROOFS_PER_VICTIM;
 pub(crate) use self::inputs::{ClientInputs, run_input_layer};
 use self::open::exchange_endorsements;
 pub use self::open::open;
-pub(crate) use self::open::{open_all, open_privately};
+pub(crate) use self::open::{open_all, open_privately, open_sums};
 pub use self::ranking::get_spare_count;
 use self::received::ReceivedDealings;
 pub(crate) use self::request::Dealings;

@@ -50,13 +50,39 @@ pub(super) async fn open_unverified_shares<C: Channel>(
     layouts: Vec<Layout>,
     shares: Shared<Vec<Fp>>,
 ) -> Result<Decoded, MpcError> {
-    session.require_running()?;
-    let mut opening = Opening::new(session, step, shares.get_holders(), layouts);
-    broadcast_shares(session, step, shares);
-    let decoded = opening.receive_shares(session).await?;
+    let decoded = exchange_shares(session, step, layouts, shares).await?;
     let get_values = |tensor: &OpenedTensor| Elements(tensor.values.as_slice().to_vec());
     session.finish_exchange(&Vec::from_iter(decoded.tensors.iter().map(get_values)));
     Ok(decoded)
+}
+
+/// Opens `tensor`, which has one row, and returns the sum of each plane.
+///
+/// Only those enter the transcript. The lanes are masked functions of the secrets, so coins that followed from them would differ
+/// between the runs of the view test.
+pub(crate) async fn open_sums<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    tensor: Shared,
+) -> Result<Vec<Fp>, MpcError> {
+    let layout = tensor.get_layout();
+    let decoded = exchange_shares(session, step, vec![layout], tensor.map(|tensor| tensor.into_elements().0)).await;
+    let opened = accuse_wrong_senders(session, step, decoded)?.remove(0);
+    let sums = Elements((0..layout.plane_count).map(|plane| opened.get_row(plane, 0).into_iter().sum()).collect());
+    session.finish_exchange(&sums);
+    Ok(sums.0)
+}
+
+async fn exchange_shares<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    layouts: Vec<Layout>,
+    shares: Shared<Vec<Fp>>,
+) -> Result<Decoded, MpcError> {
+    session.require_running()?;
+    let mut opening = Opening::new(session, step, shares.get_holders(), layouts);
+    broadcast_shares(session, step, shares);
+    opening.receive_shares(session).await
 }
 
 /// Returns the tensors of an opening of verified shares, which only a Byzantine server alters.

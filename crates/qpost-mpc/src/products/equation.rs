@@ -7,7 +7,7 @@ use qpost_field::{Fp, Matrix, dot_product};
 
 use super::weights::{combine_planes, combine_rows};
 use crate::coin::CHALLENGE_COUNT;
-use crate::layer::{Request, Shared, build_zero_mask, open, request_zero_mask, run_requests, take_array};
+use crate::layer::{Request, Shared, build_zero_mask, open_sums, request_zero_mask, run_requests, take_array};
 use crate::tensor::compute_lane_weights;
 use crate::{Channel, MpcError, Session, Step, Tensor};
 
@@ -115,6 +115,5 @@ pub(super) async fn test_equation<C: Channel>(
             }
             values
         });
-    let [opened] = open(session, Step::ProductErrors, [&values]).await?;
-    Ok((0..CHALLENGE_COUNT).all(|challenge| opened.get_row(challenge, 0).iter().sum::<Fp>() == Fp::ZERO))
+    Ok(open_sums(session, Step::ProductErrors, values).await?.into_iter().all(|sum| sum == Fp::ZERO))
 }
