@@ -74,7 +74,12 @@ async function runRequest(request) {
     sessionStorage.clear();
     location.replace(status.url);
   } catch (error) {
-    setText("setup-error", error instanceof RangeError ? error.message : "This page has expired. Start qpost again.");
+    // Another program may have the port. After a reload, its script could decrypt the request.
+    if (!(error instanceof RangeError)) sessionStorage.clear();
+    setText(
+      "setup-error",
+      error instanceof RangeError ? error.message : "This page has expired. Close it, and start qpost again.",
+    );
   } finally {
     button.disabled = false;
   }

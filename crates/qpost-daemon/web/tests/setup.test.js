@@ -106,6 +106,7 @@ test("the setup page needs the key of its link, and tells no other program the p
   await submitPassphrase(page, PASSPHRASE);
   await page.getByText("This page has expired.").waitFor();
   server.close().closeAllConnections();
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
   assert.ok(body !== "" && !body.includes("passphrase"));
   checkErrorsAndRequests();
 });
