@@ -16,7 +16,7 @@ use super::state::LedgerState;
 
 /// The latest [`CONFIRMED_SUBMISSION_COUNT`] committed submissions of one client. Each commit copies those of all clients,
 /// and each block hashes them, so they are compact.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ClientCommits {
     /// Their rounds, ascending.
     runs: Box<[Range<Round>]>,
@@ -45,7 +45,7 @@ impl ClientCommits {
 }
 
 /// The latest committed submissions of each client.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommittedRounds(Arc<BTreeMap<ClientId, ClientCommits>>);
 
 impl CommittedRounds {
@@ -148,6 +148,7 @@ impl LedgerState {
 }
 
 /// The outcomes of all clients' submissions at one commit.
+#[derive(PartialEq)]
 pub struct Confirmations {
     commit_round: Round,
     first_pending_round: Round,

@@ -26,7 +26,12 @@ impl RecentConfirmations {
     /// Adds the latest commit of `state`, unless it is known.
     pub fn record_state(&mut self, state: &LedgerState) {
         let id = (state.get_lineage(), state.get_committed_round(), state.rows.end);
-        if self.0.back().is_none_or(|(latest_id, _)| *latest_id != id) {
+        if let Some((_, latest)) = self.0.back().filter(|(latest_id, _)| *latest_id == id) {
+            debug_assert!(
+                *latest == Confirmations::from_state(state),
+                "a block without a commit changed confirmations"
+            );
+        } else {
             self.0.drain(..self.0.len().saturating_sub(COMMIT_COUNT - 1));
             self.0.push_back((id, Confirmations::from_state(state)));
         }
