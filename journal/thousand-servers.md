@@ -1,4 +1,4 @@
-# 1,000 servers and 50,000 clients: rounds of 60 s do not hold
+# 1,000 servers and 50,000 clients
 
 ## The run of 0.1.0
 
@@ -89,3 +89,69 @@ Two causes were found.
 - Congested connections were taken for broken ones, moved to detours, and closed. Since 94cfa74, a socket is abandoned only after a stall of 15 s.
 
 **The run was not repeated with these fixes**, so other causes may remain.
+
+## Before the third run
+
+A model did this work. The runs on separate machines are in [large-runs.md](large-runs.md).
+
+### Making the size cheap
+
+| cost | before | change | after |
+|---|---|---|---|
+| The lab's copies of the directory | 700 GB, calculated. Provisioning wrote one file, which each client then split into its own two. | Provisioning writes both files, and hard-links them. | 54 MB for 500 clients of 50,000 |
+| The directory's index | Parsed several times per client and round, 800 KB each time | A cache, keyed by both files' checksums. The work on mail and the round loop have their own, so that mail changes no request's time. A process of the lab shares one. | Two reads of 8 bytes |
+| A block that adds a client | A copy of 25 MB | Pages of 256 admissions, shared between versions. A persistent vector from a library would need a second one for the index. | One page, and 400 pointers |
+| The cell identifiers on the ledger | 31 MB per version after 32 rounds, calculated | 4 instead of 16 bytes each, beside their rounds | 11 MB, calculated. The hashed state has 7.8 MB, and a snapshot 21.7 MB. |
+| Confirmations in mailbox replies | From every key holder, up to 135 bytes per client: 6.8 MB per server and round, and 0.7 MB with 5,000 clients. Runs of under 32 rounds and `qpost plan` missed most of it. | The gateway takes them from its ledger. Hashes with a few full senders would have needed requests and a timeout. | None |
+
+One machine's share of 1,000 servers and 50,000 clients is provisioned in 10 s on 4 cores, with 0.25 days of rows. With 20 servers, a client takes 7 ms per round
+and about 0.7 MB, and has 20 descriptors.
+
+Link keys were left as they are. They take 46 ms per client and epoch, under 1 ms per round, and a server spreads its 2.3 s over a round. Only
+a simultaneous start concentrates them, so the lab's clients now come online over a whole round.
+
+Keeping the identifiers in one shared block per commit would avoid their copy. It was dropped on paper: a client that is offline keeps old ones, so nearly every
+old block would change in each round.
+
+### Why polls failed
+
+The run of 0.2.0 left no trace of its polls, so these are causes that were reproduced at smaller sizes, and not a proof of that run's.
+
+1. **New rows waited behind the selectors.** They had the lowest priority, although replies and the next commit wait for them. A receiver requested more every 2 s,
+   also from holders whose shares were still queued, and repair fetched the same rows after 15 s. On 100 processes paced at 50 Mbit/s, with 2,400 of 12,000 clients
+   online on a saturated machine, rows took 68 and then 89 MB per round instead of 12.6, and the third round never committed. Rows now have the polls' priority, and a holder
+   sends them once per connection and round. A first guard, which looked at the mesh's queue, failed its test: the copies were in the sockets' buffers.
+2. **A late commit cost all polls of its round (H260).** Key holders then send two versions of the mailboxes, each with two sets of sums. A gateway accepted only four kinds of reply
+   from each, and dropped the fifth, which was the polls. Small tests have one client per gateway, and so one set of sums.
+
+These are single simulations of 30 servers and 300 clients, with 100 ms, 1% loss and 119 messages. The drain had only 2 rounds. Other changes lie between the rows.
+
+| build | 4 Mbit/s: commit, messages read | 3 Mbit/s: commit, messages read | repair at 3 Mbit/s | rounds with two mailbox replies |
+|---|---|---|---|---|
+| Before | 35 s, 112 | 58 to 114 s, 69 | 0.52 MB | |
+| Rows first | 35 s, 113 | 54 to 111 s, 88 | 0.19 MB | 0, 50 and 10 of 300 fetches answered |
+| Also H260, graded shares and whole rows | 35 s, 113 | 52 to 63 s, 94 | None | 85 and 150 of 150. A third had no answer yet when the run ended. |
+
+At 4 Mbit/s a round's bytes take 32 s, as in the large network, and rounds hold. At 3 Mbit/s the busiest server's link is full.
+
+```sh
+qpost-lab workload --servers 30 --clients 300 --rounds 8 --seed 1 --absent-fraction 0 --output W
+qpost-lab simulate --seeds 0 --workload W --round-seconds 60 --round-trip-millis 100 --link-mbit-per-second 3 --loss-percent 1 \
+    --max-drain-rounds 2 --output-directory D   # D/0/rounds.txt
+```
+
+A simulation of 60 servers and 1,500 clients was stopped after 12 minutes and 11 GB. Paced processes reproduce a full link faster.
+
+### The first download
+
+A new client followed no epoch until its download of 14 MB had ended. In a network with a revocation it also sent no mail.
+
+| option | verdict |
+|---|---|
+| Looking up a name, or its hash's prefix | It reveals the recipient. |
+| Private retrieval by XOR from 14 random servers | About 58 KB per lookup, but t servers can contain the sample, and a single one can spoil the answer. |
+| The directory as pages of the dropbox | Private against t servers, and the only way to reach any name at once. It needs a further kind of page in every window. Not built. |
+| Newest pages first | The organizer signs identifiers, and not the order of joins, so a replacement could still come later. |
+| **Pages in ledger order, used as they arrive** | Chosen. A sample of key holders names the clients that later pages may retire. A name is usable after half of the download on average, and the founders' at once. |
+
+In the test, with one page per round, the client's message is read, and it reads one, before the tenth of 15 pages.
