@@ -39,3 +39,8 @@ senders that are not accepted bounds its disk.
 
 120 KiB are 35 chunks. With the wait for the next round, the caption, the commit and the fetch, that leaves no round of the 40 for a
 text, a receipt or a failed cell. 100,000 bytes leave about six.
+
+## A false alarm of the lab
+
+`check_traffic` reports a missing round if a workload restores a client at offset 0 of the next round, because the stopped client has
+not reported that round yet. The file test restores at offset 0.6.

@@ -211,6 +211,7 @@ pub fn restore_backup(
         store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
         store.import_records(records)?;
         key_pair.iter().try_for_each(|(_, secret)| store.store_backup_secret(secret))?;
+        store.erase_expired_messages()?;
         store.delete_conversations_without_texts()
     })?;
     // The user may have withdrawn the key of any other file since the backup.
@@ -263,6 +264,8 @@ impl Client {
     /// The file gets a key that decrypts later mail, unless the client has a passphrase and `passphrase` is `None`, or its
     /// disk cannot be written. The caller then calls [`Client::confirm_backup`] or [`Client::withdraw_backup`].
     pub async fn create_backup_with_passphrase(&self, passphrase: Option<Passphrase>) -> Result<Vec<u8>> {
+        // A backup must work on a full or read-only disk. Its restore erases them then.
+        let _ = self.erase_expired_messages().await;
         self.run_blocking(|client| create_backup(client, passphrase)).await
     }
 

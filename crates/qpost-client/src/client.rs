@@ -19,8 +19,8 @@ use crate::creation::{NEW_CLIENT_FILE, RESTORE_MARKER_FILE};
 use crate::error::{ClientError, Result};
 use crate::session::{CellRequests, Worker, run_session};
 use crate::store::{
-    COUNTERS, FORECAST, IS_REVOKED, PROXY_ADDRESS, ROUND_MILLIS, SINGLE_KEY, Store, StoredSession, Transaction,
-    UNKNOWN_PROXY, USAGE,
+    COUNTERS, FORECAST, IDLE_SECONDS, IS_REVOKED, PROXY_ADDRESS, ROUND_MILLIS, SINGLE_KEY, Store, StoredSession,
+    Transaction, UNKNOWN_PROXY, USAGE,
 };
 use crate::{ClientStatus, Observer};
 
@@ -110,6 +110,24 @@ impl Client {
             store.reencrypt_keys()
         };
         self.run_blocking(reload_identity).await
+    }
+
+    /// Succeeds if `passphrase` decrypts the identity file, and that has the storage key in use.
+    pub async fn verify_passphrase(&self, passphrase: Passphrase) -> Result<()> {
+        Ok(self.run_blocking(|client| client.identity.verify_passphrase(&client.environment, passphrase)).await?)
+    }
+
+    /// Returns the time without activity after which a daemon locks.
+    pub async fn get_idle_seconds(&self) -> Result<Option<u32>> {
+        self.run_blocking(|client| client.store.read(|records| records.get_single(IDLE_SECONDS))).await
+    }
+
+    /// Stores the result of [`Client::get_idle_seconds`].
+    pub async fn set_idle_seconds(&self, seconds: Option<u32>) -> Result<()> {
+        self.run_blocking(move |client| {
+            client.store.update(|records| records.insert(IDLE_SECONDS, SINGLE_KEY, &seconds))
+        })
+        .await
     }
 
     /// Returns the client's state.

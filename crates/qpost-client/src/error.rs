@@ -3,6 +3,7 @@
 use std::io;
 
 use qpost_keystore::KeystoreError;
+use qpost_messaging::messages::MIN_LIFETIME_SECONDS;
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::DecodeError;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
@@ -129,6 +130,12 @@ pub enum ClientError {
     /// The outbox has no message with this identifier.
     #[error("the outbox has no message with id {0}")]
     UnknownMessage(u64),
+    /// The inbox has no message with this index.
+    #[error("the inbox has no message with index {0}")]
+    UnknownReceivedMessage(u64),
+    /// Messages would disappear before they are seen.
+    #[error("messages cannot disappear after less than {MIN_LIFETIME_SECONDS} seconds")]
+    ShortLifetime,
     /// A backup cannot be decoded.
     #[error("cannot read the backup: {0}")]
     DamagedBackup(DecodeError),
@@ -191,9 +198,11 @@ impl ClientError {
     /// Returns the kind of the error.
     pub fn get_kind(&self) -> ErrorKind {
         match self {
-            Self::UnknownMessage(_) | Self::UnknownContact(_) | Self::UnknownBackupKey(_) | Self::UnknownFile(_) => {
-                ErrorKind::NotFound
-            }
+            Self::UnknownMessage(_)
+            | Self::UnknownContact(_)
+            | Self::UnknownBackupKey(_)
+            | Self::UnknownFile(_)
+            | Self::UnknownReceivedMessage(_) => ErrorKind::NotFound,
             Self::InvalidRecipients(errors) => errors.first().map_or(ErrorKind::InvalidInput, Self::get_kind),
             Self::UnknownRecipient(_)
             | Self::InexactRecipient { .. }
@@ -204,6 +213,7 @@ impl ClientError {
             | Self::Keystore(KeystoreError::WrongPassphrase | KeystoreError::EmptyPassphrase)
             | Self::EmptyText
             | Self::FileTooLarge(_)
+            | Self::ShortLifetime
             | Self::TextTooLong => ErrorKind::InvalidInput,
             Self::KeyChanged(_)
             | Self::FingerprintMismatch(_)

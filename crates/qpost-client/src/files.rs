@@ -29,6 +29,11 @@ pub struct FileStatus {
 }
 
 impl FileStatus {
+    /// Returns whether further parts are expected.
+    pub fn is_arriving(&self) -> bool {
+        !(self.is_complete || self.is_cancelled || self.is_damaged)
+    }
+
     /// Returns the reason that the file cannot be loaded, if there is one.
     pub fn check_completion(&self) -> Result<()> {
         let Self { name, part_count, stored_part_count, .. } = self.clone();
@@ -76,7 +81,11 @@ impl Client {
     pub async fn load_file_content(&self, reference: MessageReference) -> Result<Zeroizing<Vec<u8>>> {
         let load_content =
             move |client: &Client| client.store.read(|records| records.load_file_content(reference).map(Some));
-        self.run_blocking(load_content).await?.ok_or(ClientError::UnknownFile(reference))
+        let content = self.run_blocking(load_content).await?.ok_or(ClientError::UnknownFile(reference))?;
+        if let MessageReference::Inbox(index) = reference {
+            self.record_shown_messages(vec![index]).await;
+        }
+        Ok(content)
     }
 }
 

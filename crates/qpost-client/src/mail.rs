@@ -11,7 +11,8 @@ use crate::creation::derive_message_secret;
 use crate::error::{ClientError, Result};
 use crate::groups::is_group_id;
 use crate::{
-    Client, ConversationMessage, ConversationSummary, InboxFilter, InboxMessage, NewFile, OutboxMessage, SearchResult,
+    Client, ConversationMessage, ConversationSummary, Direction, InboxFilter, InboxMessage, NewFile, OutboxMessage,
+    SearchResult,
 };
 
 /// The recipients of a message.
@@ -95,7 +96,7 @@ impl Client {
                 return Err(crate::GroupError::HasFile.into());
             }
             let file = file.map(|file| client.encrypt_file(&file)).transpose()?;
-            let message = Message { text, file: file.as_ref().map(|file| file.manifest.clone()) };
+            let message = Message { text, file: file.as_ref().map(|file| file.manifest.clone()), ..Message::default() };
             let content = CompressedContent::from_message(&message);
             client.store.update(|records| {
                 if let Some(expected_draft) = expected_draft
@@ -130,6 +131,11 @@ impl Client {
 
     /// Returns the messages of the inbox from `start_index` on, in reading order, except those of blocked contacts.
     pub async fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
+        self.filter_inbox(InboxFilter { start_index, ..InboxFilter::default() }).await
+    }
+
+    /// Like [`Client::list_inbox`], for a follower, to which an unblocking must list the hidden messages.
+    async fn follow_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
         let list_inbox = move |client: &Client| {
             let (messages, needs_record) = client.store.read(|records| {
                 let messages = records.list_inbox(start_index)?;
@@ -144,12 +150,22 @@ impl Client {
         self.run_blocking(list_inbox).await
     }
 
-    /// Returns the messages of the inbox that `filter` selects, in reading order, except those of blocked contacts.
+    /// Returns the messages of the inbox that `filter` selects, in reading order, except those of blocked contacts. They count
+    /// as shown, which starts their timers.
     pub async fn filter_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
-        if filter == (InboxFilter { start_index: filter.start_index, ..InboxFilter::default() }) {
-            return self.list_inbox(filter.start_index).await;
+        let InboxFilter { start_index, is_peek, .. } = filter;
+        let messages = match filter == (InboxFilter { start_index, is_peek, ..InboxFilter::default() }) {
+            true => self.follow_inbox(start_index).await?,
+            false => {
+                self.run_blocking(move |client| client.store.read(|records| records.filter_inbox(&filter))).await?
+            }
+        };
+        let indices =
+            Vec::from_iter(messages.iter().filter(|message| message.timer.is_some()).map(|message| message.index));
+        if !is_peek && !indices.is_empty() {
+            self.record_shown_messages(indices).await;
         }
-        self.run_blocking(move |client| client.store.read(|records| records.filter_inbox(&filter))).await
+        Ok(messages)
     }
 
     /// Returns the unread messages of the senders whose names contain the words of `from`, and marks them as read.
@@ -204,9 +220,21 @@ impl Client {
     ) -> Result<Vec<ConversationMessage>> {
         let list_messages = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;
-            client.store.read(|records| records.list_messages(&client.open_directory()?, peer, end_position, limit))
+            client.store.read(|records| {
+                let messages = records.list_messages(&client.open_directory()?, peer, end_position, limit)?;
+                Ok((messages, records.get_first_unread_position(peer)?))
+            })
         };
-        self.run_blocking(list_messages).await
+        let (messages, first_unread_position) = self.run_blocking(list_messages).await?;
+        // The timer of a message that was marked as read before its file was complete starts now.
+        let read_files =
+            messages.iter().filter(|message| message.position < first_unread_position && message.timer.is_some());
+        let read_files = read_files.filter(|message| matches!(message.direction, Direction::Incoming { .. }));
+        let indices = Vec::from_iter(read_files.filter_map(|message| Some(message.file.as_ref()?.id)));
+        if !indices.is_empty() {
+            self.record_shown_messages(indices).await;
+        }
+        Ok(messages)
     }
 
     /// Returns the latest `limit` messages that contain each word of `query`, ignoring case and diacritics, the

@@ -41,6 +41,9 @@ pub struct OutboxMessage {
     /// The file of which the text is the caption.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<crate::FileStatus>,
+    /// When it disappears.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timer: Option<crate::MessageTimer>,
 }
 
 impl std::ops::Deref for OutboxMessage {
@@ -104,6 +107,9 @@ pub struct InboxMessage {
     /// The identifier of that group's conversation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group_id: Option<ClientId>,
+    /// When it disappears.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timer: Option<crate::MessageTimer>,
 }
 
 /// A peer with which messages have been exchanged.
@@ -162,6 +168,9 @@ pub struct ConversationMessage {
     /// The file of which the text is the caption.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<crate::FileStatus>,
+    /// When it disappears.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timer: Option<crate::MessageTimer>,
     /// The writer of a message that a group has received.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub author: Option<Author>,

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -13,12 +14,14 @@ use qpost_client::{
 };
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
+use ureq::http::Request;
 
 use crate::api::{ErrorResponse, ReloadRequest, SendRequest, UnreadRequest};
 use crate::command::{CancelResponse, Command, OutboxResponse, SendResponse, execute_command};
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
 use crate::guard::PageLink;
+use crate::lock::ACTIVITY_HEADER;
 use crate::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, add_path, is_acquired, open_environment, open_private_file};
 
 /// The longest wait for the store's lock or the daemon's answer.
@@ -33,6 +36,23 @@ pub struct LocalClient {
     agent: ureq::Agent,
     passphrase_source: PassphraseSource,
     identity: OnceLock<Arc<Identity>>,
+    /// Only the first request counts as activity, so that a command that waits does not keep the daemon unlocked.
+    has_sent_request: AtomicBool,
+}
+
+/// The method of a request.
+#[derive(Clone, Copy)]
+pub enum Method<'a> {
+    Get,
+    /// With its body.
+    Post(&'a [u8]),
+    Delete,
+}
+
+impl<'a> From<Option<&'a [u8]>> for Method<'a> {
+    fn from(body: Option<&'a [u8]>) -> Self {
+        body.map_or(Self::Get, Self::Post)
+    }
 }
 
 fn parse_json<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<T> {
@@ -46,13 +66,18 @@ pub(crate) fn encode_parameter(value: &str) -> String {
 impl LocalClient {
     /// Refers to the client in `directory`. Each call locks it only for its own duration.
     pub fn new(directory: &Path) -> Self {
+        Self::with_timeout(directory, ACCESS_TIMEOUT)
+    }
+
+    pub(crate) fn with_timeout(directory: &Path, timeout: Duration) -> Self {
         let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
-        let config = config.max_idle_connections(0).timeout_global(Some(ACCESS_TIMEOUT));
+        let config = config.max_idle_connections(0).timeout_global(Some(timeout));
         Self {
             directory: directory.to_owned(),
             agent: config.build().into(),
             passphrase_source: Passphrase::refuse_request,
             identity: OnceLock::new(),
+            has_sent_request: AtomicBool::new(false),
         }
     }
 
@@ -135,6 +160,7 @@ impl LocalClient {
         query.append_pair("start_index", &filter.start_index.to_string());
         query.extend_pairs(Some(("from", &filter.from)).filter(|_| !filter.from.is_empty()));
         query.extend_pairs(filter.is_unread.then_some(("unread", "true")));
+        query.extend_pairs(filter.is_peek.then_some(("peek", "true")));
         query.extend_pairs(filter.limit.map(|limit| ("limit", limit.to_string())));
         self.call(&format!("inbox?{}", query.finish()), None, Command::FilterInbox(filter))
     }
@@ -207,10 +233,20 @@ impl LocalClient {
 
     /// Returns a URL that opens the daemon's web page once.
     pub fn create_page_link(&self) -> Result<String> {
+        Ok(self.call_daemon::<PageLink>("page-links", Some(&[]))?.url)
+    }
+
+    /// Like [`Self::call`], for a route that only a running daemon has.
+    pub(crate) fn call_daemon<T: DeserializeOwned>(&self, route: &str, body: Option<&[u8]>) -> Result<T> {
         open_environment(&self.directory)?;
-        let link = self.find_endpoint()?.map(|endpoint| self.send_request(&endpoint, "page-links", Some(&[])));
-        let PageLink { url } = parse_json(link.transpose()?.flatten().ok_or(DaemonError::NotRunning)?)?;
-        Ok(url)
+        let response = self.find_endpoint()?.map(|endpoint| self.send_request(&endpoint, route, body.into()));
+        parse_json(response.transpose()?.flatten().ok_or(DaemonError::NotRunning)?)
+    }
+
+    /// See [`Client::delete_conversation`]. It deletes all messages.
+    pub fn delete_conversation(&self, peer: ClientId) -> Result<()> {
+        let command = Command::DeleteConversation { peer, end_position: u64::MAX };
+        self.run_request(&format!("conversations/{}", peer.0), Method::Delete, command).map(drop)
     }
 
     /// See [`Client::reload_identity`]. A daemon gets the key that `passphrase` derives, and not the passphrase.
@@ -228,6 +264,11 @@ impl LocalClient {
 
     /// Returns the output of `command`. A running daemon gets it as a request for `route`, a POST if it has a `body`.
     pub(crate) fn run_command(&self, route: &str, body: Option<&[u8]>, command: Command) -> Result<Vec<u8>> {
+        self.run_request(route, body.into(), command)
+    }
+
+    /// Like [`Self::run_command`], with any `method`.
+    pub(crate) fn run_request(&self, route: &str, method: Method, command: Command) -> Result<Vec<u8>> {
         let environment = open_environment(&self.directory)?;
         let lock_path = self.directory.join(STORE_LOCK_FILE);
         // A lock needs no write access. A read-only directory without the file has no daemon.
@@ -250,7 +291,7 @@ impl LocalClient {
                 continue;
             }
             if let Some(endpoint) = self.find_endpoint()?
-                && let Some(bytes) = self.send_request(&endpoint, route, body)?
+                && let Some(bytes) = self.send_request(&endpoint, route, method)?
             {
                 return Ok(bytes);
             }
@@ -277,15 +318,23 @@ impl LocalClient {
     }
 
     /// Returns `None` if the daemon did not answer and the request is safe to repeat.
-    fn send_request(&self, endpoint: &ApiEndpoint, route: &str, body: Option<&[u8]>) -> Result<Option<Vec<u8>>> {
+    fn send_request(&self, endpoint: &ApiEndpoint, route: &str, method: Method) -> Result<Option<Vec<u8>>> {
         let (url, authorization) =
             (format!("http://{}/v1/{route}", endpoint.address), format!("Bearer {}", endpoint.token));
-        let response = match body {
-            Some(body) => {
-                self.agent.post(url).header("Authorization", authorization).content_type("application/json").send(body)
-            }
-            None => self.agent.get(url).header("Authorization", authorization).call(),
+        let mut request = Request::builder().uri(url).header("Authorization", authorization);
+        if !self.has_sent_request.swap(true, Ordering::Relaxed) {
+            request = request.header(ACTIVITY_HEADER, "1");
+        }
+        let response = match method {
+            Method::Get => request.body(()).map(|request| self.agent.run(request)),
+            Method::Delete => request.method("DELETE").body(()).map(|request| self.agent.run(request)),
+            Method::Post(body) => request
+                .method("POST")
+                .header("Content-Type", "application/json")
+                .body(body)
+                .map(|request| self.agent.run(request)),
         };
+        let response = response.map_err(io::Error::other)?;
         let response =
             response.and_then(|mut response| Ok((response.status(), response.body_mut().with_config().read_to_vec()?)));
         match response {
@@ -296,7 +345,7 @@ impl LocalClient {
                 Err(DaemonError::Refused { status: status.as_u16(), message })
             }
             Err(ureq::Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(None),
-            Err(_) if body.is_none() => Ok(None),
+            Err(_) if matches!(method, Method::Get) => Ok(None),
             Err(error) => Err(DaemonError::UnknownOutcome(error.into())),
         }
     }

@@ -1,20 +1,24 @@
 //! The HTTP routes of the local API.
 
+use std::sync::Arc;
+
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
-use qpost_client::{Client, ErrorKind, InboxFilter};
+use axum::{Extension, Json, Router};
+use qpost_client::{Client, ErrorKind, Identity, InboxFilter};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Output, execute_command};
+use crate::erasure::{self, DaemonControl};
 use crate::error::{DaemonError, Result};
 use crate::guard::{Guard, create_page_link, log_in, require_own_origin, require_token, resume_session};
 use crate::http::{escape_response, receive_body};
+use crate::lock::{self, DeviceLock, require_unlocked};
 use crate::{ApiEndpoint, backups, conversations, files, page};
 
 /// JSON escapes a byte to at most 6.
@@ -62,10 +66,12 @@ struct CancelQuery {
     with_successors: bool,
 }
 
-pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
+pub fn create_router(client: Client, endpoint: ApiEndpoint, lock: Arc<DeviceLock>, control: DaemonControl) -> Router {
     let address = endpoint.address;
     let guard = Guard::new(endpoint, &client);
     let token_layer = from_fn_with_state(guard.clone(), require_token);
+    let lock_layer = from_fn_with_state(lock.clone(), require_unlocked);
+    let upload_router = backups::create_recovery_router().merge(files::create_upload_router());
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/identity/reload", post(reload_identity))
@@ -75,11 +81,17 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/outbox/{id}", get(get_outbox_message))
         .route("/v1/outbox/{id}/cancel", post(cancel_message))
         .route("/v1/outbox/{id}/cancel-copies", post(cancel_copies))
-        .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
         .merge(conversations::create_router())
         .merge(crate::groups::create_router())
         .merge(backups::create_router())
         .merge(files::create_router())
+        .merge(erasure::create_router())
+        .merge(lock::create_router())
+        .route_layer(lock_layer.clone())
+        // These work while the client is locked.
+        .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
+        .merge(erasure::create_open_router())
+        .merge(lock::create_open_router())
         .with_state(client.clone())
         .route_layer(token_layer.clone())
         // These two routes and the page's files need no token.
@@ -88,12 +100,8 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .merge(page::create_router())
         .layer(from_fn(receive_body))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .merge(
-            backups::create_recovery_router()
-                .merge(files::create_upload_router())
-                .with_state(client)
-                .route_layer(token_layer),
-        )
+        .merge(upload_router.with_state(client).route_layer(lock_layer).route_layer(token_layer))
+        .layer((Extension(lock), Extension(control), Extension(backups::PassphraseLimiter::default())))
         .layer(map_response(convert_rejection))
         .layer(map_response(escape_response))
         .layer(from_fn_with_state(address, require_own_origin))
@@ -120,6 +128,7 @@ async fn convert_rejection(response: Response) -> Response {
 impl IntoResponse for DaemonError {
     fn into_response(self) -> Response {
         let status = match self.get_kind() {
+            _ if matches!(self, Self::Locked) => StatusCode::LOCKED,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::InvalidInput => StatusCode::BAD_REQUEST,
             ErrorKind::Conflict => StatusCode::CONFLICT,
@@ -134,8 +143,14 @@ async fn get_status(State(client): State<Client>) -> Result<Output> {
     execute_command(&client, Command::GetStatus).await
 }
 
-async fn reload_identity(State(client): State<Client>, Json(request): Json<ReloadRequest>) -> Result<Output> {
-    execute_command(&client, Command::ReloadIdentity { key: request.key }).await
+async fn reload_identity(
+    State(client): State<Client>,
+    Extension(lock): Extension<Arc<DeviceLock>>,
+    Json(request): Json<ReloadRequest>,
+) -> Result<Output> {
+    let output = execute_command(&client, Command::ReloadIdentity { key: request.key }).await;
+    lock.set_has_passphrase(Identity::is_encrypted(client.get_environment())?);
+    output
 }
 
 async fn list_inbox(State(client): State<Client>, Query(filter): Query<InboxFilter>) -> Result<Output> {

@@ -43,11 +43,11 @@ struct RecoveryRequest {
 
 /// Limits the rate at which a holder of the token can guess the passphrase.
 #[derive(Clone, Default)]
-struct PassphraseLimiter(Arc<Mutex<Option<Instant>>>);
+pub struct PassphraseLimiter(Arc<Mutex<Option<Instant>>>);
 
 impl PassphraseLimiter {
     /// Returns the passphrase of `text` once it may be checked.
-    async fn wait_for_check(&self, text: Option<Zeroizing<String>>) -> Result<Option<Passphrase>> {
+    pub async fn wait_for_check(&self, text: Option<Zeroizing<String>>) -> Result<Option<Passphrase>> {
         let Some(text) = text else { return Ok(None) };
         let mut last_check = self.0.lock().await;
         if let Some(instant) = *last_check {
@@ -70,14 +70,12 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/backups/{id}/confirm", run_for_id(Command::ConfirmBackup))
         .route("/v1/backups/{id}/withdraw", run_for_id(Command::WithdrawBackup))
         .route("/v1/contacts/{id}/dismiss", run_for_id(|id| Command::DismissUndecryptableMail(ClientId(id))))
-        .layer(Extension(PassphraseLimiter::default()))
 }
 
 /// Returns the route whose body is a whole backup. The caller must check the token before that is received.
 pub fn create_recovery_router() -> Router<Client> {
     Router::new()
         .route("/v1/recover", post(recover_mail))
-        .route_layer(Extension(PassphraseLimiter::default()))
         .route_layer(from_fn(crate::http::receive_body))
         .route_layer(DefaultBodyLimit::max(MAX_RECOVERY_BODY_BYTES))
 }
@@ -113,7 +111,7 @@ fn copy_text(passphrase: Option<&Passphrase>) -> Option<Zeroizing<String>> {
     passphrase.map(|passphrase| passphrase.expose_text().to_owned().into())
 }
 
-fn encode_body(request: &impl Serialize) -> io::Result<Zeroizing<Vec<u8>>> {
+pub fn encode_body(request: &impl Serialize) -> io::Result<Zeroizing<Vec<u8>>> {
     Ok(serde_json::to_vec(request)?.into())
 }
 

@@ -2,6 +2,7 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
 use qpost_client::{
     Client, ContactCard, ConversationSummary, Draft, ExpectedDraft, InboxFilter, KeyApproval, MessageCopy,
     MessageReference, NewFile, OutboxMessage, Passphrase, Recipients,
@@ -10,7 +11,9 @@ use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
 use serde::{Deserialize, Serialize};
 
+use crate::erasure::Lifetime;
 use crate::error::Result;
+use crate::lock::store_idle_seconds;
 
 /// Each variant has the arguments of the method of [`Client`] with its name.
 pub enum Command {
@@ -27,6 +30,11 @@ pub enum Command {
     QueueFile { recipients: Recipients, caption: String, file: NewFile },
     GetFileStatus(MessageReference),
     LoadFileContent(MessageReference),
+    DeleteMessage(MessageReference),
+    RecordShownMessages(Vec<u64>),
+    GetLifetimeSeconds(ClientId),
+    SetLifetimeSeconds { peer: ClientId, lifetime_seconds: Option<u32> },
+    SetIdleSeconds(Option<u32>),
     ListOutbox,
     GetOutboxMessage(u64),
     QueueMessages { names: Vec<String>, text: String },
@@ -105,7 +113,18 @@ pub fn encode_json(value: impl Serialize) -> Result<Output> {
 
 /// Executes `command` on `client`.
 pub async fn execute_command(client: &Client, command: Command) -> Result<Output> {
+    // Reading must work on a full or read-only disk.
+    let _ = client.erase_expired_messages().await;
     match command {
+        Command::DeleteMessage(reference) => Ok(client.delete_message(reference).await.map(|()| Output::Empty)?),
+        Command::RecordShownMessages(indices) => client.record_shown_messages(indices).map(encode_json).await,
+        Command::GetLifetimeSeconds(peer) => {
+            encode_json(Lifetime { lifetime_seconds: client.get_lifetime_seconds(peer).await? })
+        }
+        Command::SetLifetimeSeconds { peer, lifetime_seconds } => {
+            encode_json(SendResponse::from_ids(vec![client.set_lifetime_seconds(peer, lifetime_seconds).await?]))
+        }
+        Command::SetIdleSeconds(seconds) => store_idle_seconds(client, seconds).await.map(encode_json)?,
         Command::GetStatus => encode_json(client.get_status().await?),
         Command::CreateBackup(passphrase) => {
             Ok(Output::Binary(client.create_backup_with_passphrase(passphrase).await?))

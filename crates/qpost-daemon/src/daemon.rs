@@ -18,11 +18,14 @@ use qpost_client::{
 use qpost_protocol::keys::Secret;
 use qpost_runtime::{Environment, has_file, platform};
 use tokio::net::TcpListener;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::api::create_router;
+use crate::erasure::{DaemonControl, ExitRequest};
 use crate::error::{DaemonError, Result};
 use crate::http::serve_connections;
+use crate::lock::DeviceLock;
+use crate::wipe::erase_directory;
 use crate::{
     API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, has_linked_identity, is_acquired,
     open_environment, open_identity_environment, open_private_file,
@@ -30,6 +33,9 @@ use crate::{
 
 /// The time that requests in progress get to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const DEADLINE_INTERVAL: Duration = Duration::from_secs(1);
+/// After a request to stop or wipe, the locked API stays for this long. A visible page then drops all that it has loaded.
+const PAGE_NOTICE_DELAY: Duration = Duration::from_millis(1500);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An empty file that exists from the start of a run with a proxy until the store has that proxy.
 pub(crate) const PENDING_PROXY_FILE: &str = "pending-proxy";
@@ -137,7 +143,9 @@ pub async fn run_daemon(
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on 127.0.0.1:{port}: {error}")))?;
     let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
     tracing::info!(address = %endpoint.address, "serving the local API");
-    let router = create_router(client.clone(), endpoint.clone());
+    let (lock, (exit_sender, mut exit_request)) = (DeviceLock::load(&client).await?, watch::channel(None));
+    let control = DaemonControl { directory: directory.to_owned(), exit_request: exit_sender };
+    let router = create_router(client.clone(), endpoint.clone(), lock.clone(), control.clone());
     let (stop_sender, server_thread) = spawn_api_server(thread::Builder::new(), listener, router).await?;
 
     let hold_api_file = async {
@@ -147,18 +155,47 @@ pub async fn run_daemon(
             retry_while_disk_is_full(|| ready(publish().map_err(DaemonError::from)), std::future::pending()).await?;
         std::future::pending().await
     };
+    let shutdown = async {
+        tokio::select! {
+            () = shutdown => {}
+            _ = exit_request.wait_for(Option::is_some) => {}
+        }
+    };
     let result = tokio::select! {
         biased;
         // This is first, so that the status shows a running client as soon as the file is published.
         result = client.run(shutdown) => result.map_err(DaemonError::from),
         result = hold_api_file => result,
+        result = apply_deadlines(&client, &lock) => result,
     };
+    if control.exit_request.borrow().is_some() {
+        tokio::time::sleep(PAGE_NOTICE_DELAY).await;
+    }
     drop(stop_sender);
     environment
         .run_blocking(move || server_thread.join())
         .await
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    result
+    if *control.exit_request.borrow() != Some(ExitRequest::Wipe) {
+        return result;
+    }
+    // Closing the store writes to it. An error of the rounds can come from the erased keys.
+    drop(client);
+    erase_directory(directory).map(drop)
+}
+
+/// Locks the client after its idle time, and erases the messages whose timer has ended. It never returns.
+async fn apply_deadlines(client: &Client, lock: &DeviceLock) -> Result<()> {
+    let mut has_failed = false;
+    loop {
+        lock.get_status();
+        let result = client.erase_expired_messages().await;
+        if let (Err(error), false) = (&result, has_failed) {
+            tracing::warn!("cannot erase the messages that have expired yet: {error}");
+        }
+        has_failed = result.is_err();
+        tokio::time::sleep(DEADLINE_INTERVAL).await;
+    }
 }
 
 /// Returns `None` if `shutdown` completes between two attempts.

@@ -38,6 +38,18 @@ pub enum DaemonError {
     /// A photo cannot be reduced.
     #[error(transparent)]
     Photo(#[from] qpost_photo::PhotoError),
+    /// The daemon is locked.
+    #[error("the client is locked, though it still sends and receives; run `qpost client unlock`")]
+    Locked,
+    /// Nothing could unlock the client, and its files are readable.
+    #[error("the client has no passphrase, so a lock would protect nothing; set one with `qpost client passphrase`")]
+    NoPassphrase,
+    /// The idle time is below this many seconds.
+    #[error("the idle time must be at least {0} seconds")]
+    ShortIdleTime(u32),
+    /// The directory may be a server's.
+    #[error("nothing was erased, because the directory has an identity.key but no client's store; check --dir")]
+    NoClientStore,
     /// A response cannot be parsed.
     #[error("the running client is of another release ({0}); restart `qpost client run`")]
     OtherRelease(serde_json::Error),
@@ -53,7 +65,8 @@ impl DaemonError {
     pub(crate) fn get_kind(&self) -> ErrorKind {
         match self {
             Self::Client(error) => error.get_kind(),
-            Self::InvalidBase64(..) | Self::Photo(_) => ErrorKind::InvalidInput,
+            Self::InvalidBase64(..) | Self::Photo(_) | Self::ShortIdleTime(_) => ErrorKind::InvalidInput,
+            Self::NoPassphrase => ErrorKind::Conflict,
             _ => ErrorKind::Other,
         }
     }

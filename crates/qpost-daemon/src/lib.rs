@@ -6,16 +6,19 @@ mod backups;
 mod command;
 mod conversations;
 mod daemon;
+mod erasure;
 mod error;
 mod files;
 mod groups;
 mod guard;
 mod http;
+mod lock;
 mod page;
 mod page_session;
 mod setup;
 #[cfg(test)]
 mod tests;
+mod wipe;
 mod write_timeout;
 
 use std::fs::{File, TryLockError};
@@ -32,11 +35,13 @@ use error::Result;
 pub use files::{PreparedFile, prepare_file};
 pub use groups::GroupAction;
 pub use http::serve_connections;
+pub use lock::LockStatus;
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
 pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;
 use qpost_runtime::{Environment, platform};
 use serde::{Deserialize, Serialize};
 pub use setup::{InvitationParser, run_with_setup_page};
+pub use wipe::{WipeReport, check_wipe_target, wipe_client};
 
 const DAEMON_LOCK_FILE: &str = "daemon.lock";
 const STORE_LOCK_FILE: &str = "store.lock";

@@ -1,3 +1,4 @@
+mod device;
 mod malformed;
 
 use std::collections::BTreeSet;

@@ -130,6 +130,16 @@ impl Identity {
         Ok(())
     }
 
+    /// Succeeds if `passphrase` decrypts the file, and that has the newest storage key of `self`. A file that somebody has
+    /// substituted, also an older one of this client, lacks that key.
+    pub fn verify_passphrase(&self, environment: &Environment, passphrase: Passphrase) -> Result<()> {
+        let file = read_protected_identity(environment)?;
+        let is_encrypted = matches!(file, Protected::Encrypted { .. });
+        let stored = Self::decrypt(file, || Ok(passphrase))?;
+        let is_current = is_encrypted && stored.storage_key.contains_newest_key(&self.storage_key);
+        if is_current { Ok(()) } else { Err(KeystoreError::WrongPassphrase) }
+    }
+
     /// Returns whether `file` is known to have the newest storage key.
     pub fn is_current_file(&self, file: &Protected) -> bool {
         compute_file_digest(file) == *self.file_digest.lock()

@@ -56,6 +56,13 @@ impl KeyRing {
         }
     }
 
+    /// Returns whether this ring has the newest root key of `other`.
+    pub(crate) fn contains_newest_key(&self, other: &Self) -> bool {
+        let hash_key = |key: &Secret| *key.derive_secret("comparison", &()).expose_bytes();
+        let expected = other.root_keys.read().last().map(hash_key);
+        self.root_keys.read().iter().any(|key| Some(hash_key(key)) == expected)
+    }
+
     fn derive_key(&self, root_key: &Secret) -> Secret {
         self.domain.map_or_else(|| root_key.clone(), |domain| root_key.derive_secret(domain, &()))
     }

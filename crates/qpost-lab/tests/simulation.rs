@@ -84,8 +84,8 @@ fn photo_arrives_within_40_rounds_and_files_survive_an_outage_a_crash_and_restor
         r#"{"type":"network_heal","round":9}"#,
         r#"{"type":"client_crash","client":2,"round":11,"offset":0.6}"#,
         r#"{"type":"client_online","client":2,"round":13}"#,
-        r#"{"type":"client_restore","client":0,"round":14}"#,
-        r#"{"type":"client_restore","client":3,"round":14}"#,
+        r#"{"type":"client_restore","client":0,"round":14,"offset":0.6}"#,
+        r#"{"type":"client_restore","client":3,"round":14,"offset":0.6}"#,
         r#"{"type":"client_online","client":0,"round":15}"#,
         r#"{"type":"client_online","client":3,"round":15}"#,
     ];

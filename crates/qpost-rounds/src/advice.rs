@@ -9,8 +9,8 @@ pub const OTHER_COPY: &str = "another copy of this client is running, so mail st
 pub const SLOW_UPLINK: &str = "this device's internet connection is too slow to upload within a round, so no mail \
     arrives; use a faster connection";
 /// Several consecutive fetches have no reply.
-pub const UNANSWERED_FETCHES: &str = "no mail can arrive, because the latest fetches got no reply; this device's \
-    internet connection may be too slow; tell the organizer if this lasts an hour on a fast one";
+pub const UNANSWERED_FETCHES: &str = "no mail can arrive, because the latest fetches got no reply; either the servers \
+    or this device's internet connection are too slow; tell the organizer if this lasts an hour on a fast one";
 
 /// Several consecutive replies have too many wrong shares.
 pub const UNDECODABLE_REPLIES: &str = "no mail can arrive, because too many servers send wrong replies; it stays on the \
@@ -50,7 +50,7 @@ pub fn describe_refusal(refusal: Refusal) -> String {
 /// Describes a submission that only `count` of `required_count` servers have acknowledged.
 pub fn describe_missing_acknowledgements(count: usize, required_count: usize) -> String {
     format!(
-        "only {count} of the {required_count} required servers answered; this device's internet connection may be down or too slow; the \
-         client keeps trying"
+        "only {count} of the {required_count} required servers answered; either the others or this device's internet \
+         connection are down or too slow; the client keeps trying"
     )
 }

@@ -114,7 +114,10 @@ impl<'a> ServerQuery<'a> {
     pub fn describe_failure(&self) -> String {
         match &self.last_error {
             _ if self.has_response => "no server has a newer epoch".to_owned(),
-            Some(error) => format!("no server answers ({error})"),
+            Some(error) => {
+                let cause = error.split(" (os error ").next().unwrap_or_default();
+                format!("no server answers ({cause}); either they have stopped, or this device is offline")
+            }
             None => "no server address is known".to_owned(),
         }
     }

@@ -45,6 +45,8 @@ pub enum GroupError {
     NotAnnouncer,
     #[error("a file cannot be sent to a group; send it to each recipient with --also")]
     HasFile,
+    #[error("only the owner of a group sets the time after which its messages disappear")]
+    ChangesLifetime,
     #[error("the inbox has no message with index {0}")]
     UnknownInboxIndex(u64),
 }
@@ -75,6 +77,7 @@ impl GroupError {
             | Self::NotOwner(_)
             | Self::NotInvited(_)
             | Self::CannotWrite { .. }
+            | Self::ChangesLifetime
             | Self::NotAnnouncer => ErrorKind::Conflict,
             _ => ErrorKind::InvalidInput,
         }

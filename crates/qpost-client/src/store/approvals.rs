@@ -164,6 +164,7 @@ impl Transaction<'_> {
                 entry.reference = MessageReference::Inbox(message.index);
                 self.remove(INBOX, (old_index, 0, 0))?;
                 self.move_file(old_index, message.index)?;
+                self.move_timer(old_index, message.index)?;
                 self.insert_text(INBOX, (message.index, 0, 0), peer, &message)?;
                 self.insert(TIMELINE, (peer.0.into(), entry.position, 0), &entry)?;
             }

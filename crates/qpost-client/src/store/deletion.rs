@@ -1,4 +1,4 @@
-//! The erasure of messages: a conversation, or one message that waits to be sent.
+//! The erasure of messages: a conversation, some of its messages, or one that waits to be sent.
 
 use std::collections::BTreeSet;
 
@@ -24,22 +24,53 @@ impl Transaction<'_> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
-        self.delete_entries(peer, &entries)?;
+        self.delete_entries(peer, &entries, true)?;
+        if is_rule_enabled!(EraseSecretAtDeletion) {
+            self.erase_backup_secret()?;
+        }
         Ok(entries.len() as u64)
     }
 
-    /// Erases the messages of `entries`, and every key that decrypts their recorded cells.
-    pub(super) fn delete_entries(&mut self, peer: ClientId, entries: &[TimelineEntry]) -> Result<()> {
+    /// Erases one message, and the copies of a sent one. Adds the recipients of those to `peers`.
+    pub fn delete_message(&mut self, reference: MessageReference, peers: &mut BTreeSet<ClientId>) -> Result<()> {
+        let messages = match reference {
+            MessageReference::Inbox(index) => {
+                // The record is under the key of its conversation, which can be a group.
+                let peer = self.get(INBOX, (index, 0, 0))?.ok_or(ClientError::UnknownReceivedMessage(index))?.peer;
+                self.erase_backup_secret()?;
+                vec![(peer, reference)]
+            }
+            MessageReference::Outbox(id) => {
+                let copies = [vec![self.get_outbox_record(id)?], self.list_copy_records(id)?].concat();
+                peers.extend(copies.iter().map(|copy| copy.to_id));
+                copies.into_iter().map(|copy| (copy.to_id, MessageReference::Outbox(copy.id))).collect()
+            }
+        };
+        messages.into_iter().try_for_each(|(peer, reference)| {
+            let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?;
+            entries.retain(|entry| entry.reference == reference);
+            self.delete_selected_entries(peer, &entries)
+        })
+    }
+
+    /// Applies [`Self::delete_entries`] to any messages of a conversation.
+    pub(super) fn delete_selected_entries(&mut self, peer: ClientId, entries: &[TimelineEntry]) -> Result<()> {
+        self.delete_entries(peer, entries, entries.iter().any(|entry| entry.get_outbox_id().is_none()))?;
+        self.recount_unread_messages(peer)
+    }
+
+    /// Erases the messages of `entries`. If it `includes_received` ones, it also erases the ratchet states that decrypt their cells.
+    fn delete_entries(&mut self, peer: ClientId, entries: &[TimelineEntry], includes_received: bool) -> Result<()> {
         let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(TimelineEntry::get_outbox_id));
         let highest_id = self.update_peer(peer, |records, peer| {
             records.detach_messages(peer, |id| outbox_ids.contains(&id));
             records.remove_entries(peer, entries).map(|()| peer.conversation.incoming.get_highest_id().0)
         })?;
+        if !includes_received {
+            return self.erase_sent_texts(peer);
+        }
         if highest_id.is_some() {
             self.rotate_text_key(peer)?;
-        }
-        if is_rule_enabled!(EraseSecretAtDeletion) {
-            self.erase_backup_secret()?;
         }
         self.insert(HIGHEST_DELETED_IDS, (peer.0.into(), 0, 0), &highest_id.unwrap_or(0))
     }
@@ -122,6 +153,7 @@ impl Transaction<'_> {
     fn remove_entries(&mut self, peer: &mut Peer, entries: &[TimelineEntry]) -> Result<()> {
         for entry in entries {
             self.remove_file(peer, entry.reference)?;
+            self.remove_timer(entry.reference)?;
             match entry.reference {
                 MessageReference::Inbox(index) => self.remove_from_inbox(index)?,
                 MessageReference::Outbox(id) => self.remove_from_outbox(id)?,

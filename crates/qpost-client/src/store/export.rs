@@ -39,6 +39,7 @@ const OMITTED_TABLES: &[u8] = &[
     PAGE_SESSIONS.0,
     ANNOUNCEMENTS.0,
     BACKUP_SECRET.0,
+    super::timers::DUE_SECRET_ERASURE.0,
     FILE_IDENTITY.0,
 ];
 

@@ -37,13 +37,17 @@ pub struct InboxFilter {
     pub is_unread: bool,
     /// Only the latest this many of the others are listed.
     pub limit: Option<usize>,
+    /// Whether the listing starts no timer, because its caller reports the messages that it shows.
+    #[serde(rename = "peek")]
+    pub is_peek: bool,
 }
 
 impl<Raw: Readable> Records<Raw> {
     /// Adds the fields of other tables to `record`.
     pub(super) fn load_inbox_message(&self, record: InboxRecord) -> Result<InboxMessage> {
         let InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis } = record;
-        let file = self.find_file_status(MessageReference::Inbox(index))?;
+        let reference = MessageReference::Inbox(index);
+        let (file, timer) = (self.find_file_status(reference)?, self.find_message_timer(reference)?);
         let (group_id, group) = self.get(INBOX_GROUPS, (index, 0, 0))?.unzip();
         Ok(InboxMessage {
             index,
@@ -54,6 +58,7 @@ impl<Raw: Readable> Records<Raw> {
             is_sender_revoked,
             sent_unix_millis,
             file,
+            timer,
             group,
             group_id,
         })

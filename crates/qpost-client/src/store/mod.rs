@@ -31,6 +31,7 @@ mod task_index;
 mod tests;
 mod texts;
 mod timeline;
+mod timers;
 mod transaction;
 mod undecryptable;
 mod v1_conversations;
@@ -115,6 +116,8 @@ const RESTORED_REQUEST_STATE: Table<RequestState> = Table::new(60);
 const REQUEST_STATE_KEY: Key = (2, 0, 0);
 /// Present if the store may lack a proxy that the user has set: it is restored, or replaces a lost one.
 pub const UNKNOWN_PROXY: Table<()> = Table::new(22);
+/// The time without activity after which the daemon locks.
+pub const IDLE_SECONDS: Table<Option<u32>> = Table::with_version(219, 1);
 /// Whether the servers last refused this client as revoked.
 pub const IS_REVOKED: Table<bool> = Table::new(23);
 

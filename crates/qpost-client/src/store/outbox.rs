@@ -52,8 +52,9 @@ impl<Raw: Readable> Records<Raw> {
     pub fn list_outbox(&self, directory: &Directory, ids: RangeInclusive<u64>) -> Result<Vec<OutboxMessage>> {
         let mut cache = ProgressCache::new(directory);
         let create_message = |record: OutboxRecord| {
-            let file = self.find_file_status(MessageReference::Outbox(record.id))?;
-            Ok(OutboxMessage { delivery: self.compute_delivery(&mut cache, &record)?, record, file })
+            let reference = MessageReference::Outbox(record.id);
+            let (file, timer) = (self.find_file_status(reference)?, self.find_message_timer(reference)?);
+            Ok(OutboxMessage { delivery: self.compute_delivery(&mut cache, &record)?, record, file, timer })
         };
         let records = self.list_values(OUTBOX, (*ids.start(), 0, 0)..=(*ids.end(), 0, 0), usize::MAX)?;
         records.into_iter().map(create_message).collect()

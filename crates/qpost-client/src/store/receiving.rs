@@ -233,7 +233,7 @@ impl Transaction<'_> {
         bytes: &[u8],
     ) -> Result<(u64, Option<FileManifest>)> {
         // Only a deviating sender writes a malformed message. The user sees that it has sent one.
-        let Message { text, file } = secret
+        let Message { text, file, timer } = secret
             .open_content(sender, chunks, bytes)
             .unwrap_or_else(|| Message::from_text(char::REPLACEMENT_CHARACTER));
         let index = self.allocate_inbox_index()?;
@@ -242,7 +242,8 @@ impl Transaction<'_> {
         if self.get(LISTED_END_INDEX, SINGLE_KEY)?.is_none() {
             self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?;
         }
-        self.append_to_timeline(peer, MessageReference::Inbox(index))?;
+        let position = self.append_to_timeline(peer, MessageReference::Inbox(index))?;
+        self.record_timer((peer.id, sender.id), position, MessageReference::Inbox(index), timer)?;
         let (from, from_id) = (sender.name.clone(), sender.id);
         let message = InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert_text(INBOX, (index, 0, 0), peer.id, &message)?;

@@ -66,6 +66,9 @@ impl Transaction<'_> {
         else {
             return Ok(());
         };
+        if watermark.lowest_pending_row.is_none() {
+            self.erase_exposing_secret()?;
+        }
         let period_count = if watermark.lowest_pending_row.is_none() { 1 } else { 2 };
         let is_overdue =
             watermark.round.saturating_sub(restore_round) > watermark.retention_rounds.saturating_mul(period_count);

@@ -70,8 +70,13 @@ impl Transaction<'_> {
                     let message = Message {
                         text: text.ok_or(ClientError::UnknownMessage(outbox_id))?,
                         file: self.find_manifest(MessageReference::Outbox(outbox_id))?,
+                        timer: self.get_sent_setting(outbox_id)?,
                     };
-                    self.seal_message(&peer.contact, id, &CompressedContent::from_message(&message))?
+                    self.seal_message(
+                        &peer.contact,
+                        id,
+                        &CompressedContent::from_message(&message).add_timer(message.timer),
+                    )?
                 }
                 (None, None) => {
                     outgoing.abandon_message(id);

@@ -67,13 +67,15 @@ impl Transaction<'_> {
             counters.next_outbox_id - 1
         })?;
         self.add_contact(&to)?;
+        let timer = self.get_timer_setting(to.id)?;
         self.update_peer_in_scope(to.id, IdleScope::Neighbors(Vec::new()), |records, peer| {
             let message_id = peer.conversation.outgoing.allocate_id(local_unix_millis, records.run_id as u32);
-            let sealed = records.seal_message(&peer.contact, message_id, content)?;
+            let sealed = records.seal_message(&peer.contact, message_id, &content.add_timer(timer))?;
             peer.conversation.outgoing.handle_new_message(message_id, id, unix_millis, &sealed);
             file.map_or(Ok(()), |file| records.queue_file(peer, message_id, id, file))
         })?;
-        self.append_to_timeline(&to, MessageReference::Outbox(id))?;
+        let position = self.append_to_timeline(&to, MessageReference::Outbox(id))?;
+        self.record_timer((to.id, self.mailbox_ids[0]), position, MessageReference::Outbox(id), timer)?;
         let (state, byte_count) = (MessageState::Queued, text.len());
         let message =
             OutboxRecord { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
@@ -256,6 +258,9 @@ impl Transaction<'_> {
                 counters.unsent_count =
                     (counters.unsent_count + u64::from(state.is_unsent())).saturating_sub(was_unsent.into());
             })?;
+            if !state.is_unsent() && state != MessageState::Saved {
+                self.start_timer(MessageReference::Outbox(id))?;
+            }
             if state.is_unsent() && !was_unsent {
                 self.update_resend_record(id, |record| record.resend_count += 1)?;
             }

@@ -187,6 +187,10 @@ impl<Raw: Readable> Records<Raw> {
         Ok(unread)
     }
 
+    pub fn get_first_unread_position(&self, peer: ClientId) -> Result<u64> {
+        Ok(self.get(SUMMARIES, (peer.0.into(), 0, 0))?.map_or(0, |summary| summary.first_unread_position))
+    }
+
     pub fn get_recipient_id(&self, outbox_id: u64) -> Result<ClientId> {
         Ok(self.get_outbox_record(outbox_id)?.to_id)
     }
@@ -239,7 +243,7 @@ impl<Raw: Readable> Records<Raw> {
             }
         };
         let copies = entry.get_outbox_id().map(|id| self.load_copies(cache, id)).transpose()?.unwrap_or_default();
-        let file = self.find_file_status(reference)?;
+        let (file, timer) = (self.find_file_status(reference)?, self.find_message_timer(reference)?);
         let author = match reference {
             MessageReference::Inbox(index) => self.get(INBOX_GROUPS, (index, 0, 0))?.and(author),
             MessageReference::Outbox(_) => None,
@@ -252,6 +256,7 @@ impl<Raw: Readable> Records<Raw> {
             copies,
             author,
             file,
+            timer,
         }))
     }
 }
@@ -274,7 +279,8 @@ impl Transaction<'_> {
         Ok(output)
     }
 
-    pub(super) fn append_to_timeline(&mut self, peer: &Contact, reference: MessageReference) -> Result<()> {
+    /// Returns the position of the new entry.
+    pub(super) fn append_to_timeline(&mut self, peer: &Contact, reference: MessageReference) -> Result<u64> {
         if let MessageReference::Inbox(index) = reference {
             self.record_hidden_message(peer.id, index)?;
         }
@@ -284,7 +290,7 @@ impl Transaction<'_> {
             summary.end_position - 1
         })?;
         let entry = TimelineEntry { position, unix_millis: self.unix_millis, reference };
-        self.insert(TIMELINE, (peer.id.0.into(), position, 0), &entry)
+        self.insert(TIMELINE, (peer.id.0.into(), position, 0), &entry).map(|()| position)
     }
 
     pub fn store_draft(&mut self, peer: &Contact, text: String) -> Result<()> {
@@ -305,9 +311,23 @@ impl Transaction<'_> {
         if end_position <= summary.first_unread_position {
             return Ok(());
         }
-        let later_entries = self.list_last_entries(peer, end_position..u64::MAX, usize::MAX)?;
-        let unread = later_entries.iter().filter(|entry| matches!(entry.reference, MessageReference::Inbox(_)));
-        (summary.unread_count, summary.first_unread_position) = (unread.count() as u64, end_position);
-        self.insert(SUMMARIES, key, &summary)
+        if self.get_timer_setting(peer)? != Default::default() {
+            let entries = self.list_last_entries(peer, summary.first_unread_position..end_position, usize::MAX)?;
+            let mut received = entries.iter().filter(|entry| entry.get_outbox_id().is_none());
+            received.try_for_each(|entry| self.start_timer(entry.reference))?;
+        }
+        summary.first_unread_position = end_position;
+        self.store_unread_count(summary)
+    }
+
+    /// Counts the unread messages from `peer` again, after a deletion.
+    pub(super) fn recount_unread_messages(&mut self, peer: ClientId) -> Result<()> {
+        self.get(SUMMARIES, (peer.0.into(), 0, 0))?.map_or(Ok(()), |summary| self.store_unread_count(summary))
+    }
+
+    fn store_unread_count(&mut self, mut summary: StoredSummary) -> Result<()> {
+        let entries = self.list_last_entries(summary.peer_id, summary.first_unread_position..u64::MAX, usize::MAX)?;
+        summary.unread_count = entries.iter().filter(|entry| entry.get_outbox_id().is_none()).count() as u64;
+        self.insert(SUMMARIES, (summary.peer_id.0.into(), 0, 0), &summary)
     }
 }

@@ -36,7 +36,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @typedef {{id: number, to: string, state: MessageState} & Delivery} Copy
  * @typedef {{part_count: number, saved_part_count: number, is_awaiting_receipts: boolean, copies?: Copy[]} & Delivery} Progress
  * @typedef {{direction: "outgoing", id: number, state: MessageState} & Progress} Outgoing
- * @typedef {{position: number, unix_millis: number, text: string, file?: FileStatus} & (Incoming | Outgoing)} Message
+ * @typedef {{position: number, unix_millis: number, text: string, file?: FileStatus, timer?: Timer} & (Incoming | Outgoing)} Message
  * @typedef {{start: number, end: number}} Range
  * @typedef {{position: number, match_range: Range | null}} Match
  * @typedef {{peer_id: number, name: string} & Match & Message} SearchResult
@@ -53,6 +53,9 @@ import { fetchBytes, sendRequest } from "./session.js";
  *
  * @typedef {{name: string, content: string, original: boolean}} FileUpload
  * @typedef {{name: string, content: string, bytes: number, part_count: number, is_reduced: boolean}} FilePreview
+ *
+ * @typedef {{lifetime_seconds: number | null, expiry_unix_millis: number | null, is_change: boolean}} Timer
+ * @typedef {{is_locked: boolean, has_passphrase: boolean, idle_seconds: number | null}} LockStatus
  *
  * @typedef {object} BackupStatus
  * @property {{id: number, created_unix_millis: number, is_confirmed: boolean}[]} keys
@@ -152,6 +155,34 @@ export const markRead = (id, endPosition) =>
 /** @type {(id: number, endPosition: number) => Promise<void>} */
 export const deleteConversation = (id, endPosition) =>
   sendRequest("DELETE", `conversations/${id}?end_position=${endPosition}`);
+
+/** @type {(messageRoute: string) => Promise<void>} */
+export const deleteMessage = (messageRoute) => sendRequest("DELETE", messageRoute);
+
+/** @type {(id: number) => Promise<number | null>} */
+export const getLifetime = async (id) => (await sendRequest("GET", `conversations/${id}/lifetime`)).lifetime_seconds;
+
+/** @type {(id: number, seconds: number | null) => Promise<unknown>} */
+export const setLifetime = (id, seconds) =>
+  sendRequest("POST", `conversations/${id}/lifetime`, { lifetime_seconds: seconds });
+
+/** @type {() => Promise<LockStatus>} */
+export const getLockStatus = () => sendRequest("GET", "lock");
+
+/** @type {() => Promise<LockStatus>} */
+export const lockClient = () => sendRequest("POST", "lock");
+
+/** @type {(passphrase: string) => Promise<LockStatus>} */
+export const unlockClient = (passphrase) => sendRequest("POST", "unlock", { passphrase });
+
+/** @type {(seconds: number | null) => Promise<void>} */
+export const setIdleSeconds = (seconds) => sendRequest("POST", "lock/idle", { idle_seconds: seconds });
+
+/** @type {() => Promise<void>} */
+export const stopClient = () => sendRequest("POST", "stop");
+
+/** @type {() => Promise<void>} */
+export const wipeClient = () => sendRequest("POST", "wipe");
 
 /** @type {() => Promise<Contact[]>} */
 export const listNotices = () => sendRequest("GET", "notices");

@@ -34,11 +34,13 @@ export function findButton(target) {
   return target instanceof Element ? target.closest("button") : null;
 }
 
-/** Makes a double-click act once. Its first click can put another button under the pointer. */
+/** Makes a double-click act once. Its first click can put another element under the pointer, which would take the focus. */
 export function ignoreRepeatedClicks() {
+  let hasStartedOnButton = false;
   for (const type of /** @type {const} */ (["mousedown", "click"])) {
     const ignoreRepetition = (/** @type {MouseEvent} */ event) => {
-      if (event.detail < 2 || !findButton(event.target)) return;
+      if (event.detail === 1 && type === "mousedown") hasStartedOnButton = findButton(event.target) !== null;
+      if (event.detail < 2 || !(hasStartedOnButton || findButton(event.target))) return;
       event.preventDefault();
       event.stopPropagation();
     };
@@ -175,6 +177,25 @@ export function formatDuration(millis) {
   if (seconds < 2 * 3600) return formatCount(Math.ceil(seconds / 60), "minute");
   const hours = Math.round(seconds / 3600);
   return hours < 48 ? formatCount(hours, "hour") : formatCount(Math.floor(hours / 24), "day");
+}
+
+/** @param {number} seconds It is stated exactly, in the largest unit that divides it. */
+export function formatSeconds(seconds) {
+  const units = Object.entries({ week: 604_800, day: 86_400, hour: 3600, minute: 60 });
+  const [unit, length] = units.find(([, length]) => seconds % length === 0) ?? ["second", 1];
+  return formatCount(seconds / length, unit);
+}
+
+/**
+ * Selects the option of `seconds`, which it adds if a command or a peer has set an unusual time.
+ * @param {HTMLSelectElement} select
+ * @param {number | null} seconds
+ */
+export function selectSeconds(select, seconds) {
+  const value = String(seconds ?? 0);
+  if (![...select.options].some((option) => option.value === value))
+    select.add(new Option(formatSeconds(seconds ?? 0), value));
+  select.value = value;
 }
 
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });

@@ -16,6 +16,7 @@ import { ApiError } from "./session.js";
 
 const SAVE_DELAY_MILLIS = 300;
 const CONFLICT_STATUS = 409;
+const TOO_LARGE_STATUS = 413;
 const MAX_SAVE_ATTEMPTS = 3;
 const PARAGRAPH_SEPARATOR = "\n\n";
 /** @type {Draft} */
@@ -172,6 +173,7 @@ async function saveDraft(id) {
       return;
     } catch (error) {
       if (!(error instanceof ApiError)) state.unanswered = [...new Set([...state.unanswered, draft])];
+      else if (error.status === TOO_LARGE_STATUS) throw new Error("it is too long; shorten it");
       await resolveConflict(id, error);
     }
   }
@@ -224,6 +226,9 @@ export function queueDraft(id) {
     return true;
   });
 }
+
+/** Forgets the unsaved changes, so that they do not keep the page from being replaced. */
+export const discardDrafts = () => statesById.clear();
 
 export function listUnsavedDrafts() {
   const texts = [...statesById.values()].filter(isUnsaved).map((state) => state.current.text);

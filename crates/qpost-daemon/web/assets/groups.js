@@ -103,6 +103,7 @@ export function findGroupNotice(group) {
 
 /** @param {Group | undefined} group The group of the open conversation. */
 export function renderGroup(group) {
+  getElement("ask-lifetime").hidden = Boolean(group && !group.is_owner);
   getElement("show-members").hidden = !group;
   setText("show-members", group?.owner === null ? "Announcers" : "Members");
   getElement("show-fingerprints").hidden = Boolean(group);

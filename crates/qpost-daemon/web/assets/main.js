@@ -12,8 +12,10 @@ import {
   waitForSends,
 } from "./composer.js";
 import { compareFingerprints } from "./contact.js";
+import { hideLockScreen, listenToDevice, showLockScreen } from "./device.js";
 import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText, showDialog } from "./dom.js";
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
+import { chooseLifetime, listenToDeletions, renderLifetime } from "./erasure.js";
 import { listenToFiles } from "./files.js";
 import { listenToFlooders, renderFlooders } from "./floods.js";
 import { forwardMessage } from "./forwarding.js";
@@ -44,6 +46,11 @@ let groups = [];
 let isSearchQueued = false;
 let pendingSelectionCount = 0;
 let lastTask = Promise.resolve();
+/**
+ * The element that had the focus when the connection was lost.
+ * @type {string | undefined}
+ */
+let focusedId;
 
 /**
  * Runs `task` after all earlier ones, so that an old response never replaces a newer one.
@@ -79,7 +86,8 @@ function queueAction(action) {
 
 /** @param {unknown} error */
 function reportError(error) {
-  if (session.hasToken()) renderFailure(error instanceof Error ? error.message : String(error));
+  if (session.isLockedError(error)) showLockScreen();
+  else if (session.hasToken()) renderFailure(error instanceof Error ? error.message : String(error));
   else if (error instanceof session.ApiError) showSignedOut("This tab's session has ended.");
   else if (error instanceof session.ProofError)
     showSignedOut(
@@ -97,6 +105,8 @@ function reportError(error) {
  * @param {string} reason
  */
 function showSignedOut(reason, isStopped = false) {
+  if (!app.hidden) focusedId = document.activeElement?.id;
+  getElement("locked").hidden = true;
   getElement("link-help").hidden = isStopped;
   getElement("run-help").hidden = !isStopped;
   listVersion = "";
@@ -117,6 +127,7 @@ async function refreshPage() {
   const status = await api.getStatus();
   ownId = status.id;
   app.hidden = false;
+  hideLockScreen();
   getElement("signed-out").hidden = true;
   setText("own-contact", status.name);
   renderStatus(status);
@@ -153,6 +164,8 @@ async function refreshPage() {
     // On a full disk, `markRead` fails in every refresh.
     if (isOutdated || wasMarked) await refreshList();
   }
+  if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
+  focusedId = undefined;
 }
 
 /**
@@ -162,7 +175,7 @@ async function refreshPage() {
 async function refreshThread(openThread) {
   const { id } = openThread.contact;
   openThread.contact = await api.getContact(id);
-  await Promise.all([openThread.loadMessages(), refreshDraft(id)]);
+  await Promise.all([openThread.loadMessages(), refreshDraft(id), api.getLifetime(id).then(renderLifetime)]);
   const conversation = findConversation(id);
   openThread.conversation = conversation;
   openThread.renderView();
@@ -204,6 +217,9 @@ function queueSearch() {
 /** @param {Thread | undefined} nextThread */
 function showThread(nextThread) {
   thread = nextThread;
+  // The browser's Back then closes the conversation. Its history learns no name.
+  if (thread && !history.state) history.pushState(true, "");
+  renderLifetime(null);
   app.dataset.view = thread ? "thread" : "list";
   getElement("thread").hidden = !thread;
   getElement("no-conversation").hidden = Boolean(thread);
@@ -225,6 +241,10 @@ async function openThread(id, match) {
   showDraft(id);
   nextThread.renderView();
   getElement("thread").inert = pendingSelectionCount > 1;
+  focusThread();
+}
+
+function focusThread() {
   // On a touch screen, the keyboard would cover the messages.
   const canType = !getElement("composer").hidden && matchMedia("(pointer: fine)").matches;
   getElement(canType ? "text" : "contact-name").focus();
@@ -282,6 +302,8 @@ async function runThreadAction(action) {
     setText("action-error", `Failed: ${error instanceof Error ? error.message : error}.`);
   }
   await queueAction(() => {});
+  // The action can have removed or hidden its button.
+  if (thread && (document.activeElement === document.body || !document.activeElement?.checkVisibility())) focusThread();
 }
 
 /**
@@ -353,6 +375,10 @@ getElement("messages").addEventListener("click", ({ target }) => {
     });
 });
 listenToFiles(runThreadAction);
+listenToDeletions(runThreadAction);
+listenToButton("ask-lifetime", chooseLifetime);
+listenToDevice(() => queueAction(() => {}));
+window.addEventListener("popstate", () => history.state || location.hash || runThreadAction(closeThread));
 getElement("history").addEventListener("scroll", () => thread?.recordSeenMessages());
 getElement("own-contact").addEventListener("click", () => compareFingerprints(ownId).catch(reportError));
 window.addEventListener("hashchange", startSession);

@@ -1,6 +1,7 @@
 // One message of a conversation.
 
 import { createElement, createTime, formatCount, markRange } from "./dom.js";
+import { createErasureDetails, createTimerChange } from "./erasure.js";
 import { createFile } from "./files.js";
 
 /** @typedef {import("./api.js").Copy} Copy */
@@ -100,7 +101,9 @@ export function createMessage(message, peer, marker, matchRange) {
     details.append(" · ", createElement("button", forwarding, "Forward"));
     if (message.author) item.append(createElement("bdi", { class: "author" }, message.author.name));
   }
+  details.append(...createErasureDetails(message));
   item.append(
+    ...createTimerChange(message),
     createElement("span", { class: "visually-hidden" }, isSent ? "Sent:" : "Received:"),
     createElement(
       "p",

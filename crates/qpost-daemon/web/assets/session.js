@@ -11,6 +11,24 @@ const PKCS8_PREFIX = [0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b
 /** The daemon's HTTP library refuses a URL of 64 KiB without a JSON body. Only a search text can approach that. */
 const MAX_ROUTE_LENGTH = 60_000;
 
+const LOCKED_STATUS = 423;
+
+/** Whether the user has acted since the latest request. Only that restarts the idle time of the lock. */
+let hasActivity = false;
+
+export function recordActivity() {
+  hasActivity = true;
+}
+
+/** @param {unknown} error */
+export const isLockedError = (error) => error instanceof ApiError && error.status === LOCKED_STATUS;
+
+/**
+ * JSON cannot hold half of a surrogate pair, which a paste can leave.
+ * @type {(key: string, value: unknown) => unknown}
+ */
+const repairText = (_, value) => (typeof value === "string" ? value.toWellFormed() : value);
+
 /** An error response. */
 export class ApiError extends Error {
   /**
@@ -36,7 +54,11 @@ export class ProofError extends Error {}
  * @param {Record<string, string>} [headers]
  */
 async function fetchJson(method, route, body, headers = {}) {
-  const options = { method, headers: { ...headers, "Content-Type": "application/json" }, body: JSON.stringify(body) };
+  const options = {
+    method,
+    headers: { ...headers, "Content-Type": "application/json" },
+    body: JSON.stringify(body, repairText),
+  };
   try {
     // Under the page's no-referrer policy, a browser may send `Origin: null`, which the daemon refuses.
     const response = await fetch(`/v1/${route}`, { ...options, referrerPolicy: "same-origin" });
@@ -62,8 +84,10 @@ export async function sendRequest(method, route, body) {
   if (route.length > MAX_ROUTE_LENGTH) throw new ApiError(414, "The search text is too long.");
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (token === null) throw new ConnectionError("the client has stopped");
+  const headers = { Authorization: `Bearer ${token}`, ...(hasActivity && { "Qpost-Activity": "1" }) };
+  hasActivity = false;
   try {
-    return await fetchJson(method, route, body, { Authorization: `Bearer ${token}` });
+    return await fetchJson(method, route, body, headers);
   } catch (error) {
     if (error instanceof ApiError && error.status !== 401) throw error;
     // Another program can take the port, so no text is sent until the daemon has proved its identity.
@@ -81,6 +105,8 @@ export async function logIn(code) {
   sessionStorage.setItem(TOKEN_KEY, token);
   sessionStorage.setItem(SESSION_KEY, JSON.stringify(session));
 }
+
+export const endSession = () => sessionStorage.clear();
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 

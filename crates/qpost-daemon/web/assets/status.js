@@ -24,8 +24,9 @@ let latestStatus;
 export function renderStatus(status) {
   latestStatus = status;
   const { pending_poll_count: pendingCount, held_message_count: heldCount, mailbox, network } = status;
+  peakPendingCount = pendingCount === 0 ? 0 : Math.max(peakPendingCount, pendingCount);
   const isAllDelivered = status.undelivered_message_count + heldCount === 0;
-  getElement("status").dataset.isSafe = String(isAllDelivered && !status.is_revoked);
+  getElement("status").dataset.isSafe = String(isAllDelivered && !status.is_revoked && !hasBacklog(status));
   setText("offline-advice", describeQueue(status));
   const heldText = `${formatCount(heldCount, "message")} held for a revoked or blocked contact`;
   setText("held-messages", heldCount > 0 ? heldText : "");
@@ -38,11 +39,9 @@ export function renderStatus(status) {
   setText("status-problem", status.is_revoked ? revocation : problem);
   setText("countdown", status.is_revoked ? "" : describeCountdown(network?.next_send_unix_millis ?? null));
 
-  // What one round fetches is no backlog, and may be only receipts.
   const roundCapacity = FETCH_CELLS * status.cells_per_round;
-  peakPendingCount = pendingCount === 0 ? 0 : Math.max(peakPendingCount, pendingCount);
-  getElement("catch-up").hidden = peakPendingCount <= roundCapacity || status.is_revoked;
-  setText("forecast", describeForecast(status, !getElement("catch-up").hidden));
+  getElement("catch-up").hidden = !hasBacklog(status);
+  setText("forecast", describeForecast(status));
   const duration = formatCount(Math.ceil(pendingCount / roundCapacity), "round");
   setText("catch-up-text", `Fetching mail: ${formatCount(pendingCount, "part")} left, at least ${duration}`);
   const progress = getTypedElement("catch-up-progress", HTMLProgressElement);
@@ -50,11 +49,15 @@ export function renderStatus(status) {
 }
 
 /**
+ * What one round fetches is no backlog, and may be only receipts.
  * @param {import("./api.js").Status} status
- * @param {boolean} hasBacklog
  */
-function describeForecast({ forecast }, hasBacklog) {
-  if (!forecast?.expiry_unix_millis || !(hasBacklog || forecast.old_cell_count > 0)) return "";
+const hasBacklog = (status) => peakPendingCount > FETCH_CELLS * status.cells_per_round && !status.is_revoked;
+
+/** @param {import("./api.js").Status} status */
+function describeForecast(status) {
+  const { forecast } = status;
+  if (!forecast?.expiry_unix_millis || !(hasBacklog(status) || forecast.old_cell_count > 0)) return "";
   const millis = forecast.expiry_unix_millis - Date.now();
   const expiry = millis > 0 ? `expires in about ${formatDuration(millis)}` : "has probably expired";
   return `The oldest waiting part ${expiry}.`;
@@ -64,6 +67,7 @@ function describeForecast({ forecast }, hasBacklog) {
 function describeQueue(status) {
   const { is_revoked: isRevoked, undelivered_message_count: count, held_message_count: heldCount, network } = status;
   if (isRevoked) return "The organizer has revoked this device";
+  if (count === 0 && hasBacklog(status)) return "Stay online to receive the waiting mail";
   if (count === 0) return heldCount > 0 ? "Nothing more can be sent" : "Safe to go offline";
   const files = formatCount(status.stalled_file_count, "file");
   if (status.stalled_file_count > 0) return `Stay online: ${files} waiting until earlier ones are confirmed`;

@@ -74,6 +74,25 @@ test("an editor forwards a received message to the group", async () => {
   await member.locator("#messages li", { hasText: /Forwarded from client0.*The bridge is closed/s }).waitFor();
 });
 
+test("only the owner makes the group's messages disappear, and a member deletes one", async () => {
+  await openConversation(owner, GROUP_NAME);
+  await clickButton(owner, "Make texts and files disappear");
+  await owner.getByLabel("Erase them after").selectOption("3600");
+  await checkView(owner, "group-lifetime");
+  await clickButton(owner, "Set and tell them");
+  await member.getByText("The owner's change: messages now disappear after 1 hour").waitFor();
+  assert.equal(await member.locator("#ask-lifetime").isVisible(), false);
+  const message = member.locator("#messages li", { hasText: "Welcome to the desk" });
+  await message.getByRole("button", { name: "Delete message" }).click();
+  await member
+    .getByRole("dialog")
+    .getByRole("button", { name: /^Delete/ })
+    .click();
+  await message.waitFor({ state: "detached" });
+  await checkView(member, "group-timers");
+  await checkView(owner, "group-timers-owner");
+});
+
 test("a removed member is told, and cannot write", async () => {
   await openConversation(owner, GROUP_NAME);
   await clickButton(owner, "Members");

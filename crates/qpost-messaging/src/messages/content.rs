@@ -7,10 +7,11 @@ use zeroize::Zeroizing;
 
 use super::compression::{compress_bytes, decompress_bytes};
 use super::files::{FileManifest, MAX_NAME_BYTES};
+use super::timer::TimerSetting;
 use super::v1::V1SealedText;
 
 /// The length of the longest encoded [`Content`].
-pub(super) const MAX_CONTENT_BYTES: usize = MAX_TEXT_BYTES + MAX_NAME_BYTES + 80;
+pub(super) const MAX_CONTENT_BYTES: usize = MAX_TEXT_BYTES + MAX_NAME_BYTES + 100;
 /// Padding limits the ratio of compression to this, so that a cell of any client fills little of its recipient's disk.
 const MAX_EXPANSION_FACTOR: usize = 16;
 const BROTLI_QUALITY: u32 = 11;
@@ -33,6 +34,9 @@ pub struct Message {
     pub text: String,
     /// The file of which it is the caption.
     pub file: Option<FileManifest>,
+    /// The setting of its sender. See [`CompressedContent::add_timer`].
+    #[serde(skip)]
+    pub timer: TimerSetting,
 }
 
 impl Message {
@@ -58,6 +62,8 @@ enum Compression<'a> {
     None,
     /// The stream. Padding follows.
     Brotli(&'a [u8]),
+    /// One of the other variants follows.
+    Timer(TimerSetting),
 }
 
 /// An encoded [`Content`], compressed if that shrinks it.
@@ -69,10 +75,10 @@ impl CompressedContent {
         Self::from_content(&Content::Text(text.to_owned()))
     }
 
-    /// Compresses `message`, in its shortest form.
+    /// Compresses `message` without its timer, in its shortest form.
     pub fn from_message(message: &Message) -> Self {
         match message {
-            Message { text, file: None } => Self::from_text(text),
+            Message { text, file: None, .. } => Self::from_text(text),
             message => Self::from_content(&Content::Message(message.clone())),
         }
     }
@@ -86,6 +92,20 @@ impl CompressedContent {
         Self(if compressed.len() < plain.len() { compressed } else { plain })
     }
 
+    /// Returns the content with `setting`. That precedes the compressed bytes, which the copies of a text thus share.
+    pub fn add_timer(&self, setting: TimerSetting) -> Self {
+        let prefix = if setting == TimerSetting::default() { Vec::new() } else { encode(&Compression::Timer(setting)) };
+        Self([&prefix[..], &self.0].concat().into())
+    }
+
+    /// Reverses [`Self::add_timer`].
+    pub(super) fn split_timer(self) -> (TimerSetting, Self) {
+        match postcard::take_from_bytes(&self.0) {
+            Ok((Compression::Timer(setting), bytes)) => (setting, Self(bytes.to_vec().into())),
+            _ => (TimerSetting::default(), self),
+        }
+    }
+
     /// Returns `None` if the bytes are malformed, or expand beyond [`MAX_CONTENT_BYTES`] or [`MAX_EXPANSION_FACTOR`].
     pub(super) fn to_content(&self) -> Option<Content> {
         let (compression, bytes) = postcard::take_from_bytes(&self.0).ok()?;
@@ -93,6 +113,7 @@ impl CompressedContent {
         match compression {
             Compression::None => decode(bytes).ok().filter(|_| bytes.len() <= max_bytes),
             Compression::Brotli(stream) => decode(&decompress_bytes(stream, max_bytes)?).ok(),
+            Compression::Timer(_) => None,
         }
     }
 }

@@ -125,12 +125,14 @@ impl MessageSecret {
             ciphertext,
             &[],
         );
-        match CompressedContent(plaintext.ok()?.into()).to_content()? {
+        let (timer, content) = CompressedContent(plaintext.ok()?.into()).split_timer();
+        let message = match content.to_content()? {
             Content::Text(text) => Some(Message::from_text(text)),
             Content::V1SealedText(text) => {
                 Some(Message::from_text(String::from_utf8_lossy(&text.decrypt_bytes(self, sender, 0))))
             }
             Content::Message(message) => message.validate_fields(),
-        }
+        };
+        Some(Message { timer, ..message? })
     }
 }

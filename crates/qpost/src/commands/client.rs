@@ -7,7 +7,7 @@ use clap::Subcommand;
 use qpost_admin::load_token;
 use qpost_client::{ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client};
 use qpost_daemon::{
-    DaemonOptions, change_directory_passphrase, parse_proxy_address, record_pending_proxy, run_daemon,
+    DaemonError, DaemonOptions, change_directory_passphrase, parse_proxy_address, record_pending_proxy, run_daemon,
     unlock_and_pad_identity, unlock_identity,
 };
 use qpost_protocol::ClientId;
@@ -16,10 +16,15 @@ use qpost_runtime::Environment;
 use serde::Serialize;
 
 use super::backup::{describe_backups, forget_backups, recover_mail, restore_client, write_backup};
+use super::device::{describe_lock, lock_client, unlock_client, wipe_directory};
 use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
 use super::reading::describe_reading;
+use crate::arguments::{OptionalSeconds, parse_optional_seconds};
 use crate::logging::{LogFormat, init_logging};
 use crate::output::{print_fields, print_json, print_line, print_remark};
+
+/// The HTTP status of a locked daemon.
+const LOCKED_STATUS: u16 = 423;
 
 /// The subcommands of `qpost client`.
 #[derive(Subcommand)]
@@ -74,6 +79,33 @@ pub enum ClientCommand {
         /// Remove the passphrase
         #[arg(long)]
         remove: bool,
+    },
+    /// Close the running client's page and commands until `client unlock`; mail and traffic go on as before
+    Lock {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// Do not lock now, but whenever nobody has used the client for a time such as 90s or 10m; off ends that
+        #[arg(long, value_name = "TIME", value_parser = parse_optional_seconds)]
+        after_idle: Option<OptionalSeconds>,
+        /// Stop the client, which removes its keys from memory; the servers see it go offline
+        #[arg(long, conflicts_with = "after_idle")]
+        stop: bool,
+    },
+    /// Open a locked client with its passphrase
+    Unlock {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+    },
+    /// Stop the client, and erase its keys and all messages for good; it needs no passphrase
+    Wipe {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
     },
     /// Write the keys and all messages to one file, under the client's passphrase
     ///
@@ -134,6 +166,7 @@ pub enum ClientCommand {
 #[derive(Serialize)]
 struct StatusOutput<'a> {
     is_running: bool,
+    is_locked: bool,
     epoch: Option<u64>,
     #[serde(flatten)]
     status: &'a ClientStatus,
@@ -162,6 +195,9 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
             print_line(format!("Added {}. The client verifies all that it sends.", escape_line(&endpoint.address)))
         }
         ClientCommand::Passphrase { directory, remove } => replace_passphrase(&directory, remove),
+        ClientCommand::Lock { directory, after_idle, stop } => lock_client(&directory, after_idle, stop),
+        ClientCommand::Unlock { directory } => unlock_client(&directory),
+        ClientCommand::Wipe { directory, yes } => wipe_directory(&directory, yes),
         ClientCommand::Backup { directory, file } => write_backup(&directory, &file),
         ClientCommand::Restore { directory, file } => restore_client(&directory, &file),
         ClientCommand::Recover { directory, file, json } => recover_mail(&directory, &file, json),
@@ -169,15 +205,30 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         ClientCommand::RequestMailboxes { directory } => {
             print_line(open_client(&directory).get_status()?.mailbox_request)
         }
-        ClientCommand::Status { directory, json } => {
-            let status = &open_client(&directory).get_status()?;
-            let epoch = status.network.as_ref().and_then(|network| network.epoch);
-            match json {
-                true => print_json(&StatusOutput { is_running: status.network.is_some(), epoch, status }),
-                false => print_fields(&describe_status(status)),
-            }
-        }
+        ClientCommand::Status { directory, json } => print_status(&directory, json),
     }
+}
+
+fn print_status(directory: &Path, is_json: bool) -> Result<()> {
+    let client = open_client(directory);
+    let status = match client.get_status() {
+        Err(DaemonError::Refused { status: LOCKED_STATUS, .. }) if is_json => {
+            return print_json(&serde_json::json!({"is_running": true, "is_locked": true}));
+        }
+        Err(DaemonError::Refused { status: LOCKED_STATUS, .. }) => {
+            return print_fields(&[
+                ("daemon", "running".to_owned()),
+                ("lock", describe_lock(client.get_lock_status()?)),
+            ]);
+        }
+        result => result?,
+    };
+    let (epoch, is_running) = (status.network.as_ref().and_then(|network| network.epoch), status.network.is_some());
+    if is_json {
+        return print_json(&StatusOutput { is_running, is_locked: false, epoch, status: &status });
+    }
+    let lock_field = client.get_lock_status().ok().map(|lock| ("lock", describe_lock(lock)));
+    print_fields(&Vec::from_iter(describe_status(&status).into_iter().chain(lock_field)))
 }
 
 fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Result<()> {
@@ -196,6 +247,8 @@ fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Res
 }
 
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
+    // A locked daemon adopts no new key.
+    ensure!(!open_client(directory).get_lock_status().is_ok_and(|status| status.is_locked), DaemonError::Locked);
     let identity = unlock_identity(directory, read_passphrase)?;
     let passphrase = choose_replacement(remove)?;
     if change_directory_passphrase(directory, &identity, passphrase.as_ref())? {

@@ -4,6 +4,7 @@ mod backup;
 mod blocking;
 mod client;
 mod contacts;
+mod device;
 mod localnet;
 mod mail;
 mod network;
@@ -55,6 +56,10 @@ enum Command {
     File(mail::FileCommand),
     /// Cancel a message that the servers have not saved yet
     Cancel(mail::CancelArgs),
+    /// Erase one message or a conversation from this device
+    Delete(mail::DeleteArgs),
+    /// Show or set the time after which a conversation's new messages disappear at both ends
+    Disappear(mail::DisappearArgs),
     /// Find sent and received messages by their words
     Search(mail::SearchArgs),
     /// Find, accept, verify and block contacts, and show changed keys
@@ -95,6 +100,8 @@ pub fn run_command(cli: Cli) -> Result<()> {
         Command::Outbox(args) => mail::run_outbox(args),
         Command::File(command) => mail::run_file(command),
         Command::Cancel(args) => mail::run_cancel(args),
+        Command::Delete(args) => mail::run_delete(args),
+        Command::Disappear(args) => mail::run_disappear(args),
         Command::Search(args) => mail::run_search(args),
         Command::Contacts(args) => contacts::run_contacts(args),
         Command::Web(args) => web::run_web(args),

@@ -57,5 +57,11 @@ fn desk_gets_texts_forwarded_mail_and_announcements_and_a_removed_member_only_th
         list_strings(&query_json(root, &format!("group show {member} desk"))["members"], "name"),
         ["client0", "client1"]
     );
+    assert_failure(root, &format!("disappear {member} --group desk 1h"), "only the owner");
+    assert!(run_qpost(root, &format!("disappear {owner} --group desk 1h")).contains("after 1 hour"));
+    run_qpost(root, &format!("delete {member} --received 0"));
+    assert_eq!(list_strings(&query_json(root, &format!("inbox {member}")), "text"), ["tip", "closing"]);
+    run_qpost(root, &format!("delete {member} --group desk"));
+    assert_eq!(list_strings(&query_json(root, &format!("inbox {member}")), "text"), ["closing"]);
     assert!(run_qpost(root, &format!("group leave {member} desk")).contains("you have left"));
 }

@@ -1,6 +1,7 @@
 //! Tests that run the `qpost` binary.
 
 mod accounts;
+mod checkpoint;
 mod command_line;
 mod copies;
 mod demo;

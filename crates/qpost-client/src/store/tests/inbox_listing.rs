@@ -21,6 +21,7 @@ fn limit_sender_and_unread_filters_combine_and_omit_blocked_contacts() {
             from: from.into(),
             is_unread,
             limit,
+            is_peek: false,
         })))
     };
     assert_eq!(filter_inbox(0, "", false, Some(3)), "bcd");

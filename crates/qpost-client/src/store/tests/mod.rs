@@ -7,6 +7,7 @@ mod commands;
 mod copies;
 mod deleted_messages;
 mod disk_faults;
+mod erasure;
 mod file_transfers;
 mod files;
 mod inbox_listing;

@@ -10,12 +10,13 @@ use clap::Args;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use qpost_client::{
-    ANNOUNCEMENTS_ID, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageReference, SearchQuery,
-    SearchResult, Trust, is_group_id,
+    ANNOUNCEMENTS_ID, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageReference, MessageTimer,
+    SearchQuery, SearchResult, Trust, is_group_id,
 };
 use qpost_daemon::LocalClient;
 use serde::Serialize;
 
+use super::erasure::describe_timer;
 use super::file::describe_file;
 use super::group::list_reading_warnings;
 use super::{escape_line, wait_until};
@@ -25,6 +26,7 @@ use crate::output::{print_json, print_line, print_remark};
 
 const KEY_CHANGE_WARNING: &str = " (KEY CHANGED: compare fingerprints with `qpost contacts`)";
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_INDICES_PER_REQUEST: usize = 10_000;
 
 /// The arguments of `qpost inbox`.
 #[derive(Args)]
@@ -47,6 +49,9 @@ pub struct InboxArgs {
     /// Show the unread messages, and mark them as read
     #[arg(long, conflicts_with_all = ["limit", "follow"])]
     mark_read: bool,
+    /// Print each message's index, which `qpost delete --received` takes
+    #[arg(long)]
+    show_index: bool,
     /// Keep running, and print each new message
     #[arg(long, short, conflicts_with_all = ["wait_count", "timeout"])]
     follow: bool,
@@ -136,13 +141,13 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
         }
     }
     let senders = SearchQuery::new(&args.from);
-    let mut filter = InboxFilter { is_unread: args.unread || args.mark_read, ..InboxFilter::default() };
+    let mut filter = InboxFilter { is_unread: args.unread || args.mark_read, is_peek: true, ..InboxFilter::default() };
     // A wait counts the messages beyond the limit too.
     if args.limit.is_some() && args.wait_count.is_none() {
         (filter.limit, filter.from) = (args.limit, args.from.clone());
     }
     if args.follow {
-        return follow_inbox(&client, &senders, filter, args.json);
+        return follow_inbox(&client, &senders, filter, &args);
     }
     let (expected_count, mut entries) = (args.wait_count.unwrap_or(0), Vec::new());
     wait_until(&client, args.timeout, || {
@@ -160,17 +165,28 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
             *file = status;
         }
     }
-    if args.json { print_json(&entries) } else { print_messages(&entries) }
+    if args.json { print_json(&entries) } else { print_messages(&entries, args.show_index) }?;
+    record_shown_entries(&client, &entries)
 }
 
-fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFilter, is_json: bool) -> Result<()> {
+/// Starts the timers of the disappearing messages among `entries`.
+fn record_shown_entries(client: &LocalClient, entries: &[InboxEntry]) -> Result<()> {
+    let timed =
+        entries.iter().filter(|entry| entry.message.timer.is_some_and(|timer| timer.expiry_unix_millis.is_none()));
+    let indices = Vec::from_iter(timed.map(|entry| entry.message.index));
+    Ok(indices
+        .chunks(MAX_INDICES_PER_REQUEST)
+        .try_for_each(|indices| client.record_shown_messages(indices.to_vec()))?)
+}
+
+fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFilter, args: &InboxArgs) -> Result<()> {
     if client.get_status()?.network.is_none() {
         print_remark("The client is not running, so no mail arrives until `qpost client run` starts.");
     }
     // Otherwise a limit that selects no message would not advance the filter.
     let end_index = match filter.limit {
         Some(_) => client
-            .filter_inbox(InboxFilter { limit: Some(1), ..InboxFilter::default() })?
+            .filter_inbox(InboxFilter { limit: Some(1), is_peek: true, ..InboxFilter::default() })?
             .pop()
             .map(|last| last.index + 1),
         None => None,
@@ -178,20 +194,26 @@ fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFi
     loop {
         let entries = read_inbox(client, senders, &mut filter)?;
         let start_index = filter.start_index.max(end_index.unwrap_or(0));
-        filter = InboxFilter { start_index, is_unread: filter.is_unread, ..InboxFilter::default() };
-        match is_json {
+        filter = InboxFilter { start_index, is_unread: filter.is_unread, is_peek: true, ..InboxFilter::default() };
+        match args.json {
             true => entries
                 .iter()
                 .try_for_each(|entry| print_line(qpost_client::escape_json(&serde_json::to_string(entry)?)))?,
-            false => print_messages(&entries)?,
+            false => print_messages(&entries, args.show_index)?,
         }
+        record_shown_entries(client, &entries)?;
         std::thread::sleep(FOLLOW_INTERVAL);
     }
 }
 
-fn print_messages(entries: &[InboxEntry]) -> Result<()> {
+fn print_messages(entries: &[InboxEntry], shows_index: bool) -> Result<()> {
     let mut output = io::BufWriter::new(io::stdout().lock());
-    entries.iter().try_for_each(|entry| write_message(&mut output, entry))?;
+    for entry in entries {
+        if shows_index {
+            writeln!(output, "Message {}", entry.message.index)?;
+        }
+        write_message(&mut output, entry)?;
+    }
     Ok(output.flush()?)
 }
 
@@ -211,7 +233,12 @@ fn write_message(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> 
         Some(_) if message.group_id == Some(ANNOUNCEMENTS_ID) => format!("Announcement from {sender}{warning}"),
         Some(group) => format!("In group \"{}\" from {sender}{warning}", escape_line(group)),
     };
-    write_text(output, &heading, message.sent_unix_millis, &message.text, message.file.as_ref())
+    let notes = list_notes(message.file.as_ref(), message.timer.as_ref());
+    write_text(output, &heading, message.sent_unix_millis, &message.text, notes)
+}
+
+fn list_notes(file: Option<&FileStatus>, timer: Option<&MessageTimer>) -> Vec<String> {
+    file.map(describe_file).into_iter().chain(timer.map(describe_timer)).collect()
 }
 
 /// Indents every line of the text, so that a sender cannot imitate the heading of another message.
@@ -220,10 +247,10 @@ fn write_text(
     heading: &str,
     unix_millis: u64,
     text: &str,
-    file: Option<&FileStatus>,
+    notes: Vec<String>,
 ) -> io::Result<()> {
     writeln!(output, "{heading}, {}:", format_time(unix_millis))?;
-    file.iter().try_for_each(|file| writeln!(output, "  [{}]", describe_file(file)))?;
+    notes.iter().try_for_each(|note| writeln!(output, "  [{note}]"))?;
     text.lines().try_for_each(|line| writeln!(output, "    {}", escape_line(line)))?;
     writeln!(output)
 }
@@ -280,7 +307,13 @@ fn write_search_result(output: &mut impl Write, result: SearchResult, is_key_cha
         Direction::Incoming { sent_unix_millis, .. } => (format!("From {name}"), sent_unix_millis),
         Direction::Outgoing { .. } => (format!("To {name}"), message.unix_millis),
     };
-    write_text(output, &escape_line(&heading), unix_millis, &message.text, message.file.as_ref())
+    write_text(
+        output,
+        &escape_line(&heading),
+        unix_millis,
+        &message.text,
+        list_notes(message.file.as_ref(), message.timer.as_ref()),
+    )
 }
 
 #[cfg(test)]
@@ -302,6 +335,7 @@ mod tests {
                 copies: Vec::new(),
                 author: None,
                 file: None,
+                timer: None,
             };
             let (result, mut output) =
                 (SearchResult { peer_id: ClientId(1), name: "ben".to_owned(), match_range: None, message }, Vec::new());
@@ -323,6 +357,7 @@ mod tests {
             group: None,
             group_id: None,
             file: None,
+            timer: None,
         };
         let mut output = Vec::new();
         write_message(&mut output, &InboxEntry { message, is_sender_key_changed: false, is_sender_accepted: true })

@@ -1,5 +1,6 @@
 //! The commands that write and read messages.
 
+mod erasure;
 mod file;
 mod group;
 mod inbox;
@@ -16,6 +17,7 @@ use anyhow::{Result, bail};
 use qpost_client::escape_line;
 use qpost_daemon::LocalClient;
 
+pub use erasure::{DeleteArgs, DisappearArgs, run_delete, run_disappear};
 pub use file::{FileCommand, run_file};
 pub use group::{GroupCommand, run_group};
 pub use inbox::{InboxArgs, SearchArgs, format_time, run_inbox, run_search};

@@ -8,6 +8,7 @@ use clap::Args;
 use indicatif::HumanDuration;
 use qpost_client::{Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord, is_group_id};
 
+use super::erasure::describe_timer;
 use super::escape_line;
 use super::file::describe_file;
 use crate::commands::passphrase::open_client;
@@ -54,8 +55,13 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
         let OutboxRecord { id, state, byte_count, to, .. } = &message.record;
         let details = describe_delivery(message).map(|details| format!("  ({details})")).unwrap_or_default();
         let file = message.file.as_ref().map(|file| format!("  [{}]", describe_file(file))).unwrap_or_default();
+        let timer = message.timer.as_ref().map(|timer| format!("  [{}]", describe_timer(timer))).unwrap_or_default();
         let kind = if is_group_id(message.to_id) { "group " } else { "" };
-        writeln!(output, "{id:>id_width$}  {state:<9}  {byte_count:>5}  {kind}{}{file}{details}", escape_line(to))?;
+        writeln!(
+            output,
+            "{id:>id_width$}  {state:<9}  {byte_count:>5}  {kind}{}{file}{timer}{details}",
+            escape_line(to)
+        )?;
     }
     writeln!(output, "Outbox: {}.", describe_queue(&client.get_status()?))?;
     Ok(output.flush()?)

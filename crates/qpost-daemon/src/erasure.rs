@@ -1,0 +1,135 @@
+//! The routes that erase single messages or a whole client, and the methods of [`LocalClient`] that use them.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::routing::{delete, get, post};
+use axum::{Extension, Json, Router};
+use qpost_client::{Client, MessageReference};
+use qpost_protocol::ClientId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::LocalClient;
+use crate::backups::encode_body;
+use crate::command::{Command, Output, SendResponse, execute_command};
+use crate::error::Result;
+use crate::files::format_route;
+use crate::lock::DeviceLock;
+use crate::wipe::overwrite_keys;
+
+/// What a request has asked the daemon to do. A wipe replaces a stop.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ExitRequest {
+    Stop,
+    Wipe,
+}
+
+/// Lets a route end its daemon.
+#[derive(Clone)]
+pub struct DaemonControl {
+    pub directory: PathBuf,
+    pub exit_request: watch::Sender<Option<ExitRequest>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lifetime {
+    /// It must be present, so that an empty body does not turn disappearing off.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub lifetime_seconds: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ShownRequest {
+    indices: Vec<u64>,
+}
+
+pub fn create_router() -> Router<Client> {
+    let delete_message = |create_reference: fn(u64) -> MessageReference| {
+        move |State(client): State<Client>, Path(id)| async move {
+            execute_command(&client, Command::DeleteMessage(create_reference(id))).await
+        }
+    };
+    Router::new()
+        .route("/v1/inbox/{id}", delete(delete_message(MessageReference::Inbox)))
+        .route("/v1/outbox/{id}", delete(delete_message(MessageReference::Outbox)))
+        .route("/v1/inbox/shown", post(record_shown_messages))
+        .route("/v1/conversations/{id}/lifetime", get(get_lifetime).post(set_lifetime))
+}
+
+/// Returns the routes that work while the client is locked.
+pub fn create_open_router() -> Router<Client> {
+    Router::new().route("/v1/stop", post(stop_daemon)).route("/v1/wipe", post(wipe_daemon))
+}
+
+async fn record_shown_messages(State(client): State<Client>, Json(request): Json<ShownRequest>) -> Result<Output> {
+    execute_command(&client, Command::RecordShownMessages(request.indices)).await
+}
+
+async fn get_lifetime(State(client): State<Client>, Path(peer): Path<ClientId>) -> Result<Output> {
+    execute_command(&client, Command::GetLifetimeSeconds(peer)).await
+}
+
+async fn set_lifetime(
+    State(client): State<Client>,
+    Path(peer): Path<ClientId>,
+    Json(lifetime): Json<Lifetime>,
+) -> Result<Output> {
+    execute_command(&client, Command::SetLifetimeSeconds { peer, lifetime_seconds: lifetime.lifetime_seconds }).await
+}
+
+fn request_exit(control: &DaemonControl, lock: &DeviceLock, request: ExitRequest) {
+    lock.force_lock();
+    control.exit_request.send_modify(|earlier| *earlier = Some(request).max(*earlier));
+}
+
+async fn stop_daemon(
+    Extension(control): Extension<DaemonControl>,
+    Extension(lock): Extension<Arc<DeviceLock>>,
+) -> Json<()> {
+    request_exit(&control, &lock, ExitRequest::Stop);
+    Json(())
+}
+
+async fn wipe_daemon(
+    Extension(control): Extension<DaemonControl>,
+    Extension(lock): Extension<Arc<DeviceLock>>,
+) -> Result<Json<()>> {
+    request_exit(&control, &lock, ExitRequest::Wipe);
+    Ok(Json(overwrite_keys(&control.directory)?))
+}
+
+impl LocalClient {
+    /// See [`Client::delete_message`].
+    pub fn delete_message(&self, reference: MessageReference) -> Result<()> {
+        self.run_request(&format_route(reference), crate::access::Method::Delete, Command::DeleteMessage(reference))
+            .map(drop)
+    }
+
+    /// See [`Client::record_shown_messages`].
+    pub fn record_shown_messages(&self, indices: Vec<u64>) -> Result<()> {
+        let body = encode_body(&ShownRequest { indices: indices.clone() })?;
+        self.call("inbox/shown", Some(&body), Command::RecordShownMessages(indices))
+    }
+
+    /// See [`Client::get_lifetime_seconds`].
+    pub fn get_lifetime_seconds(&self, peer: ClientId) -> Result<Option<u32>> {
+        let route = format!("conversations/{}/lifetime", peer.0);
+        Ok(self.call::<Lifetime>(&route, None, Command::GetLifetimeSeconds(peer))?.lifetime_seconds)
+    }
+
+    /// See [`Client::set_lifetime_seconds`].
+    pub fn set_lifetime_seconds(&self, peer: ClientId, lifetime_seconds: Option<u32>) -> Result<u64> {
+        let (route, body) =
+            (format!("conversations/{}/lifetime", peer.0), encode_body(&Lifetime { lifetime_seconds })?);
+        Ok(self.call::<SendResponse>(&route, Some(&body), Command::SetLifetimeSeconds { peer, lifetime_seconds })?.id)
+    }
+
+    /// Makes the running daemon exit.
+    pub fn stop_daemon(&self) -> Result<()> {
+        self.call_daemon("stop", Some(&[]))
+    }
+}

@@ -1,0 +1,77 @@
+// The deletion of one message, and the time after which a conversation's messages disappear.
+
+import * as api from "./api.js";
+import {
+  createElement,
+  findButton,
+  formatDuration,
+  formatSeconds,
+  getElement,
+  getTypedElement,
+  selectSeconds,
+  setText,
+  showDialog,
+} from "./dom.js";
+
+const lifetimeSelect = getTypedElement("lifetime", HTMLSelectElement);
+
+/**
+ * Returns the line above a message that has changed its conversation's setting. No text of a peer can imitate it.
+ * @param {api.Message} message
+ */
+export function createTimerChange(message) {
+  const { timer } = message;
+  if (!timer?.is_change) return [];
+  const seconds = timer.lifetime_seconds;
+  const text = seconds ? `now disappear after ${formatSeconds(seconds)}` : "no longer disappear";
+  const author = "author" in message ? "The owner" : "This contact";
+  return [createElement("p", { class: "gap" }, `${author}'s change: messages ${text}`)];
+}
+
+/**
+ * Returns the nodes that follow a message's time and state.
+ * @param {api.Message} message
+ */
+export function createErasureDetails(message) {
+  const route = message.direction === "outgoing" ? `outbox/${message.id}` : `inbox/${message.index}`;
+  const attributes = { id: `delete-${message.position}`, type: "button", class: "link", "data-deleted-route": route };
+  const nodes = [" · ", createElement("button", { ...attributes, "aria-label": "Delete message" }, "Delete")];
+  const { lifetime_seconds: seconds, expiry_unix_millis: expiry } = message.timer ?? {};
+  if (!seconds) return nodes;
+  const start = message.direction === "outgoing" ? "delivery" : "reading";
+  const time = expiry
+    ? `in ${formatDuration(Math.max(expiry - Date.now(), 0))}`
+    : `${formatSeconds(seconds)} after ${start}`;
+  return [` · Disappears ${time}`, ...nodes];
+}
+
+/** @param {number | null} seconds */
+export function renderLifetime(seconds) {
+  setText("contact-lifetime", seconds ? `Messages disappear after ${formatSeconds(seconds)}` : "");
+}
+
+/** @param {api.Contact} contact */
+export async function chooseLifetime({ id, group }) {
+  const groupScope =
+    "Only you, the owner, can change this. A member's device can still decrypt the group's encrypted mail that servers keep.";
+  setText("lifetime-scope", group ? groupScope : "Either of you can change this, and the other is told.");
+  const seconds = await api.getLifetime(id);
+  selectSeconds(lifetimeSelect, seconds);
+  if (!(await showDialog("disappearing"))) return;
+  const newSeconds = Number(lifetimeSelect.value) || null;
+  if (newSeconds !== seconds) await api.setLifetime(id, newSeconds);
+}
+
+/** @param {string} route */
+async function deleteMessage(route) {
+  getElement("message-deletion-sent").hidden = !route.startsWith("outbox");
+  if (await showDialog("message-deletion")) await api.deleteMessage(route);
+}
+
+/** @param {(action: () => unknown) => unknown} runAction */
+export function listenToDeletions(runAction) {
+  getElement("messages").addEventListener("click", ({ target }) => {
+    const route = findButton(target)?.dataset.deletedRoute;
+    if (route) runAction(() => deleteMessage(route));
+  });
+}

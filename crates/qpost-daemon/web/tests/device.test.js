@@ -1,0 +1,138 @@
+// The lock, the erasure of messages, the wipe and the phone layout, in a real browser and on real processes.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { join } from "node:path";
+import { before, test } from "node:test";
+import {
+  checkErrorsAndRequests,
+  checkView,
+  network,
+  openClientPage,
+  PHONE,
+  retryUntilSuccess,
+  sendFromPage,
+} from "./browser.js";
+
+/** @type {import("playwright-core").Page} */
+let page;
+/** @type {import("node:child_process").ChildProcess | undefined} */
+let daemon;
+
+const sendToAna = (/** @type {string} */ text) => network.runQpost("send --dir net/clients/client0 Ana", text);
+const openConversation = () => page.getByRole("button", { name: /^client0/ }).click();
+const getFocusedId = () => page.evaluate(() => document.activeElement?.id);
+
+async function unlockPage() {
+  await page.getByRole("heading", { name: "qpost is locked" }).waitFor();
+  assert.doesNotMatch(await page.content(), /client0|Ana\b|first secret|secret draft/);
+  assert.equal(await page.title(), "qpost");
+  await page.getByLabel("Passphrase", { exact: true }).fill("the passphrase of each invited client");
+  await page.keyboard.press("Enter");
+}
+
+before(async () => {
+  [daemon] = await network.startWithClients({ ana: "Ana" });
+  await retryUntilSuccess(() => sendToAna("first secret"));
+  page = await openClientPage("ana", PHONE);
+  await openConversation();
+});
+
+test("Accept keeps the focus, Back closes the conversation, and small screens keep the messages and Send", async () => {
+  await page.getByRole("button", { name: "Accept", exact: true }).click();
+  await retryUntilSuccess(async () => assert.equal(await getFocusedId(), "text"));
+  await page.getByRole("textbox", { name: "Message" }).fill("line\n".repeat(40));
+  for (const [width, height, minHeight] of /** @type {const} */ ([
+    [375, 667, 300],
+    [320, 480, 150],
+  ])) {
+    await page.setViewportSize({ width, height });
+    const [history, send, status] = await Promise.all(
+      ["#history", "#send", "#status"].map((id) => page.locator(id).boundingBox()),
+    );
+    assert.ok(history && send && status && history.height >= minHeight && send.y + send.height <= status.y);
+  }
+  await checkView(page, "small");
+  await page.setViewportSize(PHONE);
+  await page.goBack();
+  await openConversation();
+});
+
+test("a huge paste and half an emoji show no parser's error", async () => {
+  const editor = page.getByRole("textbox", { name: "Message" });
+  await editor.fill("x".repeat(650_000));
+  await page.getByText("The draft is not saved: it is too long; shorten it.").waitFor();
+  await editor.evaluate((/** @type {HTMLTextAreaElement} */ element) => {
+    element.value = "half \ud83d";
+    element.dispatchEvent(new Event("input", { bubbles: true }));
+  });
+  await page.getByRole("button", { name: "Send", exact: true }).click();
+  await page.locator(".sent .text", { hasText: "half \ufffd" }).waitFor();
+});
+
+test("a lock empties the page, keeps the draft, and mail arrives meanwhile", async () => {
+  await page.getByRole("textbox", { name: "Message" }).fill("secret draft");
+  await page.getByRole("button", { name: "Lock now" }).click();
+  await page.getByLabel("Passphrase", { exact: true }).fill("other");
+  await page.keyboard.press("Enter");
+  await page.getByText("Failed: wrong passphrase.").waitFor();
+  await checkView(page, "locked");
+  await network.runQpost("send --dir net/clients/client0 Ana second --wait read --timeout 90");
+  await unlockPage();
+  await openConversation();
+  await page.locator(".received .text", { hasText: "second" }).waitFor();
+  assert.equal(await page.getByRole("textbox", { name: "Message" }).inputValue(), "secret draft");
+});
+
+test("one message is deleted, and later ones disappear at both ends", async () => {
+  await page.locator(".message", { hasText: "first secret" }).getByRole("button", { name: "Delete message" }).click();
+  await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
+  await page.getByText("first secret").waitFor({ state: "detached" });
+  await page.getByRole("button", { name: "Make texts and files disappear" }).click();
+  await page.getByLabel("Erase them after").selectOption("1 day");
+  await checkView(page, "disappearing");
+  await page.getByRole("button", { name: "Set and tell them" }).click();
+  await retryUntilSuccess(async () =>
+    assert.match(await network.runQpost("disappear --dir net/clients/client0 Ana"), /1 day/),
+  );
+  await network.runQpost("disappear --dir net/clients/client0 Ana 10s");
+  await page.getByText("This contact's change: messages now disappear after 10 seconds").waitFor();
+  await sendFromPage(page, "short secret");
+  await checkView(page, "timers");
+  await retryUntilSuccess(async () =>
+    assert.match(await network.runQpost("inbox --dir net/clients/client0"), /short secret/),
+  );
+  await page.locator("#messages").getByText("short secret").waitFor({ state: "detached" });
+  await retryUntilSuccess(async () =>
+    assert.equal(await network.runQpost("search --dir net/clients/client0 secret short --json"), "[]"),
+  );
+});
+
+test("input delays the idle lock, and polling and arriving mail do not", async () => {
+  await page.goBack();
+  await page.getByRole("button", { name: "Protect this device" }).click();
+  await page.getByLabel("Lock when unused for").selectOption("5 minutes");
+  await checkView(page, "device");
+  await page.keyboard.press("Escape");
+  assert.match(await network.runQpost("client status --dir ana"), /locks after 5 minutes/);
+  await network.runQpost("client lock --dir ana --after-idle 8s");
+  await openConversation();
+  for (let index = 0; index < 10; index++) await page.keyboard.press("Shift", { delay: 1000 });
+  assert.ok(await page.locator("#messages").isVisible());
+  const timer = setInterval(() => sendToAna("secret news"), 2000);
+  await page
+    .getByRole("heading", { name: "qpost is locked" })
+    .waitFor()
+    .finally(() => clearInterval(timer));
+});
+
+test("a locked client is wiped without its passphrase", async () => {
+  const exit = once(/** @type {import("node:child_process").ChildProcess} */ (daemon), "exit");
+  await page.getByRole("button", { name: "Wipe", exact: true }).click();
+  await page.getByRole("button", { name: "Erase everything" }).click();
+  assert.deepEqual(await exit, [0, null]);
+  await page.getByText("This page needs a link").waitFor();
+  assert.ok(!existsSync(join(network.directory, "ana")));
+  checkErrorsAndRequests();
+});
