@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use serde::Serialize;
 
-use super::{Conversations, Health, MAX_ANNOUNCEMENT_ROUNDS, Presence, Promise, Verdict};
+use super::{Conversations, Health, MAX_ANNOUNCEMENT_ROUNDS, MAX_READ_ROUNDS, Presence, Promise, Verdict};
 use crate::history::{Entry, GroupEvent, History};
 use crate::workload::{Action, MAX_GROUP_TEXT_BYTES};
 
@@ -72,6 +74,8 @@ pub(super) struct Groups<'a> {
     gaps: BTreeSet<(usize, usize, Option<usize>, Option<usize>)>,
     /// The identifier, the writer and the group of each refused text.
     refusals: Vec<(u64, usize, Option<usize>)>,
+    /// The round of each change of the members, with the old and the new ones.
+    changes: Vec<(u64, BTreeSet<usize>)>,
 }
 
 impl<'a> Groups<'a> {
@@ -97,6 +101,8 @@ impl<'a> Groups<'a> {
         match *event {
             GroupEvent::Changed { group, ref members } => {
                 let lists = &mut self.groups.entry(Some(group)).or_default().lists;
+                self.changes
+                    .push((round, lists.last().copied().into_iter().flatten().chain(members).copied().collect()));
                 lists.push(members);
             }
             GroupEvent::RemovalsDelivered { group, change_count } => {
@@ -274,5 +280,19 @@ impl<'a> Groups<'a> {
                 }
             }
         }
+    }
+
+    /// Returns each client that has fetched cells for a group, with the rounds in which it can have done so, and their number.
+    pub fn list_fetched_cells(&self) -> Vec<(usize, RangeInclusive<u64>, u64)> {
+        let texts = self.texts.iter().flat_map(|text| {
+            let cell_count = text.byte_count.div_ceil(CELL_TEXT_BYTES) as u64;
+            text.reads.iter().map(move |(&client, &read)| (client, text.queued..=read, cell_count))
+        });
+        // The owner sends a snapshot in at least every second round.
+        let snapshots = self.changes.iter().flat_map(|(round, clients)| {
+            let rounds = *round..=round + 2 * clients.len() as u64 + MAX_READ_ROUNDS;
+            clients.iter().map(move |&client| (client, rounds.clone(), 1))
+        });
+        texts.chain(snapshots).collect()
     }
 }

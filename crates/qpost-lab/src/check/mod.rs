@@ -210,7 +210,7 @@ pub fn check_history(history: &History) -> Verdict {
     let groups = Groups::from_history(history, &mut verdict);
     groups.check_loss(history, &presence, &mut verdict);
     groups.check_latency(&conversations, &health, &presence, &mut verdict);
-    reading::check_read_latency(history, &conversations, &files, &health, &presence, &mut verdict);
+    reading::check_read_latency(history, &conversations, (&files, &groups), &health, &presence, &mut verdict);
     resends::check_resends(history, &conversations, &mut verdict);
     resends::check_saved_resends(history, &health, &presence, &mut verdict);
     recovery::check_recovery(history, &health, &mut verdict);

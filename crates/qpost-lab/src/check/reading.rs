@@ -13,6 +13,7 @@ use qpost_protocol::window::{Levels, PASS_ROUNDS};
 use statrs::distribution::{Binomial, DiscreteCDF};
 
 use super::files::File;
+use super::groups::Groups;
 use super::messages::{Conversations, Message};
 use super::{Health, MAX_READ_ROUNDS, Presence, Promise, Verdict};
 use crate::history::{Entry, Header, History};
@@ -63,6 +64,8 @@ struct Inbox<'a> {
     resends: Vec<(u64, u64)>,
     /// The files, whose chunks take polls from their queueing to their completion.
     files: Vec<&'a File<'a>>,
+    /// The cells of its groups, with the rounds in which they can take polls.
+    group_cells: Vec<(RangeInclusive<u64>, u64)>,
     /// By round: the peers whose receipts the client read.
     receipt_counts: BTreeMap<u64, u64>,
     /// By round: the client's fetches, which is one for each of its mailboxes.
@@ -197,7 +200,10 @@ impl<'a> Deadlines<'a> {
         });
         let files =
             inbox.files.iter().filter(|file| file.queued <= read && file.read.is_none_or(|round| round >= start));
+        let group_cells =
+            inbox.group_cells.iter().filter(|(rounds, _)| *rounds.start() <= read && *rounds.end() >= start);
         let overhead_cell_count = files.map(|file| file.count_cells().min(read + 1 - file.queued)).sum::<u64>()
+            + group_cells.map(|(_, cell_count)| cell_count).sum::<u64>()
             + duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
             + inbox.receipt_counts.range(start + 1..=read).map(|(_, count)| count).sum::<u64>();
         let overtaking_count =
@@ -250,7 +256,7 @@ impl<'a> Deadlines<'a> {
 pub(super) fn check_read_latency(
     history: &History,
     conversations: &Conversations,
-    files: &BTreeMap<u64, File>,
+    (files, groups): (&BTreeMap<u64, File>, &Groups),
     health: &Health,
     presence: &Presence,
     verdict: &mut Verdict,
@@ -259,6 +265,9 @@ pub(super) fn check_read_latency(
     let restored: BTreeSet<usize> = restores.filter_map(|event| event.action.get_client()).collect();
     let mut deadlines = Deadlines::new(history, conversations, health, presence);
     files.values().for_each(|file| deadlines.inboxes.entry(file.to).or_default().files.push(file));
+    for (client, rounds, cell_count) in groups.list_fetched_cells() {
+        deadlines.inboxes.entry(client).or_default().group_cells.push((rounds, cell_count));
+    }
     let retention_rounds = history.header.retention_rounds.unwrap_or(u64::MAX);
     let pairs = conversations.iter().filter(|((from, to), _)| !restored.contains(from) && !restored.contains(to));
     for (&(_, to), messages) in pairs {
