@@ -100,7 +100,11 @@ impl<'a> Groups<'a> {
     fn apply_event(&mut self, round: u64, event: &'a GroupEvent, verdict: &mut Verdict) {
         match *event {
             GroupEvent::Changed { group, ref members } => {
-                let lists = &mut self.groups.entry(Some(group)).or_default().lists;
+                let Group { lists, join_rounds, .. } = self.groups.entry(Some(group)).or_default();
+                // A client that is added again may be removed again before its new snapshot is sent.
+                join_rounds.retain(|client, _| {
+                    !members.contains(client) || lists.last().is_some_and(|list| list.contains(client))
+                });
                 self.changes
                     .push((round, lists.last().copied().into_iter().flatten().chain(members).copied().collect()));
                 lists.push(members);

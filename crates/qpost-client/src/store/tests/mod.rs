@@ -10,6 +10,7 @@ mod disk_faults;
 mod erasure;
 mod file_transfers;
 mod files;
+mod groups;
 mod inbox_listing;
 mod integrity;
 mod locked_device;
