@@ -71,4 +71,5 @@ Byzantine servers can keep a network narrow for good, which then costs what it d
   fresh sharing of every mailbox, so they refresh it.
 - Merged digits were expected to save 0.3 MB at any size. With narrow lanes and 5,000 clients, their further dealers cost as much for the previous mailboxes.
 - The view test failed with 54 and 55 servers, also before these changes. The test of products opens masked lanes, which entered the transcript, so each run drew
-  other coins. That is no leak, and the usual 25 servers have a single lane there. The transcript now has only the sums.
+  other coins. That is no leak, and the usual 25 servers have a single lane there. The transcript now has only the sums. The test also counted those lanes once for each of
+  the coalition's 11 servers, and so took them for biased.

@@ -1,14 +1,15 @@
 //! Hooks and weakened code for the privacy tests. They exist only in the lab's build of this crate.
 
 use qpost_field::{Fp, compute_interpolation_matrix, get_lane_points};
+use qpost_protocol::Digest;
 
 use crate::layer::{Shared, open};
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
 /// Sees the public values of a session.
 pub trait Interceptor: Send + Sync {
-    /// Sees the lanes of each opened tensor.
-    fn observe_opening(&self, _step: &str, _values: &[Fp]) {}
+    /// Sees the lanes of each opened tensor, and the label of its attempt.
+    fn observe_opening(&self, _label: Digest, _step: &str, _values: &[Fp]) {}
 
     /// Sees the plane and the block of each submission before the shuffle.
     fn observe_slots(&self, _slots: &[(usize, usize)]) {}

@@ -112,8 +112,8 @@ fn classify_response(response: &Response) -> Option<(Round, ResponseKind)> {
 }
 
 impl Interceptor for LabObserver {
-    fn observe_opening(&self, step: &str, values: &[Fp]) {
-        self.recorder.get_session_interceptor().observe_opening(step, values);
+    fn observe_opening(&self, label: qpost_protocol::Digest, step: &str, values: &[Fp]) {
+        self.recorder.get_session_interceptor().observe_opening(label, step, values);
     }
 
     fn observe_slots(&self, slots: &[(usize, usize)]) {

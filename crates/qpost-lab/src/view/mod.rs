@@ -57,6 +57,9 @@ pub struct ViewOptions {
     /// Derives the presence, the faults, the mail, the keys and the coalition
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Let no honest node fail and no dealing be altered, so that 55 servers or more keep their wide lanes
+    #[arg(long)]
+    pub healthy: bool,
 }
 
 /// The comparison of runs that lack one protection.
@@ -116,9 +119,9 @@ fn compare_runs(
 }
 
 /// Compares the coalition's views of runs with different mail, and does the same for each weakened build.
-pub fn run_view_test(&ViewOptions { servers, clients, rounds, seed }: &ViewOptions) -> Result<ViewReport> {
-    let scenario = Scenario::generate_events((servers, clients, rounds), seed, true)?;
-    let control_scenario = &Scenario::generate_events(CONTROL_SIZES, seed, false)?;
+pub fn run_view_test(&ViewOptions { servers, clients, rounds, seed, healthy }: &ViewOptions) -> Result<ViewReport> {
+    let scenario = Scenario::generate_events((servers, clients, rounds), seed, !healthy, !healthy)?;
+    let control_scenario = &Scenario::generate_events(CONTROL_SIZES, seed, false, true)?;
     std::thread::scope(|scope| {
         let run_control = move |weakness: Weakness| {
             let (comparison, _) = compare_runs(control_scenario, &[Mail::None, Mail::Heavy], Some(weakness))?;

@@ -1,6 +1,6 @@
 //! Runs a scenario, and passes on everything that its coalition sees.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use qpost_field::{Fp, encode_elements};
 use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_protocol::poll::FetchShare;
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 use qpost_protocol::wire::{Request, Response};
-use qpost_protocol::{ClientId, ServerId, SubmissionId};
+use qpost_protocol::{ClientId, Digest, ServerId, SubmissionId};
 use qpost_runtime::Environment;
 use qpost_server::{Observer, ServerEvent, ServerStatus};
 use serde_json::{Value, json};
@@ -39,6 +40,8 @@ struct Run {
     rows: Mutex<RowDecoder>,
     shuffles: Mutex<ShuffleRecord>,
     table: Mutex<EntryRecord>,
+    /// The first server of the coalition that has seen each opening, by the hash of its attempt, step and values.
+    first_receivers: Mutex<BTreeMap<Digest, usize>>,
 }
 
 impl Run {
@@ -68,6 +71,11 @@ fn encode_values(elements: &[Fp]) -> Vec<u8> {
     bytes
 }
 
+fn format_zero_indices(elements: &[Fp]) -> String {
+    let indices = (0..elements.len()).filter(|&index| elements[index] == Fp::ZERO);
+    Vec::from_iter(indices.map(|index| index.to_string())).join(" ")
+}
+
 impl Recorder {
     fn add_entry(&self, receiver: usize, field: &str, get_content: impl FnOnce() -> (Value, Vec<u8>)) {
         if self.run.coalition_servers.contains(&receiver) {
@@ -85,20 +93,24 @@ impl Recorder {
 
     /// Records `elements`. A random element is not zero, so the indices of zeros must be equal in all runs.
     fn add_elements(&self, field: &str, label: Value, elements: &[Fp]) {
-        let list_zeros = || {
-            Vec::from_iter(
-                (0..elements.len()).filter(|&index| elements[index] == Fp::ZERO).map(|index| index.to_string()),
-            )
-        };
         self.add_entry(self.server, field, || {
-            (json!({"label": label, "zeros": list_zeros().join(" ")}), encode_values(elements))
+            (json!({"label": label, "zeros": format_zero_indices(elements)}), encode_values(elements))
         });
     }
 }
 
 impl Interceptor for Recorder {
-    fn observe_opening(&self, step: &str, values: &[Fp]) {
-        self.add_elements(&format!("opened {step}"), Value::Null, values);
+    fn observe_opening(&self, label: Digest, step: &str, values: &[Fp]) {
+        self.add_entry(self.server, &format!("opened {step}"), || {
+            // All servers open the same values, so the copies of further ones are no independent samples.
+            let bytes = encode_values(values);
+            let key = hash_value("view opening", &(label, step, &bytes));
+            let is_first = *self.run.first_receivers.lock().entry(key).or_insert(self.server) == self.server;
+            (
+                json!({"length": values.len(), "zeros": format_zero_indices(values)}),
+                if is_first { bytes } else { Vec::new() },
+            )
+        });
         self.run.table.lock().opened_values.extend(values);
     }
 
@@ -192,6 +204,7 @@ pub(super) fn record_view(
         rows: Mutex::default(),
         shuffles: Mutex::default(),
         table: Mutex::default(),
+        first_receivers: Mutex::default(),
     });
     let (recorder_run, log_run) = (run.clone(), Arc::downgrade(&run));
     let instrumentation = Arc::new(Instrumentation {

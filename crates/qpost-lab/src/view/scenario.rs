@@ -94,11 +94,13 @@ fn list_announcements(rounds: u64) -> impl Iterator<Item = Event> {
 }
 
 impl Scenario {
-    /// Draws the coalition and the events. Honest nodes fail only if `has_faults`.
+    /// Draws the coalition and the events. Honest nodes fail only if `has_faults`, and the coalition alters every step
+    /// only if `has_wrong_dealings`.
     pub fn generate_events(
         (servers, clients, rounds): (usize, usize, u64),
         seed: u64,
         has_faults: bool,
+        has_wrong_dealings: bool,
     ) -> Result<Self> {
         let header =
             Header { epoch_rounds: Some(EPOCH_ROUNDS), ..Header::from_sizes("view", servers, clients, rounds) };
@@ -110,7 +112,8 @@ impl Scenario {
         let mut base = Workload { header, events: Vec::new() };
         base.insert_events(draw_presence(honest_count, rounds, &mut rng));
         base.insert_events(list_colluders_mail(honest_count..clients, rounds));
-        for (index, (&server, (steps, mode))) in coalition_servers.iter().zip(DEVIATIONS.iter().cycle()).enumerate() {
+        let deviations = DEVIATIONS.iter().filter(|(steps, _)| has_wrong_dealings || !steps.is_empty());
+        for (index, (&server, (steps, mode))) in coalition_servers.iter().zip(deviations.cycle()).enumerate() {
             let steps = steps.iter().map(|&step| step.to_owned()).collect();
             let action = Action::ServerCorrupt {
                 server,

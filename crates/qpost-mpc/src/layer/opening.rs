@@ -86,7 +86,11 @@ impl Opening {
                     session.finish_wait(wait, ServerSet::default());
                     #[cfg(feature = "lab")]
                     for tensor in &decoded.tensors {
-                        session.channel.get_interceptor().observe_opening(step.get_name(), tensor.values.as_slice());
+                        session.channel.get_interceptor().observe_opening(
+                            session.config.label,
+                            step.get_name(),
+                            tensor.values.as_slice(),
+                        );
                     }
                     return Ok(decoded);
                 }
