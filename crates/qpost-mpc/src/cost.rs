@@ -122,19 +122,23 @@ impl Traffic {
 
     /// Adds one layer's dealings. Each server that deals one of `transpositions` deals all of them.
     fn add_dealings(&mut self, step: Step, transpositions: &[Transposition]) {
+        self.add_dealings_for(step, transpositions, self.live_count);
+    }
+
+    fn add_dealings_for(&mut self, step: Step, transpositions: &[Transposition], receiver_count: usize) {
         let count_sharings = |Transposition { source, lanes, .. }: &Transposition| {
             source.get_tile_count() * source.plane_count * source.row_count.div_ceil(*lanes)
         };
         let quorums = transpositions.iter().map(|each| each.source.degree + 1 + each.surplus_count);
-        let pair_count = self.count_dealers(quorums.max().unwrap_or(0)) * (self.live_count - self.threshold - 1);
+        let pair_count = self.count_dealers(quorums.max().unwrap_or(0)) * (receiver_count - self.threshold - 1);
         let dealing_bytes = dense::get_byte_count(transpositions.iter().map(count_sharings).sum());
         self.record_message(step, dealing_bytes);
         self.add_bytes(step, dealing_bytes * pair_count / self.live_count);
     }
 
-    /// Adds the transposition of `source` to `lanes` lanes, checked by syndromes.
-    pub fn add_transposition(&mut self, step: Step, source: Layout, lanes: usize) {
-        self.add_dealings(step, &[Transposition { source, lanes, surplus_count: self.threshold }]);
+    /// Adds the transposition of `source` to `lanes` lanes for `receiver_count` servers, checked by syndromes.
+    pub fn add_transposition(&mut self, step: Step, source: Layout, lanes: usize, receiver_count: usize) {
+        self.add_dealings_for(step, &[Transposition { source, lanes, surplus_count: self.threshold }], receiver_count);
     }
 
     /// Returns the layout of a fresh sharing with at most `max_lanes` lanes.

@@ -88,9 +88,11 @@ pub struct Session<C> {
     pub(crate) corrected_dealers: ServerSet,
     /// The sum of the expected transfer times of all waits so far, in milliseconds.
     pub(crate) transfer_millis: Arc<AtomicU64>,
-    /// The encoders of this server's dealings, by first lane, lanes and number of seeded shares.
-    pub(crate) encoders: BTreeMap<(usize, usize, usize), Arc<PackedDealer>>,
+    /// The encoders of this server's dealings, by first lane, lanes, number of seeded shares and skipped participants.
+    pub(crate) encoders: BTreeMap<EncoderKey, Arc<PackedDealer>>,
 }
+
+type EncoderKey = (usize, usize, usize, ServerSet);
 
 /// What one server has learned about the others in one session.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -96,13 +96,16 @@ pub(super) fn list_fetches(
 pub(super) fn add_selectors(
     traffic: &mut Traffic,
     parameters: &Parameters,
-    (scheme, Repliers { width, .. }): (FetchScheme, Repliers),
+    (scheme, Repliers { width, count: replier_count }): (FetchScheme, Repliers),
     fetches: &[(FetchHeader, usize)],
 ) {
     let mut budget = get_long_budget(parameters);
     traffic.layer_count += 2 + usize::from(fetches.iter().any(|(header, _)| header.window.is_long()));
-    let mut add_sharings =
-        |step, count, degree| traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1);
+    let mut add_sharings = |step, count, degree| {
+        let is_for_repliers = width == FetchWidth::Whole && step != Step::PollProducts;
+        let receiver_count = if is_for_repliers { replier_count } else { scheme.holder_count };
+        traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1, receiver_count);
+    };
     for &(FetchHeader { window, .. }, count) in fetches.iter().filter(|(header, _)| !header.is_mailbox_only) {
         let fetch_cost = scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), width);
         let count = budget.checked_div(fetch_cost).map_or(count, |admitted_count| count.min(admitted_count as usize));

@@ -62,9 +62,12 @@ pub(super) async fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> 
         let plan =
             PollPlan::new(session.get_config(), code, 0..row_count, planned.clone(), PollLimits::without_budgets(true));
         let shares = shares[server].iter().map(Option::as_ref).collect();
-        let selectors =
-            share_selectors(session, &plan, FetchInputs { holders: servers.clone(), dealers: servers.clone(), shares })
-                .await?;
+        let selectors = share_selectors(
+            session,
+            &plan,
+            FetchInputs { holders: servers.clone(), dealers: servers.clone(), row_holders: None, shares },
+        )
+        .await?;
         let rows = ServerRows { shares: code_shares, server, row_elements: code.get_row_elements() };
         Ok(scan_windows(
             &plan,

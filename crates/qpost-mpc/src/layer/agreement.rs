@@ -87,10 +87,11 @@ impl<'a, 'b> Agreement<'a, 'b> {
 
     async fn run_exchange<C: Channel>(mut self, session: &mut Session<C>) -> Result<Option<Agreed>, MpcError> {
         let (own_id, participants) = (session.config.own_id, session.config.participants.clone());
-        let mut wait = session.start_wait(self.plan.step, count_dealt_bytes(&self.plan.parts, participants.len()));
+        let candidates = participants.difference(&self.plan.skipped);
+        let mut wait = session.start_wait(self.plan.step, count_dealt_bytes(&self.plan.parts, candidates.len()));
         let result = self.wait_for_decision(session, &mut wait).await;
         let late_servers = match &result {
-            Ok(Some((decision, _))) => participants.difference(&decision.receivers),
+            Ok(Some((decision, _))) => candidates.difference(&decision.receivers),
             Ok(None) => ServerSet::default(),
             Err(_) => self.selected.difference(&self.received.dealers),
         };
@@ -102,7 +103,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
 
         let depth = get_tree_depth(participants.len());
         let is_timely = self.reports.iter().any(|report| decision.covers_report(own_id, report, &path, depth));
-        session.latest_receivers = decision.receivers.clone();
+        session.latest_receivers = session.latest_receivers.intersection(&self.plan.skipped).union(&decision.receivers);
         session.finish_exchange(&decision);
         let held = is_timely.then(|| self.received.take_dealings(&decision.dealers));
         let create_placeholder = || assemble_dealings(&self.plan.parts, &decision.dealers, &BTreeMap::new());
@@ -134,9 +135,9 @@ impl<'a, 'b> Agreement<'a, 'b> {
             // Byzantine dealers can refuse one server alone, which must still follow the decision.
             plan.quorum
                 .require_available(plan.step, &plan.holders.difference(&departed.difference(&self.received.dealers)))?;
-            let participants = &session.config.participants;
-            Quorum::from_count(participants, plan.min_receiver_count)
-                .require_available(plan.step, &participants.difference(departed))?;
+            let candidates = session.config.participants.difference(&plan.skipped);
+            Quorum::from_count(&candidates, plan.min_receiver_count)
+                .require_available(plan.step, &candidates.difference(departed))?;
             let has_quorum = plan.quorum.is_met_by(&self.received.dealers);
             // Nobody continues without the leader, so it needs no majority to end the attempt.
             if wakeup == Wakeup::Timeout || (self.leader.is_some() && wait.has_voted()) {
@@ -195,8 +196,8 @@ impl<'a, 'b> Agreement<'a, 'b> {
 
     fn send_dealings<C: Channel>(&mut self, session: &mut Session<C>) {
         let plan = self.plan;
-        for (receiver, mut body) in encode_dealings(session, &plan.parts, |index, rng| plan.create_secrets(index, rng))
-        {
+        let create_secrets = |index, rng: &mut _| plan.create_secrets(index, rng);
+        for (receiver, mut body) in encode_dealings(session, &plan.parts, &plan.skipped, create_secrets) {
             if session.config.is_robust && body != ABSTENTION {
                 let id = self.received.get_id(session.config.own_id, receiver);
                 body = id.sign_body(&session.config.keys.signing_key, Purpose::Dealing, &body);
@@ -238,9 +239,11 @@ impl<'a, 'b> Agreement<'a, 'b> {
         }
     }
 
-    /// Reports the dealings that this server holds with a fresh nonce, unless it has already reported all of them.
+    /// Reports the dealings that this server holds with a fresh nonce, unless it has already reported all of them or is skipped.
     fn send_report<C: Channel>(&mut self, session: &mut Session<C>) {
-        if self.reports.last().is_none_or(|report| report.dealers != self.received.dealers) {
+        if !self.plan.skipped.contains(session.config.own_id)
+            && self.reports.last().is_none_or(|report| report.dealers != self.received.dealers)
+        {
             let report = Report { dealers: self.received.dealers.clone(), nonce: session.rng.random() };
             session.send_message(session.config.leader, Step::Report, Kind::Report, &encode(&report));
             self.reports.push(report);
@@ -249,12 +252,13 @@ impl<'a, 'b> Agreement<'a, 'b> {
 
     fn pull_messages<C: Channel>(&self, session: &mut Session<C>, wait: &mut Wait) {
         let (selected, arrived) = (&self.selected, self.received.dealers.union(&self.refused));
+        let awaited = session.latest_receivers.difference(&self.plan.skipped);
         match &self.leader {
             None if session.is_behind() => session.channel.pull(session.config.leader),
-            Some(leader) if 2 * leader.get_reporters().len() > session.latest_receivers.len() => {
+            Some(leader) if 2 * leader.get_reporters().len() > awaited.len() => {
                 let arrived =
                     leader.get_reporters().difference(&leader.left_out).difference(&selected.difference(&arrived));
-                session.pull_late_messages(wait, &session.latest_receivers.clone(), &arrived);
+                session.pull_late_messages(wait, &awaited, &arrived);
             }
             _ => session.pull_late_messages(wait, selected, &arrived),
         }

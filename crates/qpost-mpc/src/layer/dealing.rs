@@ -2,7 +2,7 @@
 //!
 //! `threshold` receivers of each dealer get a fresh seed, from which they derive their shares: the light servers, and
 //! then those that follow the dealer cyclically. A message is that seed, if the receiver gets one, then the explicit
-//! shares of each part that the dealer holds, with 31 bits each.
+//! shares of each part that the dealer holds, with 31 bits each. A *skipped* participant gets an empty message.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,16 +25,17 @@ pub(super) const ABSTENTION: &[u8] = &[0];
 pub(super) struct SeedOrder {
     threshold: usize,
     light_servers: ServerSet,
-    /// The other participants, in cyclic order.
+    /// The other receivers, in cyclic order.
     ring: Vec<ServerId>,
+    skipped: ServerSet,
 }
 
 impl SeedOrder {
-    pub fn new(config: &SessionConfig) -> Self {
-        let light_servers =
-            config.light_servers.intersection(&config.participants).iter().take(config.threshold).collect();
-        let ring = config.participants.difference(&light_servers).iter().collect();
-        Self { threshold: config.threshold, light_servers, ring }
+    pub fn new(config: &SessionConfig, skipped: &ServerSet) -> Self {
+        let receivers = config.participants.difference(skipped);
+        let light_servers = config.light_servers.intersection(&receivers).iter().take(config.threshold).collect();
+        let ring = receivers.difference(&light_servers).iter().collect();
+        Self { threshold: config.threshold, light_servers, ring, skipped: skipped.clone() }
     }
 
     /// Returns whether `receiver` is among the first `threshold` of [`Self::list_receivers`].
@@ -51,6 +52,9 @@ impl SeedOrder {
 
     /// Returns the shares of `receiver` of each part of `dealer` in turn, or `None` if `body` is malformed.
     pub fn decode_dealing(&self, parts: &[Part], dealer: ServerId, receiver: ServerId, body: &[u8]) -> Option<Vec<Fp>> {
+        if self.skipped.contains(receiver) {
+            return body.is_empty().then(Vec::new);
+        }
         let share_count = count_shares(parts, dealer);
         if !self.is_seeded(dealer, receiver) {
             return (body.len() == dense::get_byte_count(share_count)).then(|| dense::decode_elements(body).ok())?;
@@ -80,9 +84,9 @@ fn count_shares(parts: &[Part], dealer: ServerId) -> usize {
     parts.iter().filter(|part| part.holders.contains(dealer)).map(|part| part.sharing_count).sum()
 }
 
-/// Returns the bytes that a dealer of all `parts` sends to `participant_count` receivers.
-pub(super) fn count_dealt_bytes(parts: &[Part], participant_count: usize) -> usize {
-    let count_bytes = |part: &Part| part.sharing_count * ELEMENT_BYTES * (participant_count - part.get_seeded_count());
+/// Returns the bytes that a dealer of all `parts` sends to `receiver_count` receivers.
+pub(super) fn count_dealt_bytes(parts: &[Part], receiver_count: usize) -> usize {
+    let count_bytes = |part: &Part| part.sharing_count * ELEMENT_BYTES * (receiver_count - part.get_seeded_count());
     parts.iter().map(count_bytes).sum()
 }
 
@@ -118,10 +122,11 @@ fn encode_bodies(parts: &[PartSharings], seeds: &[[u8; SEED_BYTES]], indices: Ra
 pub(super) fn encode_dealings<C: Channel, F: FnMut(usize, &mut rand_chacha::ChaCha20Rng) -> Option<Matrix>>(
     session: &mut Session<C>,
     parts: &[Part],
+    skipped: &ServerSet,
     mut create_secrets: F,
 ) -> impl Iterator<Item = (ServerId, Vec<u8>)> + use<C, F> {
     let own_id = session.config.own_id;
-    let receivers = SeedOrder::new(&session.config).list_receivers(own_id);
+    let receivers = SeedOrder::new(&session.config, skipped).list_receivers(own_id);
     let points: Vec<Fp> = receivers.iter().map(|id| get_party_point(id.0)).collect();
     let seeds: Vec<[u8; SEED_BYTES]> = (0..session.config.threshold).map(|_| session.rng.random()).collect();
     let create_sharings = |(part_index, part): (usize, &Part)| {
@@ -132,14 +137,16 @@ pub(super) fn encode_dealings<C: Channel, F: FnMut(usize, &mut rand_chacha::ChaC
             create_share_stream(seed, part_index).fill(seeded_shares.row_mut(offset));
         }
         let (seeded_points, explicit_points) = points.split_at(seeded_count);
-        let encoder = (session.encoders.entry((part.layout.first_lane, part.layout.lanes, seeded_count)))
-            .or_insert_with(|| {
-                PackedDealer::from_lane_points(&part.layout.list_lane_points(), seeded_points, explicit_points).into()
-            });
+        let key = (part.layout.first_lane, part.layout.lanes, seeded_count, skipped.clone());
+        let encoder = session.encoders.entry(key).or_insert_with(|| {
+            PackedDealer::from_lane_points(&part.layout.list_lane_points(), seeded_points, explicit_points).into()
+        });
         Some(PartSharings { encoder: Arc::clone(encoder), secrets, seeded_shares })
     };
     let own_parts = parts.iter().enumerate().filter(|(_, part)| part.holders.contains(own_id));
     let (sharings, receiver_count) = (own_parts.map(create_sharings).collect::<Option<Vec<_>>>(), receivers.len());
+    let skipped_body = if sharings.is_some() { &[] } else { ABSTENTION };
+    let skipped_bodies = Vec::from_iter(skipped.iter().map(|id| (id, skipped_body.to_vec())));
     let bodies = (0..receiver_count).step_by(GROUP_RECEIVERS).flat_map(move |start| {
         let indices = start..receiver_count.min(start + GROUP_RECEIVERS);
         match &sharings {
@@ -147,7 +154,7 @@ pub(super) fn encode_dealings<C: Channel, F: FnMut(usize, &mut rand_chacha::ChaC
             None => vec![ABSTENTION.to_vec(); indices.len()],
         }
     });
-    receivers.into_iter().zip(bodies)
+    receivers.into_iter().zip(bodies).chain(skipped_bodies)
 }
 
 #[cfg(test)]
@@ -160,7 +167,12 @@ mod tests {
 
     fn create_order(light_servers: &[u16], ring: &[u16]) -> SeedOrder {
         let (light_servers, ring) = (light_servers.iter().copied().map(ServerId), ring.iter().copied().map(ServerId));
-        SeedOrder { threshold: 2, light_servers: light_servers.collect(), ring: ring.collect() }
+        SeedOrder {
+            threshold: 2,
+            light_servers: light_servers.collect(),
+            ring: ring.collect(),
+            skipped: ServerSet::default(),
+        }
     }
 
     #[test]

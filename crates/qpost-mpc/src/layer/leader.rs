@@ -52,7 +52,7 @@ impl Leader {
         wait: &mut Wait,
         is_tick: bool,
     ) {
-        let (mut has_new_report, unavailable) = (false, find_unavailable_servers(session));
+        let (mut has_new_report, unavailable) = (false, find_unavailable_receivers(session, plan));
         while let Some((sender, body)) = session.take_message(Kind::Report) {
             let Some(mut report) = body.and_then(|body| decode::<Report>(&body).ok()) else { continue };
             report.dealers = report.dealers.intersection(&plan.holders);
@@ -87,7 +87,7 @@ impl Leader {
         let available = plan.holders.difference(&find_unavailable_servers(session));
         // A server that was late once would otherwise lose the race against the others in every later layer.
         let is_complete =
-            session.inbox.recent_senders.difference(&receivers).is_subset(&find_unavailable_servers(session));
+            session.inbox.recent_senders.difference(&receivers).is_subset(&find_unavailable_receivers(session, plan));
         (is_complete
             && plan.get_preferred_quorum(&available).is_met_by(&dealers)
             && has_quorum(session, plan, &receivers)
@@ -150,7 +150,8 @@ impl Leader {
     /// will, and further servers can keep up.
     fn lacks_margin<C: Channel>(&self, session: &Session<C>, plan: &Plan, receivers: &ServerSet) -> bool {
         let SessionConfig { quorum, threshold, has_recent_failure, is_robust, .. } = session.config;
-        let timely = session.latest_receivers.union(&self.reporters).difference(&find_unavailable_servers(session));
+        let timely =
+            session.latest_receivers.union(&self.reporters).difference(&find_unavailable_receivers(session, plan));
         // With the second count, the honest receivers alone pass the check.
         let required_count = (quorum + threshold).max(3 * threshold + plan.get_degree() + 2);
         (has_recent_failure || is_robust) && receivers.len() < required_count.min(timely.len())
@@ -204,10 +205,14 @@ fn find_unavailable_servers<C: Channel>(session: &Session<C>) -> ServerSet {
     session.inbox.get_departed().union(&find_ignored_servers(session))
 }
 
+fn find_unavailable_receivers<C: Channel>(session: &Session<C>, plan: &Plan) -> ServerSet {
+    find_unavailable_servers(session).union(&plan.skipped)
+}
+
 /// Returns whether `receivers` suffice for any later step, as far as the remaining servers allow.
 fn has_quorum<C: Channel>(session: &Session<C>, plan: &Plan, receivers: &ServerSet) -> bool {
     let includes_quorum = |servers: &ServerSet, count| {
-        let available = servers.difference(&find_unavailable_servers(session));
+        let available = servers.difference(&find_unavailable_receivers(session, plan));
         available.intersection(receivers).len() >= available.len().min(count)
     };
     receivers.len() >= plan.min_receiver_count

@@ -52,7 +52,7 @@ use self::syndromes::remove_wrong_dealers;
 pub(crate) use self::zero_mask::{build_zero_mask, request_zero_mask};
 use crate::coin::Coin;
 use crate::quorum::Quorum;
-use crate::{Channel, MpcError, Session, Step};
+use crate::{Channel, MpcError, Session, SessionConfig, Step};
 
 /// The outcome of a layer.
 pub(crate) struct Layer {
@@ -83,8 +83,23 @@ pub(crate) async fn run_requests<C: Channel>(
     step: Step,
     requests: Vec<Request>,
 ) -> Result<Layer, MpcError> {
+    run_requests_for(session, step, requests, None).await
+}
+
+/// Like [`run_requests`], but deals only to `receivers`, unless the session is robust or they cannot pass a check. The other
+/// participants still deal.
+pub(crate) async fn run_requests_for<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    requests: Vec<Request>,
+    receivers: Option<&ServerSet>,
+) -> Result<Layer, MpcError> {
     for is_exhaustive in [false, true] {
-        let plan = Plan::new(session, step, &requests, is_exhaustive)?;
+        let mut plan = Plan::new(session, step, &requests, is_exhaustive)?;
+        let SessionConfig { participants, is_robust, .. } = &session.config;
+        plan.skipped = receivers
+            .filter(|receivers| !is_robust && receivers.intersection(participants).len() >= plan.min_receiver_count)
+            .map_or_else(ServerSet::default, |receivers| participants.difference(receivers));
         let checked = plan.deal_and_check(session).await?;
         if checked.has_zero_syndromes {
             return Ok(plan.combine_dealings(checked));
@@ -135,6 +150,8 @@ struct Plan<'a> {
     parts: Vec<Part>,
     /// The servers that may deal some part.
     holders: ServerSet,
+    /// The participants that receive no shares.
+    skipped: ServerSet,
     /// The dealers that the parts need.
     quorum: Quorum,
     /// The fewest receivers that can pass the check, or those that the session requires.
@@ -170,7 +187,8 @@ impl<'a> Plan<'a> {
         let min_receiver_count = get_dealer_quorum(threshold, parts[0].layout.degree)
             .max(config.get_transcript_quorum())
             .max(session.min_receiver_count);
-        Ok(Self { step, requests, holders: parts[0].holders.clone(), parts, quorum, min_receiver_count, is_exhaustive })
+        let (holders, skipped) = (parts[0].holders.clone(), ServerSet::default());
+        Ok(Self { step, requests, holders, skipped, parts, quorum, min_receiver_count, is_exhaustive })
     }
 
     /// Returns the highest degree of any part.
@@ -201,8 +219,8 @@ impl<'a> Plan<'a> {
 
     /// Deals and checks. If that locates dealers of wrong shares, a robust session checks the other dealings again.
     async fn run_exchanges<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
-        session.extend_transcript(&self.parts);
-        let mut received = ReceivedDealings::new(session, &self.parts);
+        session.extend_transcript(&(&self.parts, &self.skipped));
+        let mut received = ReceivedDealings::new(session, &self.parts, &self.skipped);
         let agreed = Agreement::new(session, self, &mut received).deal_and_agree(session).await?;
         let dealers = agreed.0.clone();
         let mut result = check_dealings(session, self, Some(&received), agreed).await;

@@ -29,11 +29,11 @@ pub(super) struct ReceivedDealings<'a> {
 
 impl<'a> ReceivedDealings<'a> {
     /// Prepares to receive `parts` in the current exchange.
-    pub fn new<C: Channel>(session: &Session<C>, parts: &'a [Part]) -> Self {
+    pub fn new<C: Channel>(session: &Session<C>, parts: &'a [Part], skipped: &ServerSet) -> Self {
         let (config, transcript) = (&session.config, session.get_transcript());
         Self {
             parts,
-            seed_order: SeedOrder::new(config),
+            seed_order: SeedOrder::new(config, skipped),
             keys: config.is_robust.then(|| config.keys.clone()),
             own_dealing: DealingId { transcript, dealer: config.own_id, receiver: config.own_id },
             shares: BTreeMap::new(),

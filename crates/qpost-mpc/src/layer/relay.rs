@@ -209,7 +209,8 @@ mod tests {
         for is_same_transcript in [true, false] {
             let protocol = async |session: &mut Session<_>| {
                 let parts = [Request::randomize([1; 3], 1).describe_part(&servers, 1)];
-                let (mut received, mut endpoint) = (ReceivedDealings::new(session, &parts), RelayEndpoint::default());
+                let (mut received, mut endpoint) =
+                    (ReceivedDealings::new(session, &parts, &ServerSet::default()), RelayEndpoint::default());
                 endpoint.handle_message(
                     session,
                     &mut received,

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use qpost_field::Fp;
-use qpost_protocol::parameters::{COLUMN_COUNT, get_expansion_lanes};
+use qpost_protocol::parameters::{COLUMN_COUNT, get_dealer_quorum, get_degree, get_expansion_lanes};
 use qpost_protocol::poll::LONG_POLL_ELEMENTS;
 use qpost_protocol::selector::multiply_digits;
 
@@ -74,6 +74,11 @@ impl Expansion {
             });
             Request::transpose(products, self.output_lanes).with_first_lane(request_index * self.output_lanes)
         })
+    }
+
+    /// Returns the servers that must hold the digits, so that their products can be checked.
+    pub fn count_required_holders(&self, threshold: usize) -> usize {
+        get_dealer_quorum(threshold, 2 * get_degree(threshold, self.lanes))
     }
 
     /// Returns the index of each fetch in the products and in the plan.

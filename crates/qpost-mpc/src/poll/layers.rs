@@ -12,7 +12,7 @@ use super::merging::{Transposition, group_transpositions, merge_sources, split_r
 use super::spreads::SelectorLayout;
 use crate::coin::{Coin, draw_challenges};
 use crate::correction::Correction;
-use crate::layer::{ClientInputs, Request, Shared, open_all, run_requests, try_requests};
+use crate::layer::{ClientInputs, Request, Shared, open_all, run_requests, run_requests_for, try_requests};
 use crate::{Channel, MpcError, OpenedTensor, Session, Step, Tensor};
 
 /// The tiles of long selectors from which dealing them without surplus saves more than their masks and sums cost.
@@ -70,9 +70,10 @@ async fn deal_with_surplus<C: Channel>(
     Ok(if requests.is_empty() { Vec::new() } else { run_requests(session, step, requests).await?.results })
 }
 
-/// Runs `transpositions`, and verifies only the degree of their results.
+/// Runs `transpositions` for the servers that reply, and verifies only the degree of their results.
 async fn deal_without_surplus<C: Channel>(
     session: &mut Session<C>,
+    layout: &SelectorLayout,
     step: Step,
     transpositions: &[Transposition],
 ) -> Result<(Vec<Shared>, Coin), MpcError> {
@@ -84,10 +85,11 @@ async fn deal_without_surplus<C: Channel>(
         *source.get_shares_mut().last_mut().unwrap() += qpost_field::Fp::new(is_wrong.into());
         source
     };
-    let (groups, own_point) = (group_transpositions(&session.config, transpositions), session.get_own_point());
+    let (groups, own_point) = (group_transpositions(&session.config, layout, transpositions), session.get_own_point());
     let request_group = |group: &&[_]| merge_sources(group, own_point).create_request(copy_source).defer_value_check();
     let requests = groups.iter().map(request_group).collect();
-    let layer = run_requests(session, step, requests).await?;
+    let receivers = layout.get_receivers(&session.config);
+    let layer = run_requests_for(session, step, requests, receivers).await?;
     let results = groups.into_iter().zip(layer.results).flat_map(|(group, result)| split_result(group, result));
     drop(layer.dealings);
     Ok((results.collect(), layer.coin))
@@ -99,7 +101,7 @@ async fn reshare_without_surplus<C: Channel>(
     layout: &SelectorLayout,
     transpositions: Vec<Transposition>,
 ) -> Result<Option<CheckedSelectors>, MpcError> {
-    let (inputs, coin) = deal_without_surplus(session, Step::PollSelectors, &transpositions).await?;
+    let (inputs, coin) = deal_without_surplus(session, layout, Step::PollSelectors, &transpositions).await?;
     let mut stream = coin.create_stream("selector combinations");
     let weights =
         Vec::from_iter(inputs.iter().map(|input| draw_challenges(&mut stream, input.get_layout().plane_count)));
@@ -123,8 +125,8 @@ async fn reshare_without_surplus<C: Channel>(
 
     let checked_products = if products.is_empty() || session.config.is_robust {
         None
-    } else if !masks.is_empty() && group_transpositions(&session.config, &products).len() < products.len() {
-        deal_masked_products(session, &products, &masks, &differences).await?
+    } else if !masks.is_empty() && group_transpositions(&session.config, layout, &products).len() < products.len() {
+        deal_masked_products(session, layout, &products, &masks, &differences).await?
     } else {
         deal_products_and_differences(session, &products, &differences).await?
     };
@@ -157,13 +159,14 @@ async fn deal_products_and_differences<C: Channel>(
 /// Deals `products` without surplus, and checks them in the opening of `differences`. Returns `None` unless both are verified.
 async fn deal_masked_products<C: Channel>(
     session: &mut Session<C>,
+    layout: &SelectorLayout,
     products: &[Transposition],
     masks: &[Shared],
     differences: &[Shared],
 ) -> Result<Option<Vec<Shared>>, MpcError> {
     let masked = Vec::from_iter(products.iter().zip(masks).map(|(product, mask)| prepend_mask(product, mask)));
     // Only one transcript passes the layer's check, so all honest servers use the masks with the same coin.
-    let (results, coin) = deal_without_surplus(session, Step::PollLongSelectors, &masked).await?;
+    let (results, coin) = deal_without_surplus(session, layout, Step::PollLongSelectors, &masked).await?;
     let mut stream = coin.create_stream("product sums");
     let sums = Vec::from_iter(
         masked.into_iter().zip(&results).map(|(masked, result)| MaskedSums::new(&masked.source, result, &mut stream)),

@@ -7,6 +7,7 @@
 
 use qpost_field::{Fp, add_scaled, batch_invert};
 
+use super::spreads::SelectorLayout;
 use crate::layer::{Request, Shared, get_spare_count};
 use crate::tensor::evaluate_vanishing_polynomial;
 use crate::{Layout, SessionConfig, Tensor};
@@ -26,11 +27,19 @@ impl Transposition {
 }
 
 /// Groups `transpositions` into runs that can be merged. Each is alone unless merging saves bytes, and the dealers
-/// suffice without the light servers and after the loss of 3t / 4.
+/// suffice without the light servers and after the loss of 3t / 4. An attempt with whole rows needs only the usual spare
+/// dealers: its replies need more servers than a merged sharing does, and its retry has the full margin.
 pub(super) fn group_transpositions<'a>(
     config: &SessionConfig,
+    selector_layout: &SelectorLayout,
     transpositions: &'a [Transposition],
 ) -> Vec<&'a [Transposition]> {
+    let spare_count = get_spare_count(config.participants.len());
+    let [margin, fast_margin] = match selector_layout.row_holders {
+        // No light server deals while a quarter of the spare dealers are fast.
+        Some(_) => [spare_count, spare_count / 4],
+        None => [(3 * config.threshold).div_ceil(4), spare_count],
+    };
     let can_merge = |group: &[Transposition]| {
         let (first, layout) = (&group[0], group[0].source.get_layout());
         let is_adjacent = |(index, other): (usize, &Transposition)| {
@@ -42,9 +51,8 @@ pub(super) fn group_transpositions<'a>(
         let dealers = holders.fold(config.participants.clone(), |dealers, holders| dealers.intersection(holders));
         let required_count = get_merged_layout(group).degree + 1;
         group.iter().enumerate().all(is_adjacent)
-            && dealers.len() >= required_count + (3 * config.threshold).div_ceil(4)
-            && dealers.difference(&config.light_servers).len()
-                >= required_count + get_spare_count(config.participants.len())
+            && dealers.len() >= required_count + margin
+            && dealers.difference(&config.light_servers).len() >= required_count + fast_margin
             && !config.is_robust
     };
     let (mut merged_groups, mut remaining) = (Vec::new(), transpositions);

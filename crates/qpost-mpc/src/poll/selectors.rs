@@ -21,6 +21,8 @@ pub struct FetchInputs<'a> {
     /// The holders that deal first. If there are none, the selectors start with a correction. The caller must ensure
     /// that the honest ones have the same nonce for each fetch.
     pub dealers: ServerSet,
+    /// If the attempt answers whole rows, the servers that have them. The others need no selectors.
+    pub row_holders: Option<ServerSet>,
     /// This server's share of each fetch of the plan. One with another header than the plan's counts as missing.
     pub shares: Vec<Option<&'a FetchShare>>,
 }
@@ -85,7 +87,7 @@ pub async fn share_selectors<C: Channel>(
         return Ok(UnendorsedSelectors { shares: selectors, unreceived_fetches: BTreeSet::new() });
     }
 
-    let layout = SelectorLayout::new(plan, &session.config);
+    let layout = SelectorLayout::new(plan, &session.config, inputs.row_holders.take());
     let client_inputs = layout.groups.iter().map(|group| inputs.collect_group(plan, group)).collect();
     let (checked, corrections) =
         reshare_selectors(session, &layout, client_inputs, plan.code.get_fetch_lanes()).await?;

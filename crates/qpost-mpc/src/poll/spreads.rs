@@ -3,21 +3,24 @@
 use std::collections::BTreeMap;
 
 use qpost_field::Fp;
+use qpost_protocol::ServerSet;
 use qpost_protocol::poll::PollBatch;
 
 use super::expansion::{Expansion, PRODUCT_REQUEST_COUNT};
 use super::merging::Transposition;
 use super::plan::{PlannedFetch, PollPlan};
-use crate::layer::{Request, Shared};
+use crate::layer::{Request, Shared, get_spare_count};
 use crate::{Layout, SessionConfig, Tensor};
 
 /// The public arrangement of all selectors of a plan.
 pub(super) struct SelectorLayout {
     pub groups: Vec<InputGroup>,
+    /// See [`FetchInputs::row_holders`](super::FetchInputs::row_holders).
+    pub row_holders: Option<ServerSet>,
 }
 
 impl SelectorLayout {
-    pub fn new(plan: &PollPlan, config: &SessionConfig) -> Self {
+    pub fn new(plan: &PollPlan, config: &SessionConfig, row_holders: Option<ServerSet>) -> Self {
         let mut fetches_by_packing: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (index, fetch) in plan.fetches.iter().enumerate() {
             let packing = (fetch.scheme.input_lanes, fetch.scheme.get_long_lanes(), fetch.scheme.threshold);
@@ -25,7 +28,16 @@ impl SelectorLayout {
         }
         Self {
             groups: fetches_by_packing.into_values().map(|fetches| InputGroup::new(plan, fetches, config)).collect(),
+            row_holders,
         }
+    }
+
+    /// Returns the only servers that need selectors, unless they are too few to multiply the digits.
+    pub fn get_receivers(&self, config: &SessionConfig) -> Option<&ServerSet> {
+        let required_counts =
+            self.iter_expansions().map(|(expansion, _)| expansion.count_required_holders(config.threshold));
+        let required_count = required_counts.max().unwrap_or(0) + get_spare_count(config.participants.len());
+        self.row_holders.as_ref().filter(|holders| holders.len() >= required_count)
     }
 
     fn iter_expansions(&self) -> impl Iterator<Item = &(Expansion, Vec<Spread>)> {

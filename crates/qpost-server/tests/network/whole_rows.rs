@@ -96,6 +96,17 @@ fn colluders_that_fail_every_attempt_with_whole_rows_cause_ever_fewer_retries_an
     cluster.assert_all_read(0);
 }
 
+/// A merged layer needs 59 of the other 62 dealers, and has no margin for them.
+#[test]
+#[ignore = "takes minutes"]
+fn colluders_that_deal_no_selectors_leave_no_round_unanswered() {
+    let (mut cluster, widths) = start_network(|_| Withholder(&["poll_selectors"]));
+    cluster.run_rounds(8);
+    assert_eq!(list_unanswered_rounds(&cluster, 2..9), [0; 0], "widths is {widths:?}");
+    assert_eq!(list_rounds(&widths, FetchWidth::Half), [0; 0], "widths is {widths:?}");
+    cluster.assert_all_read(0);
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn colluders_that_endorse_whole_rows_and_withhold_them_make_clients_ask_for_half_ones() {

@@ -36,17 +36,18 @@ async fn cells_and_pages_are_read_in_every_code_with_a_fifth_of_the_servers_down
     assert_eq!(code_lanes, [1, 2, 3, 6, 12, 24, 48]);
 }
 
+fn create_whole_scenario() -> Scenario {
+    let (mut scenario, window) = (Scenario::new(80), Window::from_end(STORED_ROWS.end));
+    (0..40)
+        .for_each(|_| scenario.add_fetch(FetchHeader { window, max_width: FetchWidth::Whole, ..Default::default() }));
+    scenario
+}
+
 #[tokio::test(start_paused = true)]
 async fn whole_rows_halve_the_selectors_and_the_replies() {
     let mut counts = Vec::new();
     for is_whole in [false, true] {
-        let mut scenario = Scenario::new(80);
-        let header = FetchHeader {
-            window: Window::from_end(STORED_ROWS.end),
-            max_width: FetchWidth::Whole,
-            ..Default::default()
-        };
-        (0..40).for_each(|_| scenario.add_fetch(header));
+        let mut scenario = create_whole_scenario();
         scenario.limits.is_whole = is_whole;
         scenario.answer_fetches().await;
         scenario.assert_all_read();
@@ -56,6 +57,59 @@ async fn whole_rows_halve_the_selectors_and_the_replies() {
         ]);
     }
     assert!(100 * counts[1][0] < 60 * counts[0][0] && 2 * counts[1][1] == counts[0][1], "counts is {counts:?}");
+}
+
+/// The leader is the last server. The long selectors are dealt without surplus too.
+#[tokio::test(start_paused = true)]
+async fn servers_without_rows_get_no_selectors_and_delay_no_layer() {
+    let mut costs = Vec::new();
+    for row_holders in [0..80, 6..80, 0..74, 0..10] {
+        let (mut scenario, start) = (create_whole_scenario(), tokio::time::Instant::now());
+        for _ in 0..6 {
+            scenario.add_fetch(FetchHeader { window: create_long_window(0..1_000_000), ..FetchHeader::default() });
+        }
+        scenario.row_holders = Some(row_holders.clone().map(ServerId).collect());
+        assert!(scenario.answer_fetches().await.values().all(Result::is_ok));
+        scenario.assert_all_read();
+        let replier_count = (0..80).filter(|&id| !scenario.list_answered_fetches(id).is_empty()).count();
+        // Ten receivers could pass no check, so that set is ignored.
+        assert_eq!(replier_count, if row_holders.len() == 74 { 74 } else { 80 });
+        // A share of zero from a skipped server would cause a nonzero syndrome, and then a correction.
+        let openers = scenario.network.get_sent_bytes().into_keys().filter(|&(_, step)| step == Step::PollValueCheck);
+        assert_eq!((openers.count(), scenario.count_sent_bytes(Step::InputShares)), (replier_count, 0));
+        assert_eq!(scenario.network.take_evidence(), []);
+        let bytes = [Step::PollSelectors, Step::PollLongSelectors].map(|step| scenario.count_sent_bytes(step));
+        costs.push((bytes, start.elapsed()));
+    }
+    for (bytes, duration) in &costs[1..3] {
+        assert!((0..2).all(|step| 100 * bytes[step] < 93 * costs[0].0[step]), "costs is {costs:?}");
+        assert!(*duration <= costs[0].1 * 11 / 10, "costs is {costs:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_values_from_skipped_dealers_never_reach_a_reply() {
+    let mut scenario = create_whole_scenario();
+    scenario.row_holders = Some((6..80).map(ServerId).collect());
+    WRONG_DEALERS.set((0..6).map(|id| (Step::PollSelectors, ServerId(id))).collect());
+    scenario.answer_fetches().await;
+    WRONG_DEALERS.take();
+    scenario.assert_all_read();
+    assert!(scenario.count_sent_bytes(Step::InputShares) > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempt_with_whole_rows_merges_selectors_with_fewer_spare_dealers() {
+    let mut byte_counts = Vec::new();
+    for has_row_holders in [true, false] {
+        let mut scenario = create_whole_scenario();
+        scenario.dealers = scenario.dealers.iter().take(72).collect();
+        scenario.row_holders = has_row_holders.then(|| scenario.participants.clone());
+        scenario.answer_fetches().await;
+        scenario.assert_all_read();
+        byte_counts.push(scenario.count_sent_bytes(Step::PollSelectors));
+    }
+    assert!(10 * byte_counts[0] < 9 * byte_counts[1], "byte_counts is {byte_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

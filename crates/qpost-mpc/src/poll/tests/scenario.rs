@@ -111,6 +111,7 @@ pub struct Scenario {
     pub network: MemoryNetwork,
     pub participants: ServerSet,
     pub dealers: ServerSet,
+    pub row_holders: Option<ServerSet>,
     pub rows: Range<u64>,
     pub row_faults: BTreeMap<ServerId, RowFault>,
     pub limits: PollLimits,
@@ -151,6 +152,7 @@ impl Scenario {
             network,
             dealers: participants.clone(),
             participants,
+            row_holders: None,
             rows: STORED_ROWS,
             row_faults: BTreeMap::new(),
             limits: PollLimits::without_budgets(true),
@@ -223,7 +225,9 @@ impl Scenario {
 
     /// Runs one attempt, which the last participant leads, and gives the replies to the gateways.
     pub async fn answer_fetches(&mut self) -> BTreeMap<ServerId, Result<(), MpcError>> {
-        let Self { epoch, network, participants, dealers, rows, row_faults, limits, fetches, keys, .. } = self;
+        let Self {
+            epoch, network, participants, dealers, row_holders, rows, row_faults, limits, fetches, keys, ..
+        } = self;
         let planned =
             Vec::from_iter(fetches.iter().map(|fetch| PlannedFetch::from_context(fetch.secrets.get_context())));
         let (leader, code) = (participants.iter().last().unwrap(), epoch.get_code());
@@ -233,8 +237,12 @@ impl Scenario {
             plan.lines = create_line_index(STORED_ROWS.end).into();
             let clients = Vec::from_iter(plan.fetches.iter().map(|fetch| fetch.id.client.0 as usize));
             let shares = clients.iter().map(|&client| fetches[client].shares[usize::from(id.0)].as_ref()).collect();
-            let inputs =
-                FetchInputs { holders: participants.clone(), dealers: dealers.intersection(participants), shares };
+            let inputs = FetchInputs {
+                holders: participants.clone(),
+                dealers: dealers.intersection(participants),
+                row_holders: row_holders.clone(),
+                shares,
+            };
             let selectors = share_selectors(session, &plan, inputs).await?;
             let (selectors, _) = endorse_selectors(session, selectors, Readiness::Ready).await?;
             Ok(clients.into_iter().zip(scan_windows(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
 use qpost_mpc::poll::{
-    Endorsements, FetchInputs, PlannedFetch, PollLimits, PollPlan, UnendorsedSelectors, endorse_selectors,
+    Endorsements, FetchInputs, PlannedFetch, PollLimits, PollPlan, Readiness, UnendorsedSelectors, endorse_selectors,
     share_selectors,
 };
 use qpost_mpc::{Channel, Session};
@@ -93,7 +93,12 @@ async fn compute_selectors<C: Channel>(
     plan.lines = polls.context.get_view().state.lines.clone();
     polls.record_plan(opened.round, &plan);
     let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.find_polls(fetch.id.client)?.share)).collect();
-    let inputs = FetchInputs { holders: selection.holders.clone(), dealers: selection.dealers.clone(), shares };
+    let inputs = FetchInputs {
+        holders: selection.holders.clone(),
+        dealers: selection.dealers.clone(),
+        row_holders: details.row_holders.clone(),
+        shares,
+    };
     let selectors = share_selectors(session, &plan, inputs).await?;
     Ok((plan, selectors))
 }
@@ -181,6 +186,10 @@ async fn prepare_scan<'a>(
     let own_fetches = own_fetches.filter(|fetch| Some(fetch.scheme.code.get_lanes()) == report.details.code_lanes);
     let (store, ledger_rows) = (polls.dropbox.open_code(plan.get_code()), polls.context.get_view().state.rows.clone());
     let readiness = assess_readiness((&plan, &selectors), own_fetches, &ledger_rows, |rows| store.has_rows(rows));
+    // The leader has not obstructed a server that lacks selectors because it has offered no rows.
+    let row_holders = manifest.inputs.details.row_holders.as_ref();
+    let is_skipped = row_holders.is_some_and(|holders| !holders.contains(polls.context.id)) && !offers_whole_rows;
+    let readiness = if is_skipped { readiness.max(Readiness::LacksData) } else { readiness };
     let (endorsed, is_last) = (endorse_selectors(&mut session, selectors, readiness).await, used_pad_set.is_some());
     let Ok((selectors, endorsements)) =
         endorsed.inspect_err(|error| polls.context.report_abort(round, Phase::Poll, error))
