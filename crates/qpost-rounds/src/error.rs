@@ -6,9 +6,6 @@ use qpost_protocol::codec::DecodeError;
 
 use crate::public_files::{describe_remedy, is_public_file};
 
-/// The error number of a failed read from the device.
-const EIO: i32 = 5;
-
 /// The reason that an operation of the round loop fails.
 #[derive(Debug, thiserror::Error)]
 pub enum RoundsError {
@@ -48,7 +45,7 @@ impl RoundsError {
     /// Converts the `error` of a read of the file `name`. A bad sector is damage.
     pub(crate) fn from_read(name: &'static str, error: io::Error) -> Self {
         // The disk keeps only the kind, which EIO shares with a file system's own checksum errors.
-        match error.kind() == io::Error::from_raw_os_error(EIO).kind() {
+        match error.kind() == qpost_runtime::platform::create_sector_error().kind() {
             true => Self::Damaged { name, cause: DecodeError::BadSector },
             false => Self::Io(error),
         }

@@ -62,7 +62,7 @@ impl Content {
     fn check_readable(&self, offsets: Range<usize>) -> io::Result<()> {
         match self.unreadable_offset.filter(|offset| offsets.contains(offset)) {
             Some(offset) => Err(crate::add_context(
-                io::Error::other("Input/output error"),
+                crate::platform::create_sector_error(),
                 format!("the sector at offset {offset} is unreadable"),
             )),
             None => Ok(()),
