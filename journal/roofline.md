@@ -16,7 +16,7 @@ Bytes per server grow as the clients divided by n. Messages grow as n, because e
 
 | step | least MB | now | the gap | exchanges | data packets | multiplications, 1e9 | seconds before the commit |
 |---|---|---|---|---|---|---|---|
-| Relay and forward | 0.35, 2.3 | 0.65, 4.6 | The committee's code doubles a cell. | 1 | 800, 3,700 | Small | |
+| Relay and forward | 0.35, 2.3 | 1.22, 9.0 | The committee stores a cell 4.7 times. | 1 | 800, 3,700 | Small | |
 | Preparation | 0.10, 1.6 | 0.52, 6.0 | The basis; sums from all servers; the positions | 2.6, 8.3 | 1,700, 12,500 | 0.03, 0.8, and roots | |
 | Input | 0.42, 2.6 | 0.82, 6.2 | t surplus dealers; the first matrices | 2 | 1,400, 6,100 | 0.06, 0.8 | 0.7, 1.7 |
 | First stage | 0.92, 5.7 | 1.34, 8.7 | The second matrices, twice; 84 of 90 lanes; constraints | 3 | 2,400, 9,000 | 0.10, 1.4 | 0.9, 2.0 |

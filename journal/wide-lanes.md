@@ -40,6 +40,9 @@ These are simulations of 100 servers on links of 20 Mbit/s, or 5 for a tenth, wi
 The wide attempt fails in both of those kills, and the old one did not. It fails at once, so the retry still commits sooner. The columns also differ in
 changes to the transport. Servers that lose power close no connection, which adds a timeout, and that was not measured.
 
+With 200 servers and 300 clients on those links, and 30% churn an hour, all 14 rounds committed in one attempt. The same five steps measured 880 KB, and the
+plan for wide lanes had 860. Whether 500 servers on real links keep their spares was not measured here.
+
 ## Decisions
 
 | question | chosen | rejected |
@@ -69,6 +72,7 @@ Byzantine servers can keep a network narrow for good, which then costs what it d
   caused what had needed two failures.
 - [write-path.md](write-path.md) rejected adding in place because of late servers, and it also seemed to end the refreshing of shares. The new sums are a
   fresh sharing of every mailbox, so they refresh it.
+- The Byzantine servers of the tests at first announced truthfully that they lagged. They were then light, so the lanes stayed narrow, and nothing tested the return.
 - Merged digits were expected to save 0.3 MB at any size. With narrow lanes and 5,000 clients, their further dealers cost as much for the previous mailboxes.
 - The view test failed with 54 and 55 servers, also before these changes. The test of products opens masked lanes, which entered the transcript, so each run drew
   other coins. That is no leak, and the usual 25 servers have a single lane there. The transcript now has only the sums. The test also counted those lanes once for each of

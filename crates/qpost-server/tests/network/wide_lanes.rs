@@ -36,11 +36,16 @@ impl Observer for SizeRecorder {
     }
 }
 
-/// Enters each first attempt of a shuffle or a preparation, so that it looks healthy, and then takes no part in its layers.
+/// Enters each first attempt of a shuffle or a preparation, and then takes no part in its layers. It denies that it lags,
+/// so that the network looks healthy.
 struct FirstAttemptEraser;
 
 impl Observer for FirstAttemptEraser {
     fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if let ("ready", [.., is_lagging, _]) = (step, &mut payload[..]) {
+            assert!(*is_lagging <= 1, "is_lagging is {is_lagging}, which is no flag");
+            *is_lagging = 0;
+        }
         let is_dealing = matches!(step, "powers" | "input" | "first_stage" | "addresses" | "results");
         if (is_dealing || step == "report") && matches!(parse_attempt(payload), Some((_, _, 0))) {
             payload.clear();
