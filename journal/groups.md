@@ -39,6 +39,9 @@ The first version failed in three ways:
 The model excused the texts of a writer that was removed and added again. The lab's checker did not, and found in 2 of 60 seeds that such a writer, if it had
 missed the notice of its removal, showed a rejected text as delivered. Its new snapshot now states the earlier removal, and the excuse is gone.
 
+A model that tested the commands as a user found three more silent losses. A closing replaced the pending snapshots of the last epoch, so nobody could
+read its texts. A member that the owner had blocked was never told. The 65th epoch displaced a key that an absent member still needed.
+
 ## Second readings
 
 A gateway can alter a page unnoticed, which would hide a text silently. Reading every page twice in full doubles the polls, and by calculation

@@ -210,6 +210,11 @@ impl GroupScan {
         self.found_cells.retain(|key, _| key.position.row < row_count);
     }
 
+    /// Returns whether a named cell or a line that is not recent is unread.
+    pub fn has_backlog(&self) -> bool {
+        self.has_unread_lines(MAX_RECENT_AGE) || self.found_cells.values().any(|cell| !cell.is_finished)
+    }
+
     /// Returns whether some lines have had no reading, apart from the newest `line_count`.
     pub fn has_unread_lines(&self, line_count: u64) -> bool {
         let end_line = self.get_end_line().unwrap_or(0).saturating_sub(line_count);

@@ -132,6 +132,9 @@ impl Transaction<'_> {
             self.move_to_inbox_end(contact.id, first_index)?;
             self.remove(FIRST_HIDDEN_INDICES, key)?;
         }
+        if !is_blocked && self.get_peer_state(contact.id)?.is_blocked {
+            self.handle_group_event(|group| group.handle_reachable_client(contact.id))?;
+        }
         self.update_peer_state(contact, |state| state.is_blocked = is_blocked)
     }
 

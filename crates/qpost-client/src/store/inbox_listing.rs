@@ -84,7 +84,10 @@ impl<Raw: Readable> Records<Raw> {
                 break;
             }
             let record = self.decrypt_text(&erasable?)?;
-            if senders.matches_text(&record.from) && !self.get_peer_state(record.from_id)?.is_blocked {
+            // A group's conversation keeps showing the texts that preceded the block.
+            let is_hidden = self.get_peer_state(record.from_id)?.is_blocked
+                && self.get(INBOX_GROUPS, (record.index, 0, 0))?.is_none();
+            if senders.matches_text(&record.from) && !is_hidden {
                 messages.push(self.load_inbox_message(record)?);
             }
         }

@@ -252,6 +252,17 @@ impl Group {
         }
     }
 
+    /// Returns whether this client was removed before it had the key of its last epoch.
+    pub fn has_missed_last_epoch(&self) -> bool {
+        let is_missed = |known: &KnownEpoch| known.epoch.key.is_none() && !known.epoch.writers.is_empty();
+        self.membership == Membership::Removed && self.epochs.values().nth_back(1).is_some_and(is_missed)
+    }
+
+    /// Returns whether a further epoch displaces the oldest, whose cells may not have expired.
+    pub fn is_at_epoch_limit(&self) -> bool {
+        self.epochs.len() >= MAX_EPOCHS
+    }
+
     /// Accepts the invitation. Returns whether the user is a member.
     pub fn accept_invitation(&mut self) -> bool {
         if self.membership == Membership::Invited {
@@ -270,7 +281,11 @@ impl Group {
         }
     }
 
+    /// An owner keeps them until its closing epoch, because the members may still need them.
     fn forget_keys(&mut self) {
+        if self.ownership.as_ref().is_some_and(Ownership::has_changes) {
+            return;
+        }
         self.epochs.retain(|_, known| known.epoch.key.is_none());
         if self.ownership.is_none() {
             self.members.clear();

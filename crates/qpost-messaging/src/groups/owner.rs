@@ -187,6 +187,14 @@ impl Group {
         self.ownership.iter_mut().for_each(|ownership| _ = ownership.deliveries.remove(&id));
     }
 
+    /// Sends the notice of its removal to the former writer `id`, which may get cells again.
+    pub fn handle_reachable_client(&mut self, id: ClientId) {
+        let has_written = self.epochs.values().any(|known| known.epoch.writers.contains(&get_ledger_id(id)));
+        if has_written && self.members.iter().all(|member| member.id != id) {
+            self.handle_reply(id, 0, Reply::Outdated);
+        }
+    }
+
     /// Removes every member, the owner too.
     pub(super) fn close_group(&mut self) {
         let changes = self.list_members().into_iter().map(|member| Change::Remove(member.id));
@@ -204,14 +212,17 @@ impl Group {
         Ok(())
     }
 
-    /// Starts an epoch if the members have changed, or half of the newest one has passed.
+    /// Starts an epoch if the members have changed, or half of the newest one has passed. The closing one waits until every member
+    /// has the keys of the earlier ones.
     pub(super) fn start_due_epoch(&mut self, reading: &Reading, rng: &mut Rng) {
         let Some(ownership) = &mut self.ownership else { return };
         // The original's snapshots expire later than the epoch before them ends.
-        if !reading.has_unread_own_cell && !self.is_epoch_ended && self.undecrypted_row.is_none() {
+        let is_closing = self.membership == Membership::Left;
+        if is_closing || (!reading.has_unread_own_cell && !self.is_epoch_ended && self.undecrypted_row.is_none()) {
             ownership.restored_change_count = None;
         }
-        if ownership.deliveries.values().all(Delivery::is_delivered) {
+        let is_all_delivered = ownership.deliveries.values().all(Delivery::is_delivered);
+        if is_all_delivered {
             ownership.undelivered_epoch_count = 0;
         }
         let (round, epoch_rounds) = (reading.round, reading.epoch_rounds);
@@ -219,13 +230,16 @@ impl Group {
         let is_renewal = ownership.changes.is_empty();
         if ownership.restored_change_count.is_some()
             || ownership.undelivered_epoch_count >= MAX_UNDELIVERED_EPOCHS
+            || (is_closing && !is_all_delivered)
             || (is_renewal && (self.members.is_empty() || round + epoch_rounds / 2 < end_round))
         {
             return;
         }
         // The round exceeds the number of any epoch that the original of a restored owner has started.
         let number = round.max(self.newest_epoch + 1);
-        let members = apply_changes(&self.members, &std::mem::take(&mut ownership.changes), number);
+        let mut members = apply_changes(&self.members, &std::mem::take(&mut ownership.changes), number);
+        // A restored owner can learn of further members after it has left.
+        members.retain(|_| !is_closing);
         let is_kept = |old: &Member| members.iter().any(|new| (new.id, new.first_epoch) == (old.id, old.first_epoch));
         let has_removal = !self.members.iter().all(is_kept);
         ownership.undelivered_epoch_count += 1;
@@ -256,6 +270,9 @@ impl Group {
         self.members = members;
         self.insert_epoch(epoch, 0);
         self.is_epoch_ended = false;
+        if is_closing {
+            self.forget_keys();
+        }
     }
 
     /// Returns the client that gets the next snapshot, and whether that precedes other mail.
@@ -296,7 +313,15 @@ impl Group {
             }
             None => {
                 let start = removal.or(self.find_exclusion_start(recipient)).unwrap_or_default();
-                (Vec::new(), vec![create_removal_epoch(self.newest_epoch, start)])
+                // Its last epoch shows the client whether it has missed a key.
+                let epochs = self.epochs.values().map(|known| &known.epoch);
+                let pair = epochs.clone().zip(epochs.skip(1)).find(|(_, next)| Some(next.start) == removal);
+                let last_epoch = pair.map(|(last, _)| GroupEpoch {
+                    key: None,
+                    writers: vec![get_ledger_id(recipient)],
+                    ..last.clone()
+                });
+                (Vec::new(), last_epoch.into_iter().chain([create_removal_epoch(self.newest_epoch, start)]).collect())
             }
         };
         Notice::Snapshot(Snapshot { id: self.id, name: self.name.clone(), members, epochs })

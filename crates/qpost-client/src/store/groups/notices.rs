@@ -11,7 +11,7 @@ use qpost_rounds::Directory;
 
 use super::super::{Readable, Records, Transaction};
 use crate::contacts::list_id_holders;
-use crate::error::Result;
+use crate::error::{ClientError, Result};
 
 /// The most open invitations of one owner. A further one is ignored until its next snapshot.
 const MAX_OWNER_INVITATIONS: usize = 32;
@@ -54,8 +54,15 @@ impl Transaction<'_> {
         if let Some((id, known)) =
             groups.iter().find(|(_, group)| (group.owner, group.id) == (Some(owner), snapshot.id))
         {
-            let membership = self.update_group(*id, |_, group| {
+            let membership = self.update_group(*id, |records, group| {
                 group.handle_snapshot(snapshot, row);
+                let has_unread_cells =
+                    || Ok::<_, ClientError>(records.find_group_scan(*id)?.is_none_or(|scan| scan.has_backlog()));
+                if (group.has_missed_last_epoch() && known.membership == Membership::Joined)
+                    || (group.is_at_epoch_limit() && has_unread_cells()?)
+                {
+                    records.set_group_loss(*id, true)?;
+                }
                 Ok(group.membership)
             })?;
             let is_withdrawn = (known.membership, membership) == (Membership::Invited, Membership::Left);

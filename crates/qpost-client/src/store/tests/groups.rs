@@ -1,15 +1,38 @@
 //! The stored keys of groups.
 
-use qpost_messaging::groups::{DropboxSize, Group, Reading};
+use qpost_messaging::groups::{Change, DropboxSize, Group, Reading};
 
 use super::super::groups::GROUPS;
 use super::*;
 
+#[test]
+fn invited_client_gets_a_notice_once_its_oldest_key_is_displaced() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    member.accept_contact(&owner);
+    let (rng, submission) = (&mut Rng::seed_from_u64(0), SubmissionId { round: 0, client: owner.contact.id });
+    let mut group = Group::create_group(owner.contact.id, "desk".into(), rng);
+    for round in 1..=65 {
+        group.request_changes(&[Change::Add { id: member.contact.id, is_writer: round % 2 == 0 }]).unwrap();
+        group.handle_reading(&create_reading(round), rng);
+        for id in [owner.contact.id, member.contact.id] {
+            let bytes = group.poll_snapshot(id, submission).into_bytes();
+            group.handle_outcome(submission, DELIVERED);
+            if id == member.contact.id {
+                member.update(|records| records.record_notice(owner.contact.id, &bytes, round));
+            }
+        }
+        let has_notice = run_call(member.client.list_groups())[0].loss_unix_millis.is_some();
+        assert_eq!(has_notice, round >= 64, "round {round}");
+    }
+}
+
+fn create_reading(round: Round) -> Reading {
+    let (size, first_line) = (DropboxSize { line_count: round, ..DropboxSize::default() }, round.saturating_sub(100));
+    Reading { round, commit_round: round, size, first_line, epoch_rounds: 100, has_unread_own_cell: false }
+}
+
 fn apply_reading(party: &Party, round: Round) {
-    let size = DropboxSize { line_count: round, ..DropboxSize::default() };
-    let first_line = round.saturating_sub(100);
-    let reading =
-        Reading { round, commit_round: round, size, first_line, epoch_rounds: 100, has_unread_own_cell: false };
+    let reading = create_reading(round);
     party.update(|records| {
         records.handle_group_event(|group| group.handle_reading(&reading, &mut Rng::seed_from_u64(round)))
     });
@@ -31,6 +54,15 @@ fn key_of_an_epoch_is_erased_once_its_cells_have_expired_or_the_user_has_left() 
         assert!(can_decrypt());
         if has_left {
             run_call(owner.client.leave_group(id));
+            owner.update(|records| {
+                records.update_group(id, |_, group| {
+                    let submission = SubmissionId { round: 101, client: owner.contact.id };
+                    group.poll_snapshot(owner.contact.id, submission);
+                    group.handle_outcome(submission, DELIVERED);
+                    Ok(())
+                })
+            });
+            apply_reading(&owner, 102);
         } else {
             apply_reading(&owner, 300);
         }

@@ -108,27 +108,95 @@ fn snapshot_of_the_largest_group_has_every_epoch_that_a_member_can_lack() {
 fn writer_that_is_added_again_before_it_learns_of_its_removal_repeats_the_rejected_texts() {
     let (rng, [owner_id, id]) = (&mut Rng::seed_from_u64(3), [0, 1].map(ClientId));
     let mut owner = Group::create_group(owner_id, "desk".into(), rng);
-    let mut apply_change = |change, round| {
-        let size = DropboxSize { row_count: 10 * round, ..DropboxSize::default() };
-        owner.request_changes(&[change]).unwrap();
-        owner.handle_reading(&Reading { size, ..create_reading(round) }, rng);
+    let mut create_snapshot = |change, round| {
+        apply_change(&mut owner, change, round);
         let Notice::Snapshot(snapshot) = owner.poll_snapshot(id, SUBMISSION) else { unreachable!() };
         snapshot
     };
     let addition = Change::Add { id, is_writer: true };
     let (mut writer, mut outgoing) =
-        (Group::from_snapshot(id, owner_id, apply_change(addition, 1)).unwrap(), Outgoing::default());
+        (Group::from_snapshot(id, owner_id, create_snapshot(addition, 1)).unwrap(), Outgoing::default());
     let mut start_epoch = |writer: &mut Group, round| {
         let cells = OwnerCells { reading_round: round, commit_round: round, row_count: 0, lowest_unread_row: None };
         assert!(writer.poll_permit(&mut outgoing, round, Some(cells), &Default::default()).is_some());
     };
     writer.accept_invitation();
     start_epoch(&mut writer, 1);
-    apply_change(Change::Remove(id), 2);
-    writer.handle_snapshot(apply_change(addition, 3), 30);
+    create_snapshot(Change::Remove(id), 2);
+    writer.handle_snapshot(create_snapshot(addition, 3), 30);
     assert_eq!((writer.find_exclusion_row(), writer.list_key_numbers()), (Some(20), vec![1, 3]));
     start_epoch(&mut writer, 4);
     assert_eq!(writer.find_exclusion_row(), None);
+}
+
+/// Returns an owner and its member 1, which has the key of epoch 1. The snapshots of epoch 2 are queued.
+fn create_lagging_member(rng: &mut Rng) -> (Group, Group) {
+    let mut owner = Group::create_group(ClientId(0), "desk".into(), rng);
+    apply_change(&mut owner, Change::Add { id: ClientId(1), is_writer: true }, 1);
+    let mut member = Group::from_snapshot(ClientId(1), ClientId(0), deliver_snapshots(&mut owner).unwrap()).unwrap();
+    member.accept_invitation();
+    apply_change(&mut owner, Change::Add { id: ClientId(2), is_writer: true }, 2);
+    (owner, member)
+}
+
+fn apply_reading(owner: &mut Group, round: Round) {
+    let size = DropboxSize { row_count: 10 * round, ..DropboxSize::default() };
+    owner.handle_reading(&Reading { size, ..create_reading(round) }, &mut Rng::seed_from_u64(round));
+}
+
+fn apply_change(owner: &mut Group, change: Change, round: Round) {
+    owner.request_changes(&[change]).unwrap();
+    apply_reading(owner, round);
+}
+
+/// Delivers all queued snapshots, and returns that of client 1.
+fn deliver_snapshots(owner: &mut Group) -> Option<Snapshot> {
+    let mut result = None;
+    while let Some((id, _)) = owner.find_snapshot_recipient() {
+        let Notice::Snapshot(snapshot) = owner.poll_snapshot(id, SUBMISSION) else { unreachable!() };
+        owner.handle_outcome(SUBMISSION, crate::CellOutcome::Delivered { row_count: 1 });
+        result = result.or((id == ClientId(1)).then_some(snapshot));
+    }
+    result
+}
+
+#[test]
+fn closing_waits_until_the_members_have_the_last_key_and_then_erases_it() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(4));
+    owner.leave_group();
+    for round in 3..5 {
+        apply_reading(&mut owner, round);
+        member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    }
+    assert!(member.membership == Membership::Removed && !member.has_missed_last_epoch());
+    assert_eq!([&owner, &member].map(Group::list_key_numbers), [vec![], vec![1, 2]]);
+}
+
+#[test]
+fn removed_member_gets_no_further_key_and_learns_whether_it_has_missed_one() {
+    for has_missed_key in [false, true] {
+        let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(5));
+        if !has_missed_key {
+            member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+        }
+        let key_numbers = member.list_key_numbers();
+        apply_change(&mut owner, Change::Remove(ClientId(1)), 3);
+        member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+        assert_eq!((member.has_missed_last_epoch(), member.list_key_numbers()), (has_missed_key, key_numbers));
+    }
+}
+
+#[test]
+fn only_a_former_writer_gets_a_snapshot_once_it_is_unblocked() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(6));
+    owner.handle_unreachable_client(ClientId(1));
+    apply_reading(&mut owner, 3);
+    assert!(deliver_snapshots(&mut owner).is_none());
+    [2, 9].into_iter().for_each(|id| owner.handle_reachable_client(ClientId(id)));
+    assert_eq!(owner.find_snapshot_recipient(), None);
+    owner.handle_reachable_client(ClientId(1));
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    assert_eq!(member.membership, Membership::Removed);
 }
 
 #[test]

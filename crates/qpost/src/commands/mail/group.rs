@@ -273,6 +273,8 @@ fn print_summary(group: &GroupSummary) -> Result<()> {
         group
             .is_removal_pending
             .then(|| "Removal pending: until it is delivered, a removed member can read what others write.".into()),
+        (group.membership == Membership::Left && group.is_owner && *pending_client_count > 0)
+            .then(|| "Stay online until the group is closed. This device keeps its keys until then.".into()),
         (*pending_client_count > 0)
             .then(|| format!("The latest change is not delivered to {pending_client_count} client(s) yet.")),
         group.is_catching_up.then(|| "The client is still searching for earlier messages.".into()),
