@@ -84,6 +84,7 @@ round instead of two.
 
 The cause of H232 is not settled. In simulations, late readers waited for the resend of a stranded predecessor. Two of the three
 in the last run had none: each waited 5 or 8 rounds after the delivery of a sender's first message to it, and that sender had a stranded
-submission for somebody else.
+submission for somebody else. After [whole rows](whole-rows.md), three simulations with 30 servers and 60 clients took at most 5 rounds, but they
+had only about 150 messages each. The saturated run was not repeated.
 
 In the last run, tags took 26 KB of a server's 2.3 MB per round.

@@ -39,13 +39,24 @@ slowest client, in rounds. Simulations have no prefilled rows and no newcomers. 
 With 100 servers, a client's median upload rose from 27.7 to 29.8 KB with 20 down, and from 28.0 to 31.2 KB with 30 down. Until the next epoch, clients also
 try further gateways, which took it to 35.0 KB for one round with 20 down.
 
-## Open: H225
+## H225
 
 Seed 2 of the last row breaks the bound of 6 rounds for 1 of 81 recipients. It read older mail after 3 and 5 rounds, and new mail after 8. That fits a
 queue in one column, but the columns were not examined. Excusing a backlog in the checker was proposed, and refused for that reason.
 
 That run also read under half of the usual mail in one round without an aborted attempt, and so did the run of 100 processes. The cause is unknown.
 With 500 servers, such rounds were more frequent.
+
+A model later found three causes.
+
+| cause | state |
+|---|---|
+| Fetches of the old epoch need 70% of its key holders, so up to two rounds of polls are lost. | It remains. |
+| A column was then polled only in every second round, and returned one cell. The late recipient read in rounds 10, 12 and 14. | The first fetch after a loss now covers [all columns](whole-rows.md). |
+| A reply that was merely late counted as lost. All clients then repeated the same polls, and a round read almost nothing without any abort. | Fixed. After a pause of all 10 servers for 0.6 rounds, 40 clients read 30 messages in the next round instead of 10. Usually they read 40. |
+
+With both changes, seed 2 of the last row keeps every promise, and its slowest recipient takes 5 rounds. Every round from the third after the crash to the end of the load read at
+least 165 messages. The run with 500 servers was not repeated. A column still returns one cell per pass, so older cells in it can delay new mail beyond any fixed bound.
 
 The first version of the check timed each sender's oldest message, and failed for 69 of 300 clients. It showed that a refused cell waited behind all newer mail
 at saturated load, which is fixed. The check now times the first delivery of any message.

@@ -68,7 +68,6 @@ fn mass_loss_keeps_every_promise() {
 
 #[test]
 #[ignore = "takes over 10 minutes"]
-#[should_panic(expected = "read no new mail")]
 fn every_recipient_reads_new_mail_within_six_rounds_of_a_mass_loss_on_full_links() {
     let links = LinkOptions {
         round_trip_millis: Some(100),

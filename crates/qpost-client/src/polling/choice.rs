@@ -91,7 +91,7 @@ impl Backlog {
         });
         let rule = PairRule {
             has_second_part: scans.has_second_part,
-            is_scheduled: is_poll_scheduled(scans.inputs.get_id()),
+            prefers_first_half: (!scans.follows_first_fetch).then(|| is_poll_scheduled(scans.inputs.get_id())),
             has_large_backlog: self.cells.len() > FETCH_CELLS || !self.gaps.is_empty(),
         };
         resolve_pairs(polls, rule)

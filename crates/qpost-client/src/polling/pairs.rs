@@ -13,7 +13,8 @@ const MIN_FLOOD_CLASS: u32 = 6;
 #[derive(Clone, Copy)]
 pub(super) struct PairRule {
     pub has_second_part: bool,
-    pub is_scheduled: bool,
+    /// The columns that win a tie in a large backlog. Without a preference, the older cell does.
+    pub prefers_first_half: Option<bool>,
     /// Whether more cells wait than one part returns, or a search may find as many.
     pub has_large_backlog: bool,
 }
@@ -25,12 +26,12 @@ pub(super) struct PairRule {
 /// backlog is read.
 pub(super) fn resolve_pairs(
     polls: [Option<(Rank, Poll)>; COLUMN_COUNT],
-    PairRule { has_second_part, is_scheduled, has_large_backlog }: PairRule,
+    PairRule { has_second_part, prefers_first_half, has_large_backlog }: PairRule,
 ) -> [Option<Poll>; COLUMN_COUNT] {
     // The two fetches of one pass prefer different columns, since the matching plans one poll for each.
     let get_order = |column: usize| {
         let (rank, poll) = polls[column].as_ref()?;
-        Some((*rank, has_large_backlog && (column < FETCH_CELLS) != is_scheduled, poll))
+        Some((*rank, has_large_backlog && prefers_first_half == Some(column >= FETCH_CELLS), poll))
     };
     let find_ranks = |column: usize| {
         let (own, partner) = get_order(column).zip(get_order(get_partner_column(column)))?;
@@ -67,7 +68,7 @@ mod tests {
             let rank = Rank { unanswered_count: 0, class: classes[column], poll_count: 0 };
             (rank.class > 0).then_some((rank, Poll::IndexPage { column, index: 0 }))
         });
-        resolve_pairs(polls, PairRule { has_second_part, is_scheduled: true, has_large_backlog: false })
+        resolve_pairs(polls, PairRule { has_second_part, prefers_first_half: None, has_large_backlog: false })
             .iter()
             .flatten()
             .map(Poll::get_column)

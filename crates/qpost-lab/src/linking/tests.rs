@@ -107,7 +107,7 @@ fn marker_dates_the_next_fetch_and_own_cells_weaken_its_evidence() {
     let published::ArrivalEvidence { markers, exclusion } = published::ArrivalEvidence::from_view(&view);
     assert_eq!(
         [2, 3, 4, 5].map(|round| (markers[round][1], exclusion[round][1])),
-        [(0.0, 0.0), (0.5, 0.0), (0.5, 0.5), (0.0, 0.0)]
+        [(0.0, 0.0), (0.5, 0.0), (0.5, 0.75), (0.0, 0.0)]
     );
 }
 

@@ -22,6 +22,8 @@ pub struct ScanForecast {
     pub inputs: PublicInputs,
     /// Whether its reply has a second part. Otherwise it returns only the polls whose partner is a dummy.
     pub has_second_part: bool,
+    /// Whether the previous round's fetch was the first of a session, and so knew none of the new cells.
+    pub follows_first_fetch: bool,
     header: FetchHeader,
     ranges: Vec<StridedRange>,
     /// The rows that each pass adds.
@@ -60,7 +62,7 @@ impl Cycle {
 impl ScanForecast {
     pub(super) fn new(
         inputs: PublicInputs,
-        (header, has_second_part): (FetchHeader, bool),
+        (header, [has_second_part, follows_first_fetch]): (FetchHeader, [bool; 2]),
         [pass_rows, first_row]: [u64; 2],
         own_ages: OwnAges,
         sweep: &Sweep,
@@ -79,6 +81,7 @@ impl ScanForecast {
         Self {
             inputs,
             has_second_part,
+            follows_first_fetch,
             header,
             ranges,
             pass_rows,
@@ -94,7 +97,7 @@ impl ScanForecast {
     pub fn replace_header(self, header: FetchHeader) -> Self {
         Self::new(
             self.inputs,
-            (header, self.has_second_part),
+            (header, [self.has_second_part, self.follows_first_fetch]),
             [self.pass_rows, self.first_row],
             self.own_ages,
             &Sweep::default(),

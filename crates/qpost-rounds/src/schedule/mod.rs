@@ -138,6 +138,8 @@ pub struct Schedule {
 struct RecentFetches {
     /// The round of the latest fetch.
     latest_round: Option<Round>,
+    /// That of the first fetch since the client was offline.
+    first_round: Option<Round>,
     /// That of the latest fetch with polls.
     latest_poll_round: Option<Round>,
     /// That of the latest fetch with a second part, unless its first part has shown a failure.
@@ -188,6 +190,9 @@ impl Schedule {
         // Lost replies do not count, or a slow link would get ever more of the large ones.
         let was_offline =
             self.recent.latest_round.replace(round).is_none_or(|other| other.abs_diff(round) > REPLY_ROUNDS);
+        if was_offline {
+            self.recent.first_round = Some(round);
+        }
         // Otherwise they precede the scheduled polls, and do not arrive together with a first part.
         let has_all_sums = was_offline || (round + 1 + u64::from(inputs.mailbox.0)).is_multiple_of(ALL_SUMS_PERIOD);
         if is_mailbox_only {
@@ -270,10 +275,11 @@ impl Schedule {
     pub fn forecast_scans(&self, inputs: &PublicInputs, header: FetchHeader) -> ScanForecast {
         let pass_rows = Some(PASS_ROUNDS.saturating_mul(self.round_rows)).filter(|&row_count| row_count > 0);
         let has_second_part = self.recent.second_part_round == Some(inputs.round);
+        let follows_first_fetch = self.recent.first_round.is_some_and(|round| round.saturating_add(1) == inputs.round);
         let pass_rows = pass_rows.unwrap_or(inputs.scheme.levels.get_level_entries());
         ScanForecast::new(
             *inputs,
-            (header, has_second_part),
+            (header, [has_second_part, follows_first_fetch]),
             [pass_rows, self.first_row],
             self.own_ages.clone(),
             &self.sweep,

@@ -107,6 +107,17 @@ fn colluders_that_deal_no_selectors_leave_no_round_unanswered() {
     cluster.assert_all_read(0);
 }
 
+/// The other 58 dealers are too few for a merged layer.
+#[test]
+#[ignore = "takes minutes"]
+fn attempt_that_lacks_dealers_for_merged_selectors_is_retried_with_half_rows_in_its_round() {
+    let (mut cluster, widths) = start_network(|_| Withholder(&["poll_selectors"]));
+    cluster.crash_servers(58..COLLUDERS.start.into());
+    cluster.run_rounds(8);
+    assert_eq!(list_unanswered_rounds(&cluster, 3..9), [0; 0], "widths is {widths:?}");
+    assert!(list_rounds(&widths, FetchWidth::Half).len() >= 6, "widths is {widths:?}");
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn colluders_that_endorse_whole_rows_and_withhold_them_make_clients_ask_for_half_ones() {
