@@ -9,9 +9,11 @@ use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-/// The rounds for which a server calls itself lagging after it paused, or was late for most layers of an attempt. It is then
-/// given less work, so it cannot tell earlier whether it has recovered.
-const LAGGING_ROUNDS: Round = 8;
+/// The rounds for which a server calls itself lagging after it paused, or was late for most layers of an attempt. Single
+/// events are common on lossy links, and each lagging server takes a spare of the wide lanes.
+const FIRST_LAGGING_ROUNDS: Round = 2;
+/// The same if it has lagged within as many rounds. It is then given less work, so it cannot tell earlier whether it has recovered.
+const REPEATED_LAGGING_ROUNDS: Round = 8;
 /// The rounds after a lack of receivers in which all pipelines allow for servers that go silent. Polls often have no time for
 /// a retry.
 const RECENT_FAILURE_ROUNDS: Round = 4;
@@ -65,8 +67,8 @@ pub struct AttemptTrace {
 pub struct AttemptHistory {
     /// The attempts of each pipeline's latest round.
     traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
-    /// The latest round in which this server paused, or was late for most layers of an attempt.
-    lagging_round: Mutex<Option<Round>>,
+    /// The latest round in which this server paused, or was late for most layers of an attempt, and the last in which that counts.
+    lagging_rounds: Mutex<Option<(Round, Round)>>,
     /// The rounds that allow for silent servers, from the latest in which an attempt failed for lack of receivers.
     failure_rounds: Mutex<Range<Round>>,
     /// The latest round for which this server sent its shares of the poll replies in time, or had none to send.
@@ -133,17 +135,31 @@ impl AttemptHistory {
     }
 
     pub(super) fn record_lag(&self, round: Round) {
-        *self.lagging_round.lock() = Some(round);
+        let mut rounds = self.lagging_rounds.lock();
+        // The pipelines of one round overlap, so one pause can delay several.
+        if rounds.is_none_or(|(latest_round, _)| round > latest_round) {
+            let is_repeated = rounds.is_some_and(|(_, last_round)| round <= last_round + REPEATED_LAGGING_ROUNDS);
+            *rounds = Some((round, round + if is_repeated { REPEATED_LAGGING_ROUNDS } else { FIRST_LAGGING_ROUNDS }));
+        }
     }
 
     pub(super) fn is_lagging(&self, round: Round) -> bool {
-        self.lagging_round.lock().is_some_and(|lagging_round| round <= lagging_round + LAGGING_ROUNDS)
+        self.lagging_rounds.lock().is_some_and(|(_, last_round)| round <= last_round)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn single_lag_counts_for_2_rounds_and_a_repeated_one_for_8() {
+        let history = AttemptHistory::default();
+        for (round, expected_end_round) in [(10, 13), (10, 13), (13, 22), (22, 31), (39, 42)] {
+            history.record_lag(round);
+            assert_eq!((round..).find(|&round| !history.is_lagging(round)), Some(expected_end_round));
+        }
+    }
 
     #[test]
     fn failures_at_the_end_of_each_allowance_become_rare_and_single_ones_are_forgotten() {

@@ -130,7 +130,8 @@ impl Drop for AttemptSession<'_> {
         let paused_duration: Duration = trace.iter().map(|wait| wait.paused_duration).sum();
         let has_paused = paused_duration > attempt.context.timeouts.straggler
             && 4 * paused_duration > trace.iter().map(|wait| wait.duration).sum();
-        if has_paused || (late_count > 1 && 2 * late_count >= layer_count) {
+        // One delay can make a server late for two layers, which are all that most polls have.
+        if has_paused || (late_count > 2 && 2 * late_count >= layer_count) {
             attempt.driver.history.record_lag(attempt.id.round);
         }
     }
