@@ -155,3 +155,27 @@ A new client followed no epoch until its download of 14 MB had ended. In a netwo
 | **Pages in ledger order, used as they arrive** | Chosen. A sample of key holders names the clients that later pages may retire. A name is usable after half of the download on average, and the founders' at once. |
 
 In the test, with one page per round, the client's message is read, and it reads one, before the tenth of 15 pages.
+
+### 100 servers with 12,000 clients on one machine
+
+**The run did not pass the checker.** It used a release build of d3376aaf on loopback, with 90 s rounds, pacing at 50 Mbit/s, 28,800 prefilled rows and no warm-up.
+Builds and tests shared the 32 cores, at a load of 110 to 390, and of 450 to 770 from the end of round 5 on.
+
+| round | commit after the deadline | fetches answered | MB per server, median | CPU s per server, median | memory per server |
+|---|---|---|---|---|---|
+| 0 | 49 s | 11,985 of 11,985 | 156 | 5.8 | 290 MB |
+| 1 | 52 s | 12,000 of 12,000 | 208 | 5.7 | 329 MB |
+| 2 | 24 s | 6,010, every second client | 175 | 6.7 | 334 MB |
+| 3 | 19 s | 6,000, every second client | 157 | 9.0 | 331 MB |
+| 4 | 35 s | None. Servers sent their answers after 63 s. | 98 | 3.5 | 332 MB |
+| 5 and 6 | None | None | 90 and 115 | 6.1 and 4.6 | 336 and 389 MB |
+
+Rounds 0 to 4 each took one attempt with all 100 servers. All 1,227 messages were saved, and 948 were read. The run was stopped in round 9, because the disk was nearly full:
+one server's `submissions.redb` had 137 MB. The checker reported the 279 unread messages, and 575 cases of missing traffic, some of them from late starts in round 0.
+
+During the stall, the machine's TCP sockets grew from 450,000 to 1,100,000. Clients that get no answer probably connect to further committees, and their handshakes add to the overload.
+That was not traced, and **recovery from this state was not observed.**
+
+Runs of this size and of 1,000 servers with 2,000 clients on a few virtual machines were invalid: 36 servers saturated the tunnel of their machine. The former preceded the fix of H260.
+It showed that a link slower than its configured rate still multiplies the rows, from 12 to 46 MB, since a receiver requests them from further holders. That is not fixed.
+No valid run of this version has 1,000 servers.
