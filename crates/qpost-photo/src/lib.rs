@@ -7,7 +7,7 @@ mod tests;
 
 use std::io::Cursor;
 
-use detection::{Detection, detect_format};
+use detection::{Detection, detect_format, is_truncated_jpeg};
 use image::metadata::Orientation;
 use image::{DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, Limits};
 
@@ -27,6 +27,9 @@ pub enum PhotoError {
     /// The input exceeds [`MAX_INPUT_BYTES`], or its pixels exceed the limit of memory.
     #[error("the photo exceeds 64 MiB or about 100 megapixels, so it cannot be reduced; export a smaller version")]
     TooLarge,
+    /// The file ends within its pixels.
+    #[error("the photo is incomplete, as after an interrupted copy; copy or export it again")]
+    Truncated,
     /// The decoder has failed with this message.
     #[error("the photo is damaged or of an unusual kind, so its metadata cannot be removed ({0}); export it again")]
     Damaged(String),
@@ -71,6 +74,7 @@ pub fn reduce_photo(bytes: &[u8]) -> Result<Option<ReducedPhoto>, PhotoError> {
         Detection::NoImage => return Ok(None),
         Detection::Unsupported(name) => return Err(PhotoError::UnsupportedFormat(name)),
         Detection::Supported(_) if bytes.len() > MAX_INPUT_BYTES => return Err(PhotoError::TooLarge),
+        Detection::Supported(ImageFormat::Jpeg) if is_truncated_jpeg(bytes) => return Err(PhotoError::Truncated),
         Detection::Supported(format) => format,
     };
     let (image, orientation) = decode_image(bytes, format)?;

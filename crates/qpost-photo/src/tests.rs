@@ -86,6 +86,7 @@ fn other_supported_formats_and_extreme_shapes_become_jpeg() {
 
 #[test]
 fn unsupported_oversized_and_damaged_images_are_refused_with_their_cause() {
+    let complete = create_jpeg(&create_image(200, 200, 50), 1);
     let mut bomb = create_jpeg(&create_image(16, 16, 1), 1);
     let frame_offset = bomb.windows(2).position(|marker| marker == [0xff, 0xc0]).unwrap();
     bomb[frame_offset + 5..frame_offset + 9].fill(0x3f);
@@ -95,6 +96,7 @@ fn unsupported_oversized_and_damaged_images_are_refused_with_their_cause() {
         (b"II*\0\x08\0\0\0", "TIFF or raw"),
         (b"\xff\xd8\xff\xe0 no photo", "damaged"),
         (&bomb, "megapixels"),
+        (&complete[..complete.len() / 2], "incomplete"),
     ] {
         let message = reduce_photo(bytes).err().unwrap().to_string();
         assert!(message.contains(expected) && !message.contains('\n'), "{message}");

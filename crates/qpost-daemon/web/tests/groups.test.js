@@ -89,6 +89,7 @@ test("only the owner makes the group's messages disappear, and a member deletes 
     .getByRole("button", { name: /^Delete/ })
     .click();
   await message.waitFor({ state: "detached" });
+  assert.ok(await owner.locator("#show-members").evaluate((button) => button.scrollWidth <= button.clientWidth));
   await checkView(member, "group-timers");
   await checkView(owner, "group-timers-owner");
 });
