@@ -27,7 +27,9 @@ impl Lockfile {
     /// Returns the direct dependencies of any kind within the workspace. Names lack the prefix `qpost-`.
     fn list_imports(&self, name: &str) -> BTreeSet<&str> {
         let package = self.package.iter().find(|package| package.name == format!("qpost-{name}")).expect(name);
-        package.dependencies.iter().filter_map(|dependency| dependency.strip_prefix("qpost-")).collect()
+        let imports = package.dependencies.iter().filter_map(|dependency| dependency.strip_prefix("qpost-"));
+        // A crate imports itself to enable a feature in its tests.
+        imports.filter(|&import| import != name).collect()
     }
 
     fn list_transitive_imports(&self, name: &str) -> BTreeSet<&str> {
@@ -61,7 +63,8 @@ fn round_loop_cannot_import_the_mail() {
 fn crates_of_the_client_import_only_their_layers() {
     let lockfile = Lockfile::parse_file();
     for (name, expected) in [
-        ("daemon", &["client", "runtime"][..]),
+        ("daemon", &["client", "photo", "runtime"][..]),
+        ("photo", &[]),
         ("store", &["keystore", "runtime"]),
         ("keystore", &["runtime"]),
         ("messaging", &[]),
