@@ -37,8 +37,10 @@ senders that are not accepted bounds its disk.
 
 ## The size of a photo
 
-120 KiB are 35 chunks. With the wait for the next round, the caption, the commit and the fetch, that leaves no round of the 40 for a
-text, a receipt or a failed cell. 100,000 bytes leave about six.
+120 KiB are 35 chunks. With the wait for the next round, the caption, the commit and the fetch, that leaves hardly a round of the 40 for a
+text, a receipt or a failed cell. 100,000 bytes leave about ten: in one simulation each with 10 and 40 servers and 3 clients, such a file
+was queued in round 0 and complete at its recipient in round 30. One of 512 KiB took 148 rounds with 10 servers.
+[Stored data](../docs/performance/stored-data.md#files-and-erasure) has the times of the commands.
 
 ## A false alarm of the lab
 
