@@ -141,6 +141,19 @@ fn restored_sender_skips_the_chunks_that_its_original_has_sent() {
 }
 
 #[test]
+fn sender_that_is_restored_from_before_a_cancellation_delivers_the_whole_file_without_an_answer() {
+    let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 80_000));
+    let id = alice.queue_file(&bob, "scan.pdf", &content);
+    transfer_cells(&alice, &bob, 100..107);
+    let backup = alice.write_backup();
+    assert!(run_call(alice.client.cancel_message(id)));
+    transfer_cells(&alice, &bob, 107..110);
+    let alice = restore_from_backup(&backup, 7);
+    transfer_cells(&alice, &bob, 110..150);
+    assert!(alice.list_states().last() == Some(&MessageState::Delivered) && bob.load_last_file() == content);
+}
+
+#[test]
 fn cancelled_file_stops_and_its_recipient_is_told() {
     let (alice, bob) = create_answered_pair();
     let id = alice.queue_file(&bob, "wrong.jpg", &create_random_bytes(0, 50_000));

@@ -341,7 +341,13 @@ impl OutgoingFiles {
 
     /// Records that this state is a copy, whose original may have sent or cancelled any of its files since.
     pub fn handle_restore(&mut self) {
-        self.transfers.values_mut().for_each(|transfer| transfer.has_left = true);
+        for transfer in self.transfers.values_mut() {
+            transfer.has_left = true;
+            // An abort of the original has discarded the delivered chunks. The report skips those that the peer still has.
+            if transfer.get_state().is_unsent() {
+                transfer.chunks.fill(Transmission::Queued);
+            }
+        }
         if is_rule_enabled!(QueryAfterRestore) {
             self.queue_queries();
         }
