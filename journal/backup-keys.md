@@ -7,7 +7,7 @@ deletion (L94). A plain copy of a sender repeated a message key, and a deletion 
 
 ## Who can read later mail
 
-A restore can read later mail [only if a thief of the backup can](bug-l13-restored-ratchets.md#open).
+A restore can read later mail [only if a thief of the backup can](bugs/l13-restored-ratchets.md#open).
 
 | option | result |
 |---|---|

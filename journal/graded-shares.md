@@ -4,7 +4,7 @@ A model did this work, and another reviewed it.
 
 ## Problem
 
-Since the fix of [L19](bug-l19-replicas.md), a gateway relayed the whole upload to 14 members, so that one honest member among eleven
+Since the fix of [L19](bugs/l19-replicas.md), a gateway relayed the whole upload to 14 members, so that one honest member among eleven
 could deliver it. `qpost plan` gave 3.15 MB per server and round for that, at 500 servers and 5,000 clients. When all 15 members
 acknowledge, five are honest, and a fifth of the upload at each would do.
 

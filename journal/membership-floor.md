@@ -75,7 +75,7 @@ The scenario `sleep-turns` ran on real processes on one shared machine, at satur
 | servers, clients | rounds committed | read | rounds from a change until each recipient read | checker |
 |---|---|---|---|---|
 | 30, 30 | 56 of 56 | 1,571 of 1,571 | Not measured | Passed, before it had `resumption` |
-| 100, 60, before the changes below | No abort after any change | 3,280 of 3,280 | Medians 5 to 7, at most 8 | 25 times `resumption`, and twice [H230](bug-h230-resend-after-late-delivery.md) |
+| 100, 60, before the changes below | No abort after any change | 3,280 of 3,280 | Medians 5 to 7, at most 8 | 25 times `resumption`, and twice [H230](bugs/h230-resend-after-late-delivery.md) |
 | 100, 60 | 55 of 56 | 3,280 of 3,280 | Medians 4 to 5, at most 8 | 3 times `resumption` (H232) |
 
 Four changes lie between the last two rows, and were not measured apart. A client asks for the status after an unsaved submission. The joins

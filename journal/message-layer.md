@@ -55,4 +55,4 @@ Brotli, on one core of an AMD EPYC under other load, with 500 of the lab's rando
 - A message whose successor is saved cannot be cancelled during its resend.
 - A message waits for the resend of a deleted predecessor, as for any other. Before, it reported a gap, and the predecessor came late.
 - A chunk had 3,740 bytes instead of 4,096, and has 3,600 since the [sessions after a restore](restore-sessions.md) changed.
-- Each change of a conversation takes time in proportion to its unshown messages, as before. [Unconfirmed ones](bug-H191-many-mailboxes.md) no longer count.
+- Each change of a conversation takes time in proportion to its unshown messages, as before. [Unconfirmed ones](bugs/H191-many-mailboxes.md) no longer count.

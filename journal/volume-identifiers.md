@@ -1,7 +1,7 @@
 # Volume identifiers
 
 **Problem.** A model's review found that every mount point without a marker counted as a new disk. A container's bind mount is always
-a mount point, even if the host has not mounted the volume behind it. That reopened [L50](bug-l50-unmounted-volume.md): the server
+a mount point, even if the host has not mounted the volume behind it. That reopened [L50](bugs/l50-unmounted-volume.md): the server
 writes to the host's empty directory, and the next mount conceals the rows. With real mounts in a private namespace, `server status`
 reported nothing in that state.
 

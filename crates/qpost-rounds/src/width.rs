@@ -1,7 +1,7 @@
 //! The choice of the widest batches that a fetch allows, and of the *canaries* that detect altered replies.
 //!
 //! A canary is a pair of polls that are dummies whatever mail waits in their columns. This file must import nothing from its crate. Its
-//! inputs are gateways' reports and the errors in canaries, which depend on no mail. See `journal/bug-h178-altered-replies.md`.
+//! inputs are gateways' reports and the errors in canaries, which depend on no mail. See `journal/bugs/h178-altered-replies.md`.
 
 use qpost_protocol::Round;
 use qpost_protocol::parameters::FETCH_CELLS;

@@ -1,4 +1,4 @@
-//! Whether an endorsed attempt will answer its fetches, or needs a second one. See journal/bug-h14-failed-polls.md.
+//! Whether an endorsed attempt will answer its fetches, or needs a second one. See journal/bugs/h14-failed-polls.md.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,0 +1,99 @@
+# L14: delivered mail expired while its recipient was online
+
+**Found by** the project's own model of the schedule, and shown on processes by a model that tested release 0.2.0. It is partly fixed.
+
+**Cause.** Windows may not depend on mail, so all clients pay for every pass over old rows. Each row got about 20 and the samples,
+while the fullest column of a burst of 511 needs about 55, and that of 5,000 about 450.
+
+**Attempts.** More sweeps cover all rows. The figures are expired cells from `polling::tests`, with 8 seeds and 1.
+
+| full sweeps | mean use of the long budget | of 511, with 20% of replies dropped | of 5,000 |
+|---|---|---|---|
+| 1 in 11, as before | 24% | 25 to 52 | 751 |
+| 1 in 3 | 38% | 0 to 2 | 620 |
+| 1 in 2 | 47% | 0 | 542 |
+| **6 in 11** | 50% | 0, with 20 seeds | 520 |
+| All | 76% | 0 | 291 |
+
+A period of 2 would never read the odd parts of a dropbox that exceeds one window. Sweeping more only after lost replies was
+rejected on paper, because an overload would then enlarge itself.
+
+**Test.** `standard_profile_reads_a_burst_of_511_although_a_fifth_of_the_replies_are_dropped`.
+
+**Cost.** With over 200,000 rows, the mean use of the budget of long fetches doubles, and its test's limit rose from 25% to 50%. The
+peak stays at 77%. Servers read their whole dropbox in 6 passes of 11 instead of 1. The overload of a mass return lasts 44 hours
+instead of 40. None of this was measured on real servers.
+
+## Denser samples
+
+A pass reads one cell of each column, so 18% of a burst of 5,000 shared a sample with another cell and were left to 28 sweeps. A
+sample now has 2,606 rows instead of 860, over the same span, and its stride cycles through 333, 337 and 339. Each row is sampled three
+times, each time with other rows.
+
+| burst, with 1% of the replies lost and 3 seeds | 5,000 | 6,000 | 7,000 | 8,000 | 10,000 | 20,000 |
+|---|---|---|---|---|---|---|
+| expired cells | 0 | 0 | 8 to 16 | 104 to 118 | 601 to 679 | 7,336 to 7,469 |
+
+**Test.** `standard_profile_reads_a_burst_of_5000`, which was expected to fail.
+
+**Cost.** With 5,000 clients online, a short window holds 20 rounds instead of 24. A burst of 40 takes a mean of 16.9 rounds instead of
+14.5, and the slowest of 200 takes 426 instead of 136. One of 100 takes a median of 358 instead of 113, and one of 400 takes 1,130 instead
+of 2,045. The window is shorter only while over 82% of the clients are online, and about 17 to 40 simultaneous cells can then miss
+the deadline for reading. Servers read three times as many single rows for samples. With fewer clients
+online and over 200,000 rows, a short window has up to 35% more rows. All of this is from the model or calculated. The last cells of 5,000
+still need more full sweeps than the 5 of the earlier schedule, so the budget's limit stays at 50%.
+
+| rejected on paper | reason |
+|---|---|
+| The same rows over three times the span, for about 15,000 cells | Ordinary fetches would lose the shares of 6% of the servers, which still repair, instead of 2%. |
+| A larger short window, which keeps 24 rounds | A selector fills its one sharing at 11,113 rows. A second costs each server 3.1 MB a round and each client 6 KB, beyond the tested limits of 14,000 bytes per upload and 80 KB per round. |
+| More lanes in that sharing | Polls would need 362 servers instead of 350, and merged sharings 424 dealers instead of 400. |
+| Long selectors for every fetch | They take 97% of the budget. |
+| The long profile for all, which alone reaches the fixed rate | It takes 60 times the budget. |
+
+## Other samples
+
+Release 0.2.0 promised an ordinary window of 24 rounds, which leaves 860 rows for the sample. Six samples were built and run in the model of
+`polling::tests`, with 1% of the replies lost. The table has the most expired cells of 3 seeds, and the median rounds of 41.
+
+| rows, strides | ordinary rounds | part of the dropbox spanned | rounds for 100 | of 5,000 | of 10,000 | of 15,000 | of 20,000 |
+|---|---|---|---|---|---|---|---|
+| 860, 1,009, as in 0.2.0 | 24 | 20% | 74 | 560 | 2,752 | 5,836 | 9,527 |
+| 860, 3,001 | 24 | 60% | 66 | 142 | 943 | 2,367 | 4,164 |
+| 860, 4,999 | 24 | 99% | 74 | 133 | 658 | 1,536 | 2,743 |
+| **2,606, 333 to 339** | 20 | 20% | 346 | 0 | 683 | 3,412 | 7,505 |
+| 2,606, 997 to 1,013 | 20 | 61% | 450 | 0 | 0 | 13 | 411 |
+| 2,606, 1,657 to 1,667 | 20 | 100% | 452 | 0 | 0 | 1 | 58 |
+
+Every sample that keeps 24 rounds loses mail from a burst of 5,000, so the shorter window stays. A short window holds 13 passes over each
+row, and 12 ordinary ones leave one.
+
+The last two read 10,000 cells, but none reads the 60,480 of the fixed rate. They were not kept. A server answers only if it holds every row of
+a fetch, so every ordinary fetch of every client would lose the servers that still repair those rows: by calculation 6% or 10% of them instead
+of 2%, beside the 20% that may withhold. That could not be measured with 500 servers.
+
+## Resends without a limit
+
+The sender stopped after two resends. It now resends until a receipt arrives, at intervals that double from the fourth copy on. The
+copies of any set of messages thus fall below any reading rate, and a contact that blocks the sender or has not accepted it polls at
+most 7 copies in 52 retention periods. Nothing depends on the recipient's choice, which stays hidden. The outbox shows the message as
+unconfirmed from its first timeout, which is no later than the expiry of its first copy (`is_receipt_overdue`).
+
+**Tests.** `message_to_a_silent_recipient_is_resent_at_doubling_intervals_until_it_is_confirmed` and
+`receipt_is_overdue_from_the_first_timeout_until_it_arrives`. `a_message_without_a_receipt_is_suspended_after_two_resends` asserted that no
+further resend follows, and now asserts that one does.
+
+A model that tested this found that the resend of one suspended message lowered the floor below another, which hid their successor for a
+retention period. Such a resend now holds the floor only if no later message is backing off
+(`resend_of_one_suspended_message_does_not_hide_the_successor_of_another`).
+
+**Cost.** Up to 7 copies instead of 3 in the first 52 periods, and 16 scans of all conversations per period.
+
+## Later
+
+[Strided windows](../strided-windows.md) and [sweeps](../sweeps.md) replaced this schedule. Mail beyond 6 cells per round for a whole retention period
+cannot be read at a fixed rate, so it needs a sender that returns
+(`recipient_names_the_sender_of_a_burst_beyond_its_polls_and_resends_deliver_the_rest`).
+
+The lab's seed 1914 is not this bug. A partition, an absence and outages leave its recipient no pass within a retention of 9 rounds, and
+its sender is restored without the message. Seed 1346 lost no message in 12 runs.
