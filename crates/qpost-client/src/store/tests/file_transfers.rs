@@ -154,6 +154,21 @@ fn sender_that_is_restored_from_before_a_cancellation_delivers_the_whole_file_wi
 }
 
 #[test]
+#[should_panic(expected = "W270")]
+fn recipient_is_told_of_a_file_that_its_restored_sender_has_lost() {
+    let (alice, bob) = create_answered_pair();
+    let backup = alice.write_backup();
+    alice.queue_file(&bob, "scan.pdf", &create_random_bytes(0, 80_000));
+    transfer_cells(&alice, &bob, 100..107);
+    let alice = restore_from_backup(&backup, 7);
+    alice.queue_message(&bob, "next");
+    exchange_cells(&alice, &bob, 110..150);
+    assert_eq!(bob.list_texts().last().unwrap(), "next");
+    let file = run_call(bob.client.list_inbox(0)).into_iter().find_map(|message| message.file).unwrap();
+    assert!(file.is_cancelled, "W270: the file is still shown as arriving");
+}
+
+#[test]
 fn cancelled_file_stops_and_its_recipient_is_told() {
     let (alice, bob) = create_answered_pair();
     let id = alice.queue_file(&bob, "wrong.jpg", &create_random_bytes(0, 50_000));
