@@ -25,6 +25,8 @@ One simulation with 80 servers and 400 clients measured 840 KB of replies, where
 That dropbox was nearly empty, so the run says nothing about selectors. Tests in memory count those: whole rows leave under 60% of their bytes, and skipping 6 of 80 servers under 93%.
 
 In one round of the reference network on real machines, the mean server sent 1.6 MB of selectors and 1.7 MB of replies. In the two rounds before it, every client was starting and polled: 3.2 to 3.3 MB, and 3.2 to 3.5 MB.
+A client moved 74.1 KB per round at its sockets in two rounds of that run, and 77.4 KB in the next six, whose mailbox replies had the size of narrow lanes. **The limit of 75 KB thus holds only
+with wide lanes.** Routine canaries start after 16 rounds, so those figures lack their planned 0.7 KB.
 
 ## Price
 
@@ -55,7 +57,7 @@ These run only with `--ignored`, and each ran once. Thirteen servers collude.
 |---|---|
 | Fail every attempt with whole rows | Of 24 rounds, only 2, 5, 10 and 19 tried whole rows, and every round was answered. |
 | Endorse whole rows, and withhold them | Clients asked for half rows, and read all mail. |
-| Deal no selectors | No attempt failed. |
+| Deal no selectors | No attempt failed. With four more servers down, a merged layer lacked dealers, and half rows answered every round. |
 | Alter whole rows without a wrong share | A canary failed, and the client then read its mail from half rows. |
 
 ## Not built: a field of 11 bits

@@ -13,11 +13,13 @@ use qpost_protocol::reply::PollFormat;
 use qpost_protocol::{Round, ServerId};
 use qpost_server::Observer;
 
-use crate::cluster::{Cluster, ROUND};
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
 use crate::endorsement::list_unanswered_rounds;
 
 /// The reply quorum of whole rows is 64, and that of half ones 52.
 const SERVER_COUNT: u16 = 75;
+/// The clients from which each round has selectors to merge.
+const MERGED_CLIENT_COUNT: usize = 8;
 const COLLUDERS: Range<u16> = 62..SERVER_COUNT;
 
 /// The width of each reply that server 0 has computed, by round.
@@ -57,8 +59,15 @@ impl Observer for ShareMover {
 
 /// Starts the network, whose two clients then write to each other. The colluders deviate from round 2 on.
 fn start_network<O: Observer + 'static>(create_colluder: impl Fn(u16) -> O) -> (Cluster, Widths) {
-    let (mut cluster, widths) =
-        (Cluster::start_network(1, SERVER_COUNT.into(), ParameterChanges::default()), Widths::default());
+    start_with_clients(2, create_colluder)
+}
+
+fn start_with_clients<O: Observer + 'static>(
+    client_count: usize,
+    create_colluder: impl Fn(u16) -> O,
+) -> (Cluster, Widths) {
+    let (options, widths) = (ClusterOptions { client_count, has_jitter: true, row_count: 0 }, Widths::default());
+    let mut cluster = Cluster::start_with_options(1, SERVER_COUNT.into(), ParameterChanges::default(), options);
     *cluster.servers[0].interceptor.lock() = Some(Box::new(WidthRecorder(widths.clone())));
     for server in COLLUDERS {
         *cluster.servers[usize::from(server)].interceptor.lock() = Some(Box::new(create_colluder(server)));
@@ -100,7 +109,7 @@ fn colluders_that_fail_every_attempt_with_whole_rows_cause_ever_fewer_retries_an
 #[test]
 #[ignore = "takes minutes"]
 fn colluders_that_deal_no_selectors_leave_no_round_unanswered() {
-    let (mut cluster, widths) = start_network(|_| Withholder(&["poll_selectors"]));
+    let (mut cluster, widths) = start_with_clients(MERGED_CLIENT_COUNT, |_| Withholder(&["poll_selectors"]));
     cluster.run_rounds(8);
     assert_eq!(list_unanswered_rounds(&cluster, 2..9), [0; 0], "widths is {widths:?}");
     assert_eq!(list_rounds(&widths, FetchWidth::Half), [0; 0], "widths is {widths:?}");
@@ -111,7 +120,7 @@ fn colluders_that_deal_no_selectors_leave_no_round_unanswered() {
 #[test]
 #[ignore = "takes minutes"]
 fn attempt_that_lacks_dealers_for_merged_selectors_is_retried_with_half_rows_in_its_round() {
-    let (mut cluster, widths) = start_network(|_| Withholder(&["poll_selectors"]));
+    let (mut cluster, widths) = start_with_clients(MERGED_CLIENT_COUNT, |_| Withholder(&["poll_selectors"]));
     cluster.crash_servers(58..COLLUDERS.start.into());
     cluster.run_rounds(8);
     assert_eq!(list_unanswered_rounds(&cluster, 3..9), [0; 0], "widths is {widths:?}");
