@@ -42,6 +42,9 @@ missed the notice of its removal, showed a rejected text as delivered. Its new s
 A model that tested the commands as a user found three more silent losses. A closing replaced the pending snapshots of the last epoch, so nobody could
 read its texts. A member that the owner had blocked was never told. The 65th epoch displaced a key that an absent member still needed.
 
+A client declines without an answer, so `group add` cannot tell it from one whose answer is late. Starting a new membership for each such client made
+5 of 400 seeds fail, mostly by lost texts. The command therefore only says how to invite it again.
+
 ## Second readings
 
 A gateway can alter a page unnoticed, which would hide a text silently. Reading every page twice in full doubles the polls, and by calculation

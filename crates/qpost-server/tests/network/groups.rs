@@ -348,3 +348,29 @@ fn keys_are_renewed_and_a_member_that_was_absent_for_the_retention_is_told_of_it
     cluster.assert_texts(OWNER, 0, &["1a", "1b", "1c"]);
     assert_eq!(cluster.find_group(OWNER).unwrap().summary.loss_unix_millis, None);
 }
+
+#[test]
+fn client_that_has_declined_joins_after_its_removal_and_a_new_invitation() {
+    let mut cluster = start_group(11, 2, 1, Default::default());
+    cluster.change_members(OWNER, 1..2, 0..0);
+    cluster.wait_for_group(1, 15, |card| card.summary.membership == Membership::Invited);
+    let id = cluster.find_group(1).unwrap().summary.id;
+    cluster.call_client(1, |client| async move { client.leave_group(id).await }).unwrap();
+    cluster.change_members(OWNER, 0..0, 1..2);
+    cluster.change_members(OWNER, 1..2, 0..0);
+    cluster.accept_invitation(1);
+}
+
+#[test]
+#[ignore = "it simulates 100 rounds"]
+fn client_reads_an_announcement_from_long_before_its_first_reply() {
+    let mut cluster = start_cluster(12, 2, ParameterChanges { client_capacity: Some(3), ..Default::default() });
+    cluster.set_announcers(0..1);
+    cluster.announce_text(0, "0a");
+    cluster.run_rounds(85);
+    let host = cluster.simulation.add_host("client2");
+    cluster.network.add_client(&cluster.simulation.get_environment(host)).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(1);
+    cluster.assert_texts(2, 30, &["0a"]);
+}

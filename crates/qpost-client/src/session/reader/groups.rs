@@ -71,8 +71,9 @@ impl Reader {
         let (own_id, TableExtent { first_line, line_count, .. }) = (self.secret.get_id(), latest.table);
         if !view.epoch.announcers.is_empty() && records.find_group(ANNOUNCEMENTS_ID)?.is_none() {
             records.insert_group(&Group::create_announcements(own_id))?;
-            // The oldest lines would expire before their first reading.
-            let earlier_count = EARLIER_ANNOUNCEMENT_LINES.min(view.get_parameters().get_min_retention_rounds() / 2);
+            // A client can have joined long before its first reply. Older lines could expire before their first reading.
+            let max_count = view.get_parameters().get_min_retention_rounds() / 2;
+            let earlier_count = old_line_count.map_or(max_count, |_| EARLIER_ANNOUNCEMENT_LINES.min(max_count));
             let start_line = old_line_count.unwrap_or(line_count).min(line_count).saturating_sub(earlier_count);
             records.store_group_scan(ANNOUNCEMENTS_ID, Some(&GroupScan::for_announcements(start_line)))?;
         }

@@ -155,6 +155,16 @@ fn change_members(client: &LocalClient, name: &str, changes: MemberChanges) -> R
         Some(group) => group.id,
         None => client.resolve_group(name, false)?.summary.id,
     };
+    // A new membership could make a member that has accepted miss texts, so it is never started implicitly.
+    for member in client.get_group(id)?.members.into_iter().filter(|member| member.has_joined == Some(false)) {
+        let added_names = if member.is_writer { &changes.add } else { &changes.add_read_only };
+        if added_names.iter().any(|name| compute_name_key(name) == compute_name_key(&member.name)) {
+            print_remark(format!(
+                "{:?} is already invited, and gets no new invitation. If it has declined, remove it, and then add it.",
+                member.name
+            ));
+        }
+    }
     Ok(client.change_members(id, changes)?)
 }
 
