@@ -140,18 +140,23 @@ fn first_message_of_a_sender_is_shown_at_its_fetch_although_cells_of_others_are_
     let send = |&(round, from): &_| format!(r#"{{"type":"send","from":{from},"to":0,"bytes":10,"round":{round}}}"#);
     let lines = Vec::from_iter([header].into_iter().chain(sends.iter().map(send)));
     let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
-    let (record, trace) = simulate_traced_workload(&workload, &SimulationOptions::default(), 0).unwrap();
-    let history = record.assemble_history();
-    let fetch_rounds =
-        Vec::from_iter(sends.iter().map(|&(round, from)| find_earliest_read_round(&trace, (round, from, 0)).unwrap()));
-    let mut overtaking_count = 0;
-    for (index, &(_, sender)) in sends.iter().enumerate().skip(24) {
-        let is_read_entry = |entry: &&Entry| matches!(entry, &&Entry::Read { from, .. } if from == sender);
-        let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
-        assert_eq!(read_round, Some(fetch_rounds[index]), "sender is {sender}");
-        overtaking_count += usize::from(read_round < fetch_rounds[..index].iter().max().copied());
-    }
-    assert!(overtaking_count > 0, "no message has overtaken a cell; fetch_rounds is {fetch_rounds:?}");
+    // The shuffle draws the columns, which decide whether a message overtakes a cell.
+    let count_overtaking_messages = |seed| {
+        let (record, trace) = simulate_traced_workload(&workload, &SimulationOptions::default(), seed).unwrap();
+        let history = record.assemble_history();
+        let fetch_rounds = Vec::from_iter(
+            sends.iter().map(|&(round, from)| find_earliest_read_round(&trace, (round, from, 0)).unwrap()),
+        );
+        let mut overtaking_count = 0;
+        for (index, &(_, sender)) in sends.iter().enumerate().skip(24) {
+            let is_read_entry = |entry: &&Entry| matches!(entry, &&Entry::Read { from, .. } if from == sender);
+            let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
+            assert_eq!(read_round, Some(fetch_rounds[index]), "sender is {sender}");
+            overtaking_count += usize::from(read_round < fetch_rounds[..index].iter().max().copied());
+        }
+        overtaking_count
+    };
+    assert!((0..8).any(|seed| count_overtaking_messages(seed) > 0), "no message has overtaken a cell");
 }
 
 /// The twelfth server raises k from 1 to 2.
