@@ -21,6 +21,7 @@ and [docs/](../docs) describes today's product. Models wrote the code and these 
 
 - [Roofline of a round](roofline.md)
 - [Runs on separate machines after the cost changes](large-runs.md)
+- [The cost of a round against 0.3.0](cost-against-0.3.0.md)
 - [Against 0.1.0 and the first version](against-baseline.md)
 - [What the fixes after 0.2.0 cost a healthy network](cost-of-fixes.md)
 - [Against Clarion](peer-clarion.md)
