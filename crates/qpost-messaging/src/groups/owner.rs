@@ -250,7 +250,8 @@ impl Group {
             ownership.deliveries.insert(member.id, Delivery::NEW);
         }
         for (&id, delivery) in &mut ownership.deliveries {
-            let has_written = self.members.iter().any(|member| member.id == id && member.is_writer && is_kept(member));
+            // A removed writer that has not been told also uses the old key.
+            let has_written = self.epochs.values().any(|known| known.epoch.writers.contains(&get_ledger_id(id)));
             delivery.is_urgent = (has_removal && has_written) || (delivery.is_urgent && !delivery.is_delivered());
             if delivery.removal.is_none() {
                 delivery.transmission = Transmission::Queued;

@@ -422,6 +422,11 @@ fn seeds_violate_no_invariant() {
     assert_eq!(Vec::from_iter(results.filter(|(_, violations)| !violations.is_empty())), []);
 }
 
+#[test]
+fn second_removal_is_pending_until_the_first_removed_writer_is_told() {
+    [1080, 1081, 1292].into_iter().for_each(|seed| assert_eq!(list_violations(seed, None), BTreeSet::new()));
+}
+
 /// If a change has outdated the seed of a rule, this searches for another and prints it.
 #[test]
 fn removing_any_rule_violates_an_invariant() {
