@@ -31,6 +31,13 @@ A time from the sending would erase a queued text unsent, or a received one unse
 the promise that no message is dropped silently. The times therefore start at the delivery and at the showing. The price is that unread mail
 stays on a seized device.
 
+Marking as read first counted as a showing, so **Mark all as read** erased messages that had never been on the screen. The page now
+reports each message that it shows. A caption that is shown before its file is complete starts no timer, not even at the completion,
+because the file would be erased before anybody could open it.
+
+A message first got the shorter of its own time and its conversation's. That erased mail which was written before a change and fetched
+after it. It now gets only its own. The price is that a text whose writer has not learned of a change stays.
+
 The first draft counted the changes of a setting. The review found that a peer's `u64::MAX`, or a restore, then defeats the user's next
 change. The version is now a time, and a peer's may lead the clock by a day. The review also found that an expiry, treated as a
 deletion, would erase a restored client's backup key before its waiting mail is read. That erasure now waits for an empty backlog.

@@ -11,8 +11,7 @@ use crate::creation::derive_message_secret;
 use crate::error::{ClientError, Result};
 use crate::groups::is_group_id;
 use crate::{
-    Client, ConversationMessage, ConversationSummary, Direction, InboxFilter, InboxMessage, NewFile, OutboxMessage,
-    SearchResult,
+    Client, ConversationMessage, ConversationSummary, InboxFilter, InboxMessage, NewFile, OutboxMessage, SearchResult,
 };
 
 /// The recipients of a message.
@@ -168,7 +167,8 @@ impl Client {
         Ok(messages)
     }
 
-    /// Returns the unread messages of the senders whose names contain the words of `from`, and marks them as read.
+    /// Returns the unread messages of the senders whose names contain the words of `from`, and marks them as read. They count
+    /// as shown, which starts their timers.
     pub async fn take_unread_messages(&self, from: String) -> Result<Vec<InboxMessage>> {
         self.run_blocking(|client| client.store.update(|records| records.take_unread_messages(from))).await
     }
@@ -220,21 +220,9 @@ impl Client {
     ) -> Result<Vec<ConversationMessage>> {
         let list_messages = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;
-            client.store.read(|records| {
-                let messages = records.list_messages(&client.open_directory()?, peer, end_position, limit)?;
-                Ok((messages, records.get_first_unread_position(peer)?))
-            })
+            client.store.read(|records| records.list_messages(&client.open_directory()?, peer, end_position, limit))
         };
-        let (messages, first_unread_position) = self.run_blocking(list_messages).await?;
-        // The timer of a message that was marked as read before its file was complete starts now.
-        let read_files =
-            messages.iter().filter(|message| message.position < first_unread_position && message.timer.is_some());
-        let read_files = read_files.filter(|message| matches!(message.direction, Direction::Incoming { .. }));
-        let indices = Vec::from_iter(read_files.filter_map(|message| Some(message.file.as_ref()?.id)));
-        if !indices.is_empty() {
-            self.record_shown_messages(indices).await;
-        }
-        Ok(messages)
+        self.run_blocking(list_messages).await
     }
 
     /// Returns the latest `limit` messages that contain each word of `query`, ignoring case and diacritics, the
@@ -247,7 +235,7 @@ impl Client {
         self.run_blocking(search_messages).await
     }
 
-    /// Marks the messages from `peer` before `end_position` as read. The peer does not learn of it.
+    /// Marks the messages from `peer` before `end_position` as read. The peer does not learn of it, and no timer starts.
     pub async fn mark_read(&self, peer: ClientId, end_position: u64) -> Result<()> {
         let mark_read = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;

@@ -101,6 +101,7 @@ impl Transaction<'_> {
     pub fn take_unread_messages(&mut self, from: String) -> Result<Vec<InboxMessage>> {
         let messages = self.filter_inbox(&InboxFilter { from, is_unread: true, ..InboxFilter::default() })?;
         let mut indices = BTreeSet::from_iter(messages.iter().map(|message| message.index));
+        indices.iter().try_for_each(|&index| self.start_timer(MessageReference::Inbox(index)))?;
         // A conversation is read up to one position, so a message of another sender in a group ends the marking.
         for entries in self.list_unread_entries()?.chunk_by(|left, right| left.peer == right.peer) {
             if let Some(last) = entries.iter().take_while(|entry| indices.remove(&entry.index)).last() {

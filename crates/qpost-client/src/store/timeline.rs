@@ -187,10 +187,6 @@ impl<Raw: Readable> Records<Raw> {
         Ok(unread)
     }
 
-    pub fn get_first_unread_position(&self, peer: ClientId) -> Result<u64> {
-        Ok(self.get(SUMMARIES, (peer.0.into(), 0, 0))?.map_or(0, |summary| summary.first_unread_position))
-    }
-
     pub fn get_recipient_id(&self, outbox_id: u64) -> Result<ClientId> {
         Ok(self.get_outbox_record(outbox_id)?.to_id)
     }
@@ -303,18 +299,13 @@ impl Transaction<'_> {
         self.insert_text(DRAFTS, key, peer.id, &text)
     }
 
-    /// Marks the messages from `peer` before `end_position` as read.
+    /// Marks the messages from `peer` before `end_position` as read. It starts no timer, because they may not have been shown.
     pub fn mark_read(&mut self, peer: ClientId, end_position: u64) -> Result<()> {
         let key = (peer.0.into(), 0, 0);
         let Some(mut summary) = self.get(SUMMARIES, key)? else { return Ok(()) };
         let end_position = end_position.min(summary.end_position);
         if end_position <= summary.first_unread_position {
             return Ok(());
-        }
-        if self.get_timer_setting(peer)? != Default::default() {
-            let entries = self.list_last_entries(peer, summary.first_unread_position..end_position, usize::MAX)?;
-            let mut received = entries.iter().filter(|entry| entry.get_outbox_id().is_none());
-            received.try_for_each(|entry| self.start_timer(entry.reference))?;
         }
         summary.first_unread_position = end_position;
         self.store_unread_count(summary)

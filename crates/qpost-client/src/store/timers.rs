@@ -135,8 +135,8 @@ impl Transaction<'_> {
         let timer = StoredTimer {
             peer,
             position,
-            // Its writer may not have known of this device's setting yet.
-            setting: carried_setting.select_shorter_lifetime(new_setting),
+            // The conversation's setting may be later than the message, so it does not apply.
+            setting: carried_setting,
             is_change: new_setting.lifetime_seconds != old_setting.lifetime_seconds,
             expiry_unix_millis: None,
             is_exposed_to_backup: self.has_backup_secret()?,

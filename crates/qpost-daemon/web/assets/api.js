@@ -152,6 +152,9 @@ export const storeDraft = (id, draft, { text, also_to }) =>
 export const markRead = (id, endPosition) =>
   sendRequest("POST", `conversations/${id}/read`, { end_position: endPosition });
 
+/** @type {(indices: number[]) => Promise<unknown>} */
+export const recordShownMessages = (indices) => sendRequest("POST", "inbox/shown", { indices });
+
 /** @type {(id: number, endPosition: number) => Promise<void>} */
 export const deleteConversation = (id, endPosition) =>
   sendRequest("DELETE", `conversations/${id}?end_position=${endPosition}`);

@@ -59,7 +59,7 @@ export function setRecipientAllowed(isAllowed) {
   updateEditor();
 }
 
-function updateEditor() {
+export function updateEditor() {
   if (recipientId === undefined) return;
   const { text, also_to: furtherIds } = getCurrentDraft(recipientId);
   form.hidden = !isRecipientAllowed && !text;

@@ -76,12 +76,30 @@ export function bindSearchResults(search, results) {
 }
 
 /**
+ * The elements whose content `setText` or `updateChildren` has written.
+ * @type {Set<HTMLElement>}
+ */
+const renderedElements = new Set();
+
+/**
+ * Empties every element and text field that can hold a name or a text.
+ * @param {string[]} retainedIds The elements that keep their content.
+ */
+export function clearRenderedContent(retainedIds) {
+  for (const element of [...renderedElements, ...document.querySelectorAll("[id$=-matches], [id$=-names]")])
+    if (!retainedIds.includes(element.id)) element.replaceChildren();
+  for (const field of [...document.querySelectorAll("input"), ...document.querySelectorAll("textarea")])
+    if (!retainedIds.includes(field.id) && !["checkbox", "radio"].includes(field.type)) field.value = "";
+}
+
+/**
  * Leaves equal text untouched, so that a live region does not repeat it.
  * @param {string} id
  * @param {string} text
  */
 export function setText(id, text) {
   const element = getElement(id);
+  renderedElements.add(element);
   if (element.textContent !== text) element.textContent = text;
 }
 
@@ -123,6 +141,7 @@ function reuseNode(existing, next) {
  * @param {HTMLElement[]} children
  */
 export function updateChildren(parent, children) {
+  renderedElements.add(parent);
   const focusedId = parent.contains(document.activeElement) ? document.activeElement?.id : undefined;
   setChildNodes(
     parent,

@@ -9,11 +9,20 @@ import {
   refreshDraft,
   renderEstimate,
   showDraft,
+  updateEditor,
   waitForSends,
 } from "./composer.js";
 import { compareFingerprints } from "./contact.js";
 import { hideLockScreen, listenToDevice, showLockScreen } from "./device.js";
-import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText, showDialog } from "./dom.js";
+import {
+  clearRenderedContent,
+  formatCount,
+  getElement,
+  getTypedElement,
+  ignoreRepeatedClicks,
+  setText,
+  showDialog,
+} from "./dom.js";
 import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { chooseLifetime, listenToDeletions, renderLifetime } from "./erasure.js";
 import { listenToFiles } from "./files.js";
@@ -24,7 +33,7 @@ import { focusEntry, listenToList, renderList } from "./list.js";
 import { renderMailboxes } from "./mailboxes.js";
 import * as session from "./session.js";
 import { renderFailure, renderStatus } from "./status.js";
-import { Thread } from "./thread.js";
+import { startTimers, Thread } from "./thread.js";
 
 const REFRESH_MILLIS = 1000;
 /** The duration of a task from which the status counts as unknown, as when the daemon is suspended. */
@@ -101,7 +110,7 @@ function reportError(error) {
 }
 
 /**
- * Removes every message from the page, because a stopped client is locked.
+ * Removes every message, name and stored draft from the page, because a stopped client is locked.
  * @param {string} reason
  */
 function showSignedOut(reason, isStopped = false) {
@@ -112,10 +121,9 @@ function showSignedOut(reason, isStopped = false) {
   listVersion = "";
   document.title = "qpost";
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-  for (const id of ["entries", "messages", "member-list", "member-matches", "forward-matches"])
-    getElement(id).replaceChildren();
+  // `send-error` warns of an unanswered send, which the user must see after the reconnection.
+  clearRenderedContent(["send-error", "signed-out-reason", "unsent-text"]);
   renderFlooders([]);
-  setText("status-problem", "");
   app.hidden = true;
   getElement("signed-out").hidden = false;
   setText("signed-out-reason", reason);
@@ -127,6 +135,8 @@ async function refreshPage() {
   const status = await api.getStatus();
   ownId = status.id;
   app.hidden = false;
+  // `showSignedOut` empties the editor, and input to an empty one would replace the draft.
+  updateEditor();
   hideLockScreen();
   getElement("signed-out").hidden = true;
   setText("own-contact", status.name);
@@ -164,6 +174,7 @@ async function refreshPage() {
     // On a full disk, `markRead` fails in every refresh.
     if (isOutdated || wasMarked) await refreshList();
   }
+  await startTimers();
   if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
   focusedId = undefined;
 }

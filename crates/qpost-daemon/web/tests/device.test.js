@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { existsSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import {
@@ -107,6 +107,46 @@ test("one message is deleted, and later ones disappear at both ends", async () =
   await retryUntilSuccess(async () =>
     assert.equal(await network.runQpost("search --dir net/clients/client0 secret short --json"), "[]"),
   );
+});
+
+test("only a message that was on the screen starts its timer, also after a skipped one", async () => {
+  await page.goBack();
+  await network.runQpost("disappear --dir net/clients/client0 Ana 1h");
+  for (const label of ["first", "skipped", "last"]) await sendToAna(`${"line\n".repeat(80)}${label}`);
+  const { address, token } = JSON.parse(readFileSync(join(network.directory, "ana/api.json"), "utf8"));
+  const listTimerStates = async () => {
+    const headers = { Authorization: `Bearer ${token}` };
+    const response = await fetch(`http://${address}/v1/inbox?peek=true`, { headers });
+    /** @type {{text: string, timer?: {expiry_unix_millis?: number}}[]} */
+    const messages = await response.json();
+    return messages
+      .filter(({ text }) => text.startsWith("line"))
+      .map(({ timer }) => Boolean(timer?.expiry_unix_millis));
+  };
+  await retryUntilSuccess(async () => assert.deepEqual(await listTimerStates(), [false, false, false]));
+  await page.getByRole("button", { name: /^client0 4 unread/ }).click();
+  await page.locator(".received .text", { hasText: "last" }).waitFor();
+  await page.locator("#history").evaluate((history) => history.scrollTo(0, history.scrollHeight));
+  await retryUntilSuccess(async () => assert.deepEqual(await listTimerStates(), [false, false, true]));
+  await page.locator("#mark-read").click();
+  await page.locator("#unread").waitFor({ state: "hidden" });
+  assert.deepEqual(await listTimerStates(), [false, false, true]);
+});
+
+test("a tab that gets no notice of the client's stop keeps no name or draft in its DOM", async () => {
+  await page.getByRole("textbox", { name: "Message" }).fill("hidden draft");
+  await page.locator("#entries", { hasText: "hidden draft" }).waitFor({ state: "attached" });
+  await page.locator("#show-fingerprints").dispatchEvent("click");
+  await page.getByRole("dialog").waitFor();
+  await page.context().setOffline(true);
+  await page.getByText("this page reconnects").waitFor();
+  const values = await page
+    .locator("input, textarea")
+    .evaluateAll((/** @type {HTMLInputElement[]} */ fields) => fields.map((field) => field.value));
+  assert.doesNotMatch(`${await page.content()} ${values}`, /client0|Ana\b|hidden draft/);
+  await page.context().setOffline(false);
+  await page.locator("#contact-name", { hasText: "client0" }).waitFor();
+  assert.equal(await page.getByRole("textbox", { name: "Message" }).inputValue(), "hidden draft");
 });
 
 test("input delays the idle lock, and polling and arriving mail do not", async () => {

@@ -35,11 +35,6 @@ impl TimerSetting {
         std::cmp::max_by_key(self, other, |setting| (setting.version, std::cmp::Reverse(setting.get_lifetime_rank())))
     }
 
-    /// Returns the setting with the shorter lifetime.
-    pub fn select_shorter_lifetime(self, other: Self) -> Self {
-        std::cmp::min_by_key(self, other, |setting| setting.get_lifetime_rank())
-    }
-
     fn get_lifetime_rank(self) -> u64 {
         self.lifetime_seconds.map_or(u64::MAX, u64::from)
     }

@@ -100,11 +100,11 @@ fn file_disappears_only_after_it_is_complete() {
     let (alice, bob) = create_timed_pair();
     alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 20_000));
     transfer_cells(&alice, &bob, 10..13);
-    run_call(bob.client.mark_read(alice.contact.id, u64::MAX));
+    assert_eq!(run_call(bob.client.take_unread_messages(String::new())).len(), 1);
     assert_eq!([&alice, &bob].map(|party| party.expire_messages(1000)), [(0, 1), (1, 0)]);
     exchange_cells(&alice, &bob, 13..50);
     assert_eq!(bob.expire_messages(1000), (1, 0));
-    run_call(bob.client.list_messages(alice.contact.id, u64::MAX, 50));
+    run_call(bob.client.load_file_content(MessageReference::Inbox(1)));
     assert_eq!([&alice, &bob].map(|party| (party.expire_messages(61), party.count_file_chunks())), [((0, 0), 0); 2]);
 }
 
@@ -121,6 +121,40 @@ fn change_is_marked_and_affects_no_earlier_message() {
     let timers = Vec::from_iter(timers.map(|timer| timer.map(|timer| (timer.lifetime_seconds, timer.is_change))));
     assert_eq!(timers, [Some((None, true)), None, Some((Some(60), true)), Some((Some(60), false))]);
     assert_eq!(alice.expire_messages(2), (2, 0));
+}
+
+#[test]
+fn change_does_not_affect_an_earlier_message_that_is_fetched_later() {
+    let (alice, bob) = create_timed_pair();
+    run_call(bob.client.set_lifetime_seconds(alice.contact.id, None));
+    let cells = [bob.submit_cell(10, DELIVERED).unwrap(), bob.send_message(&alice, "earlier", 11)];
+    run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(60)));
+    for cell in &cells {
+        alice.receive_cell(&bob, cell, None);
+    }
+    assert_eq!(run_call(alice.client.get_lifetime_seconds(bob.contact.id)), Some(60));
+    assert_eq!(run_call(alice.client.list_inbox(0)).len(), 2);
+    assert_eq!(alice.expire_messages(1000).0, 2);
+}
+
+#[test]
+fn marking_as_read_starts_no_timer_and_each_showing_does() {
+    let (alice, bob) = create_timed_pair();
+    let receive_text = |round| {
+        bob.receive_cell(&alice, &alice.send_message(&bob, "secret", round), None);
+    };
+    (10..12).for_each(receive_text);
+    run_call(bob.client.mark_read(alice.contact.id, u64::MAX));
+    run_call(bob.client.list_messages(alice.contact.id, u64::MAX, 50));
+    assert_eq!(bob.expire_messages(1000), (2, 0));
+    run_call(async {
+        bob.client.record_shown_messages(vec![2]).await;
+        Ok(())
+    });
+    assert_eq!(bob.expire_messages(61), (1, 0));
+    receive_text(12);
+    assert_eq!(run_call(bob.client.take_unread_messages(String::new())).len(), 1);
+    assert_eq!(bob.expire_messages(61), (1, 0));
 }
 
 #[test]
@@ -221,6 +255,16 @@ fn only_the_owner_sets_the_lifetime_of_a_group() {
     send_group_text(&parties, (&group, 1), 12, Some(None));
     assert_eq!(get_lifetime(), Some(HOUR_SECONDS));
     run_call(reader.client.list_inbox(0));
-    assert_eq!([0, 2, 61].map(|minutes| reader.expire_messages(minutes)), [(3, 0), (2, 0), (0, 0)]);
+    assert_eq!([0, 2, 61].map(|minutes| reader.expire_messages(minutes)), [(3, 0), (2, 0), (1, 0)]);
     assert_eq!(parties[0].expire_messages(61), (2, 0));
+}
+
+#[test]
+fn change_in_a_group_does_not_affect_a_text_that_was_written_without_it() {
+    let (parties, group) = create_group_members();
+    let owner = &parties[0];
+    owner.update(|records| records.change_timer_setting(group.id, Some(60)));
+    send_group_text(&parties, (&group, 1), 10, None);
+    assert_eq!(run_call(owner.client.list_inbox(0)).len(), 1);
+    assert_eq!(owner.expire_messages(1000), (1, 0));
 }
