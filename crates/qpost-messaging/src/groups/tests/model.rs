@@ -427,6 +427,12 @@ fn second_removal_is_pending_until_the_first_removed_writer_is_told() {
     [1080, 1081, 1292].into_iter().for_each(|seed| assert_eq!(list_violations(seed, None), BTreeSet::new()));
 }
 
+#[test]
+#[should_panic(expected = "W265")]
+fn rejected_text_of_a_writer_that_is_added_again_after_its_epoch_has_ended_is_not_shown_as_delivered() {
+    assert!(!list_violations(1588, None).contains(&Invariant::NoLoss), "W265");
+}
+
 /// If a change has outdated the seed of a rule, this searches for another and prints it.
 #[test]
 fn removing_any_rule_violates_an_invariant() {
