@@ -200,6 +200,32 @@ fn only_a_former_writer_gets_a_snapshot_once_it_is_unblocked() {
 }
 
 #[test]
+#[should_panic(expected = "W266")]
+fn successor_of_an_abandoned_text_is_shown_with_a_gap() {
+    let rng = &mut Rng::seed_from_u64(8);
+    let (group, mut outgoing) = (Group::create_group(ClientId(0), "desk".into(), rng), Outgoing::default());
+    let mut incoming = Incoming::default();
+    for index in 0..3 {
+        let id = outgoing.allocate_id(1000 * (index + 1), 0);
+        let sealed = seal_text(&group, id, "text", rng);
+        outgoing.handle_new_message(id, index, 0, &sealed);
+        let payload = outgoing.poll_group_payload(SubmissionId { round: index, ..SUBMISSION }, &[(id, sealed)].into());
+        // The cell of the second text fails.
+        if index != 1 {
+            let arrival = Arrival { round: index, row: index };
+            incoming.handle_group_payload(payload, None, arrival, |_| Ok::<_, ()>(None)).unwrap();
+        }
+    }
+    outgoing.handle_deletion(|index| index == 1);
+    outgoing.abandon_deleted_messages();
+    let watermark =
+        crate::Watermark { round: 100, retention_rounds: 10_000, lowest_pending_row: None, lowest_scheduled_row: None };
+    let shown_count = incoming.poll_group_messages(Some(watermark)).0.len();
+    assert!(shown_count > 0, "the first text is not shown");
+    assert!(shown_count == 2 || outgoing.has_queued_part(), "W266");
+}
+
+#[test]
 fn fuzz_notices_of_a_deviating_owner_cause_no_panic_and_no_membership() {
     let rng = &mut Rng::seed_from_u64(3);
     let mut owner = Group::create_group(ClientId(0), "desk".into(), rng);
