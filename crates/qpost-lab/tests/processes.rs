@@ -77,7 +77,9 @@ fn steady_repair_starts_with_a_newcomer_and_warm_caches() {
     assert!(get_maximum("established_servers", "ip_bytes") > get_maximum("established_servers", "socket_bytes"));
     let caches =
         (0..10).flat_map(|server| fs::read_dir(directory.join(format!("run/servers/{server}/dropbox/decoded"))));
-    assert!(caches.flatten().count() >= 1080);
+    // Each of the 1,080 chunks has one decoder, and the prefill leaves 16 of them uncached.
+    let chunks = std::collections::BTreeSet::from_iter(caches.flatten().map(|entry| entry.unwrap().file_name()));
+    assert!(chunks.len() >= 1080 - 16, "{} chunks are cached", chunks.len());
 }
 
 /// Kills the process when a test ends early.
