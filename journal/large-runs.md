@@ -13,3 +13,33 @@ deadlines there for that reason, and 1,000 servers need about 90 GB.
 | Load | Do 100 servers with 12,000 clients pass it? | Its processors were in use. |
 | Large | Do 60 s rounds hold for 1,000 servers and 50,000 clients, with 50 Mbit/s, 100 ms and 1% loss? | A round needs about 25,000 CPU seconds, and real TCP on lossy links. |
 | Reference | What do 500 servers and 5,000 clients cost on the reference links, and does a real power loss lose nothing? | CPU time depends on the packets of an MTU of 1,500, and a power loss needs separate kernels. |
+
+## Fan-out and load: no valid result
+
+Both ran at once for five rounds of 60 s, near 6809814c, on 38 machines of 8 cores. That took 39 core-hours.
+
+| run | servers per machine | result |
+|---|---|---|
+| Fan-out | 36 | Nothing committed. A machine's tunnel has one thread, which was 94% busy on the one that was inspected, and the hosts took up to half of the processor time. |
+| Load | 17 | Commits took 32, 67 and 86 s on machines that reached 95%. Polls were answered only in the first round. |
+
+Packing servers by processor time was the mistake: a tunnel's packet rate suffices for about five. The large run was not started, because neither had passed.
+
+## Reference
+
+Commit d3376aaf ran with 8 rounds of warm-up and 12 of workload. [performance.md](../docs/performance.md) has the figures. It took 240 core-hours, and was stopped in round 31 with one message
+unread, which the checker reports. A copy of that recipient's directory showed one cell waiting, 8 days before its expiry.
+
+**Wide lanes ended after three rounds.** They need 429 servers that are not light, which leaves 21 beside the 50 slow ones. By one server's log, 22 fast servers had
+been late for most layers of some attempt by the third round, and 23 to 39 later. Each counted for 8 rounds, and most of those attempts were polls of two layers.
+The one round with wide lanes, whole rows and no preparation took 19.2 MB on the median server, against about 21 with narrow lanes. A lag now needs three late steps, and
+counts for 2 rounds unless it repeats. Applied to that log by hand, that leaves about a dozen. **No run has confirmed it.**
+
+**The warm-up lowered the repair.** It had no churn, so some newcomers finished, and repair took 4.0 MB instead of the planned 6.3. That and the narrow lanes nearly cancel, so the
+distance of 5.7% between the plan and the measured mean does not validate the plan.
+
+**A power loss is much slower than killed processes were in 0.2.0**, whose rounds took 18 s. It closes no connection. The first stage waited 9.5 s for the silent servers, and
+three later steps 3 to 7 s each. In the next round every layer took 2 to 3 times as long as usual, and the polls took 90 s. When the servers returned,
+the first attempt failed after 54 s, and the clients' machines were 90% busy at times. The causes are not isolated.
+
+**The drain has a long tail.** 97% of the messages were read two rounds after the last send. The last ones were delivered around the power loss, and had left the densely scanned rows.

@@ -40,3 +40,5 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - `restart survey` found no server from a stale directory whose rendezvous name pointed to a running one (seen in a run).
 - After an unused restart order, `set-parameters` inherits its `--min-threshold`. t stayed, but nobody checked the bound in later invitations.
 - A client whose join a restart had discarded took about 50 rounds to join again (one run).
+- After a restart of the network, a client without a connection to its committee sent six polls and no cell in one round (one simulated seed). It does not depend on mail.
+- While 100 servers with 12,000 clients stalled on a saturated machine, its sockets grew from 450,000 to 1,100,000, and no recovery was seen (one run).
