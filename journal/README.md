@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, every option with its numbers, and what failed. Its figures are those of the commit that it names,
-and [docs/](../docs) describes today's product. Models wrote the code and these files, and did the tests and reviews. None of that is an audit.
+and [docs/](../docs) describes today's product. Many files end with the detailed rules that resulted. Models wrote the code and these files, and did the tests and reviews. None of that is an audit.
 
 [bugs/](bugs) has the cause and the fix of each bug, by its identifier.
 
@@ -107,6 +107,7 @@ and [docs/](../docs) describes today's product. Models wrote the code and these 
 - [A random scenario of overlapping restarts](overlapping-restarts.md)
 - [The checkpoint](checkpoint.md)
 - [Upgrading a network from 0.1.0](migration.md)
+- [What releases 0.1.0 to 0.3.0 changed](earlier-releases.md)
 
 ## Messages
 
@@ -143,5 +144,6 @@ and [docs/](../docs) describes today's product. Models wrote the code and these 
 - [Scenarios for the faults that the random ones missed](random-scenarios.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [Reviews of the invariants](invariant-review.md)
+- [What failures and attackers can still delay or reveal](delays.md)
 - [The code against its libraries](library-review.md)
 - [Suspected bugs that nobody has confirmed](open-leads.md)

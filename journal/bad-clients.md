@@ -1,7 +1,7 @@
 # Keeping a bad client from harming others
 
 Notation as in [reshare-checks.md](reshare-checks.md), with s the syndromes of a client's sharing: 250 at 500 servers. The
-rules are in [correction](../docs/protocol/correction.md) and [input selection](../docs/protocol/selection.md). Options
+rules are in [correction](../docs/protocol/correction.md) and [input selection](../docs/protocol/round.md#3-manifest). Options
 marked "on paper" were not built.
 
 ## The problem
@@ -123,3 +123,116 @@ most 62 of 19,998 honest polls were displaced, and the batches rose from about 1
   test profile. A budget of two searches per client lowers the calculated cost of 1,667 such clients from 23 to 3 s per attempt.
   Each of its four committees needs its own search, so a client that saves with all of them costs four times that.
 - A client that forces a correction is not penalized, since a cheating dealer could frame it.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Input selection
+
+A leader picks an attempt's *inputs*, which are submissions or fetches, from the servers' reports. Missing shares are
+[corrected](../docs/protocol/correction.md), so no input can cost a dealer or another input. Below, q is the input quorum or the poll quorum.
+
+### The work of one attempt
+
+Servers forward and report only the submissions in the attempt's *window*, and refuse a manifest with any other
+([window.rs](../crates/qpost-server/src/inputs/window.rs)). It follows from the ledger and the round, so no leader chooses it.
+
+| part of the window | content |
+|---|---|
+| Recent | The last 16 rounds of the newest 4 epochs. |
+| Backlog | The older rounds of up to 4 epochs, as many as fit a block: 476 with 6,250 mailboxes. |
+
+In a healthy network that is everything. Otherwise each commit moves the backlog's cursor on, from the oldest epoch to the newest
+and then back, whatever it has delivered. A stall of a day thus drains in about 7 commits. While over 8 epochs are open, the backlog skips those
+that only absent servers have not [released](../docs/protocol/ledger.md#closing). In every second round, one of its 4 epochs lies before the cursor:
+the oldest in every fourth round, the next in every eighth, and so on. Any other submission that misses its window waits for the
+older epochs to close, or for the next cycle.
+
+A key holder reports at most 3 submissions per mailbox in total, or down to 1.5 if one layer's messages would exceed 1 GiB. A member
+cuts its batch to its frame limit. Both keep the attempt's own round first. Clients then take turns, each with its oldest
+submission, and those that 10 commits have passed over come last, in a new order each round
+([priority.rs](../crates/qpost-server/src/entry/priority.rs)). An old submission is therefore always shuffled with those of the
+clients that are online.
+
+### The leader's choice
+
+The leader ignores the reports of servers that have received too little, as after a restart, and needs q others
+([selection.rs](../crates/qpost-server/src/inputs/selection.rs)). It selects an input if q of those servers hold it, and at
+most t lack it. The bound is 2t for a submission from before the last committed round, and for all inputs if over 5% would be
+omitted otherwise.
+
+The dealers are the servers that have every selected input, with the same nonces. If they are too few, the manifest
+names no dealers, and the attempt starts with a correction. A first attempt leaves out up to t dealers whose shares were corrected
+within 2,048 rounds, if q + t others remain.
+
+An invalid submission is rejected for good only if it fails the constraints, or does not decode although q + t dealers have a
+share. Any other stays pending, since a leader can choose dealers among which a saved submission fails.
+
+### A server's comparison
+
+A server counts the inputs that it holds and the manifest omits, and the selected inputs that it lacks
+([comparison.rs](../crates/qpost-server/src/inputs/comparison.rs)). Each count may reach 10% of those that it holds, but such
+an older submission may not be omitted at all.
+
+Beyond that, it asks all servers for their reports. It excuses an omitted input that more than t lack, or fewer than q hold, and a
+selected one that at most 3t lack. If a count still exceeds its limit, it refuses the manifest. Byzantine servers can change any
+count by t between two servers, so the bounds t, 2t and 3t protect an honest leader's manifest as long as q + t servers report.
+
+### Headers of fetches
+
+A report has the hash of all headers of fetches. If the hashes differ, the manifest names a pseudorandom *source*, which
+broadcasts its headers. A fetch that the source lacks is deferred. A server whose own header differs treats its share of that
+fetch as missing.
+
+### Procedure
+
+Every holder deals its shares in one layer. For an input that it lacks, it deals fresh random elements, and flags an *erasure* in
+the same message. The layer verifies the flags too, and they enter the transcript.
+
+The servers open 4 random combinations of each input's syndromes. For a sample of the inconsistent inputs they open all syndromes,
+which locate the wrong dealers. They test the other inputs without those dealers, and decode the ones that still fail. An input is
+*valid* if at least D + 1 + t dealers without an erasure pass a final test.
+
+Each dealer's *error*, the difference between what it dealt and the decoded polynomial, is then opened to that dealer alone. It
+subtracts the error, which also restores an erased share, and sets its shares of invalid inputs to zero. A dealer that still deals
+a wrong value afterwards is accused.
+
+An honest client's input thus decodes if D + 1 + t honest dealers hold it, whatever other clients send. With t Byzantine servers,
+another 18% of the key holders may lack a cell, or 10% a fetch.
+
+### Why Byzantine servers can neither alter nor learn an honest input
+
+Let f be an honest client's polynomial. At most t dealers and the leader are Byzantine. The argument grants them every error, also
+those of honest dealers.
+
+- **An honest dealer's error is zero unless it flags an erasure.** Its flags and shares travel in one authenticated message, and
+  the leader supplies none.
+- **A valid input is f.** Its D + 1 + t dealers lie on one polynomial of degree D, and D + 1 of them are honest. The test's coin
+  includes the server's own nonce. The reshare that follows is verified before any constraint is opened.
+- **Openings reveal only errors.** Each combines linear functions of the dealings that vanish on every polynomial of degree D. So
+  it follows from the errors and the Byzantine servers' own shares.
+- **Errors are independent of f.** A Byzantine server's error reveals at most its own share. An erasure's error is a fresh random
+  element minus the share. That element must be random, because it enters an opening's other coefficients through the functions of
+  other lanes.
+- **Forks change nothing.** A leader can give servers different dealers and coins, but the points above hold for each, and use no
+  mask that two transcripts could share. An honest dealer's erasure is one in every fork. Servers with different flags have
+  different transcripts, and ignore each other.
+
+### Cost
+
+This is what each of 500 servers sends to correct 5,000 inputs of 3 sharings each:
+
+```sh
+cargo test -p qpost-mpc --lib -- --ignored --nocapture measures_correction
+```
+
+| inconsistent inputs | MB |
+|---|---|
+| One, with 100 wrong shares | 1.7 |
+| All, at one dealer | 2.0 |
+| A third, with random shares | 13.7 |
+| All, with random shares | 25.6 |
+
+A cell has 10 sharings and a fetch 6. With those, the flags and the second reshare, a correction costs a calculated 3 MB at least,
+and about 30 MB at most.

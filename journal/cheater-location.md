@@ -108,3 +108,54 @@ in the last warm-up round, so part of the stall precedes the first message.
   need proofs, and so signed dealings on attempts after a dispute.
 
 [bad-clients.md](bad-clients.md) covers wrong shares and MACs of clients.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Locating a dealer
+
+A server accuses the sender of a malformed dealing, and of a wrong share of an opening. It does not accuse the sender of a wrong
+share of a layer's check, which may be the victim of a dealer.
+
+Instead, receivers exchange *digests*: for each dealer, a masked random combination of its sharings. A server accuses a dealer
+whose digests do not decode, or leave the server's own off the polynomial. Digests are sent only if more than (n + t) / 2 shares
+had one transcript, so each mask hides one combination.
+
+After a nonzero syndrome, the servers open all syndromes of one combination, accuse and remove the dealers that these locate, and
+test the rest. Locating e dealers needs at least e + t syndromes.
+
+### Robust attempts
+
+A leader makes its attempt *robust* after two failures in a row, or if more than t / 4 servers have open accusations. After every
+third failure it tries an ordinary one, because a robust attempt can fail from its own traffic.
+
+In a robust attempt, nearly all holders deal, and each signs its dealings. Corrections and long selectors have fewer lanes, so
+that their checks pass without t of the receivers.
+
+**Missing dealings.** The leader cannot tell a dealer that omits a dealing from a receiver that denies it. It therefore
+[relays](../crates/qpost-mpc/src/layer/relay.rs) the dealing, encrypted to a one-time key of the receiver. A receiver proves an
+invalid dealing by revealing that key. The leader drops a dealer whose answer is missing or invalid.
+
+**Wrong shares.** Each victim shows all servers up to two signed dealings that are off their dealers' polynomials. The receivers
+report again without those dealers, and a second check verifies the rest under a new coin. A leader that has seen no wrong share
+confirms its first decision instead. More than (n + t) / 2 servers must endorse that, so that the two outcomes exclude each other.
+
+### Exclusion
+
+An accusation opens a *dispute* on the ledger, which excludes neither server. A server in more than t disputes is *excluded* for
+16 rounds. That time doubles with each exclusion up to 1,024 rounds, and is reset after 4,096 rounds without one.
+
+An excluded server takes no part in attempts, and holds no key of a new epoch. It stays a member, votes, and serves its clients of
+open epochs. Each server logs the excluded set, so that the organizer can revoke.
+
+### Limits
+
+- If t servers send wrong shares of a check, progress needs 376 timely honest servers. With fewer, rounds wait until the others
+  are excluded.
+- A Byzantine leader can fail its attempt, and omissions convict nobody. So every round can need a third, robust attempt.
+- A robust attempt was measured at 48 s with 500 servers, when none of them deviated. Deviations add exchanges to it.
+- Byzantine servers can make the leader relay about 2t² dealings per layer. For a large layer at 20 Mbit/s, that exceeds its
+  timeout.
+- A server that restarts and enters the same attempt again deals twice. With a Byzantine leader, honest servers can then exclude
+  it for 16 rounds. That is the only case in which they accuse an honest one.

@@ -36,3 +36,26 @@ and upgraded. The read, delivered, saved and queued messages and a new one were 
 - Parameters, orders and chain elements keep their signed bytes, since nobody can sign them again.
 - The checkpoint signs the hash of the current state's encoding. A later release that changes it must still replay that hash.
 - A locked old block is tested only by the application's verdicts, and no stored network was built to have one.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### The checkpoint
+
+A network whose genesis a release up to 0.3.0 signed starts under that release's rules, which
+[`qpost-legacy`](../crates/qpost-legacy/README.md) keeps. Servers stop at different heights, and may be locked on an old block, so
+none converts its state alone. They propose and endorse only one block, the *checkpoint*, and sign the hash of the
+[imported state](../crates/qpost-server/src/ledger/checkpoint/import.rs) with it. Until then they run no round and serve no client.
+Members and t stay, so the organizer signs nothing. A new network has no checkpoint.
+
+| what is unfinished | how it continues |
+|---|---|
+| A locked block | Old blocks stay valid until the checkpoint. |
+| The chain | Its signer set and pending statement stay. Clients, invitations and monitors follow it as before. |
+| Open epochs | They keep their encoding, hash and lanes, and their saved submissions are shuffled. They accept no new request, and a new epoch starts within 2 rounds. |
+| The latest commit, and a re-encoding | They continue as they are. |
+| The dropbox of 0.1.0 | It is cut into rows of 12, in which each cell keeps its index, and is then re-encoded. |
+| A shuffle of 0.1.0 without its commit | The next attempt [completes it](../crates/qpost-mpc/src/shuffle/released.rs). |
+| A late server | It replays the blocks, or takes a snapshot, whose certified base state may precede the checkpoint. |
+| A ledger without a quorum | A survey reports the imported state, and a restart continues from that. An unused order of an earlier release is void. |

@@ -53,3 +53,25 @@ With 10,000 messages from 500 senders, `inbox --json` took 1.40, 1.38 and 1.54 s
 escaping the output once gave 0.20, 0.21 and 0.21 s in alternating runs. The three changes were not timed separately.
 
 `search` still takes 4.1 s for 100,000 messages. More than half of that decrypts data, since it looks up each message through a page cache of 128 KiB.
+
+## The page's sessions
+
+This describes commit e3cc622f.
+
+### The web page
+
+Until the client runs, `qpost open` serves a setup page on another port. Its link has an AES-GCM key, under which each request and response is
+encrypted, so a program that takes the port later gets no invitation or passphrase from that page. A reload loads that program's own page, which could ask for them.
+
+A link has only a login code, which works once, for five minutes. The page exchanges it for the token. At the first failed request
+it drops the token and hides all messages, since another program may have the port. For 7 days it can get the next token, encrypted with AES-GCM under its
+session key, which is never sent again. After a passphrase change that also takes the page's X25519 private key, which no file of the
+client has. The store keeps the public keys of the latest 64 sessions. A change ends the others at the client's next start, as it does
+a session that began on a full disk, or in a browser without X25519.
+
+The page creates only text nodes, under a strict Content-Security-Policy. It saves a file as plain bytes, and on request shows it as
+an image if its first bytes are those of a JPEG, PNG, GIF or WebP. It uses no cookies, cache, spell checking or
+translation, and its title and URL name nobody.
+
+`qpost web --open` passes the link in `login.html` in the client's directory, which only the owner can read. If the browser's
+sandbox hides that file, paste the link.

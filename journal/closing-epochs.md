@@ -94,3 +94,53 @@ later ones stay open too, and:
 - the period has over 1,024 scheduled epochs, or is longer than 32 days;
 - over 60 epochs in it start for orders, changes of t or mass departures; or
 - the network is about a tenth larger than 500 servers and 5,000 clients.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Epochs
+
+An [epoch](../crates/qpost-protocol/src/epoch.rs) fixes t, the lanes, the parameters, a coin, and the active members as key
+holders. A new one starts after `epoch_rounds`, when 10% of the key holders are unusable or new, when t, k or the parameters
+change, when a key holder is revoked, or when a committee can no longer save. An epoch lasts at least 2 rounds, or 1 if too few of its key holders are active, and accepts
+requests through the third round of its successor. A member saves no submission if it lacks its key of the epoch, or if fewer members
+than the input quorum have theirs.
+
+A rate limit keeps Byzantine servers from reaching the limits on open epochs. Among open epochs, it allows 64 at once, and then
+one per 48 minutes. It never delays an epoch for `epoch_rounds`, a change of t or an order, nor the successor of one that honest
+members alone cannot use. The last epoch before a delay includes the inactive members, so that a leader cannot leave honest
+servers out for that long.
+
+From 992 open epochs, or 31/32 of their size limit, an epoch is replaced only for an order, a change of t, or if it is unusable.
+
+### Closing
+
+A superseded epoch stays *open*, with its keys, while a saved and valid submission of it can be pending
+([closing.rs](../crates/qpost-server/src/ledger/closing.rs)). A round is *overdue* once the latest 10 commits are all of that
+round or later ones.
+
+A key holder *releases* the epoch once the successor is 5 rounds old, it stores no deliverable submission of it as a committee
+member, and each pending one that it has verified is overdue. A commit closes the epoch in any of these cases:
+
+| condition | reason |
+|---|---|
+| Every committee has fewer than 7 members that have neither released it nor been revoked. | Nothing can be reconstructed. This is the usual case, after 6 rounds. |
+| Fewer key holders than the input quorum are not revoked. | Nothing can be shuffled. |
+| A retention period of commits, and at least 1,440, have followed it. | The absent servers count as gone. |
+
+No size limit closes an epoch. A snapshot must fit its frame of 128 MiB, so servers refuse submissions while over 32 open epochs and
+their outcomes exceed about 91 MiB.
+
+### Undeliverable submissions
+
+A submission that was never saved, or that most key holders cannot open, would keep its epoch open. A key holder therefore reports
+one to its committee if the pieces cannot reconstruct it, whatever the silent members hold
+([undeliverable.rs](../crates/qpost-server/src/entry/undeliverable.rs)). It reports none that it has verified, or whose search
+it has cut short. After more than t reports, a member no longer waits for that submission, but forwards it until the epoch closes.
+
+### Restricted keys
+
+If an epoch is still open 8 rounds after its successor starts, a key holder erases its epoch key, and keeps only the link keys
+that it can still need ([retention.rs](../crates/qpost-server/src/entry/retention.rs)). Those belong to clients with a
+committee in which 7 members are silent or hold a pending submission. An epoch key that a more recent epoch uses stays whole.

@@ -48,3 +48,52 @@ crashes or cannot write before it records the notice. Copies with different comm
 
 The median of any 7 answers let 4 members set a client's clock by delaying the others. The offset now moves only as far as a majority
 of all who were asked agree. The survey after a time mismatch had the same flaw, and uses the same rule.
+
+## The rules and their argument
+
+This describes commit e3cc622f.
+
+### Procedure
+
+Each report has a digest of the nonces of all inputs that the server holds. The manifest names one digest, and only servers with
+that digest are dealers. A server refuses a manifest that names it as a dealer with another digest.
+
+If a [correction](../docs/protocol/correction.md) includes other holders, each deals its nonces together with its shares, and the servers first
+test that they are equal ([nonces.rs](../crates/qpost-mpc/src/correction/nonces.rs)). If they are not, the servers discard the
+dealt shares, and correct the nonces, each of which needs t + 1 dealers. A holder with another nonce erases its share, and the
+correction starts again.
+
+A sharing that a dealer quorum holds is thus used. If neither has one, the cell stays pending, or the fetch is deferred. A client
+with one sharing is not harmed, since its nonce decodes if t + 1 honest holders have it. A conflict, which a Byzantine dealer can
+also cause, about doubles the correction's exchanges.
+
+The test also opens the nonces themselves. After any correction, every honest dealer thus has the nonce of each sharing that it deals,
+and the [cell identifiers](../docs/protocol/round.md#4-validate-and-shuffle) are exact.
+
+### Why nothing leaks
+
+The t Byzantine servers may include the whole entry committee and the leader. A server accepts dealings only under its own
+transcript, so it suffices that all honest dealers under one transcript deal the same sharing.
+
+- Named dealers have each checked the manifest's one digest against the shares that they deal.
+- If the test of the nonces passes, they are equal: nonces and shares travel in one message, and the coin is drawn afterwards.
+- If it fails, only functions of public nonces are opened. One of a corrected nonce's t + 1 dealers is honest, so every honest
+  holder obtains the same nonce.
+- Forks and retries can use different sharings. But no opening combines two transcripts, a holder keeps no corrected share after
+  an attempt, and only one attempt is committed.
+- A holder pads its reply under its own nonce, at most once per round.
+
+[copied_clients.rs](../crates/qpost-server/tests/network/copied_clients.rs) tests this with a member that mixes two sharings.
+
+### Confirmations
+
+The MACs also bind a [confirmation](../crates/qpost-protocol/src/confirmation.rs), which lists the client's latest 32 committed
+submissions, of any age, and their [cell identifiers](../docs/protocol/round.md#4-validate-and-shuffle). A cell with the listed identifier is
+delivered. The entry committee is never asked, because a coalition can hold it. Key holders do not send the confirmation: the gateway
+takes it from its own ledger, once that has the commit which the reply names.
+
+If the confirmation shows that a submission was rejected or voided, or that its round is [overdue](../docs/protocol/ledger.md#closing), the client
+resends the cell through its next committee. It also resends the oldest of 32 submissions without an outcome.
+
+Another identifier shows that a copy of the client has used the round, and the client resends its mail. A gateway that gets two
+fetches of one client and round, or has verified two sharings of its submission, also tells both copies, and each resends at once.

@@ -85,3 +85,67 @@ The busiest server was the mean plus 12%. The plan now divides dealings among th
 That margin, the ledger's bytes and the connections' are **fitted** to the second run above, so agreement with it validates nothing. The 1.2 decodings per
 departure are an estimate: the 60 simulated servers, which are replaced at once, need about 1.1. Before the fit, the plan's mean was 4% below that run's. Half of the gap
 was replies, of which servers sent 12% more than planned. Lost packets were not part of it.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Repair
+
+Pass the repair topic's messages to `RepairHandle::deliver_message`, publish the ledger's `RepairView`, and run `run_repair`.
+The unit is a *chunk* of k rows, of which a share has 54 KB in every code. A *span* is the missing part of a chunk. A server takes up
+to 256 spans at a time, newest first:
+
+1. It asks random members which spans they hold. A span with fewer than k + t holders is retried later.
+2. It asks each chunk's decoder for its own share. A decoder downloads k shares once, verifies them, and caches the result. It takes them
+   from the holders that claim the least total upload in the last 16 rounds, which evens out the servers' traffic. For half a round after a server
+   has connected to a quorum, it skips the chunks whose first decoder is not connected yet.
+3. It draws a random challenge, and collects the members' fingerprints of their shares. These form codewords of the same code.
+   Once k + t of them agree, they determine the fingerprint of the server's own share. One fingerprint covers the whole batch. If that
+   fails, each span gets its own, for the next 60 rounds.
+4. It stores the shares that match. A server that sent a wrong share or fingerprint is not asked for 60 rounds.
+
+With at most t faulty members, a wrong share passes step 3 with probability 2^-60. Each step ends with its quorum, and a server that
+has left a request unanswered is asked last until it responds. So are the servers with the slowest links, except as owners. Between a round's deadline and its
+commit only the newest rows are requested, and one batch of others every 2 rounds.
+
+| limit | chunks per round |
+|---|---|
+| download, R | 70, or (1 + k / n) / 55 of the retained chunks if that is more. The newest 64 never wait. |
+| download of rows that under 80% of the members hold, or of a code on which polls wait | 4R. The server's own decoding still counts against R. |
+| any download | What half of the server's link carries. A batch is requested at the link's rate. |
+| stored shares that a decoder downloads, except to re-encode | 40, or R / 32 if that is more. For 16 commits after receiving a slot, up to 3R / 4, and nR / 40 for all such members together. Beyond it the decoder answers that it is busy. |
+| upload to all peers | 4R |
+| upload to one peer | 16R / n, and at least 16. The peer that has used least is served first. |
+
+### Decoders
+
+The ledger has 32 to 64 *slots* per member, and a chunk's index selects one. The slot's *owner* is the chunk's first decoder. Rendezvous hashing
+ranks three spare ones, and if all fail, the server decodes the span itself.
+
+Each commit gives the slots of former members to the members with the fewest, which are usually newcomers. Other slots move only while a member has
+3% more than the even share, and then one in 256 per commit. Absent members keep their slots.
+
+| the owner | the requester |
+|---|---|
+| Refuses, because of its traffic limit or a link that carries under R / 4 | Asks a spare decoder. |
+| Is down, silent or busy | Postpones the chunk once, for 16 rounds or until no other batch is left. It then asks the owner and the spare decoders. |
+| Is excluded, or has missed 5 commits | Postpones nothing. The same holds for the newest 64 chunks, rows that under 80% of the members hold, and re-encoding. |
+
+### Re-encoding
+
+Re-encoding is the repair of the target code from another stored code, which may be one of 0.1.0. A decoder's k shares determine
+all cells, so it computes a share in any code. Fingerprints then combine blocks that hold whole stripes of both codes, so those of
+the old code determine those of the new one, and step 3 stays the same.
+
+All servers re-encode at once, so each starts every 4,096 chunks at another one. The ledger decides when polls switch and when the
+old code is deleted.
+
+### Limits
+
+- A row that fewer than k + t reachable members hold is not repaired, although k would determine it.
+- The first newcomer after a time without churn finds the caches cold. By the decoding limit, 4.2 million rows at 500 servers then take it
+  at least 3.5 hours instead of one. A 5 Mbit/s link needs 3 hours for them.
+- Each repaired chunk is read by over k + t servers for its fingerprints. At 500 servers and 10% churn an hour, each reads 27% of its store per minute.
+- Servers that return together all ask the same decoder for each missed chunk, which sends 54 KB to each.
+- Corruption is found when a poll or another server's repair reads the row. There is no background scrub.

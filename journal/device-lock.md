@@ -48,3 +48,85 @@ Every message carries its writer's setting, so in a group any writer could have 
 
 Removing the whole directory would destroy a home directory in which somebody has run `client init --dir .`. A wipe removes a list of
 names, and a test fails if a crate names a file that the list lacks.
+
+## The behavior in detail
+
+This describes commit e3cc622f.
+
+### Lock
+
+```sh
+qpost client lock --dir client                    # the padlock on the page
+qpost client unlock --dir client
+qpost client lock --dir client --after-idle 5m    # or off; "Protect this device" on the page
+qpost client lock --dir client --stop             # also ends the client
+```
+
+A lock needs a [passphrase](../docs/device.md#passphrase). It closes the page, the commands and the API until you enter that. Each open page
+drops all that it had loaded, within a second if it is visible, and otherwise within a minute or when you return to it. Mail is sent,
+received, confirmed and erased as before. The rounds never learn of the lock, so neither do the servers or your contacts.
+
+The idle time restarts at a key, a click or a scroll on the page, and at the start of each command. Polling and arriving mail do not
+restart it, and the time for which the device sleeps counts. It is off by default, and is kept across starts and in backups.
+
+### What a locked, running device still reveals
+
+| to whoever | it reveals |
+|---|---|
+| Sees the page, or runs `qpost` | That the client runs and is locked, and its idle time. No name, text, file, count or state. They can stop or wipe it. |
+| Also has a shell under your account | What a [stopped client's files](../docs/device.md#what-a-seized-device-reveals) do: the network, the names of all its clients, and the approximate sizes of the store and of your list of contacts. The client's arguments, such as a proxy's address, and its log. |
+| Watches those files for some time | **When mail leaves or arrives**, roughly how much, and whether it concerns the same contact as before, since only mail changes `conversations.key`. Not who that is. |
+| Lists its connections | The proxy, or else the servers that it uses. Those narrow down which client it is, and each of them knows its name. |
+| Guesses the passphrase | Everything, once a guess is right. The client checks one per second, but a copy of `identity.key` can be attacked at any speed. |
+| Finds `QPOST_PASSPHRASE`, or the file of `QPOST_PASSPHRASE_FILE` | Everything. Do not use either on a device that you lock. |
+| Is its administrator, or reads its memory, swap or hibernation file | **Everything**, because a client that sends and receives has its keys in memory. On Linux, other programs of your account and core dumps cannot read that memory. On other systems they can. |
+| Can leave a program on it, and returns it | Everything from your next unlock on |
+
+A lock does not reach what is outside the client: a terminal's scrollback and history, saved files, the originals of your photos,
+backups, the invitation, the clipboard, or freed memory of the browser. Replacing `identity.key`, also with an earlier one, unlocks nothing.
+
+### Disappearing messages
+
+```sh
+qpost disappear --dir client "Ben Okafor" 8h      # 10s or more, or off; the stopwatch on the page
+```
+
+Later messages and files of that conversation are deleted at both ends. Either of you can change the time. Each change is a message,
+and the other's client marks it. A message keeps the time that its writer's client had, so a change affects neither earlier messages
+nor those written before it reaches the writer. In a group (`--group`), only the owner sets the time,
+and a newcomer learns it from the owner's next text. A member's client can still send texts that stay. Announcements do not disappear.
+
+| copy | its time starts |
+|---|---|
+| The sender's | When it is delivered |
+| The recipient's | When the page has its end on the screen, or `inbox` or the API's inbox lists it. With a file, only a showing or saving after the file is complete counts. **Mark all as read** starts no time. |
+
+**A message therefore stays while it is undelivered or has not been shown**, and so does one whose file never completes. None is lost unseen.
+
+A running client erases a message within a second of its time, also while it is locked or offline. A stopped one does so at the next
+command, start or restore, and until then the passphrase opens the message. On a full disk it can stay until there is space.
+
+The time does not reach messages in a backup, saved files, a conversation's [opening cells](../docs/device.md#what-a-seized-device-reveals), a group's cells, or a contact who
+keeps a copy. **Each of your two newest backups, with its passphrase, also decrypts the recorded cells of messages that arrive later**,
+even after they have disappeared. [`forget-backups`](../docs/device.md#what-a-backup-can-read) ends that. A client that was restored keeps its backup's key until it has read the waiting mail, and until then that key
+decrypts the recorded cells of messages that have disappeared since the restore.
+
+## The speed of files and erasure
+
+These are medians of three to five runs through a daemon with a passphrase, and one run of the wipe. They come from an optimized build on a
+heavily loaded machine, with the directory in memory, so they omit the disk's flushes. The page's include the browser's automation.
+
+| 10 messages, and 50,000 | command | API | page |
+|---|---|---|---|
+| Queue a file of 512 KiB | 78, 117 | 64, 93 | 203, 386 |
+| Reduce and queue a photo of 12 megapixels | 672, 738 | | |
+| Save a file of 512 KiB | 32, 28 | 11, 11 | 88, 49 |
+| List the newest 20 messages | 46, 226 | 3, 3 | |
+| The same, only unread ones | 42, 262 | 5, 41 | |
+| Delete one message | 26, 29 | 3, 16 | 140, 321 |
+| Set the time of disappearing | 37, 66 | | |
+| Lock | 24, 17 | 4, 5 | 267, 278 |
+| Unlock | 268, 236 | 224, 241 | 354, 835 |
+| Wipe, until the daemon has ended and the directory is gone | 1,549, 1,642 | | |
+
+A deletion, and each expiry, encrypts the rest of its conversation again: 93 ms with 2,000 sent messages. `inbox` also checks each contact for notices.

@@ -144,3 +144,66 @@ inner key unique too were rejected on paper:
 | Salt the chain key at each start | A run whose only cell is not saved breaks the chain, so a later saved message would need its sender online again. |
 | Let Olm encrypt only a deterministic content key, and salt that | It needs about 40 more bytes, and a full cell has 3 to spare. A content key of 15 bytes would nearly fit, and lowers the key size to 120 bits. |
 | Salt each message key in a ratchet written here | It fits, but replaces a maintained library by unreviewed code. |
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### The envelope
+
+Each direction of a pair has a static *pair key*, derived from the Diffie-Hellman point of the two message keys
+([envelope.rs](../crates/qpost-messaging/src/envelope.rs)).
+
+| elements | content |
+|---|---|
+| 1 | The *mask* of the cell's [table entry](../docs/protocol/sender-table.md#the-table), which is published as 0 |
+| 1,120 | The Elligator representative of an ephemeral ristretto255 key, and a ChaCha20-Poly1305 ciphertext: 4,340 bytes at 31 bits per element |
+| 1 | The entry's *tag*, which is published as 1 |
+
+The content is `encode((2, sender, frame))`, padded with zeros to 4,276 bytes. The 2 is the version, and the frame is a ratchet
+message or a session request. A keyed BLAKE3 under the pair key, cut to 16 bytes, authenticates the representative and the
+content. Authenticator and content are encrypted with a zero nonce, under a key from the ephemeral key and the recipient's message
+key. The sender draws a new ephemeral key if a packed element would equal p.
+
+The recipient decrypts with its own key alone, and then verifies the named sender. A client builds a dummy with the same code, for
+a random key whose secret nobody has.
+
+### The ratchet
+
+Ratchet messages are those of Olm version 1 ([ratchet.rs](../crates/qpost-messaging/src/conversation/ratchet.rs)). Olm's handshake
+is not used: a session's root key and first prekey derive from the pair key. Its first chain therefore has
+[no forward secrecy](../docs/device.md#what-a-seized-device-reveals).
+
+A cell that is not confirmed as delivered is retried with the same ratchet message in a new envelope, so refusals use no message
+keys. It is encrypted again only if its content has changed, a cell of the peer has arrived, or 32 rounds have passed without a
+retry.
+
+A recipient decrypts cells in any order. A session keeps 256 receiving chains and 16,384 skipped keys, and one message can skip
+262,144. A cell waits for earlier rows only if it would skip over 1,024 keys or fill half of that store, or if it starts a run of
+its sender, which may follow a restore. Unless it repeats a serial number, the latter waits only for the polls of dense rows.
+
+If decryption fails, the recipient sends a *session request* with a one-time prekey, at most once in 16 rounds. The sender then
+starts a new session, and resends every message that has no receipt. A backup keeps a pending request.
+
+### Which keys are answered
+
+A ratchet key or prekey decrypts one answer, and is then erased. Each states the round in which it was first sent, and a request that names a
+further session has a new prekey. A client starts or resumes sending in a session only for a key that is not older than its two limits
+([key_ages.rs](../crates/qpost-messaging/src/conversation/key_ages.rs)):
+
+| limit | reason |
+|---|---|
+| The first round in which it could send after its latest restore | Its original may have answered an older key. |
+| The round after the contact's latest answered prekey | The contact may have lost an older key. |
+
+A client's own keys are never older than its limits. So the newer of two keys can always be answered, and the ratchet advances at the next exchange.
+Up to 4 sessions per contact can send, and 16 more keep their receiving keys. An unanswered prekey is erased two retention periods after its request has ended.
+
+### Repeated keys
+
+[Restores and plain copies](../docs/protocol/backups.md) repeat no key. A disk that is rolled back in place can encrypt different plaintexts under one
+Olm key and IV. Servers see only envelopes, whose keys are fresh. Someone with the recipient's static key sees the Olm ciphertexts, but each
+plaintext starts with a random [frame key](../docs/protocol/backups.md#backup-keys), which makes them CBC with a random IV.
+
+To decrypt both cells, a recipient keeps its ratchet from before each of the latest 16 receiving chains. Those states
+decrypt only cells since the last deletion in that conversation, which erases them. The key of a resend of a deleted message is erased from each.

@@ -74,3 +74,57 @@ At 500 servers and 5,000 clients, the plan falls by 2.2 MB.
 - A submission that needs a completion is saved up to 0.05 rounds later.
 - A client on a slow link has no time to ask for one, so its submissions cost as much as before.
 - Byzantine members that alternate between answering and not can cause a completion in every other round.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### 1. Submit
+
+The client erasure-codes all parts among its committee, so that any 7 of the 15 members reconstruct them. Secrecy rests on the
+link keys alone.
+
+It sends the parts to one member, its gateway, and sends every member the digest of that member's share. The gateway computes and
+distributes the shares. A member whose share matches the digest fsyncs it, and then acknowledges. **Eleven acknowledgements save
+the submission.** After 0.1 rounds, the client itself sends the share to each member that has not answered, so a bad gateway costs
+bytes but not the round. It reports the cell as saved once all members have answered, or else at the end of the round.
+
+From t = 5, the honest members among those eleven can be fewer than 7. A member then stores a *graded share*: as many shares as its
+*grade*, of which any 7 of any members suffice ([grades.rs](../crates/qpost-protocol/src/submission/grades.rs)). The submission is
+saved once the acknowledgements of one grade or higher cover 7 shares without t of them, or without 10 from t = 10 on:
+
+| grade | acknowledgements at t = 5 | from t = 10 | uploads that the gateway relays to 14 members |
+|---|---|---|---|
+| 2 | 11 | 14 | 4 |
+| 3 | 11 | 13 | 6 |
+| 4 | 11 | 12 | 8 |
+| 7 | 11 | 11 | 14 |
+
+The client chooses the lowest grade for the members that are connected, and acknowledged its previous submission in time. On a slow
+link it chooses 7. If 11 members have acknowledged after 0.05 rounds, and that has not saved the submission, the gateway *completes* the
+shares to grade 7. If fewer have acknowledged after 0.1 rounds, or a completion has not saved it within 0.1 rounds, the client sends
+the upload to two more gateways instead of sending shares. They relay the current grade, and complete it likewise.
+
+A member [refuses](../crates/qpost-server/src/entry/submit.rs) a submission for a wrong round or epoch, a second one for a
+round, and a fourth uncommitted one. It also refuses while storage is full, or while it is catching up, leaving or unable to
+write. The client queues an unsaved cell again, and moves to its next committee unless the cause was a backlog or full storage. A
+resent cell gets a new envelope.
+
+### 2. Forward
+
+A submission's gateway sends each key holder its part, and every member lists the submissions that it has saved. A holder
+considers a submission once 7 members of one committee list it. If it has no part with a valid MAC, it asks those members for
+*pieces*: their code shares of its part. For older pending submissions, members send pieces unasked. They forward a client's
+newest 6 in every round, and others in every eighth, which bounds the cost of junk.
+
+The holder interpolates 7 pieces, and verifies the MAC. If that fails, it removes wrong pieces by decoding, and then searches the
+subsets of 7. It always tries the 330 subsets of the first 11 pieces, and the other 6,105 while the attempt's budget of 131,072
+lasts. It *refutes* a submission that fails although it has enough pieces to reconstruct an honest client's.
+
+If a commit has omitted a submission, members send the pieces of their whole graded shares, until it is overdue. A holder considers
+those, or a gateway's part, once 11 - t members list the submission, and at least one, unless its client is revoked or storage is full
+([grades.rs](../crates/qpost-server/src/entry/grades.rs)). It tries the at most 1,940 sets of one to four members, without a
+budget. Only a set whose surplus pieces agree costs an interpolation and a MAC.
+
+A holder keeps each verified share in memory until the submission is final, up to 32 per client, so a committee cannot withdraw
+it.

@@ -63,3 +63,38 @@ Fifteen parts were disabled one at a time, and each time a test failed.
 ## Cost
 
 The ledger now waits whenever at most half of the members run with a recorded incarnation. With 4 members, 1 wiped and 1 down suffice for that.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Incarnations
+
+A server that has lost its consensus log draws a new [incarnation](../crates/qpost-consensus/README.md#incarnations). Its votes are
+provisional until the ledger records that, and each quorum needs the recorded votes of over half of the members
+([incarnations.rs](../crates/qpost-server/src/ledger/incarnations.rs)).
+
+| subject | rule |
+|---|---|
+| Recording | A key announcement or a join names the incarnation and its recorded predecessor. A member can change it 4 times at once, and then every 10 rounds. |
+| Epoch keys | The change lists the keys on the disk, unless they exceed 32. The server then counts as a holder of exactly those superseded epochs. |
+| Polls | The server lacks its earlier [endorsements](../docs/protocol/reading.md), so it endorses only the polls of rounds after the change. |
+| Restart | It records the incarnation that each founder has reported in the survey. Only that ends the wait once half of the members are wiped. |
+| Chain keys | A wipe destroys them. If 2 of 5, 4 of 10 or 200 of 500 signers are wiped before a [handover](../docs/protocol/chain.md), the ledger still decides joins and orders, but certifies no epoch until a restart. |
+
+### Incarnations
+
+An *incarnation* identifies one write-ahead log of a key. `initialize_log` creates the first. The server starts an empty log with a
+random incarnation if its log is missing, is damaged at the undecided height, cannot be replayed, or lacks a vote that a peer shows.
+
+A vote is *recorded* if the application has recorded its signer's incarnation before that height, and *provisional* otherwise. The
+signed bytes state which. **A quorum needs the votes of over two thirds of the validators, and recorded votes of over half.** That holds
+for polkas, decisions and fetched certificates. Two quorums thus share a validator that has lost no vote.
+
+A server casts provisional votes only after the stall timeout.
+
+| validators | decide with | wait with |
+|---|---|---|
+| 5 | 2 wiped, or 1 wiped and 1 down | 3 wiped |
+| 10 | 4 wiped, or 1 wiped and 3 down | 5 wiped |
+| 500 | 249 wiped, or 100 wiped and 149 down | 250 wiped |

@@ -205,7 +205,7 @@ These findings ended as limits, wholly or in part. The code does not prevent the
 | | invariant | finding | fix | test |
 |---|---|---|---|---|
 | M1 | 1, 4 | **t dealers could alter an honest cell, and the validation then opened its recipient.** An honest holder that lacked a share counted as a correct dealer, although its error had been opened. It needed one delayed holder and at most 450 dealers, and exposed up to 50 cells per attempt. | A missing share is a [declared erasure](../docs/protocol/correction.md), which never counts. | `dealers_cannot_alter_an_input_that_an_honest_holder_lacks` |
-| M2 | 1 | **Two sharings of one input, mixed at the holders, opened their difference**: the polled rows, or the recipient. Four committee members could cause them by shifting the client's clock. A restored or copied client could too. | A client never prepares a round twice. Servers [reduce each input to one nonce](../docs/protocol/copies.md) before they open a syndrome. | `entry_committee_that_moves_the_clock_back_gets_no_second_sharing_of_a_round`, `member_that_mixes_two_sharings_gets_no_nonzero_syndrome`, `second_sharing_is_erased_before_any_syndrome_is_opened` |
+| M2 | 1 | **Two sharings of one input, mixed at the holders, opened their difference**: the polled rows, or the recipient. Four committee members could cause them by shifting the client's clock. A restored or copied client could too. | A client never prepares a round twice. Servers [reduce each input to one nonce](../docs/protocol/correction.md#two-sharings-of-one-input) before they open a syndrome. | `entry_committee_that_moves_the_clock_back_gets_no_second_sharing_of_a_round`, `member_that_mixes_two_sharings_gets_no_nonzero_syndrome`, `second_sharing_is_erased_before_any_syndrome_is_opened` |
 | M3 | 6 | E had returned for an epoch without honest submissions. 60 million reported bits took 3.0 GB and 20 s. | The nonempty reports must be a quorum first. | `invented_inputs_of_an_empty_epoch_are_no_candidates` |
 | M4 | 1, 4 | **Two coins removed the random factor of the syndrome check.** C's majority applied only after the shares were sent. From a round's third attempt, that exposed the input block of each published cell. | Every degree check needs that majority. | Removed with the masked syndromes |
 | M5 | none | With one honest holder that lacked inputs, cheaters could shrink a round to one honest cell. | Servers refuse a seal that loses over half. Only a refutation by over t holders blames the client. | `rejections_of_honest_inputs_count_as_ambiguous`. The bound of half and its test have since been removed. |

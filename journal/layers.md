@@ -1,7 +1,7 @@
 # Rounds that wait only for quorums
 
 Notation as in [reshare-checks.md](reshare-checks.md). The rules are in [computation](../docs/protocol/computation.md) and
-[disputes](../docs/protocol/disputes.md).
+[disputes](../docs/protocol/computation.md#disputes).
 
 ## The problem
 
@@ -130,4 +130,83 @@ each commit so that only one poll attempt fits, clients read in one round of thr
 
 ## Limits
 
-[Disputes](../docs/protocol/disputes.md) lists what Byzantine servers can still do. [Real links](real-links.md) has the runs on separate machines, and their open failure.
+[Disputes](../docs/protocol/computation.md#disputes) lists what Byzantine servers can still do. [Real links](real-links.md) has the runs on separate machines, and their open failure.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Attempts
+
+A server enters an attempt at its start time, after its previous attempt has failed, or once more than t
+servers are in a later one ([attempt/](../crates/qpost-server/src/attempt/mod.rs)). It announces that it is ready, and waits
+for a quorum. It ignores attempts that are over 2 rounds ahead of both its clock and its latest block. If its own clock is set back
+by 2 rounds, it restarts its tasks from the disk, as after a crash.
+
+Members are ranked by a hash, slow ones last. Each server reports what it holds to the best-ranked ready server, and skips one
+that leaves or stays silent. With a quorum of reports, that leader broadcasts the manifest, whose participants are all ready
+servers. A server continues if the manifest includes itself and a quorum, and passes the pipeline's checks.
+
+A round has at most four attempts. A retry has another leader, and after two failures in a row it is
+robust.
+
+A server is *slow* if its announced link rate is below half of the median, or if it was often late or paused in an attempt of the
+last 2 rounds, or 8 if that has repeated. Up to t slow servers are *light*, and get less work.
+
+### Timeouts
+
+Once a quorum has answered, a server waits only a short *straggler timeout* for the rest (0.6 s). After 3 s without progress,
+counted from when the links could have carried the exchange, it votes to end the attempt. A majority of votes and departures ends
+it, and so does the vote of a leader that cannot decide. An attempt lasts at most two rounds, and a retry four. Timeouts scale
+with the round, and count ticks, so that a paused process does not time out when it resumes.
+
+A shuffle also gets the time that its bytes need on the announced links. A transfer of over 0.65 rounds raises the later timeouts of
+its attempt. After a shuffle of over 4 rounds, the next one waits half as long, and at least 4, so that clients can read.
+
+A message that is late while most others have arrived is [pulled](../crates/qpost-net/README.md#relays) through two random
+peers, from the third tick of a wait on. While a server's link is busy, it does not pull, deal as a reserve or vote, since each would worsen a congestion. Shuffles
+and the ledger have priority over rows, polls and preparations, and those over replies and repair.
+
+### Overload
+
+A server is *overloaded* while its [pulls are paused](../crates/qpost-net/README.md#relays), which needs late records of over
+a third of its peers, on more paths than a fifth of the servers can be on. It is *saturated* if its latest shuffle also took over a round.
+An overloaded server avoids every reaction that would lengthen the queues
+([overload.rs](../crates/qpost-server/src/attempt/overload.rs)).
+
+| work | under overload |
+|---|---|
+| The steps of attempts and of consensus | Their timeouts are 4 times as long. |
+| Reports to a layer's leader | They are updated at a quarter of the usual rate. |
+| Polls, if saturated | They start at their deadline if the previous round has not committed by then. |
+| A preparation, if saturated | It starts only between two shuffles. If there is no gap, the next shuffle waits for it, for up to 3 rounds. |
+| A shuffle or preparation | It may last twice as long. Each failure doubles its timeouts, at most twice, until one succeeds within a round. |
+| The next one | It waits 4 rounds or more, if this one took over 2 and no polls of the last 6 rounds were answered. The wait ends once the polls of 2 consecutive rounds are answered within 0.75 rounds of their deadline. |
+| Votes of consensus | They are resent after 16 times the usual delay. |
+| Requests for rows | Their interval doubles, up to 2 rounds. Even without an overload, a holder repeats its shares on one connection only after a round. |
+
+### The trace
+
+Each server records how long every exchange waited, and for which servers. `qpost server status --json` and the lab's report have
+these traces under `attempts`.
+
+### The layer
+
+A tensor `[a, b; c]` is a shared array whose index c is packed into lanes. Sums, products, and any rearrangement of a and b are
+local. A layer turns `[a, b; c]` of any degree D into `[a, c; b]` of degree d = t + l - 1. It thus reduces the degree, transposes,
+and changes the membership, in four hops ([layer/](../crates/qpost-mpc/src/layer/mod.rs)):
+
+- **Deal.** Each dealer packs its shares of l consecutive b into a fresh sharing, and also deals random masks. t receivers, the
+  light ones first, get only a seed from which their shares follow.
+- **Report.** Each receiver sends the leader the set of dealings that it holds, and a nonce that it drew after them.
+- **Decide.** The leader names the dealers, and the receivers that have all their dealings. It sends each receiver the path of its
+  nonce in a Merkle tree. The sets and the root enter the transcript, which is then the *coin* of the check.
+- **Check.** Each receiver with a valid path sends all participants its share of the check. If that passes, it
+  interpolates its result from D + 1 dealers.
+
+Any other server is *late*. It discards what it has received and follows the attempt, and the next layer gives it fresh shares.
+
+Holders take turns to deal, slow ones last. A quorum and 4% more deal at once, and others step in if those fail. The leader
+decides at once if every live participant is a receiver, and waits the longer the more are missing. In a retry, and for 4
+rounds after a check has timed out or a quorum was lost, it waits longer for t more receivers than the quorum, so that t silent ones cannot fail it.
+Each further failure soon after that period makes the next 8 times as long, up to 2,048 rounds.

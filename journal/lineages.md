@@ -65,3 +65,69 @@ Fourteen rules were disabled one at a time, and each time a test failed. The mer
 - A founder that has committed since its signature does not install the start, even if the lineage needs it for a quorum. The next
   restart then continues its longer ledger.
 - A range that is no longer voided drops all later rows too. If the range is recoverable again, its holders normally have the later rows.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Restarts
+
+A *lineage* is the history of the ledger that the genesis or one [restart](../docs/restart.md) begins. Every party orders ledger states by
+lineage and then height, and by nothing else. The schemas are in [lineage.rs](../crates/qpost-protocol/src/lineage.rs) and
+[restart.rs](../crates/qpost-protocol/src/restart.rs).
+
+A restart's lineage is the Unix time of its survey in seconds, times 2^21, plus a random value. It also exceeds every lineage that
+the organizer's directory or the survey shows with the organizer's signature. It is the first height, stage and epoch number, so
+votes, stored shares and submissions of one lineage are invalid in every other.
+
+### The survey
+
+Each server reports its state, its data, its fence and a fresh *founder key*. It erases that key once its ledger commits a round
+outside an outage, which voids every order that names it. An outage is a time in which no epoch can be certified, too few servers
+hold the rows for a repair, or the ledger is ahead of the clocks.
+
+The survey verifies the latest state of each lineage, and [selects](../crates/qpost-admin/src/restart/selection.rs) the one with
+the most recoverable rows. A row is recoverable if k + t servers hold it with the same writer and code, in whatever lineage. A lineage
+with over t revoked signers ranks last, since seized servers could add rows. A state without a proof needs the reports of more than t
+servers.
+
+### The start
+
+The order names the *founders* with their keys, t, the selected state, and what is discarded. The organizer signs its hash in a
+*permit*, with the public half of a one-time *activation key*. Only the order's file has the secret half.
+[`submit`](../crates/qpost-admin/src/restart/submit.rs) authenticates its connections with it, and runs these steps:
+
+1. If a founder has a certificate of this order, continue at step 5.
+2. Each founder stops its ledger for 3 rounds, and at least 60 s. It reports its state, and whether it has precommitted a later block.
+3. The *base* is the latest reported state of the selected lineage. Each founder with another state verifies its proof.
+4. Each founder fsyncs and signs the start, unless it has a later state of that lineage, or has signed a later start. That renews
+   its pause, which then outlasts a crash. Over two thirds of them, and then the activation key, make the *start certificate*. A further attempt uses the next of 16 lineages.
+5. Each founder stores the certificate, and installs the new state unless its ledger has committed since it signed.
+
+The submissions that are pending in the base must not be shuffled twice. The start rejects all of them if the survey has found
+another lineage that is higher or has further rows. It also does so if a later block may be decided: the members that have not signed,
+have lost their logs or have precommitted one are a consensus quorum with t others. That takes 234 such members of 500.
+
+### Fences
+
+A start certificate is the root of its lineage's [chain](../docs/protocol/chain.md), and names no address. Every server and client stores the highest
+that it has verified, its *fence*, and never uses a lower lineage again.
+
+- The mesh connects only servers of one lineage. Servers outside it exchange fences whenever they meet, even if they are revoked.
+- Members dial absent and departed servers. Founders also dial the revoked and forgotten ones that a restart has left out or named as founders.
+- Every server exchanges fences hourly at the rendezvous names.
+- A fenced server answers clients only with the certificate. A client passes its fence to each server that offers it a lower epoch.
+
+A fenced server keeps its data. It [installs](../crates/qpost-server/src/membership/later_lineage.rs) the higher lineage if that has
+all of its rows, is running, or has run and counts it as a member. It then restarts all of its tasks. Any lineage can be a later base.
+
+### Rounds
+
+A client uses no round twice. While its ledger is stalled and its certificate current, a server therefore stores the highest round of
+its clock. If the (t + 1)-th highest of those, or the ledger's round, is ahead of the survey, the order moves the start of round 0 back.
+
+### Restarts by earlier releases
+
+Their lineages are below all others, and fence nobody. A party follows such a root only once its set has certified an epoch. It
+refuses one of 0.3.0 after that root's expiry, and one of 0.2.0 once it has seen the upgraded network. A restart by 0.2.0 counts as the
+writer of every row, so clients read their retained mail again and senders resend.

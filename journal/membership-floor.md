@@ -88,3 +88,91 @@ submission for somebody else. After [whole rows](whole-rows.md), three simulatio
 had only about 150 messages each. The saturated run was not repeated.
 
 In the last run, tags took 26 KB of a server's 2.3 MB per round.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Recovery from few holders
+
+If 150 absent servers return as another 150 stop, 200 holders of the latest commit remain. They determine its mailboxes and bodies, but are
+too few for syndromes. A commit that would not keep a dealer quorum without 30% of the servers therefore has *tags*, which take two small
+layers ([authentication.rs](../crates/qpost-mpc/src/publish/authentication.rs)). The sharings of each result form a square. A tag is the
+lane-wise inner product of one of 4 random keys with a row of the square, or with a key. Keys and tags stay shared.
+
+An attempt without a dealer quorum of holders first reshares the result, its keys and its tags from D + 1 of them, and verifies only the degrees.
+It then recomputes the tags, and opens a secret random multiple of a random combination of the differences. Any error fails the attempt,
+whatever the mail is. If too few servers have the commit's rows to repair them, the attempt also publishes the recovered bodies.
+
+The dealer of an error is not identified, so a Byzantine holder can make the rounds wait until a dealer quorum has returned.
+
+The pending submissions of the earlier epoch have no tags, and wait for its key holders. Mailbox replies tell their senders to resend at once.
+
+### The membership floor
+
+A member that has missed 5 commits is *silent*. Only members vote, so a removed server cannot end a stall by returning. A commit
+therefore removes silent members, the latest first, only down to the *floor*, which is just over 90% of the *peak*
+([floor.rs](../crates/qpost-server/src/ledger/floor.rs)). Of 500 servers, 451 stay members, and any 350 include the 301 that
+decide a block.
+
+The peak is the most servers that took part in any 5 consecutive commits of the last day. A day has at least 1,440 commits, and at
+most a retention period. Groups that alternate daily renew the peak at each change. Once the floor has kept a group of up to 30%, no commit removes
+its members within a day.
+
+| event | effect |
+|---|---|
+| A notice of departure | The member is inactive. It is removed at once if over 20% are inactive, and the floor allows that. |
+| A join | It replaces an inactive member, the longest absent last. Below the peak, only a new server does, and never a silent member. |
+| A revocation | The floor does not apply. |
+| An order that sets `min_threshold` to t or less | It resets the peak, and removes the silent members that have signed nothing since the latest commit. |
+| A restart | It resets the peak. |
+
+The floor [has a cost](../docs/organizer.md#shrinkage): losses within a day add up, since the quorum of a block stays above 60% of the peak.
+
+## Its cost for an organizer
+
+This describes commit e3cc622f.
+
+### Shrinkage
+
+The privacy threshold t rises with the membership, and falls only by your signature. A round needs over two thirds of the
+members, and of 5t. So even a network that shrinks slowly stops once it has lost a third of its peak size, or 40% below 55 servers. The status warns from 10% on, and names the order to submit:
+`network set-parameters --min-threshold T`. The threshold then becomes the largest of T, 20% of the members, and the members of
+the largest operator, without those that the order removes as gone. The status names the servers that large operators must stop
+first, unless too few would remain. Wait 25 rounds after that, since a stopped server counts until the ledger has noticed. If an operator
+has kept the threshold from falling, `submit` fails and names it: the order's other values apply, and the threshold needs a new order. The order also takes effect while rounds are stalled, if more than two thirds of the members run: submit it at
+least 6 rounds after the last commit, so that the ledger knows which servers are gone. Otherwise
+[restart the network](../docs/restart.md).
+
+Servers that are off for the night look like servers that are gone. So that they can end a stall when they return, over 90% of the last
+day's servers [stay members](../docs/protocol/ledger.md#the-membership-floor). The cost is that losses within a day add up, and that
+40% of them need a restart:
+
+| loss of 500 servers | remedy | without that floor |
+|---|---|---|
+| Groups of 150 alternate daily | None | Stalls |
+| 100, and 8 rounds later 80 | The order | The order |
+| 100, and 8 rounds later 100 | **A restart** | The order |
+| A decline to 290 within hours | **A restart** | The order |
+| Either of those two, over days | The order | The order |
+| Steady churn | None | None |
+
+Add servers while no group is off, or at most a tenth during one turn. Further ones take the places of sleeping members, so that the next change of turn can
+stop the rounds until its group returns.
+
+Such a restart discards no mail that [enough survivors hold](../docs/restart.md#what-is-kept). You avoid it by submitting the order while the
+status still warns. Any order with `--min-threshold` at or below t removes the absent members, so submit it only if they are gone for good.
+
+## The scenario
+
+This describes commit e3cc622f.
+
+### Sleeping servers
+
+```sh
+qpost-lab workload --scenario sleep-turns --servers 30 --clients 60 --seed 1 --output W &&
+    qpost-lab run --workload W --dir D --round-seconds 8 --prefill-days 0.1 --steady-repair --history H --report R
+```
+
+Three groups of 30% take five turns of 7 to 13 rounds, and an epoch has 10. Each group is killed, paused or stopped just before the
+previous one returns, at a random time of the round.

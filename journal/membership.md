@@ -58,3 +58,33 @@ A verifier that is further behind still counts every server that it does not kno
 that set by revoking departed servers. A new client or a wiped server knows of no revocation.
 
 The [chain of signer sets](signer-chain.md) has since replaced these rules.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Blocks
+
+A [block](../crates/qpost-server/src/ledger/block.rs) has a round, at most one commit, and at most 128 transactions. Validators
+sign the hashes of the block and of the resulting state. They vote for it only if its round is within 1 of their clock, and a
+commit quorum has announced its commit.
+
+A commit marks submissions as delivered or rejected, adds rows and expires old ones, closes epochs, and updates the
+[dropbox code](../docs/protocol/dropbox.md#changes-of-k). The members that took part in the latest commit or have joined since, and are not
+excluded, are *active*.
+
+Transactions carry joins, departures, keys, certificates, accusations and the organizer's orders. One that breaks its
+[rules](../crates/qpost-server/src/ledger/transactions.rs) makes the block invalid. A revocation must leave 3t + 1 active members, and
+waits for the next commit, repair or handover if too few holders of the mailboxes, holders of the rows or signers would remain.
+New parameters must leave a [healthy quorum](../docs/protocol/quorums.md#quorums). They can
+raise the client capacity to 13,107 with 10 servers, and to 65,536 with many. They can also move the start of round 0 back, which
+ends the wait for a round that wrong clocks have recorded. Servers then restart their tasks, and clients get it with the next epoch.
+
+### Stalls
+
+Only a commit marks a member as inactive. So 4 rounds after the latest committed one, and then every 20, a block starts a *probe*,
+which each member answers with a report ([stalls.rs](../crates/qpost-server/src/ledger/stalls.rs)). Once 2 rounds have passed
+and over two thirds have answered, the others are *unresponsive*, until they answer or a round commits.
+
+An operator can replace an unresponsive server at once. Provided that the others can reshare the mailboxes, a joining server
+replaces one, and an order that lowers t removes all if rounds would not resume otherwise.

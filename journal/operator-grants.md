@@ -59,3 +59,53 @@ those needs about 2.7t servers, which is fewer than the 3t + 1 of a round.
 On processes, 12 servers grew to 40 and left until 23 remained. The offline machine then refused the order that the status named,
 because it knew of only 12 servers. Its bound now follows the invited servers too. Once signed, the order took effect in 0.2 s,
 and waiting mail was read two rounds later.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Admission
+
+The organizer signs a *grant*: an identifier, a name, a one-time public key and an expiry
+([admission.rs](../crates/qpost-protocol/src/admission.rs)). An invitation carries the grant, the one-time secret key, the
+organizer's public key, the least threshold, bootstrap servers, and a checkpoint of the [chain](../docs/protocol/chain.md). The invitee signs its
+own public keys with the one-time key. With the grant, that is its *admission*, of which the ledger accepts one per identifier.
+
+Once a departed server's grant has expired and a retention period has passed, the ledger keeps only its key, unless it is in an
+operator's slot, or a restart has removed it with a third of the members. As for rows, at most 6 hours of a stall count. It can return until a new grant uses its identifier.
+
+### The first download
+
+A client downloads all admissions, 278 bytes each, in ledger order, so no request names a contact. If over 1,024 are missing, it uses each page as it arrives
+([partial_directory.rs](../crates/qpost-rounds/src/partial_directory.rs)). A later page can replace a device, so it asks a majority of up to 32 random key holders for the
+clients that are revoked or replaced. Until the download ends, it neither writes to nor reads from a client that any of them names, and resolves only exact names. After a
+[restart](../docs/protocol/restart.md), it waits for the whole directory.
+
+### Operators' slots
+
+An operator grant has one reusable grant per [slot](../docs/organizer.md#add-operators). For each server, the operator signs an
+admission and a timestamped assignment, and the ledger keeps the latest assignment of each slot. A replacement thus needs no new
+identifier. It counts as a member that has lost its disk, and inherits its disputes. A working member is replaced only if 80% of
+the members stay usable, and over k + 2t or all active ones hold all rows. A server whose backup has an earlier address takes the latest one from the ledger, if that address
+reaches it. Otherwise it stops.
+
+### Revocations
+
+A revocation names a grant by its identifier and name, and outlasts a restart. Clients download the orders that revoked other clients, and verify their
+signatures. After a restart the ledger also lists the orders for clients that it has not admitted, whose joins may have been discarded. A
+client then accepts a page of the directory only once t + 1 of up to 32 random key holders, or a majority, have sent its hash.
+
+The revocation of an operator grant refuses its invitation key, and removes its members as far as the ledger can spare them. It is in effect
+once none is left. A replaced invitation is revoked by its key, and then counts as expired. A restart that may lose blocks extends the invitations
+that were valid in its base state until 30 days after its signature. The revocation of all online keys also ends each monitoring permit
+without a later signed time of issue.
+
+Only the ledger can check the expiry and limit of a revocation key. A client therefore asks up to 32 random key holders, and
+accepts such a key's order once t + 1 of them, or a majority, have sent it. It holds its mail while it lacks a revocation.
+
+### The operator limit
+
+No operator may run more than 20% of the servers. The organizer is offline and cannot see which invitations were used,
+so the check assumes the worst case: all of the operator's slots and invitations count, and only the confirmed servers of the
+others that are not absent. It applies at founding and to each later invitation. The operator limit never refuses a revocation,
+but the ledger refuses one that leaves fewer than 3t + 1 members.

@@ -32,3 +32,17 @@ RUSTC_BOOTSTRAP=1 cargo build -Zbuild-std --target x86_64-pc-windows-gnu -p qpos
 ## macOS
 
 The same command for `aarch64-apple-darwin`, with `zig cc` for the C code, compiled every crate. The link failed for lack of the CoreFoundation framework.
+
+## What has run
+
+This describes commit e3cc622f.
+
+### Operating systems
+
+| system | what has run |
+|---|---|
+| Linux, x86-64 | All tests |
+| Windows, x86-64 | Nothing on Windows itself. The MinGW build has joined, sent, read, and restored a backup under Wine 8, with a substitute for `bcryptprimitives.dll`. A passphrase change fails there, because Wine cannot replace an open file. |
+| macOS, arm64 | Nothing. All of it compiles, but it has not been linked, which needs Apple's SDK. |
+
+On Windows, keep the directory on NTFS in your user profile, whose permissions it inherits. `send` takes no typed text there, because the console cuts long lines.

@@ -60,3 +60,66 @@ least 165 messages. The run with 500 servers was not repeated. A column still re
 
 The first version of the check timed each sender's oldest message, and failed for 69 of 300 clients. It showed that a refused cell waited behind all newer mail
 at saturated load, which is fixed. The check now times the first delivery of any message.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Lanes
+
+| lanes of | rule | n = 10 | 100 | 500 | 400 of 500 | 350 of 500 |
+|---|---|---|---|---|---|---|
+| A submission | It survives the crash of 30% after 10% have left, or t withholders after 13% have. | 2 | 22 | 108 | 71 | 59 |
+| A fetch | 70% of h can check it. | 3 | 30 | 150 | 97 | 74 |
+| A product | 70% of n can reshare it, and 5% of n are spare. | 1 | 15 | 75 | 75 | 63 |
+| A checked product | The same, if syndromes check it | 1 | 5 | 25 | 25 | 13 |
+| The stored bodies | A fifth of n can withhold them, and another 2% can leave. | 1 | 15 | 75 | 75 | 34 |
+| The mailboxes | A fifth of n can withhold them, and another 5% can leave. | 1 | 12 | 57 | 57 | 33 |
+| The dropbox code, k | 70% of n can answer half rows. | 1 | 12 | 72 | 72 | 72 |
+
+With fewer key holders, the first two rules yield where an upload would grow by over a sixth. Three quarters of n can still reshare it
+while t withhold it. With up to a fifth down, an upload thus grows by at most a quarter, except with 6, 8, 12, 13, 17 or 18 servers.
+
+The first rule counts on the crash being random, so that it also hits servers that have joined since the epoch began. If 49 of 500 key holders
+have been replaced, too few remain with a calculated probability of 0.2%, and with 9 of 100, of 3%. That round's submissions then wait for
+key holders to return, or for their senders to resend them.
+
+### Quorums
+
+Resharing or opening a sharing of degree D needs a *dealer quorum* of D + 1 + t servers. Most other quorums follow from it.
+
+| quorum | needed to | n = 10 | 100 | 500 | 400 of 500 | 350 of 500 |
+|---|---|---|---|---|---|---|
+| consensus | decide a block | 7 | 67 | 334 | 334 | 334 |
+| round | start a shuffle | 7 | 67 | 334 | 334 | 334 |
+| healthy | commit with every margin | 7 | 74 | 374 | 374 | 374 |
+| input | shuffle a submission | 6 | 62 | 308 | 271 | 259 |
+| product | finish an attempt | 7 | 69 | 349 | 349 | 325 |
+| commit | record its result | 7 | 77 | 382 to 385 | 382 to 385 | 335 |
+| poll | check a round's fetches | 7 | 70 | 350 | 297 | 282 |
+| reply | answer half rows | 5 | 62 | 342 | 342 | 306 |
+| | answer whole rows | | 74 | 414 | | |
+| mailbox | answer a mailbox read | 5 | 52 | 272 | 272 | 272 |
+
+The consensus and commit quorums can fall as absent members are removed. Orders and restarts must leave a healthy quorum of members.
+
+From a round's third attempt on, and for the next 8 rounds, the stored results have fewer lanes, which lowers the commit quorum to 360.
+
+### Outages
+
+An outage lowers neither t nor k. It changes these rules.
+
+| step | rule | effect with 350 of 500 |
+|---|---|---|
+| Layers and the commit | 3% of n may be late, down to the consensus quorum. | 15 may be late. |
+| Stored results | They give up their margin for departures, but never that for a fifth of the members that withholds them. | The mailboxes survive 102 withholders or lost disks, instead of 125. |
+| Half rows | A batch has the most columns whose reply quorum 88% of h reach, since a tenth still repair old rows. | 3 columns instead of 6, at twice the bytes. A gateway corrects 22 wrong shares, or about 5 for old rows. |
+
+If far more than a tenth of the key holders lack old rows, for example after many joins, fetches of those rows wait for their repair.
+
+A leader waits for a healthy quorum of reports if that many servers are connected. A server refuses a manifest with fewer participants if
+it has seen four fifths of n enter the attempt. A Byzantine leader therefore gets an outage's margins only if it also controls the network.
+
+After the crash of a random 30%, the running attempt fails, and the next one commits the saved submissions. That commit starts an epoch
+of the survivors. Until clients have it, half of the committees cannot save, and fetches fail. The
+[promise](../docs/promises.md#outages) bounds the whole delay.

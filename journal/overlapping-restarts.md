@@ -79,3 +79,43 @@ One temporary build had all changes, and an environment variable selected one. T
 | 3 | Offers, proposals and the clients' copies | Seed 100656, `NoRevocationIsUndone` |
 | 3 | Only the offers | None in 30 seeds. The stored events `revocation_in_revoked_majority` fail. |
 | 5 | Every use of the names | Seed 100823, `NoStrandedClient` |
+
+## The events and invariants
+
+This describes commit e3cc622f.
+
+### Overlapping restarts
+
+```sh
+qpost-lab simulate --seeds 0..100 --scenario overlapping-restarts --output-directory D   # D/SEED/events.jsonl and trace.txt
+qpost-lab simulate --seeds 17 --scenario overlapping-restarts --minimize                 # the trace of the events that its violations need
+qpost-lab simulate --seeds 17 --scenario overlapping-restarts --events events.jsonl      # edited events
+```
+
+Each seed draws 10 or 16 servers, and 2 to 4 phases. In each phase the organizer reaches one part of the servers, and mostly restarts it. The
+other [events](../crates/qpost-lab/src/recovery/plan.rs) are wiped, destroyed and old disks, wrong clocks, old copies of the organizer's
+directory, unused, late and interrupted orders, and revocations of servers, clients and the online key. Some seeds have a rendezvous name, and
+five servers that join while a client is away. No server is Byzantine.
+
+Then all faults end, and the name points to the remaining servers. A server without a ledger, whose address the network has forgotten after a short
+retention period, gets a `bootstrap` setting. If no mail is delivered for 15 rounds, the organizer restarts the network once more. A *lineage* is the history that the
+genesis or one restart begins.
+
+| invariant | checked | violation |
+|---|---|---|
+| `NoNodeFails` | always | A task panics, or an unrevoked node exits. |
+| `NoFork` | always | Two servers have different states at one height of one lineage. |
+| `NoStaleRow` | always | The members' shares of a row are no codeword. |
+| `NoSecondPublication` | always | A submission is published again, in its lineage or in one with a founder that had its first commit. |
+| `NoUnsignedThreshold` | always | The threshold of a server or client falls, below that of every submitted order. |
+| `NoClientReturns` | always | A client uses an epoch of a lower lineage again. |
+| `LosslessRestart` | always | A running lineage that over two thirds of its base's members have signed lacks a row that one of them had there. |
+| `MailIsOrdered` | always | A message is read twice, or before an earlier one. |
+| `NoSplit` | 30 rounds after the faults | Two parts deliver mail. |
+| `NoStrandedClient`, `NoStrandedServer` | the same | One part delivers mail, without some client or unrevoked server. |
+| `OneRestartSuffices` | after the last restart | No part delivers mail, although 5 unrevoked servers remain and one has a ledger. |
+| `MailIsRead` | 80 rounds after the recovery | A message is unread. |
+| `NoRevocationIsUndone` | 30 rounds after that | A revocation that a surviving disk has held is not in effect. |
+| `RevokedKeyRevokesNobody` | the same | An order that the online key signed after its revocation is permanent. |
+
+To make a failed seed a test, copy its `events.jsonl` to `crates/qpost-lab/tests/restart_events`, and name it in `tests/overlapping_restarts.rs`.

@@ -1,6 +1,6 @@
 # One set of permanent statements
 
-Models designed, built and reviewed this. [The protocol page](../docs/protocol/statements.md) specifies the result.
+Models designed, built and reviewed this. [The protocol page](../docs/protocol/restart.md#permanent-statements) specifies the result.
 
 ## Problem
 
@@ -85,3 +85,66 @@ Each of these 17 changes was made in a temporary build, and failed the named tes
 | A restart's suspensions | `restart_keeps_an_imported_online_revocation...` |
 | The agreed page; the stored count of orders | `t_servers_cannot_reorder...` |
 | The signatures of that page, which the first version omitted until a model's review | `all_servers_together_can_neither_forge...` |
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Permanent statements
+
+A [restart](../docs/restart.md) can discard blocks. Revocations, slot assignments and parameter orders must outlast that, so each server keeps
+them as signed *statements* in one grow-only set, outside the [ledger](../docs/protocol/ledger.md).
+
+| statement | signer | the set keeps | enters the set |
+|---|---|---|---|
+| A revocation, suspension, reinstatement, key registration, or list of rendezvous names or [announcers](../docs/protocol/groups.md#announcements) | The organizer | All | On receipt |
+| A parameter order | The organizer | The highest serial | From the server's ledger |
+| The revocation of a client | An online key | All, with certificates | From the server's ledger |
+| A slot assignment | An operator | The latest of each slot | From the server's ledger |
+
+The ledger's limits thus bound what a delegated key can add.
+
+### Offers
+
+After each block, a server proposes the statements that its ledger lacks and allows. The removal of a server can wait for a commit or for
+further members, and so can a higher threshold.
+
+A server whose ledger is superseded, or has had no block for over 3 rounds, offers its set to up to 4 servers per round: those that have
+introduced themselves, and its disconnected members and former members. It sends identifiers, and then up to 128 statements that the receiver lacks.
+It offers nothing to a server that its ledger has revoked, because statements have names and addresses. A receiver takes two offers per round
+and identifier from any holder of a server admission, even a revoked one, and verifies each statement.
+
+Clients keep the revocations of clients that they download, and submit them once after each restart. A restart order has the organizer's own
+revocations, those in the log of `revoke-online`, and a suspension for each imported one.
+
+A discarded slot assignment returns without its server, which counts as departed until it joins. The server that it replaces loses its
+membership. A restart also registers the operators' keys. A slot that has had no server then admits one that has lost its assignment,
+until any assignment replaces it. As for any slot, the expiry of its grant does not apply.
+
+### Certificates
+
+An online key's order has no trustworthy time, so a ledger refuses it once the key has expired, is revoked or has reached its limit.
+Each server therefore signs an *attestation* of every such order that its ledger has applied, and collects 2t + 1 of them from the members.
+It collects more if t rises or a witness is revoked.
+
+A ledger accepts the order in spite of its key with the attestations of over t members or former members that are not revoked, up to twice
+the key's limit. It checks that once, so no later change of t or of the witnesses unblocks a client.
+
+### Suspension
+
+A client's state depends on the set of applied orders, and not on their sequence. The first matching row applies:
+
+| orders for the client | state |
+|---|---|
+| A revocation by the organizer, or any from before the [checkpoint](../docs/protocol/ledger.md#the-checkpoint) | Revoked permanently |
+| One by an online key that is not revoked | Revoked |
+| One by a revoked online key, or a restart's suspension | Suspended |
+| None | Admitted |
+
+A *reinstatement* names a client and the time of a revocation of the online keys. It voids the orders of the keys that were issued before that time,
+so a later key can revoke the client again.
+
+Clients download an append-only list, whose last order for a client states whether that is refused. Statuses and mailbox replies count its
+orders. No signature proves their sequence. Once the list has a reinstatement, a client therefore accepts a page only if t + 1 of up to 32 random
+key holders, or a majority, have sent it identically. It also verifies each signature, so a colluding sample can at most repeat an
+earlier state of a client that the organizer has once reinstated.

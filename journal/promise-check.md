@@ -255,3 +255,37 @@ stalls, partitions, and a power loss on all servers.
 
 The last run allowed 12 rounds to drain instead of 6, and its outside faults came 15 s later. Its messages were delivered within 3 rounds. Commits took about 9 s, and up to 37 s
 under faults. **Polls still failed for everybody in 2 of its last 12 rounds.** The margin lapses 4 rounds after a failure, which probably lets Byzantine receivers cause the next one.
+
+## The deadline in detail
+
+This describes commit e3cc622f.
+
+### The deadline for reading
+
+The checker also bounds the time to read. Let s be the first round in which a message and its predecessors are delivered, the
+network is healthy, and the recipient is online. While that holds, the message is read by round
+
+> s + 3 + 2 × floor(X / M) + max(1, L)
+
+- Three rounds return the mailbox, reach the next round with polls, and answer them.
+- X counts the cells before it in its column, and those in its partner column to which it [gives way](../docs/protocol/schedule.md#choosing-cells), each of which costs 2 rounds. With B other cells to fetch, including receipts and those of groups,
+  duplicates and the later cells of senders that have fewer, which [go first](../docs/protocol/schedule.md#choosing-cells),
+  X is the least count that Binomial(B, 1/12) exceeds with probability at most 10^-7.
+- A sender's first cell to a contact after a start is shown only after that sender's earlier cells. The same deadline applies.
+- M counts the recipient's mailboxes.
+- L counts the lost or late fetches, at the same probability. The checker excuses a fetch only as often as one of 3 servers, its
+  gateway and two leaders, fails, returns or corrupts fetches. That is stricter than the protocol, in which
+  [any Byzantine participant](../docs/threat-model.md#availability) can force a retry of a round's polls, and a gateway that alters a
+  poll reply costs 2 rounds.
+
+| cells waiting for one mailbox | 1 | 2 | 6 | 30 | 100 | 500 | 5,000 |
+|---|---|---|---|---|---|---|---|
+| rounds, without faults | 4 | 6 | 14 | 30 | 56 | 158 | 1,052 |
+
+Once at most 6 cells wait, the formula also applies from that round, with all the others as X and an L of at most 5. After an
+overflow, each page adds 2 rounds. Restored clients and expired messages have no deadline.
+
+These limits hold while at most 4,096 rows have followed the mail, which is 9 rounds with 5,000 clients online, and for the
+[dense passes](../docs/protocol/schedule.md#catching-up) after a long absence. Otherwise the deadline adds one cycle of the mail's level, one of
+the next level, and a third if a fetch may be lost, divided by M. With 5,000 clients online and no fault, 6 cells thus have 62 rounds, 30
+have 138, and 100 have 296. The [typical times](../docs/protocol/schedule.md#rounds-until-mail-is-read) are far lower.

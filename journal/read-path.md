@@ -117,3 +117,88 @@ a wrong degree would accuse honest servers.
   Senders are now evenly spaced, and the last request also goes to silent servers.
 - **Decoding the mailbox at the gateway** needs syndromes for one version, which the client would have to predict. It was not built.
 - **The first comparison doubled the cost of shared batches.** Its clients lost no fetch, so all read the same half, and every batch was half empty.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Reading
+
+In every round, a client sends one fetch to a gateway, and gets its mailbox and six cells. Every second fetch has the polls of two rounds. These are [steps](../docs/protocol.md#steps)
+8 and 9. Nothing that servers see depends on the content of a reply.
+
+Eight key holders may be a fetch's gateway. They follow from the epoch, the round and the client, and the client uses the first
+that it reaches. If one of its last two fetches got no response, a client with a fast link uses two. At the deadline, a gateway
+sends each key holder its part of the fetch. Each holder returns its share of the replies under a pad from their link key.
+
+### Selectors
+
+The *entries* of a window are its rows and its [pages](../docs/protocol/sender-table.md#the-table). Each is named by a pair a < b. A poll is a
+*selector* x with secret nonzero factors at a and b, and its reply is the sum of x[a] x[b] entry[a, b] over all pairs. A dummy's
+selector is zero.
+
+For a *short* window, which has no lagging range, the client [shares](../docs/protocol/round.md#a-clients-sharing) the selectors. For a *long* one it
+shares two vectors of 70 elements per poll, which the servers multiply into the selector
+([scheme.rs](../crates/qpost-protocol/src/poll/scheme.rs)). Every upload with polls is padded to one size.
+
+A short selector has 0.3n elements, or at least 120, and servers reshare those of two clients at once. If that leaves a network of 400
+servers or more under 7 strided levels, it has several tiles of 0.2n, and they reshare three at once.
+
+### Answering polls
+
+Polls have attempts of their own, which are retried until 0.6 of a round after the deadline, and the first one until 0.95. The leader waits briefly for
+enough key holders to answer half rows, or whole ones if they may suffice.
+
+The manifest names the selected fetches, the code, the stored rows, one of two sets of pads, and whether the attempt answers whole rows.
+Up to three layers then reshare each
+selector to the lanes of its column, and verify the degrees and values. Wrong sharings are [corrected](../docs/protocol/correction.md), and a fetch
+that does not decode is deferred.
+
+Each server *endorses* its transcript to all others, and multiplies its selector shares by its shares of the rows. It answers
+short windows first, and abandons long ones 1.6 rounds after the deadline.
+
+The gateway sees the syndromes of the replies, so every honest reply must lie on one polynomial. Four rules ensure that they
+reveal nothing.
+
+| rule | without it |
+|---|---|
+| All checks end before any reply. | A dealer's error in one lane spoils some rows and not others. |
+| A server replies only if it has verified its selector shares, has the agreed header, and holds every row of the window intact. | Its error depends on the selector. |
+| A server durably endorses one transcript per round and set of pads, and replies only once more than (n + t) / 2 members have endorsed the same. | The difference of two replies shows which polls are dummies. |
+| Each width has its own pads. For each checksum, the client sends only one syndrome of them per key holder beyond that width's quorum. | A further one is a linear function of the reply. |
+
+### The second attempt
+
+A leader can use up a set of pads without enough replies. Each set therefore has its own syndromes and checksum seeds, and a leader
+names the set that the fewest servers report as used. The second leader is at least t members away from the first.
+
+An endorsement states whether its server is *ready* to answer 90% of its selected fetches, *lacks data* whoever leads, or is
+*obstructed* by this leader's decisions. A connected member is *missing* if it is obstructed or has not endorsed. While a server
+scans, it starts a second attempt unless the endorsers exceed (n + t) / 2, and the ready ones reach the quorum q of half rows, by this margin
+([sufficiency.rs](../crates/qpost-server/src/pipelines/poll/sufficiency.rs)):
+
+| first case that applies | margin | ready endorsers of 500 |
+|---|---|---|
+| The missing servers could not complete that quorum. | It is not required. | |
+| None is missing, the server is overloaded, or the attempt's transfers need over 0.25 rounds. | 0 | 342 |
+| Up to t / 10 are missing. | 1 | 343 |
+| More are missing. | t / 4, and at least 1 | 367 |
+
+A server that the manifest omits enters the second attempt too. The others follow more than t participants, so omitted servers alone
+cause none. A server that endorses for the second time only announces its shares, and a gateway that has decoded a reply requests none.
+
+A first attempt that has taken 0.25 rounds beyond its transfers is abandoned at 0.85, in time for the retry. That requires a
+server without overload, which answered the previous round's polls by 0.75.
+
+### The budget of long fetches
+
+Short fetches are free. Long ones share a budget of 1.5 billion multiplications per second of the round, which suffices for 80
+fetches of 4.5 million rows, or 2,100 of 50,000. They are admitted in the order of their *priority*, and the others are deferred. The
+priority in pass f is the cost times frac(0.618 f + H(client)), so that each client gets a similar part of the budget at regular
+intervals, or all that it asks for. A client multiplies it by up to 16 as its lagging rows get scanned.
+Sweeps follow all other fetches.
+
+Servers order the requests for the next polls in the same way, and each reply states the lowest priority that does not fit. A client at
+or above that limit sends a short fetch instead.
+
+A window with strided levels is also deferred if its end is over 8 Q rows from the newest, since no other fetch would share its disk reads.

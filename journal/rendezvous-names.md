@@ -37,3 +37,38 @@ The higher part does not introduce itself to a server that it has fenced there. 
 
 - Names in the genesis. It shares its encoding with that of 0.3.0, and `network found` recommends the order instead.
 - A larger quota of anonymous proofs. 32 pages are already 13 MB per round that anyone can request, so a name needs several addresses.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Distribution
+
+The order is a permanent statement. The ledger keeps the list with the highest version, which is at least its signing time,
+and starts an epoch that contains it. Clients and monitors thus learn the names from a download that they make anyway. A client keeps
+the latest list, even if a restart returns the epoch to an earlier one.
+
+Invitations, operator grants, orders and monitoring credentials carry the names in their lists of servers, as entries without a key.
+
+### Discovery
+
+1. The initiator resolves a name, and tries up to 8 of its addresses in random order. A client with a proxy passes the name to that.
+2. It connects with a random key, and asks for the [chain](../docs/protocol/chain.md) from the last element that it has verified.
+3. The server sends a page of the chain, and its transport key signed with its key of the latest signer set.
+4. If that set's statement has not expired, the initiator connects to the transport key, and only then identifies itself.
+
+The same steps find a server that has replaced a known one at its address. A server sends 32 such pages per round, of about 400 KB at
+most. A running client or server continues a longer proof at its next attempt.
+
+| party | uses the names |
+|---|---|
+| Client | Whenever it asks for the epoch, and no known server answers or has an unexpired one |
+| Server without a ledger | After each failed pass over its known servers |
+| Server that is fenced or cut off | At intervals that double from 1 to 16 rounds |
+| `network status`, `submit` and `revoke-online` | If the known membership has expired, or at most 2t + 1 of it answer |
+
+### Fences
+
+At its start and then hourly, each server exchanges [fences](../docs/protocol/restart.md#fences) with the hosts behind each name. After a failure it retries
+with backoff. Neither end is authenticated, since a start certificate authenticates itself. So if two parts of a network
+both reach a name that points to either of them, the part with the lower lineage stops. It joins the other once a name points to that.

@@ -50,3 +50,44 @@ With a tenth of 10 or 20 servers altering every reply share, no message took mor
 against 2 when the same servers send nothing (`cargo test -p qpost-lab --test reading -- --nocapture`). Liars that pause
 for more than 8 rounds can spoil one round again each time. A bad gateway costs its own round, since the next round has
 another, but it also causes 8 rounds of raw replies.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Replies
+
+All servers send their shares of whole rows. Otherwise the reply quorum q and another 3% of the key holders do, and the others only announce theirs. Once the gateway has
+the shares, it reveals a seed from the client's upload, and requests that checksum of each announced share. With the syndromes of
+the pads, it locates wrong shares. If fewer than q are correct, it requests all shares, and tests them with a second seed. A
+second gateway gets other seeds, since the first could reveal them early.
+
+The gateway interpolates once q + t holders agree, all have answered, or a timeout ends. The client subtracts the pads, and
+divides by its secret factors, which turns any remaining error into a random one. Only decryption authenticates a body.
+
+A reply always has the same size. It reports the fetch as decoded, with the numbers of agreeing and wrong shares, as undecodable, or
+as deferred. That depends only on errors. Of two attempts, the gateway sends the first decoded reply, and at most one earlier failure.
+
+### Altered replies
+
+t servers can move their shares to another codeword that keeps q - 1 honest ones. The other honest shares then look wrong. A client
+therefore classifies each reply ([outcome.rs](../crates/qpost-protocol/src/reply/outcome.rs)), and keeps a score
+([width.rs](../crates/qpost-rounds/src/width.rs)).
+
+| reply of half rows | with 500 servers | score |
+|---|---|---|
+| *Verified*: q + t shares agree. | 442 agree. | -4 |
+| *Suspect*: it is undecodable, or fewer agree and over t / 20 are wrong. | 6 are wrong. | +12 |
+| *Unverified*: any other decoded reply | | 0 |
+| Unverified, and its canary is zero. | | -1 |
+| Its canary is not zero. | | +12 |
+
+A *canary* is a secret random pair whose polls are dummies whatever mail waits there. Its sum in the first part is exactly the servers' error.
+After 8 unverified replies, one fetch in 16 has a *routine* canary, which delays 1% of the cells by one round. Only its gateway learns that it has no
+second part. While the score is positive, every fetch has a canary, and keeps its second part. Verified replies end the canaries.
+
+With 500 servers no reply of whole rows is verified, and 37 of 450 repliers can alter one without a wrong share. An altered canary therefore limits the next 128 fetches
+to half rows. Each later fetch of whole rows has a canary, until 24 were intact.
+
+The score rises once per fetch at most. Above 24, which takes three gateways, the next 32 fetches with polls are narrow. They stay narrow while
+most replies are suspect or have over 29 wrong shares.

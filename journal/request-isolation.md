@@ -52,3 +52,22 @@ before their fix.
 - A client that restarts while its disk is still full repeats the downloads that were only in memory.
 - A copy-on-write file system, such as APFS, Btrfs or ZFS, may refuse an overwrite when it is full. The client then skips rounds.
 - Dummy polls use up the schedule's passes. Cells that wait through a long stall are left to the later sweeps, samples and resends.
+
+## The round loop's times
+
+This describes commit e3cc622f.
+
+### One round
+
+| fraction of the round | step |
+|---|---|
+| 0 | Connect to the entry committee. Connections stay open across rounds. |
+| 0.25 | The previous round's acknowledgements time out. An unsaved cell is queued again. Connect to the gateway of the fetch. Open the slot. |
+| 0.40 | Move to the next committee if too many members are unreachable. Send each member `GetStatus` if this session has no status from the previous round. |
+| 0.08 before sending | Reserve the round on disk, and offer the slot for the cell and the polls. For 16 rounds after it was late, the worker starts on the cell at 0.25. |
+| 0.02 before sending | Close the slot, and build the requests. |
+| 0.72 to 0.80, by client identifier, or from 0.40 on a slow link | Send the `Fetch` to its gateway, one member a `Relay`, and each member a `Submit` with the digest of its share. |
+| 0.1 and 1.5 upload times after sending | Send its share to each member that has not answered, unless an upload takes 0.2 rounds or more. |
+
+Each mailbox runs this loop. A committee's status counts once `reconstruct_count` members agree on it.
+The clock follows a majority of the whole committee, up to an hour from the device's.

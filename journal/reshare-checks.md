@@ -85,3 +85,28 @@ Cheaters are located after a failed check: see [cheater-location.md](cheater-loc
   [bad-clients.md](bad-clients.md) replaced the dropping of dealers.
 - t dealers that each withhold a dealing from one receiver, or t reporters that each blame one dealer, remove t honest
   servers from the attempt. That needs disputes.
+
+## The effect of each failure
+
+This describes commit e3cc622f.
+
+### Failures
+
+| event | effect |
+|---|---|
+| A server disconnects or aborts | Another holder deals in its place. |
+| A server is silent or slow | The layer continues without it, at most about one straggler timeout after its quorum. It gets the results of the next layer for which it is in time. |
+| A message is late | The receiver calls `Channel::pull`. |
+| The leader or the quorum is lost | The attempt fails: at once after disconnections, otherwise once a majority has seen no progress for the overdue timeout. |
+| A share of a client's sharing is wrong or missing | It is [corrected](../docs/protocol/correction.md), and nobody is accused, since the client may be at fault. |
+| A server opens a wrong share | The share is corrected if a quorum of right ones arrives. |
+| A server deals a wrong share | Its victims discard the layer's results. If they are many, the attempt fails. A robust session continues without the dealer. |
+| A server deals a wrong value | It is removed and accused. For a deferred check that takes a robust session, and any other fails. |
+
+Servers that return the same `transcript` and hold a result hold shares of the same one.
+
+### Tests
+
+`cargo test -p qpost-mpc` runs layers and whole rounds against a plaintext model, with failures and corruption in every step. The
+cost of a round and its polls with 500 servers and 5,000 clients is printed by
+`cargo test --release -p qpost-mpc --lib --tests -- --ignored --nocapture --test-threads 1`, which takes half an hour.

@@ -16,7 +16,7 @@ stated its own round instead of its prekey's, and a request that grew by a sessi
 
 ## The design
 
-Each key states the round of its first use, and [one rule](../docs/protocol/end-to-end.md#which-keys-are-answered) decides whether it is answered. It replaces
+Each key states the round of its first use, and [one rule](../docs/protocol/end-to-end.md#the-ratchet) decides whether it is answered. It replaces
 the flag, the repair, and the guess of a session's age from its first cell. A session that exceeds a limit loses only its sending keys.
 
 | option for S184 | result |

@@ -31,3 +31,46 @@ Both adapters are longer than the arithmetic that they replaced. Four counters o
 - Consensus still verifies signatures on the I/O thread.
 - The mesh's pacer and the pull intervals of an exchange keep their own arithmetic. Exclusions and handovers do too, because
   the ledger replays them.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Frame limits
+
+`transport/limits.rs` derives each topic's largest frame from the parameters, the membership and the open epochs, for the
+largest attempt. Larger frames are logged and discarded
+unread, except for the reply to a request for blocks or a snapshot. A pipeline holds at most three times its limit for one sender, in
+all its queues together. The [journal](memory-limits.md) has the reasons.
+
+### Membership
+
+The [ledger](../docs/protocol/ledger.md) page has the rules of admission, replacement and epochs.
+
+| event | rule |
+|---|---|
+| Join | At the peak size, replaces an inactive member, or during a stall an unresponsive one. Refused if the operator would run more than t members. |
+| Reachability | Before it joins, a server asks others to dial it, until 3 agree. A member repeats the test every 10 rounds. After two tests with 6 failures and no success, it leaves the mesh, provided that the active members still exceed the round quorum. |
+| Threshold | At least 20% of the members. A join that raises it waits for [enough holders of the stored mail](../docs/protocol/ledger.md#the-threshold). Only the organizer lowers it. |
+| Graceful leave | The server refuses submissions, stays until those that it saved have committed, and tells the ledger. It takes at most two rounds, and at most 80 s. |
+| Silent departure | A member is inactive after 1 missed commit, and leaves the membership after 5, as far as the [floor](../docs/protocol/ledger.md#the-membership-floor) allows. |
+| Return | The server asks any address that it knows. Members also dial it for one retention period, or, if a restart has left it out, without a limit. |
+
+### Limits
+
+The [threat model](../docs/threat-model.md#limits) has most limits. In addition, the dropbox can exceed its budget in these ways:
+
+- While [k changes](../docs/protocol/dropbox.md#changes-of-k), it holds two codes. A network with too few servers left for its
+  code uses a larger one, which the budget does not count.
+- Every round adds a row, so refusing submissions cannot shrink the dropbox below one row per round, and the refusal ends there.
+- A row is deleted 5 rounds after retention ends, so that polls in flight succeed. The budget does not count those rows.
+
+### Tests
+
+`tests/network` runs real servers and clients in the simulation. One test is ignored by default, since it takes
+about 12 minutes. It runs 10 servers for 2,000 rounds with 50 rounds of retention. One server's peak sizes must grow by
+at most 10% from the first half to the second.
+
+```text
+cargo test -p qpost-server --test network stay_flat -- --ignored --nocapture
+```

@@ -80,3 +80,86 @@ in-memory network but no encryption or sockets. In a profile, allocation and mes
 
 The two stages are 47% of the bytes at typical load, although 95% of the bodies that they move are dummies. The power
 sums and keep bits are opened all-to-all (454 KB); opening slices through relays would need a check of the relays.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### The cell
+
+A body has 1,122 elements, and holds up to 4,096 bytes of text. An address is a flag and two vectors u and v, its *digits*, each
+with about √N elements for N mailboxes. For recipient j, the flag, u[j1] and v[j2] are 1, and the rest is 0. With s = floor(√j)
+and r = j - s², (j1, j2) is (r, s) if r < s, and (s, r - s) otherwise. That does not depend on N, so saved cells stay valid when N
+rises. A dummy's address is all zeros.
+
+### The preparation
+
+The shuffle arranges cells in a nearly square grid: 70 *blocks* of 72 cells, or 84 of 60 with [wide lanes](../docs/protocol/quorums.md#wide-lanes). Each block of each of two stages needs a shared,
+uniformly random permutation matrix.
+
+Each cell of a block gets a jointly random key. Seven layers compute the matrix X of the keys' powers, and their sums over the
+block. The servers test these, open the sums, and find the keys as roots, which reveals their set but not their
+order. A collision aborts the attempt. With V the Vandermonde matrix of the sorted keys, V^-1 X is the permutation that sorts
+them.
+
+The servers also apply the inverse permutations to the public indices, which gives them shares of each input slot's position. That takes two
+layers and a test.
+
+This needs no input, so servers compute such *preparations* eight at a time, and keep up to 12 in memory. Two batches can thus
+fail without effect. Each is slightly larger than the last commit needed. A backlog uses several, whose blocks the second stage
+does not mix. If they do not suffice, the attempt first computes its own.
+
+A batch has wide lanes if its leader's ledger allows them, its manifest has the spare servers, and no wide batch has failed within 64 rounds. Its last
+preparation has the grid of narrow lanes, and narrow attempts use only such grids. Once the ledger requires narrow lanes, a narrow batch follows at once.
+
+Published rows reveal parts of a permutation, so servers drop a preparation at its commit. A failed attempt opens nothing that
+depends on it, so the retry uses the same one.
+
+### 4. Validate and shuffle
+
+The submissions enter the grid in a public order, and the rest of it is zero. The first layer reshares the clients' sharings. The
+second reshares their product with each block's permutation, and transposes the grid. A later one, which it shares with the mailboxes, does the
+same for the second stage. Only the ciphertexts are permuted. The digits, and the tag and mask of a [table entry](../docs/protocol/sender-table.md#the-table), stay in their input slots.
+
+The commit records the first element of each sharing's public nonce as the *cell identifier*, which the client finds in its
+confirmation. The first layer's dealers have those. They send them in a Reed-Solomon code to the other
+participants, or to all after a correction.
+
+Two tests validate the cells:
+
+- **Consistency.** The first layer opens a combination of the syndromes of the clients' sharings. If it is nonzero, the servers
+  [correct](../docs/protocol/correction.md) the sharings, and repeat the layer.
+- **Constraints.** After the first stage, they open a masked combination of each address's z1² + z2² + z3. If it is nonzero, they
+  open it per cell, reject the invalid ones, and repeat the stage without them.
+
+With 4 sets of random weights g, g', d and d', that value is zero for a valid address, and otherwise with probability 2 / p per
+set:
+
+    z1 = Σ g[w] u[w] z2 = Σ g'[w] v[w] z3 = d (Σ u - flag) + d' (Σ v - flag) - Σ g[w]² u[w] - Σ g'[w]² v[w]
+
+### 5. Deliver
+
+The shuffled grid becomes the next rows of the dropbox. Each position has the element x = (row × 12 + column) + 1, with the row
+taken modulo 174,000,000. Delivery uses the input slots, whose senders and rounds are public, and whose positions are secret. The first
+stage has multiplied u by x. For each [locator](../docs/protocol/sender-table.md#the-mailbox) z and exponent e, the mailbox (j1, j2) gains the sum of
+u[j1] x × v[j2] × z^e over all slots.
+
+That is one local product between two layers, and a last layer tests all reshared values. The first layer replicates the digits.
+u and v have different lane points, so it deals both as [one sharing](../crates/qpost-mpc/src/publish/merging.rs) where that is cheaper.
+
+The previous mailboxes pass through the same layers, which refreshes them and moves them to the current membership. A wide attempt
+*keeps* them instead if 478 participants hold them, except in every eighth round. Each holder then adds its share of the new sums, which are a fresh
+sharing and so refresh it too. The other participants store no shares of that round, and the commit names them.
+
+### 7. Publish
+
+The whole grid is published, so the number of rows follows from the public number of submissions. The rows of the commit's
+[lines](../docs/protocol/sender-table.md#the-table) follow.
+
+A holder encodes its shares of the bodies in the dropbox code, as if they were the bodies. The result at a
+server's point is a share of that server's rows. A dealer quorum and 5% more of the holders send these, and t of them send only a
+*checksum*: a few random linear combinations of the share. A server needs a dealer quorum that is consistent, and otherwise asks
+further holders, unless its link is saturated.
+
+This needs no leader and no agreement. Holders keep the bodies until the next commit, which shows that a quorum has stored the
+rows.

@@ -67,3 +67,47 @@ delayed each revocation by a certificate.
 
 A client whose known servers have all left has nobody to ask. Since answers now verify from its own last set, any address
 will do: `qpost client add-server` takes one from whoever offers it. The lab uses the same function.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### On the ledger
+
+The ledger issues a statement for each new epoch, and when the certified one is over `epoch_rounds` + 1 rounds or 64 blocks old.
+Each server signs it once its own ledger has decided that block, and the next proposer records the certificate.
+
+A handover is due when t changes, when 10% of the set are unusable or new, or when a certificate would not survive the failures
+that consensus survives. It needs the announced keys of at least 3t + 1 members. Unless t has changed, there are at most 10
+handovers at once, and then one per 3 rounds.
+
+Consensus counts absent members, so the next set has every member, and any consensus quorum can certify. A signer that has announced
+no next key is listed with its current one, and must *keep* that. It signs such a handover only after a quarter of a round without a
+certificate. If a certificate has the signature of a kept key, the next handover is due as soon as that signer announces a key.
+
+### Verification
+
+A [verifier](../crates/qpost-protocol/src/chain/verifier.rs) starts from the checkpoint in its invitation, or else from a root,
+and downloads the elements that it lacks. It accepts an authentic root of a higher lineage, and a handover with a certificate of
+its latest set.
+
+It accepts the epoch that the latest statement names, if the organizer has signed its parameters. t must be at least a fifth of
+the key holders, `min_threshold`, and the t of the verifier's last epoch or invitation. An order that lowers the threshold
+lifts the last epoch's bound. A later restart replaces it with its own t, only in its own lineage. A server drops it for every higher lineage. Nothing lifts the bound
+of a new client's invitation.
+
+### Snapshots
+
+A server that is far behind gets a snapshot: the state of the latest certified statement, and each later block with the precommits
+of more than two thirds of the members. Long-term keys thus never authenticate a state. More than two thirds of an old membership
+can still fork the ledger from such a state, but no statement of that fork is ever certified.
+
+A download has no overall timeout. A joining server gets the snapshot in chunks of 64 KiB, each within 30 s. While one download
+runs, a server starts further ones at intervals that quadruple, so a slow sender only delays it.
+
+After 512 blocks without a certificate, servers serve no verifiable snapshot until the next one.
+
+### Cost
+
+An element has 36.2 KB, and a certificate alone about 20 KB. A stable membership adds no element, and 10% churn an hour adds one or
+two per hour. A returning client downloads up to 3 MB per round from one server.

@@ -62,3 +62,16 @@ heap stayed at 12.0 MB from round 600.
 `qpost-lab soak --rounds 600 --round-seconds 1` found all 16 figures flat, and all 909 messages were read. **It failed** with 7 late reads and 20
 rounds in which a client sent nothing. All were within the first 66 rounds, while up to eight other test networks ran beside it, and the median commit of the first 40
 took 2.5 s. No round after round 60 aborted. The run was not repeated. Rounds that short need an idle machine.
+
+## The criterion
+
+This describes commit e3cc622f.
+
+### The soak
+
+```sh
+qpost-lab soak --dir D --round-seconds 4   # 15 servers, 30 clients and 900 rounds: one hour
+```
+
+It checks the promises, and fails if a resource is over 20% higher in the last third of the run than in the middle one. The round
+time may rise by another tenth of a round. The journal has results.

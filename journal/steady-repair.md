@@ -58,3 +58,20 @@ A server computes about 17,000 fingerprints and 105 shares per round, so repair 
 | One cyclic order of rows for all newcomers | 95% of the disk reads | A decoder would send 45 shares of a chunk at once, so uploads become uneven. |
 
 [Decoder slots](decoder-slots.md) followed these changes. The floor follows from publishing every cell and keeping it for 7 days.
+
+## The lab's prefill
+
+This describes commit e3cc622f.
+
+### Runs on processes
+
+`run` starts one process per server, and spreads the clients over one process per core. It warms up until every node takes part,
+replays the workload, and then drains until every message is read or accounted for. `--dir` gets the nodes' directories and logs,
+whose filter is `RUST_LOG`. The clients share one hard-linked directory, and those of a process share its index.
+
+`qpost-lab summarize RECORD...` prints one line per round, also during a run and for any subset of its machines: commits, answered
+fetches, their times after the deadline, resources and the causes of aborts. `--waits` adds the steps in which each leader waited.
+
+`--prefill-days` starts with up to 7 days of rows in the dropbox, which belong to no mailbox. `--steady-repair` also starts 9.5%
+of the servers in the middle of their first repair, as 10% churn an hour would. The decoders' caches lack 1.2% of the rows, which stands in for
+the servers that left just before the run.

@@ -117,3 +117,107 @@ lost fetch, which can be a cell's only scan at stride 7. A deadline of 14 thus n
 ## A wrong guess
 
 Only the request file seemed to store a schedule. Backups have one too, which the test of the stored releases showed.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### The common window
+
+The newest rows are *dense*: every fetch covers them. Each further *level* has Q entries with a prime *stride* S, and so spans Q × S
+rows. Pass f covers those that are congruent to f × round(0.618 S) modulo S. Q covers two commits of all clients, so every level
+scans every row at least once.
+
+| servers, clients | selector length | dense rows | Q | strides |
+|---|---|---|---|---|
+| 500, 5,000 | 150 | 2,841 | 864 | 2, 7, 17, 37, 83, 211, 491, 1,223, 3,037 |
+| 1,000, 50,000 | 400 | 16,338 | 8,496 | 3, 11, 37, 103, 337, 1,087, 3,449 |
+
+The strides follow from the epoch's client capacity, retention, storage budget, code and threshold, and `qpost plan --json` lists
+them. Presence does not change them. An epoch with fewer key holders has fewer dense rows, and may omit some of the first strides.
+
+Three public facts vary the window:
+
+| fact | change |
+|---|---|
+| The client has several mailboxes. | Each has another *phase*, which advances the residues of the strides up to 128. Twelve mailboxes thus scan a row twelve times as often. |
+| The mailbox has missed one of the last 31 passes. | Its next fetch *repeats* that pass in the last two levels, in place of two middle levels. |
+| The latest mailbox reply is over 8 rounds old. | The window has only the dense rows. |
+
+### Catching up
+
+A row's *common age* is its distance from the newest row, divided by Q. Its *own age* counts the client's answered fetches
+since a mailbox reply covered it. The level of a quarter of that age gives its *own stride*. A row *lags* if that stride is
+smaller than the common one, and its own age is at most a quarter of its common age.
+
+A *long* window adds up to 8 ranges of lagging rows at their own strides, lowest own age first, within 4.5 million entries. A
+lagging row ages only in those. After 3 days away from the reference network, a client thus scans every missed row in 14 passes, and
+then about four times per level.
+
+Long fetches need admission. A refused client uses the common window, and next requests
+only the rows of its lowest own age.
+
+### The sweep
+
+A [search](../docs/protocol/sender-table.md#the-search) or a large backlog can outlast the lag of its rows. Every absence of over 8 lines is therefore followed by
+a *sweep*: one more range, with the fourth largest stride, over the missed rows that have reached the last two levels. It lasts for the fetches that
+would read every short page of the missed lines and six cells per line, and a quarter more. With 5,000 clients that is 3.4 times the absence, so
+one of up to 6 hours adds no range. Further absences extend it, and it ends when its rows expire.
+
+A fetch that is long only for a sweep is admitted last, and only while all long fetches use under a quarter of the budget.
+
+### While servers lack old rows
+
+A server replies only if it holds every row of a window, and a new one obtains the newest rows first. A *recent* window has no
+lagging range and no stride above 50.
+
+- A fetch *fails* if it is unanswered, or has wrong shares while fewer than q + t agree. From the third consecutive failure on, each
+  is followed by 1, 2, 4 and then 7 recent windows, until a full window succeeds. Recent windows that get no answer either
+  shorten that again.
+- While fewer than q + t / 2 servers reply to full windows, every third pass has recent ones.
+
+### Choosing cells
+
+A sender's *class* is the bit length of its count of cells that are unread, or were read within 64 rounds. The count is at least 1 per 64 such senders.
+Where the stride is 720 or more and no range has the row, the cells of senders with fewer than 32 have class 0, so newer mail does not take a last scan.
+A poll goes to the lowest
+class that has a cell in its window and column. If there is none, it is a dummy. A blocked sender gets no poll, but its positions are kept.
+No message of an unblocked contact waits for those, even if that contact has the same name.
+
+If both polls of a pair are real, both wait for the second part. One poll per fetch therefore gives way to its partner, if that has a lower class, and over six cells wait,
+a search runs or its own sender has 32 recent ones ([pairs.rs](../crates/qpost-client/src/polling/pairs.rs)). A flood thus delays no single message.
+
+To choose among several cells, the client matches all cells of the column to its future polls, class by class, so that the earliest
+possible polls are used ([matching.rs](../crates/qpost-client/src/polling/matching.rs)). Where that leaves a choice, the least
+tried cell goes first, and then the oldest. It repeats the matching for every poll.
+
+A cell is finished once it decrypts, or once two polls return the same body. A server cannot repeat an altered body, because it
+lacks the poll's secret factors.
+
+After an overflow, the pages of a [search](../docs/protocol/sender-table.md#the-search) compete with the cells, in the class of their sender.
+
+### On real processes
+
+These ran on a shared machine with 32 AMD EPYC cores. With 30 servers, 2,000 online clients and a dropbox of 14 windows, 15 recipients each read a
+burst of 100 in 24 to 33 rounds. Their median is 27, and the model's is 26.
+
+```sh
+crates/qpost-lab/scripts/write_burst_workload.py 30 > W
+qpost-lab run --workload W --dir D --round-seconds 50 --upload-mbit-per-second 1000 --prefill-days 0.5 --history H
+crates/qpost-lab/scripts/measure_floods.py D 4 13000   # the table: 10 servers, 74 clients, rounds of 4 s
+```
+
+| rounds from `send`, or from the recipient's start | 4 flooders | 60 flooders |
+|---|---|---|
+| One cell while they flood, the slowest of 6 | 3.0 | 3.0 |
+| One cell after an absence with an overflow | 1.7 | 3.1 |
+| Two cells likewise, with the flooders blocked | 5.9 | 2.8 |
+
+### Limits
+
+- The last few cells of a backlog can wait for a whole cycle of a level. The slowest of 101 bursts of 400 took 702 rounds, and the last
+  cell of 10,000 takes about 5 days.
+- With 5,000 clients, no cell of a burst of 20,000 expires, and 91 of 40,000 do. With 50,000, one did in 5 bursts of 10,000.
+- If 20% of the fetches are lost, a burst of 100 takes 150 rounds, or 936 with 50,000 clients. One cell expired in 129 bursts of 5,000.
+- The search of all senders is slow.
+- A rescan that needs it has the same limit. A message that it misses arrives when its sender resends it.

@@ -38,3 +38,21 @@ log, so a restart does not undo it, and `server status` needs no flag from the p
 
 - Anybody who sends bytes to a server can use up its limit.
 - Servers with equal limits and reset days pause together. The monitor's margin shows that only once they have left.
+
+## The behavior in detail
+
+This describes commit e3cc622f.
+
+### Limit the traffic
+
+Set `monthly_traffic_limit_gb` in `server.toml`, and restart the server. `server status` shows how much of it is used, and
+`--json` has that as `traffic_budget`.
+
+- While the server has used more of the limit than has passed of the month, it asks for light work, which omits most of the
+  shuffle, the polls and repair. At most a fifth of the servers get light work, and slow links come first.
+- Shortly before the limit, it hands over its work and leaves the network. Keep the process running: it has no traffic, and returns
+  with its data when the next month begins. To return earlier, raise the limit and restart it.
+
+The count has the bytes at the sockets, and an estimate of their packet headers. It omits other programs, and up to 20 s before a
+crash. It is stored in `traffic.json`, and starts from zero without that file. Prefer a limit that lasts the month with light work,
+since servers that pause at the end of a month are all absent together. Anybody who sends bytes to the server can use up its limit.

@@ -51,3 +51,32 @@ reached 0.84.
 Cargo unifies features across a workspace build, so a `lab` feature that the lab enables would also be compiled into `qpost`.
 The lab therefore depends on packages of its own, in `crates/qpost-lab/builds`, which compile the same sources with that feature.
 The price is a second build of three crates, and a copy of their dependency lists.
+
+## The controls
+
+This describes commit e3cc622f.
+
+### Controls
+
+Each control runs weakened code, which is never part of `qpost`.
+
+| control | weakness |
+|---|---|
+| `polls_by_mail` | Every fetch has polls while cells wait. |
+| `dropped_dummies` | An idle client submits nothing. |
+| `content_retries` | A fetch is repeated if a cell does not decrypt. |
+| `no_shuffle` | Both permutations are the identity. |
+| `pair_tag` | A tag is its sender and recipient. |
+| `early_entries` | The [table's entries](../docs/protocol/sender-table.md#the-table) are opened before the commit. |
+| `tag_without_round`, `tag_without_mailbox` | A tag does not depend on its round, or on its sending mailbox. |
+| `zero_dummy_tag` | A dummy's tag is zero. |
+| `tag_in_body` | A published body contains its tag. |
+| `sums_by_mail` | A client asks for all sums of its mailbox when mail waits. |
+| `second_part_by_mail` | A client asks for the second part of a reply only if it needs it. |
+| `canary_with_mail` | A canary leaves the real polls of its pair in place. |
+| `sums_by_group` | A member of a group asks for all sums of its mailbox. |
+| `announcement_after_mail` | An announcement waits for its announcer's other mail. |
+
+Two poll attempts with the same pads would leak only in the joint distribution of their replies. The server's test
+`replies_of_two_attempts_reveal_real_polls_only_in_the_control_with_shared_pads` runs that attack and its control.
+`syndromes_of_half_rows_reveal_a_reply_of_whole_rows_only_in_the_control_with_shared_pads` does so for two widths.

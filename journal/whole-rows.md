@@ -10,7 +10,7 @@ columns as for six, and so does a server's share of its reply. But twelve column
 ## Decision
 
 A client polls all twelve columns in every second round, and gets the reply in two parts of six cells. The manifest chooses between one batch and two.
-[Reading](../docs/protocol/reading.md#whole-rows) has the rules.
+[Reading](../docs/protocol/reading.md#widths) has the rules.
 
 | planned MB per mean server and round | 500 servers: selectors | replies | 1,000 servers: selectors | replies |
 |---|---|---|---|---|
@@ -67,3 +67,41 @@ Rows and selectors in GF(2039) would leave 11/31 of the selectors' bytes: a calc
 - Lanes, key holders and code lanes need distinct points: 1,000 + 600 + 144 at the large size. That fits only if departed servers' points are used again, which the ledger does not do.
 - Each check has an error of 1 in 2,039 per challenge, so it needs about three times the challenges, or an extension field.
 - The dropbox is published from shares in the large field. Each row would have to be opened, converted and shared again, with a proof of that, and stored dropboxes converted.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### The two parts of a reply
+
+A fetch with polls has one for each of the 12 columns. Columns c and c + 6 are a *pair*. The reply arrives in two *parts* of six cells:
+
+| part | content | sent | it completes |
+|---|---|---|---|
+| First | For each pair, the lower cell plus a random multiple of the upper one | Once it is decoded | Each poll whose partner is a dummy |
+| Second | The upper cells | At the next round's deadline | The others |
+
+A mailbox polls in its *scheduled* rounds, whose parity is that of its identifier. The fetch in between only reads the mailbox, and its six cells
+are the second part. That part is always sent and downloaded, and shapes no request.
+
+Three public events leave a round without a second part. Its fetch then has polls too, with one part, and so at most one real poll per pair:
+
+- It is one of the first two of a session.
+- The previous reply is lost or suspect. That delays mail by one round. A reply counts as late instead if the one before it
+  was late, or the commit is.
+- The previous fetch had a routine canary.
+
+### Whole rows
+
+A server's report *offers* whole rows if it has the rows of 90% of its fetches. A first attempt answers them if q + t / 10 holders do, which is 424 of 500, and its layers
+wait for as many ([width.rs](../crates/qpost-server/src/pipelines/poll/width.rs)). Any other attempt answers half rows.
+
+Unless the attempt is robust, only those holders receive selectors. The others get an empty dealing, hold no share of the result, and still deal. Two clients share one
+dealing from 420 dealers on, where half rows need 475. With 448 holders of all rows, 30 silent ones force half rows.
+
+| event | fallback | why it causes no other |
+|---|---|---|
+| Fewer than q + t / 20 endorsers are ready, or fewer than q under overload. | The second attempt answers half rows. | Both together cost less than two attempts with half rows. |
+| An attempt with whole rows fails. | Its servers offer none for 2 rounds. Each further failure doubles that, up to 64, and 16 good rounds halve it. | Silent servers cannot add an attempt to every round. |
+| A client's reply of whole rows is missing shares, suspect or altered. | Its next 2 to 128 polls ask for half rows. | That evidence never counts toward narrow fetches. |
+| Many replies are lost, and their clients poll again. | An attempt answers at most 9/8 of a batch of half rows per mailbox. It defers only unscheduled polls. | The next round has at most 1/8 more work than one with half rows. |

@@ -77,3 +77,36 @@ Byzantine servers can keep a network narrow for good, which then costs what it d
 - The view test failed with 54 and 55 servers, also before these changes. The test of products opens masked lanes, which entered the transcript, so each run drew
   other coins. That is no leak, and the usual 25 servers have a single lane there. The transcript now has only the sums. The test also counted those lanes once for each of
   the coalition's 11 servers, and so took them for biased.
+
+## The rules in detail
+
+This describes commit e3cc622f.
+
+### Wide lanes
+
+From 55 servers on, preparations and shuffles use more lanes while a tenth of the servers are spare
+([wide.rs](../crates/qpost-protocol/src/parameters/quorums/wide.rs)).
+
+| with 500 servers | narrow | wide |
+|---|---|---|
+| Lanes of a product, and its dealers | 75, 349 | 90, 379 |
+| Lanes of a checked product | 25 | 40 |
+| Lanes of the stored bodies | 75 | 90 |
+| Lanes of the mailboxes, and the holders that reshare or read them | 57, 257 and 272 | 92, 292 |
+| Commit quorum | 382 to 385 | 428 |
+| Withholders and lost disks that the mailboxes survive | 125 | 136 |
+
+The holders of either commit keep the mailboxes after the crash of a random 30%.
+
+A shuffle is wide if all of these hold. Each server derives that from the ledger and the manifest.
+
+- It is the first attempt of the round after the latest commit, and is not robust.
+- It has 50 spare servers: 478 participants, of which 429 are not light.
+- The last 8 commits had those spares, and needed one attempt each.
+- No attempt that the ledger allowed to be wide has failed within 64 commits.
+
+A wide attempt fails as soon as a layer has under 428 receivers. Its failure does not count toward robust attempts,
+unless it has found wrong shares, nor toward fewer stored lanes. The retry is an ordinary narrow attempt, and has a
+[preparation](../docs/protocol/round.md#the-preparation). Timeouts and frame limits are those of narrow lanes.
+
+51 Byzantine servers can therefore keep the lanes narrow, and 73 can fail one more attempt in every 65 rounds. So can one that leads a wide attempt.

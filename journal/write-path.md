@@ -1,7 +1,7 @@
 # Cutting the cost of the write path
 
 Notation as in [reshare-checks.md](reshare-checks.md). The rules are in [round](../docs/protocol/round.md) and
-[products](../docs/protocol/products.md). The arguments on this page were written by a language model, and are no proofs.
+[products](../docs/protocol/computation.md#products). The arguments on this page were written by a language model, and are no proofs.
 
 ## The problem
 
@@ -137,3 +137,42 @@ The price is that 12 wrong shares are corrected without a request, instead of 25
 - The first plan folded the inner dimension with a polynomial proof from each dealer. That adds a layer, and a second coin with which a
   leader can pass two challenges at a time.
 - A test of the values for each layer of the powers cost 24 sharings, and so more than most of those layers.
+
+## The test of products
+
+This describes commit e3cc622f.
+
+### Checking products
+
+Syndromes need t surplus dealers: 443 instead of 343 for a product. The preparation, the shuffle and the delivery therefore defer
+the check of their large reshares. Their [layers](../docs/protocol/computation.md#the-layer) verify only the degree, and one later test verifies
+all values ([products/](../crates/qpost-mpc/src/products/mod.rs)).
+
+Until that test, a Byzantine dealer can add an error to a result. It knows the error, because honest servers multiply only shares
+whose degree they have verified. Nothing that depends on an untested result is opened or stored.
+
+### The test
+
+After each such layer, its coin gives random weights to all indices, as in Freivalds' test. That compresses the claim that the
+results are right to a few sums and inner products, and those of all layers add up to one equation. A layer with syndromes
+reshares its terms. The servers multiply and add them, mask all but the sum of the lanes, and open the result, which is zero if
+there is no error.
+
+An error in a product reveals only a weighted sum of errors. Two kinds of error need more care:
+
+- The delivery multiplies the errors of its inputs by secrets. Their terms are therefore multiplied by secret random factors, so
+  that such an error reveals a uniformly random value.
+- An error in the powers of a preparation reveals a value that depends on its keys, which are then discarded. A robust attempt
+  keeps its keys, and so tests the powers like any other product.
+
+The shared positions are tested like any product, with weights on the input slots. Shuffling them forward and comparing them with the
+public indices would let a dealer's error reveal a slot's position.
+
+### Locating a dealer
+
+After a nonzero value, two layers and an opening compare each dealer's dealings with the product of its own shares. The difference
+is zero for an honest dealer, whatever errors earlier results had. Any other dealer is accused.
+
+An ordinary attempt tests once, and fails after it has located the dealers. A robust one tests
+after each layer, and continues without them. Dealers of wrong values thus fail at most two attempts of a round. The
+journal has the arguments for soundness and privacy.

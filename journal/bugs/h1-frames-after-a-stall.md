@@ -18,7 +18,7 @@ stall over several epochs, a membership at its quorum, and an epoch with one inp
 
 | part | change |
 |---|---|
-| Epochs and rounds | An attempt has a [window](../../docs/protocol/selection.md#the-work-of-one-attempt) that follows from the ledger, and is sized to fit a block. |
+| Epochs and rounds | An attempt has a [window](../../docs/protocol/round.md#3-manifest) that follows from the ledger, and is sized to fit a block. |
 | Cells | A key holder reports at most 1.5 to 3 per mailbox. A member cuts its batch to the receiver's budget. |
 | Input layer | A group deals only the sharings in which it has a cell. The slots are assigned as before. |
 | Limits | Those of shuffles, preparations and rows come from the cost model's tensors, at the fewest lanes of the membership and of its open epochs. They fall only two commits later. |

@@ -31,7 +31,7 @@ request, and a round is skipped if it has failed by then. An earlier reservation
 `traffic_is_independent_of_any_delay_of_the_files_that_shape_requests` failed before.
 
 **Cost.** A client that crashes during a delayed write resumes from an older state. It repeats a download, or can build a second
-sharing for a round, as a restored one can. The servers [reduce those to one](../../docs/protocol/copies.md), and the confirmation
+sharing for a round, as a restored one can. The servers [reduce those to one](../../docs/protocol/correction.md#two-sharings-of-one-input), and the confirmation
 names the cell.
 
 ## Open
