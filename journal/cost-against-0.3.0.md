@@ -80,5 +80,20 @@ its lanes were wide.
 - **Clients move more bytes.** These runs do not attribute the increase to a change.
 - **Single rounds cost more than the mean.** In one measured round of each run, a server of the candidate moved 15.3 to 15.5 MB, and in another 13.5 to 13.6.
   The first two warm-up rounds reached 19.0 to 20.7 MB. The report of 0.3.0 has no figures per round to compare.
-- **The first version, `bbc9ce5`, was not run.** Six more runs with a warm-up and a drain did not fit the available time.
-  [against-baseline.md](against-baseline.md) has the latest comparison with it, which is of an older commit with 100 servers.
+
+## Against the first version
+
+`baseline` (`bbc9ce5`) and `e3cc622f` alternated in the same way, with the new seed 590317. `baseline` generated the workload (`3e1616059e73d0d0`), and ran
+with 4 rounds of warm-up and without pacing, which it lacks. Every run read all 765 messages, aborted no round, and passed the checker.
+
+| run | build | server MB | client KB | server CPU s | peak RSS MB | deadline to commit, s | rounds to read: p50, p99, max | host wait, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `baseline` | 25.57, 25.61 | 75.7, 75.7 | 0.808, 0.866 | 126.8 | 5.11, 5.38 | 2, 4, 5 | 36 |
+| 2 | `e3cc622f` | 10.38, 10.92 | 67.1, 67.1 | 0.797, 0.840 | 60.9 | 2.03, 2.12 | 3, 11, 14 | 29 |
+| 3 | `baseline` | 25.52, 25.56 | 75.7, 75.7 | 0.781, 0.847 | 123.6 | 4.83, 5.36 | 2, 4, 4 | 11 |
+| 4 | `e3cc622f` | 10.41, 10.92 | 67.1, 70.4 | 0.751, 0.791 | 60.9 | 1.91, 1.99 | 3, 8, 13 | 8 |
+| 5 | `baseline` | 25.53, 25.56 | 75.7, 75.7 | 0.699, 0.753 | 105.7 | 4.32, 4.78 | 2, 4, 7 | 6 |
+| 6 | `e3cc622f` | 10.47, 11.04 | 67.1, 70.4 | 0.757, 0.812 | 57.1 | 1.94, 2.02 | 3, 9, 13 | 7 |
+
+The busiest server moves 57% fewer bytes, in half the memory. The ranges of the CPU times overlap. **Reading is slower: the median is 3 rounds instead of 2,
+and the p99 is 9 instead of 4.** That is the price of polls that do not depend on the mail ([against-baseline.md](against-baseline.md#why-reading-is-slower)).
