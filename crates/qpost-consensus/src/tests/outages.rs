@@ -71,8 +71,8 @@ fn polka_that_only_one_validator_saw_is_fetched_within_its_round() {
     assert_eq!(cluster.world.lock().certificates[&1].consensus_round, 0);
 }
 
-/// Prints the figures of the README. The timeouts are about a tenth of those of 60 s rounds, so the links have ten
-/// times 20 Mbit/s, or ten times 5 Mbit/s for every tenth server.
+/// Prints the figures of journal/consensus-outages.md. The timeouts are about a tenth of those of 60 s rounds, so the
+/// links have ten times 20 Mbit/s, or ten times 5 Mbit/s for every tenth server.
 #[test]
 #[ignore = "a measurement that takes minutes"]
 fn measure_outage_of_a_fifth() {

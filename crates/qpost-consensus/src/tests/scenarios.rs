@@ -249,7 +249,7 @@ fn large_block_goes_through_relays() {
     cluster.decide_blocks(3);
 }
 
-/// Prints the figures of the README. `QPOST_VALIDATORS` sets the size of the network.
+/// Prints the figures of journal/consensus-outages.md. `QPOST_VALIDATORS` sets the size of the network.
 #[test]
 #[ignore = "a measurement that takes minutes"]
 fn measure_cost_per_block() {

@@ -3,15 +3,16 @@
 use qpost_admin::ParameterChanges;
 use qpost_admin::restart::{RestartFile, RestartOptions, Survey, survey_lineage};
 use qpost_net::{Credentials, connect};
-use qpost_protocol::ServerId;
 use qpost_protocol::codec::{decode, decode_record, encode};
 use qpost_protocol::keys::{IdentitySeed, Secret};
 use qpost_protocol::lineage::{Lineage, Start, StartCertificate};
 use qpost_protocol::restart::{RestartRefusal, RestartRequest, RestartResponse, StateId};
 use qpost_protocol::wire::{Hello, MAX_RESTART_FRAME_BYTES};
+use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Disk;
 
 use crate::cluster::{Cluster, ROUND};
+use crate::committees::save_single_submission;
 use crate::restart::{read_organizer_key, sign_restart};
 
 const FOUNDER: usize = 9;
@@ -148,6 +149,38 @@ fn disconnected_restarts_both_keep_pending_submissions_and_mail_of_the_earlier_n
     assert_eq!(cluster.clients[1].1.lock().read_texts, [""; 0]);
     cluster.start_client(0);
     cluster.assert_all_read(15);
+}
+
+/// The exception to invariant 4: neither survey reaches the other half, so both starts keep the pending submission.
+/// With t = 3, nine absent members of 18 are no consensus quorum, and nine founders with t = 1 can shuffle it.
+#[test]
+fn disconnected_restarts_both_publish_a_pending_submission_and_its_recipient_reads_it_once() {
+    let cluster = &mut Cluster::start_network(10, 18, ParameterChanges::default());
+    let members = save_single_submission(cluster);
+    let others = Vec::from_iter((0..18).filter(|server| !members.contains(server)));
+    // Each half has the 7 committee members that reconstruct the submission.
+    let halves = [[&members[..7], &others[..2]].concat(), [&members[7..], &others[2..]].concat()];
+    let get_delivered = |cluster: &Cluster, server: usize| cluster.servers[server].log.lock().delivered.clone();
+    let earlier_submissions = get_delivered(cluster, 0);
+    let [first_publications, second_publications] = halves.each_ref().map(|half| {
+        cluster.crash_servers(0..18);
+        half.iter().for_each(|&server| cluster.restart_server(server));
+        cluster.run_rounds(2);
+        let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(8);
+        let delivered = get_delivered(cluster, half[0]);
+        Vec::from_iter(delivered.iter().filter(|&id| id.client == ClientId(0) && !earlier_submissions.contains(id)))
+    });
+    assert_eq!(first_publications.len(), 1);
+    assert_eq!(first_publications, second_publications);
+
+    halves[0].iter().for_each(|&server| cluster.restart_server(server));
+    cluster.start_client(1);
+    cluster.assert_all_read(15);
+    cluster.start_client(0);
+    cluster.run_rounds(8);
+    assert_eq!(cluster.clients[1].1.lock().read_texts.len(), 1);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::record::{Event, Fault, Node};
 const FAULTS: [Fault; 5] = [Fault::Kill, Fault::Pause, Fault::WipedDisk, Fault::StaleDisk, Fault::KillAll];
 /// A committee of 15 saves with 11 acknowledgements, and reconstructs from 7.
 const MAX_LOST_DISKS: usize = 4;
-/// The log belongs to `localnet`, and the volunteer's guide says to back up the keys and the genesis.
+/// The files that a wipe keeps. The log and the configuration belong to `localnet`.
 const KEPT_FILES: [&str; 4] = ["identity.key", "genesis.bin", "server.toml", "log"];
 
 pub struct FaultInjector<'a> {
