@@ -3,6 +3,7 @@
 #[cfg(any(test, fast_simulation))]
 mod cached_curve;
 mod curve;
+mod public_cache;
 
 pub use ed25519_dalek::Signature;
 use rand::CryptoRng;
@@ -15,8 +16,15 @@ use self::cached_curve as operations;
 pub use self::cached_curve::compute_shared_secret;
 #[cfg(not(fast_simulation))]
 use self::curve as operations;
+use self::public_cache::PublicCache;
+pub use self::public_cache::enable_public_cache;
 use crate::codec::{encode, hash_value};
-use crate::{ClientId, ServerId};
+use crate::{ClientId, Digest, ServerId};
+
+/// Returns the key under which a cache stores the result of a verification.
+fn hash_verification(key: &[u8; 32], message: &[u8], signature: &Signature) -> Digest {
+    blake3::Hasher::new().update(key).update(&signature.to_bytes()).update(message).finalize().into()
+}
 
 /// 32 secret bytes, wiped on drop.
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
@@ -83,7 +91,10 @@ impl SigningKey {
 impl VerifyingKey {
     /// Returns whether `signature` is this key's signature of `message`.
     pub fn verify_bytes(&self, message: &[u8], signature: &Signature) -> bool {
-        operations::verify_signature(&self.0, message, signature)
+        match PublicCache::find_enabled() {
+            Some(cache) => cache.verify_signature(&self.0, message, signature),
+            None => operations::verify_signature(&self.0, message, signature),
+        }
     }
 }
 
@@ -125,7 +136,11 @@ impl ExchangeSecret {
 
     /// Computes the Diffie-Hellman secret with `peer`, and binds it to `domain` and `label`.
     pub fn agree_secret<T: Serialize + ?Sized>(&self, peer: &ExchangeKey, domain: &str, label: &T) -> Secret {
-        Secret(operations::compute_shared_secret(self.0.expose_bytes(), &peer.0)).derive_secret(domain, label)
+        let shared_secret = match PublicCache::find_enabled() {
+            Some(cache) => cache.compute_shared_secret(self.0.expose_bytes(), &peer.0),
+            None => operations::compute_shared_secret(self.0.expose_bytes(), &peer.0),
+        };
+        Secret(shared_secret).derive_secret(domain, label)
     }
 }
 

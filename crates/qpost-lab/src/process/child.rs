@@ -115,7 +115,9 @@ pub fn run_child(config: &str) -> Result<()> {
             result
         }
         ChildConfig::Clients { root, clients, cold_clients, text_seed } => {
-            let runtime = builder.enable_all().max_blocking_threads(CLIENT_BLOCKING_THREADS).build()?;
+            qpost_protocol::keys::enable_public_cache();
+            builder.on_thread_start(lower_thread_priority).max_blocking_threads(CLIENT_BLOCKING_THREADS);
+            let runtime = builder.enable_all().build()?;
             let Manifest { endpoints, prefilled_row_count, genesis_timeline, .. } = Manifest::read_manifest(&root)?;
             let shared_index_cache = Some(Arc::default());
             let instrumentation =
@@ -139,6 +141,13 @@ pub fn run_child(config: &str) -> Result<()> {
             runtime.block_on(std::future::pending())
         }
     }
+}
+
+/// Lets the one thread that serves the sockets of all clients precede the arithmetic of each. A client would otherwise take
+/// the queue for the processor for a slow link. Other systems than Linux have one priority per process.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
 }
 
 /// Executes each line of standard input, and exits the process at its end.

@@ -11,8 +11,7 @@ use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{MontgomeryPoint, Scalar};
 use ed25519_dalek::{Signature, SigningKey};
 
-use super::curve;
-use crate::Digest;
+use super::{curve, hash_verification};
 
 /// A full cache is cleared.
 const MAX_ENTRY_COUNT: usize = 50_000;
@@ -36,10 +35,6 @@ fn get_or_compute<T: Clone>(cache: &'static LocalKey<Cache<T>>, key: [u8; 32], c
         }
         entries.entry(key).or_insert_with(compute_value).clone()
     })
-}
-
-fn hash_verification(key: &[u8; 32], message: &[u8], signature: &Signature) -> Digest {
-    blake3::Hasher::new().update(key).update(&signature.to_bytes()).update(message).finalize().into()
 }
 
 pub fn derive_signing_key(seed: &[u8; 32]) -> SigningKey {
