@@ -28,10 +28,12 @@ impl Prf {
     /// Overwrites `output` with the next elements.
     pub fn fill(&mut self, mut output: &mut [Fp]) {
         while !output.is_empty() {
-            let element_count = if self.block_offset == BLOCK_BYTES && 4 * output.len() >= BULK_BYTES {
-                let mut bytes = [0; BULK_BYTES];
-                self.reader.fill(&mut bytes);
-                sample_elements(&bytes, output)
+            // Several blocks take hardly longer than one.
+            let bulk_bytes = (4 * output.len() / BLOCK_BYTES * BLOCK_BYTES).min(BULK_BYTES);
+            let element_count = if self.block_offset == BLOCK_BYTES && bulk_bytes > BLOCK_BYTES {
+                let bytes = &mut [0; BULK_BYTES][..bulk_bytes];
+                self.reader.fill(bytes);
+                sample_elements(bytes, output)
             } else {
                 if self.block_offset == BLOCK_BYTES {
                     self.reader.fill(&mut self.block);
@@ -96,7 +98,7 @@ mod tests {
         blake3::Hasher::new_keyed(&[7; 32]).update(b"label").finalize_xof().fill(&mut bytes);
         let expected: Vec<Fp> =
             bytes.as_chunks::<4>().0.iter().map(|&word| Fp(u32::from_le_bytes(word) & Fp::MODULUS)).collect();
-        for read_length in [1, 5, 16, 17, 255, 256, 300, 3000] {
+        for read_length in [1, 5, 16, 17, 32, 100, 255, 256, 300, 3000] {
             let mut prf = Prf::new(&[7; 32], b"label");
             let mut actual = vec![Fp::ZERO; expected.len()];
             actual.chunks_mut(read_length).for_each(|chunk| prf.fill(chunk));

@@ -222,14 +222,14 @@ impl Builder {
         polls: Private<PollTargets>,
     ) -> [Vec<u8>; 2] {
         let (has_second_part, Plan { view, id, inputs, canary_index, .. }) = (plan.fetch.scans.has_second_part, plan);
-        let (epoch, keys, mut rng) = (&view.epoch, &view.keys[&id.client], rounds.environment.entropy.create_rng());
+        let (epoch, mut rng) = (&view.epoch, rounds.environment.entropy.create_rng());
         #[cfg(feature = "lab")]
         let mut polls = polls;
         #[cfg(feature = "lab")]
         let has_second_part = has_second_part && !rounds.omits_second_part(&mut polls);
         let (mut upload, secrets) = polls.insert_canary(canary_index).split_fetch(&view, id, header, &mut rng);
         upload.has_second_part = has_second_part;
-        let second_upload = secrets.build_second_upload(epoch, keys, &upload);
+        let second_upload = secrets.build_second_upload(&upload);
         let encode_fetch = |upload| encode(&Request::Fetch { epoch: epoch.number, round: id.round, upload });
         let frames = [upload, second_upload].map(encode_fetch);
         let built_unix_millis = rounds.environment.clock.get_unix_millis();

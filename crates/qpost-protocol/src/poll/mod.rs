@@ -115,6 +115,8 @@ pub struct FetchSecrets {
     pub(crate) context: FetchContext,
     /// The seeds of the checksums of the first gateway's replies, and of the second's.
     pub(crate) challenge_seeds: [[u8; 32]; 2],
+    #[zeroize(skip)]
+    second_syndromes: PadSyndromes,
     pub(crate) polls: [Option<PollSecret>; COLUMN_COUNT],
 }
 
@@ -175,8 +177,9 @@ pub fn split_fetch(
     }
     let seed: [u8; 32] = rng.random();
     let challenge_seeds = [0u8, 1].map(|index| hash_value("gateway seed", &(seed, index)));
-    let upload = FetchUpload::new(epoch, &context, keys, &elements, challenge_seeds[0]);
-    (upload, FetchSecrets { context, challenge_seeds, polls })
+    let [syndromes, second_syndromes] = PadSyndromes::from_seeds(epoch, &context, keys, challenge_seeds);
+    let upload = FetchUpload::with_syndromes(epoch, &context, keys, &elements, syndromes);
+    (upload, FetchSecrets { context, challenge_seeds, second_syndromes, polls })
 }
 
 impl FetchSecrets {
@@ -187,11 +190,8 @@ impl FetchSecrets {
 
     /// Returns `upload` for a second gateway. It has other checksums, since a Byzantine gateway can reveal its own to
     /// key holders, whose errors would then pass the other gateway's test.
-    pub fn build_second_upload(&self, epoch: &Epoch, keys: &[LinkKey], upload: &FetchUpload) -> FetchUpload {
-        FetchUpload {
-            pad_syndromes: PadSyndromes::new(epoch, &self.context, keys, self.challenge_seeds[1]),
-            ..upload.clone()
-        }
+    pub fn build_second_upload(&self, upload: &FetchUpload) -> FetchUpload {
+        FetchUpload { pad_syndromes: self.second_syndromes.clone(), ..upload.clone() }
     }
 }
 
@@ -206,6 +206,17 @@ impl FetchUpload {
         elements: &[Fp],
         challenge_seed: [u8; 32],
     ) -> Self {
+        let [pad_syndromes] = PadSyndromes::from_seeds(epoch, context, keys, [challenge_seed]);
+        Self::with_syndromes(epoch, context, keys, elements, pad_syndromes)
+    }
+
+    fn with_syndromes(
+        epoch: &Epoch,
+        context: &FetchContext,
+        keys: &[LinkKey],
+        elements: &[Fp],
+        pad_syndromes: PadSyndromes,
+    ) -> Self {
         let FetchContext { id, nonce, scheme, header } = *context;
         let secrets = Zeroizing::new(scheme.get_packing(&header.window).pack_elements(elements));
         let [row_count, padded_row_count] = count_input_rows(&scheme, &header);
@@ -218,7 +229,6 @@ impl FetchUpload {
             scheme.get_first_input_lane(id.client, &header.window),
         );
         envelopes.resize(describe_sharing(epoch, id, padded_row_count).get_total_length(), Fp::ZERO);
-        let pad_syndromes = PadSyndromes::new(epoch, context, keys, challenge_seed);
         Self { nonce, header, pad_syndromes, has_second_part: !header.is_mailbox_only, envelopes: envelopes.into() }
     }
 

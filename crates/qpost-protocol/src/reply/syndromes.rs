@@ -94,9 +94,15 @@ impl FetchScheme {
 }
 
 impl PadSyndromes {
-    pub fn new(epoch: &Epoch, context: &FetchContext, keys: &[LinkKey], challenge_seed: [u8; 32]) -> Self {
+    /// Returns the syndromes for each of `challenge_seeds`. Generating the pads is most of the work, and is done once.
+    pub fn from_seeds<const N: usize>(
+        epoch: &Epoch,
+        context: &FetchContext,
+        keys: &[LinkKey],
+        challenge_seeds: [[u8; 32]; N],
+    ) -> [Self; N] {
         let FetchContext { scheme, header, .. } = context;
-        let mut parts = vec![Vec::new(); iter_poll_checksums().count()];
+        let mut outputs = challenge_seeds.map(|seed| (seed, vec![Vec::new(); iter_poll_checksums().count()]));
         let has_whole_rows = scheme.get_width(header, true) == FetchWidth::Whole;
         for is_whole in
             [false, true].into_iter().filter(|&is_whole| !header.is_mailbox_only && (has_whole_rows || !is_whole))
@@ -106,25 +112,26 @@ impl PadSyndromes {
                 (scheme.get_reply_share_length(width), keys.len() - count_syndromes(scheme, width));
             let points = list_points(epoch.holders.iter().map(|holder| holder.id));
             let interpolation = compute_interpolation_matrix(&points[..quorum], &points[quorum..]);
-            for (pad_set, parts) in PadSet::ALL.into_iter().zip(parts.chunks_mut(2)) {
+            for (set_index, pad_set) in PadSet::ALL.into_iter().enumerate() {
                 let format = PollFormat { pad_set, is_whole, ..PollFormat::from_threshold(epoch.threshold) };
                 let label = encode_pad_label(context, format);
                 let pads = Vec::from_iter(keys.iter().map(|key| generate_pad(key, &label, share_length)));
-                for (kind, part) in list_poll_checksums(pad_set).into_iter().zip(parts) {
-                    let coefficients = ChecksumSeed::new(&challenge_seed, kind).generate_coefficients(share_length);
-                    let checksums = Vec::from_iter(pads.iter().map(|pad| dot_product(&coefficients, pad)));
-                    let codeword = interpolation.multiply_vector(&checksums[..quorum]);
-                    part.extend(
-                        checksums[quorum..]
-                            .iter()
-                            .zip(codeword)
-                            .map(|(&checksum, interpolated)| checksum - interpolated),
-                    );
+                for (seed, parts) in &mut outputs {
+                    for (kind, part) in list_poll_checksums(pad_set).into_iter().zip(&mut parts[2 * set_index..]) {
+                        let coefficients = ChecksumSeed::new(seed, kind).generate_coefficients(share_length);
+                        let checksums = Vec::from_iter(pads.iter().map(|pad| dot_product(&coefficients, pad)));
+                        let codeword = interpolation.multiply_vector(&checksums[..quorum]);
+                        part.extend(
+                            checksums[quorum..].iter().zip(codeword).map(|(&checksum, value)| checksum - value),
+                        );
+                    }
                 }
             }
         }
-        parts.iter_mut().for_each(|part| part.resize(get_part_length(scheme, header), Fp::ZERO));
-        Self { challenge_seed, values: parts.concat().into() }
+        outputs.map(|(challenge_seed, mut parts)| {
+            parts.iter_mut().for_each(|part| part.resize(get_part_length(scheme, header), Fp::ZERO));
+            Self { challenge_seed, values: parts.concat().into() }
+        })
     }
 
     pub fn is_well_formed(&self, scheme: &FetchScheme, header: &FetchHeader) -> bool {

@@ -316,8 +316,8 @@ fn checksums_expose_shares_that_were_moved_to_another_codeword() {
 fn errors_that_cancel_in_the_checksums_of_one_gateway_are_located_through_the_other() {
     let mut exchange = Exchange::new(20, Half);
     let (mut shares, first_upload) = (exchange.share_bodies(), exchange.upload.clone());
-    let Fixture { epoch, keys, .. } = &exchange.fixture;
-    exchange.upload = exchange.secrets.build_second_upload(epoch, keys, &first_upload);
+    let Fixture { epoch, .. } = &exchange.fixture;
+    exchange.upload = exchange.secrets.build_second_upload(&first_upload);
     let coefficients =
         first_upload.pad_syndromes.get_seed(syndromes::ChecksumKind::Secret(PadSet::First)).generate_coefficients(2);
     qpost_field::add_assign(&mut shares.values_mut().next().unwrap()[..2], &[coefficients[1], -coefficients[0]]);
