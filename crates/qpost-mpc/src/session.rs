@@ -12,6 +12,7 @@ use qpost_protocol::{Digest, ServerId, ServerSet};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::error::require_argument;
 use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
@@ -83,6 +84,8 @@ pub struct Session<C> {
     /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
+    /// The end of the latest wait, or the start of the session. This server has computed since.
+    pub(crate) computation_start: Instant,
     pub(crate) evidence: Evidence,
     /// The servers whose share of some input a correction has changed.
     pub(crate) corrected_dealers: ServerSet,
@@ -119,6 +122,7 @@ impl<C: Channel> Session<C> {
             min_receiver_count: 0,
             convicted: ServerSet::default(),
             trace: Vec::new(),
+            computation_start: Instant::now(),
             evidence: Evidence::default(),
             corrected_dealers: ServerSet::default(),
             transfer_millis: Arc::default(),

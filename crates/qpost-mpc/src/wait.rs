@@ -122,12 +122,14 @@ impl<C: Channel> Session<C> {
         }
         let counted_time = if is_long { LONG_TRANSFER_FACTOR * transfer_time } else { transfer_time };
         self.transfer_millis.fetch_add(counted_time.as_millis() as u64, Ordering::Relaxed);
+        // The others have done the same work as this server, possibly on slower processors.
+        let computation_lag = (self.computation_start.elapsed() / 2).min(timeouts.overdue);
         Wait {
             step,
             start: Instant::now(),
             tick,
             timer: Box::pin(sleep(tick)),
-            transfer_time,
+            transfer_time: transfer_time + computation_lag,
             elapsed: Duration::ZERO,
             idle_start: Duration::ZERO,
             next_pull: FIRST_PULL_TICKS * tick,
@@ -200,6 +202,7 @@ impl<C: Channel> Session<C> {
 
     /// Adds `wait` to the trace.
     pub(crate) fn finish_wait(&mut self, wait: Wait, late_servers: ServerSet) {
+        self.computation_start = Instant::now();
         self.trace.push(WaitRecord {
             step: wait.step,
             duration: wait.start.elapsed(),

@@ -168,6 +168,21 @@ async fn server_that_is_overdue_alone_follows_the_attempt_later() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_waits_for_a_quorum_that_computes_twice_as_long() {
+    let (mut fixture, servers) = (Fixture::new(|_| Action::Deliver), collect_servers(0..SERVER_COUNT));
+    let protocol = async |session: &mut Session<_>| {
+        let (own_id, fast_duration) = (session.config.own_id, TIMEOUTS.overdue + TIMEOUTS.straggler);
+        tokio::time::sleep(if own_id.0 < 10 { fast_duration } else { 2 * fast_duration }).await;
+        let shares = &fixture.shares[&own_id];
+        let source = Shared::new(shares.get_layout(), servers.clone(), Some(shares.clone()));
+        let [result] = run_layer(session, STEPS[0], [Request::transpose(source, LANES)]).await?;
+        Ok(result.into_held().is_some())
+    };
+    let outcomes = fixture.network.run_attempt(&servers, ServerId(0), THRESHOLD, protocol).await;
+    assert!(outcomes.values().all(|outcome| *outcome == Ok(true)), "outcomes is {outcomes:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn silent_leader_fails_the_attempt_after_two_overdue_timeouts() {
     let mut fixture =
         Fixture::new(|envelope| if envelope.step == Step::Decision { Action::Drop } else { Action::Deliver });
