@@ -1,5 +1,6 @@
 //! The work after a commit: the exchange of its rows, and the update of this server's stores.
 
+mod arrivals;
 mod reencoding;
 mod rows;
 mod settle;

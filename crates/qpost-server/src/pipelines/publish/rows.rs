@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::Publisher;
+use super::arrivals::Arrivals;
 use crate::ledger::{CommittedRound, LedgerState};
 use crate::transport::{DropCounter, RoundQuota, Topic, TrafficSample};
 use crate::{Phase, ServerError};
@@ -97,16 +98,32 @@ impl RowInbox {
     }
 }
 
-/// Returns the members to which `sender` sends unasked, each with whether a checksum suffices. Each member has another run
-/// of the senders.
-fn list_first_receivers(state: &LedgerState, sender: ServerId) -> Vec<(ServerId, bool)> {
-    let Some((_, layout)) = state.find_committed_bodies() else { return Vec::new() };
-    let Some(sender_index) = state.commits.row_senders.iter().position(|id| id == sender) else { return Vec::new() };
-    let (count, member_count) = (state.commits.row_senders.len(), state.members.len());
+/// Returns `None` unless the row sender with `sender_index` sends unasked to the member with `receiver_index`, and then
+/// whether a checksum suffices. Each member has another run of the senders.
+fn find_first_part(
+    state: &LedgerState,
+    layout: BodyLayout,
+    sender_index: usize,
+    receiver_index: usize,
+) -> Option<bool> {
+    let count = state.commits.row_senders.len();
     let sender_count = layout.count_first_senders(count, state.threshold);
-    let ranks = (0..).map(|index| (sender_index + count - index * count / member_count) % count);
-    let receivers = state.members.keys().zip(ranks).filter(|&(_, rank)| rank < sender_count);
-    receivers.map(|(&id, rank)| (id, rank + state.threshold >= sender_count)).collect()
+    let rank = (sender_index + count - receiver_index * count / state.members.len()) % count;
+    (rank < sender_count).then_some(rank + state.threshold >= sender_count)
+}
+
+/// Returns the members to which `sender` sends unasked, each with whether a checksum suffices.
+fn list_first_receivers(state: &LedgerState, layout: BodyLayout, sender: ServerId) -> Vec<(ServerId, bool)> {
+    let Some(sender_index) = state.commits.row_senders.iter().position(|id| id == sender) else { return Vec::new() };
+    let members = state.members.keys().enumerate();
+    members.filter_map(|(index, &id)| Some((id, find_first_part(state, layout, sender_index, index)?))).collect()
+}
+
+/// Returns the holders that send to `receiver` unasked.
+fn list_first_senders(state: &LedgerState, layout: BodyLayout, receiver: ServerId) -> Vec<ServerId> {
+    let Some(receiver_index) = state.members.keys().position(|&id| id == receiver) else { return Vec::new() };
+    let senders = state.commits.row_senders.iter().enumerate();
+    senders.filter_map(|(index, id)| find_first_part(state, layout, index, receiver_index).and(Some(id))).collect()
 }
 
 /// Sends each of `receivers` this server's shares of its rows in the given code, or their checksum if its flag is set.
@@ -153,7 +170,7 @@ pub async fn run_row_sender(publisher: &Publisher) -> Result<Infallible, ServerE
                 served.clear();
                 if held.is_some() && stage >= initial_stage {
                     context.report_phase(round, Phase::Publish);
-                    let members = list_first_receivers(state, context.id);
+                    let members = list_first_receivers(state, layout, context.id);
                     receivers.extend(
                         codes
                             .iter()
@@ -187,7 +204,14 @@ pub async fn run_row_sender(publisher: &Publisher) -> Result<Infallible, ServerE
 
 /// Returns once this server has fsynced the rows of the latest commit of `state` in `code`, whether it has decoded or
 /// repaired them.
-async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) -> Result<(), ServerError> {
+///
+/// Unless `is_commit_new`, this server was stopped or behind when the holders sent their shares.
+async fn receive_rows(
+    publisher: &Publisher,
+    state: &LedgerState,
+    code: Code,
+    is_commit_new: bool,
+) -> Result<(), ServerError> {
     let Some((&CommittedRound { stage, ref participants, .. }, layout)) = state.find_committed_bodies() else {
         return Ok(());
     };
@@ -199,7 +223,10 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
     let min_request_interval = context.timeouts.message + transfer_time.min(context.timeouts.step / 2);
     let mut request_interval = context.mesh.get_timeout_factor() * min_request_interval;
     let mut request_time = Instant::now() + request_interval;
-    let mut traffic_sample = TrafficSample::new(&context.traffic);
+    let (mut traffic_sample, start) = (TrafficSample::new(&context.traffic), Instant::now());
+    let senders = list_first_senders(state, layout, context.id).into_iter().filter(|_| is_commit_new);
+    let connection_ids = senders.filter_map(|id| Some((id, context.mesh.get_connection_id(id)?)));
+    let mut arrivals = Arrivals::new(threshold, connection_ids.collect());
     while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
         publisher.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
         let mut rng = context.environment.entropy.create_rng();
@@ -226,9 +253,11 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
                 false => min_request_interval,
             };
             (request_time, required_count) = (Instant::now() + request_interval, 0);
-            if traffic_sample
-                .has_exceeded_rate(&context.traffic, SATURATED_UTILIZATION * context.link_bytes_per_second as f64)
-            {
+            let senders = received.keys().copied().collect();
+            let are_shares_under_way = arrivals.record_timeout(&senders, |id| context.mesh.get_connection_id(id))
+                && start.elapsed() + request_interval < context.mesh.get_timeout_factor() * 2 * context.timeouts.step;
+            let saturated_rate = SATURATED_UTILIZATION * context.link_bytes_per_second as f64;
+            if traffic_sample.has_exceeded_rate(&context.traffic, saturated_rate) || are_shares_under_way {
                 continue;
             }
             let candidates = participants.intersection(&context.mesh.get_connected());
@@ -253,15 +282,18 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
 
 /// Stores the rows of each commit, in the polled code first.
 pub async fn run_row_receiver(publisher: &Publisher) -> Result<Infallible, ServerError> {
+    let mut previous_stage = None;
     loop {
         let view = publisher.context.get_view();
         let (state, polled_code) = (&view.state, Code::from_lanes(view.state.codes.polled_lanes));
+        let is_commit_new = previous_stage.replace(state.stage) >= state.committed.as_ref().map(|commit| commit.stage)
+            && publisher.context.ledger.is_caught_up();
         let receive_codes = async {
             for code in [polled_code]
                 .into_iter()
                 .chain(state.codes.list_stored_codes().into_iter().filter(|&code| code != polled_code))
             {
-                receive_rows(publisher, state, code).await?;
+                receive_rows(publisher, state, code, is_commit_new).await?;
                 publisher.received_row_count.send_replace(state.rows.end);
             }
             std::future::pending().await
