@@ -89,10 +89,12 @@ pub enum Request {
         /// The polls.
         upload: FetchUpload,
     },
-    /// The answer is [`Response::Epoch`].
+    /// The answer is [`Response::Epoch`], or [`Response::EpochUnchanged`].
     GetEpoch {
         /// The first element that the initiator lacks.
         next_position: ChainPosition,
+        /// From a client that has an epoch, the [digest](crate::chain::EpochStatement::compute_digest) of its statement.
+        known_statement: Option<Digest>,
     },
     /// The answer is [`Response::Directory`].
     GetDirectory {
@@ -233,6 +235,8 @@ pub enum Response {
         #[serde(with = "qpost_field::dense")]
         values: qpost_field::Elements,
     },
+    /// Answers a [`Request::GetEpoch`] that lacks no element, and names the server's latest certified statement.
+    EpochUnchanged(PublicStatus),
 }
 
 /// The clients that must get no mail, according to one server.

@@ -41,7 +41,7 @@ pub struct Exchange {
 impl Exchange {
     /// Returns the clock offset that an epoch response implies.
     pub fn estimate_offset(&self, current_offset: i64) -> Option<i64> {
-        let Response::Epoch { status, .. } = &self.response else { return None };
+        let (Response::Epoch { status, .. } | Response::EpochUnchanged(status)) = &self.response else { return None };
         Some(estimate_offset(current_offset, status.unix_millis, self.sent_unix_millis, self.received_unix_millis))
     }
 }

@@ -47,7 +47,6 @@ const MIN_CLOCK_STEP_MILLIS: u64 = 1000;
 
 struct Member {
     connection: MemberConnection,
-    last_used_round: Round,
     silent_round_count: u8,
 }
 
@@ -217,13 +216,12 @@ impl RoundLoop {
         self.report_saved_submission();
         self.report_traffic(round);
         self.gateways.retain(|fetch_round, _| fetch_round.abs_diff(round) <= REPLY_ROUNDS);
-        self.members.retain(|_, member| member.last_used_round.abs_diff(round) <= REPLY_ROUNDS);
-        self.connect_committee(round);
+        self.connect_committee();
         self.report_send_time(round);
 
         self.wait_until(round, ClientTimeline::ACKNOWLEDGEMENT_DEADLINE).await?;
         self.close_acknowledgements();
-        self.connect_committee(round);
+        self.connect_committee();
         self.connect_gateway(round);
         let id = SubmissionId { round, client: self.get_client_id() };
         let slot = ContentSlot::new(id, self.view.get_parameters().client_capacity, self.events.clone());
@@ -235,7 +233,7 @@ impl RoundLoop {
         let sizes = self.view.epoch.get_committee_sizes();
         if self.count_members(ConnectionState::Failed) > sizes.member_count - sizes.save_count {
             self.committee_index = (self.committee_index + 1) % COMMITTEE_CHOICES;
-            self.connect_committee(round);
+            self.connect_committee();
         }
         self.request_status(round);
         let last_start_time = ClientTimeline::LAST_SEND_TIME - ClientTimeline::PREPARATION_DURATION;
@@ -278,7 +276,7 @@ impl RoundLoop {
             let round_duration = self.view.get_parameters().get_round_duration();
             tokio::select! {
                 biased;
-                Ok(()) = self.views.changed() => self.adopt_view(round),
+                Ok(()) = self.views.changed() => self.adopt_view(),
                 // The timeout ends the sleep if the clock is set back.
                 _ = tokio::time::timeout(remaining.min(round_duration), clock.sleep_until(time)) => {
                     if remaining > 2 * round_duration {
@@ -292,7 +290,7 @@ impl RoundLoop {
         None
     }
 
-    fn adopt_view(&mut self, round: Round) {
+    fn adopt_view(&mut self) {
         let view = self.views.borrow_and_update().clone();
         let Some(view) = view else { return };
         if view.epoch.number == self.view.epoch.number {
@@ -301,7 +299,7 @@ impl RoundLoop {
             self.members
                 .retain(|&id, _| view.find_endpoint(id).is_none_or(|new| Some(new) == self.view.find_endpoint(id)));
             (self.view, self.committee_index) = (view, 0);
-            self.connect_committee(round);
+            self.connect_committee();
         }
     }
 
@@ -317,11 +315,17 @@ impl RoundLoop {
         self.get_committee().into_iter().filter(|&server| self.get_connection_state(server) == Some(state)).count()
     }
 
-    fn connect_committee(&mut self, round: Round) {
-        let max_retry_delay = self.view.get_parameters().get_round_duration() / 2;
-        for server in self.get_committee() {
+    /// Connects to the committee, and closes the connections to former members whose answers are no longer awaited. Under
+    /// overload every committee fails in turn, and its connections would otherwise add up.
+    fn connect_committee(&mut self) {
+        let (committee, max_retry_delay) = (self.get_committee(), self.view.get_parameters().get_round_duration() / 2);
+        let awaited = self.acknowledgements.iter().chain(&self.status_acknowledgements);
+        let awaited =
+            ServerSet::from_iter(awaited.flat_map(AcknowledgementSet::iter_members).map(|(server, _)| server));
+        self.members.retain(|&server, _| committee.contains(&server) || awaited.contains(server));
+        for server in committee {
             let Some(endpoint) = self.view.find_endpoint(server) else { continue };
-            let member = self.members.entry(server).or_insert_with(|| {
+            self.members.entry(server).or_insert_with(|| {
                 let connection = MemberConnection::start(
                     self.session.clone(),
                     server,
@@ -329,9 +333,8 @@ impl RoundLoop {
                     max_retry_delay,
                     self.delivery_sender.clone(),
                 );
-                Member { connection, last_used_round: round, silent_round_count: 0 }
+                Member { connection, silent_round_count: 0 }
             });
-            member.last_used_round = round;
         }
     }
 
@@ -443,7 +446,7 @@ impl RoundLoop {
             self.statuses.send_replace(None);
             return None;
         }
-        self.connect_committee(round);
+        self.connect_committee();
         self.connect_gateway(round);
         if self.get_round_fraction(round) + ClientTimeline::PREPARATION_DURATION > ClientTimeline::LAST_SEND_TIME {
             return None;

@@ -230,6 +230,14 @@ impl Synchronizer<'_> {
         self.get_view().is_none_or(|view| view.is_expired(view.get_parameters().get_round_at(unix_millis)))
     }
 
+    /// Returns the request for a later epoch, and the number of the epoch that [`Response::EpochUnchanged`] would confirm.
+    fn build_epoch_request(&self) -> (Request, Option<u64>) {
+        let view =
+            self.get_view().filter(|view| !view.is_fenced && self.verifier.get_statement() == Some(&view.statement));
+        let (known_statement, number) = view.map(|view| (view.statement.compute_digest(), view.epoch.number)).unzip();
+        (Request::GetEpoch { next_position: self.verifier.get_next_position(), known_statement }, number)
+    }
+
     /// Requests the current epoch until a server has an unexpired one with `min_number` or later, and returns
     /// that server's status. It gives up after a query without a new chain element, unless the client has no epoch at all.
     async fn refresh_epoch(&mut self, min_number: u64) -> Result<Option<PublicStatus>> {
@@ -238,7 +246,7 @@ impl Synchronizer<'_> {
         'pages: loop {
             let bootstrap = read_bootstrap(self.session, self.get_view().as_deref()).await?;
             let next_position = self.verifier.get_next_position();
-            let request = Request::GetEpoch { next_position };
+            let (request, known_number) = self.build_epoch_request();
             let mut query = ServerQuery::new(self.session, self.get_view().as_deref(), &bootstrap, &request);
             // Former members answer so, and the known epoch may consist of them.
             query.uncounted_refusal = Some(Refusal::Unavailable);
@@ -247,8 +255,13 @@ impl Synchronizer<'_> {
             let mut rejection = None;
             while let Some(exchange) = query.receive_response().await {
                 let offset = exchange.estimate_offset(self.session.get_clock_offset());
-                let (Response::Epoch { proof, status }, Some(offset)) = (exchange.response, offset) else { continue };
-                let number = proof.epoch.as_ref().map(|epoch| epoch.number);
+                let (number, proof, status, offset) = match (exchange.response, offset) {
+                    (Response::Epoch { proof, status }, Some(offset)) => {
+                        (proof.epoch.as_ref().map(|epoch| epoch.number), proof, status, offset)
+                    }
+                    (Response::EpochUnchanged(status), Some(offset)) => (known_number, Box::default(), status, offset),
+                    _ => continue,
+                };
                 if status.epoch < next_position.generation {
                     offer_fence(self.session, &exchange.endpoint, status.epoch).await?;
                 }
@@ -376,7 +389,7 @@ impl Synchronizer<'_> {
         let has_agreement = |sorted: &[i64]| {
             sorted.windows(quorum).any(|agreeing| agreeing[0].abs_diff(agreeing[quorum - 1]) < tolerance)
         };
-        let request = Request::GetEpoch { next_position: self.verifier.get_next_position() };
+        let (request, _) = self.build_epoch_request();
         let (mut query, mut offsets) = (ServerQuery::new(self.session, Some(&view), &[], &request), Vec::new());
         while !has_agreement(&offsets)
             && let Some(exchange) = query.receive_response().await

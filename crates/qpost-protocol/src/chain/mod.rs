@@ -110,6 +110,11 @@ pub struct EpochStatement {
 }
 
 impl EpochStatement {
+    /// Returns the hash by which a client names the statement that it has.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("known statement", self)
+    }
+
     /// Returns whether the statement is too old to rely on in `round`. Its servers may since have left.
     pub fn is_expired(&self, parameters: &Parameters, round: Round) -> bool {
         round.saturating_sub(self.round) > parameters.epoch_rounds.saturating_add(STATEMENT_MARGIN_ROUNDS)

@@ -64,7 +64,7 @@ async fn handle_request(
             );
             has_quota.then(|| Response::Snapshot(view.encode_snapshot())).ok_or(Refusal::OverQuota)
         }
-        Request::GetEpoch { next_position } => {
+        Request::GetEpoch { next_position, .. } => {
             build_epoch_response(
                 inbound,
                 quotas,

@@ -10,7 +10,7 @@ use qpost_protocol::wire::{
     DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response, RetiredClients, ShareSource,
     compute_directory_digest,
 };
-use qpost_protocol::{ClientId, SubmissionId};
+use qpost_protocol::{ClientId, Digest, SubmissionId};
 use qpost_runtime::Clock;
 use tokio::sync::{mpsc, watch};
 
@@ -74,6 +74,19 @@ fn build_acknowledgement(inbound: &Inbound, id: SubmissionId, result: Result<Gra
         grade: result.unwrap_or(0),
         status: get_public_status(&inbound.context.environment.clock, state),
     }
+}
+
+/// Answers a [`Request::GetEpoch`] whose client has all that the proof would contain. Every client without its committee's
+/// status sends one per round, so the proofs would add to the overload that has delayed the status.
+fn find_unchanged_response(
+    inbound: &Inbound,
+    next_position: ChainPosition,
+    known_statement: Option<Digest>,
+) -> Option<Response> {
+    let state = &inbound.context.get_view().state;
+    let is_unchanged = known_statement? == state.chain.certified.as_ref()?.statement.compute_digest()
+        && next_position == state.chain.get_position().get_successor();
+    is_unchanged.then(|| Response::EpochUnchanged(get_public_status(&inbound.context.environment.clock, state)))
 }
 
 /// Answers [`Request::GetEpoch`]. Each page counts against the quota of `resource`.
@@ -177,8 +190,12 @@ async fn handle_request(
             let id = SubmissionId { round, client };
             return inbound.polls.accept_fetch(id, epoch, upload, responses.clone()).err().map(Response::Refused);
         }
-        (Request::GetEpoch { next_position }, _) => {
-            build_epoch_response(inbound, quotas, (Resource::Epoch(client), MAX_EPOCH_REQUESTS), next_position).await
+        (Request::GetEpoch { next_position, known_statement }, _) => {
+            let quota = (Resource::Epoch(client), MAX_EPOCH_REQUESTS);
+            match find_unchanged_response(inbound, next_position, known_statement) {
+                Some(response) => Ok(response),
+                None => build_epoch_response(inbound, quotas, quota, next_position).await,
+            }
         }
         (Request::GetStatus { round }, _) => Ok(Response::Status {
             round,

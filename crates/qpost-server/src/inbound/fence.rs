@@ -49,11 +49,11 @@ pub async fn serve_fence_exchange(
 /// A server that has not caught up answers a client of a higher lineage likewise, so that the client offers its fence.
 pub fn find_fenced_response(context: &Context, request: &Request) -> Option<Response> {
     let is_client_ahead =
-        matches!(request, Request::GetEpoch { next_position } if next_position.generation > context.lineage);
+        matches!(request, Request::GetEpoch { next_position, .. } if next_position.generation > context.lineage);
     match request {
         _ if !context.is_fenced() && (!is_client_ahead || context.ledger.is_caught_up()) => None,
         Request::RaiseFence(_) => None,
-        Request::GetEpoch { next_position } => {
+        Request::GetEpoch { next_position, .. } => {
             let root = context.fence.find_higher_certificate(next_position.generation).map(ChainElement::Start);
             let proof = Box::new(EpochProof { elements: Vec::from_iter(root), ..EpochProof::default() });
             let (unix_millis, epoch) = (context.environment.clock.get_unix_millis(), context.fence.get_lineage());

@@ -93,7 +93,7 @@ async fn send_response(
         Response::Acknowledgement { .. } => acknowledgement,
         Response::Mailbox { .. } => mailbox,
         Response::Polls { .. } | Response::SecondPart { .. } => polls,
-        Response::Epoch { .. } => epoch,
+        Response::Epoch { .. } | Response::EpochUnchanged(_) => epoch,
         Response::Directory { .. }
         | Response::DirectoryDigest(_)
         | Response::Revocations(_)

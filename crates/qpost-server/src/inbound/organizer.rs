@@ -132,7 +132,7 @@ pub async fn serve_survey(
     let (page_quota, mut last_position) = ((Resource::SurveyPage(permit.expiry_unix_millis), usize::MAX), None);
     loop {
         match receive_request(inbound, &mut receiver).await? {
-            Request::GetEpoch { next_position } if last_position.replace(next_position) < Some(next_position) => {
+            Request::GetEpoch { next_position, .. } if last_position.replace(next_position) < Some(next_position) => {
                 let page = build_epoch_response(inbound, quotas, page_quota, next_position).await;
                 send_response(observer, &mut sender, &page.unwrap_or_else(Response::Refused)).await?;
                 if next_position > inbound.context.get_view().state.chain.get_position().get_successor() {

@@ -156,7 +156,7 @@ impl BootstrapPeer {
 
     /// Downloads the unverified page of the chain that starts at `next_position`.
     pub async fn fetch_page(&mut self, next_position: ChainPosition) -> Result<EpochProof, JoinError> {
-        match self.send_request(&Request::GetEpoch { next_position }).await? {
+        match self.send_request(&Request::GetEpoch { next_position, known_statement: None }).await? {
             Response::Epoch { proof, .. } => Ok(*proof),
             _ => Err(JoinError::UnexpectedResponse { expected: "Epoch" }),
         }

@@ -64,7 +64,11 @@ pub async fn fetch_proven_state(
     let mut has_all_elements = false;
     loop {
         let next_position = chain_store.get_next_position();
-        let request = if has_all_elements { Request::GetSnapshot } else { Request::GetEpoch { next_position } };
+        let request = if has_all_elements {
+            Request::GetSnapshot
+        } else {
+            Request::GetEpoch { next_position, known_statement: None }
+        };
         sender.send_frame(&encode(&request)).await.ok()?;
         match decode(&timeout(RESPONSE_TIMEOUT, receiver.receive_frame(MAX_SNAPSHOT_BYTES)).await.ok()?.ok()?).ok()? {
             Response::Epoch { proof, .. } if !has_all_elements => {

@@ -130,6 +130,10 @@ impl Observer for LogObserver {
         self.1.lock().iter().fold(frame, |frame, interceptor| interceptor.intercept_frame(to, step, frame))
     }
 
+    fn intercept_response(&self, step: &str, payload: &mut Vec<u8>) {
+        self.1.lock().iter().for_each(|interceptor| interceptor.intercept_response(step, payload));
+    }
+
     fn get_scan_delay(&self, tier: u32) -> Option<Duration> {
         self.1.lock().as_ref()?.get_scan_delay(tier)
     }

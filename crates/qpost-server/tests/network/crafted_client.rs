@@ -255,7 +255,7 @@ pub async fn run_crafted_client(
     };
     let (mut previous, mut connections) = (None, FuturesUnordered::new());
     loop {
-        let request = Request::GetEpoch { next_position: Default::default() };
+        let request = Request::GetEpoch { next_position: Default::default(), known_statement: None };
         let epoch = match send_requests(bootstrap.clone(), vec![request]).await {
             Ok(Response::Epoch { proof, .. }) => proof.epoch,
             _ => None,

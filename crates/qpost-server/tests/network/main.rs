@@ -33,6 +33,7 @@ mod membership;
 mod migration;
 mod organizer;
 mod outages;
+mod overload;
 mod publication;
 mod rendezvous;
 mod replies;

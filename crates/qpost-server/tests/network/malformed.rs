@@ -320,7 +320,7 @@ fn mutated_requests_of_a_client_cause_no_panic() {
     cluster.simulation.remove_programs(host);
     let mut requests = Vec::from_iter(recorder.0.lock().iter().flatten().cloned());
     requests.extend([
-        Request::GetEpoch { next_position: Default::default() },
+        Request::GetEpoch { next_position: Default::default(), known_statement: None },
         Request::GetDirectory { start_index: 1 },
         Request::GetRevocations { start_index: 1 },
         Request::GetStatus { round: 1 },
