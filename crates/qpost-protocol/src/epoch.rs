@@ -234,11 +234,14 @@ impl Committees {
     }
 
     /// Returns the members of a committee in the order in which the client tries them as the gateway
-    /// of `round`. The first rotates every round, so a bad gateway costs a client one round in 15.
+    /// of `round`. The first rotates every round, so a bad gateway costs a client one round in 15. The order of the others
+    /// depends on the client, so that they share the clients of a failed one.
     pub fn get_gateway_order(&self, client: ClientId, choice: u8, round: Round) -> Vec<ServerId> {
         let mut members = self.get_committee(client, choice);
         let first_index = round % members.len() as u64;
         members.rotate_left(first_index as usize);
+        let offset = hash_value("spare gateways", &client)[0] as usize % (members.len() - 1).max(1);
+        members[1..].rotate_left(offset);
         members
     }
 }
@@ -252,6 +255,15 @@ mod tests {
     use super::*;
     use crate::codec::{decode, encode};
     use crate::fixtures::Fixture;
+
+    #[test]
+    fn clients_of_a_failed_gateway_spread_over_the_other_members() {
+        let committees = Fixture::new(500).epoch.assign_committees();
+        let orders = Vec::from_iter((0..5000).map(|client| committees.get_gateway_order(ClientId(client), 0, 7)));
+        let mut counts = BTreeMap::<_, usize>::new();
+        orders.iter().for_each(|order| *counts.entry([order[0], order[1]]).or_default() += 1);
+        assert!(counts.len() > 7 * 500 && counts.into_values().max() <= Some(5));
+    }
 
     #[test]
     fn served_clients_decode_to_the_encoded_clients_and_mutations_to_other_served_ones() {
