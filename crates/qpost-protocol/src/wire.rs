@@ -152,6 +152,22 @@ pub enum Request {
         /// The round of the [`Request::Relay`].
         round: Round,
     },
+    /// On the connection of a fetch, after a [`Response::Mailbox`] that does not open. The answer is
+    /// [`Response::MailboxRemainder`], once for each reply.
+    GetMailboxRemainder {
+        /// The round of the fetch.
+        round: Round,
+        /// That of the reply's format.
+        commit_round: Round,
+    },
+    /// On the connection of a fetch, after [`Response::SyndromeRequest`]. It has no answer.
+    Syndromes {
+        /// The round of the fetch.
+        round: Round,
+        /// The result of [`FetchUpload::defer_syndromes`].
+        #[serde(with = "qpost_field::dense")]
+        values: qpost_field::Elements,
+    },
 }
 
 /// A server's response.
@@ -237,6 +253,21 @@ pub enum Response {
     },
     /// Answers a [`Request::GetEpoch`] that lacks no element, and names the server's latest certified statement.
     EpochUnchanged(PublicStatus),
+    /// Answers [`Request::GetMailboxRemainder`].
+    MailboxRemainder {
+        /// The round of the fetch.
+        round: Round,
+        /// That of the reply's format.
+        commit_round: Round,
+        /// The [`MailboxReply::remainder`].
+        #[serde(with = "qpost_field::dense")]
+        values: qpost_field::Elements,
+    },
+    /// The gateway needs the deferred syndromes of a fetch. The client sends [`Request::Syndromes`].
+    SyndromeRequest {
+        /// The round of the fetch.
+        round: Round,
+    },
 }
 
 /// The clients that must get no mail, according to one server.

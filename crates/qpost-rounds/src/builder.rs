@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_protocol::codec::encode;
-use qpost_protocol::poll::{FetchHeader, FetchScheme, FetchSecrets, Nonce};
+use qpost_protocol::poll::{FetchHeader, FetchScheme, FetchSecrets, FetchUpload, Nonce};
 use qpost_protocol::reply::{MailboxReply, PollReply};
 use qpost_protocol::wire::Request;
 use qpost_protocol::{ClientId, SubmissionId};
@@ -22,12 +22,19 @@ use crate::request_state::RequestState;
 use crate::schedule::{MailboxSummary, PublicInputs, REPLY_ROUNDS, ReplySummary, Schedule};
 use crate::view::View;
 
+/// The encoded requests to one gateway.
+pub struct FetchFrames {
+    pub upload: Vec<u8>,
+    /// The deferred syndromes, which the gateway may request.
+    pub syndromes: Option<Vec<u8>>,
+}
+
 /// The encoded requests of one round.
 pub struct Requests {
     /// Only the lab's weakened clients omit it.
     pub submission: Option<SubmissionFrames>,
     /// For the first and the second gateway.
-    pub fetch: [Vec<u8>; 2],
+    pub fetch: [FetchFrames; 2],
     /// The parts with cells that the fetch asks for, of which one arrives per round.
     pub part_count: u64,
     pub needs_other_committee: bool,
@@ -82,9 +89,11 @@ pub enum BuilderJob {
     RecordUnsaved(SubmissionId),
     /// It only passes through the builder, so that the worker gets it before the gateway's replies.
     RecordConflict(SubmissionId),
+    /// If `reply` does not open, `rejection` gets it back, and the worker no event.
     VerifyMailbox {
         id: SubmissionId,
         reply: MailboxReply,
+        rejection: Option<oneshot::Sender<MailboxReply>>,
     },
     VerifyPolls {
         id: SubmissionId,
@@ -142,7 +151,12 @@ impl Builder {
             BuilderJob::RecordSaved(id) => self.state.get_mailbox(id.client).is_admitted = true,
             BuilderJob::RecordUnsaved(id) => self.remove_submission(id),
             BuilderJob::RecordConflict(id) => return Some(RoundEvent::Conflict(id)),
-            BuilderJob::VerifyMailbox { id, reply } => return self.verify_mailbox(rounds, id, &reply),
+            BuilderJob::VerifyMailbox { id, reply, rejection } => {
+                match (self.verify_mailbox(rounds, id, &reply), rejection) {
+                    (Some(RoundEvent::MailboxReply { sums: None, .. }), Some(rejection)) => _ = rejection.send(reply),
+                    (event, _) => return event,
+                }
+            }
             BuilderJob::VerifyPolls { id, reply } => return self.verify_polls(rounds, id, reply),
         }
         None
@@ -220,7 +234,7 @@ impl Builder {
         plan: Plan,
         header: FetchHeader,
         polls: Private<PollTargets>,
-    ) -> [Vec<u8>; 2] {
+    ) -> [FetchFrames; 2] {
         let (has_second_part, Plan { view, id, inputs, canary_index, .. }) = (plan.fetch.scans.has_second_part, plan);
         let (epoch, mut rng) = (&view.epoch, rounds.environment.entropy.create_rng());
         #[cfg(feature = "lab")]
@@ -230,7 +244,11 @@ impl Builder {
         let (mut upload, secrets) = polls.insert_canary(canary_index).split_fetch(&view, id, header, &mut rng);
         upload.has_second_part = has_second_part;
         let second_upload = secrets.build_second_upload(&upload);
-        let encode_fetch = |upload| encode(&Request::Fetch { epoch: epoch.number, round: id.round, upload });
+        let encode_fetch = |mut upload: FetchUpload| {
+            let (round, deferred) = (id.round, upload.defer_syndromes(&inputs.scheme));
+            let syndromes = deferred.map(|values| encode(&Request::Syndromes { round, values }));
+            FetchFrames { upload: encode(&Request::Fetch { epoch: epoch.number, round, upload }), syndromes }
+        };
         let frames = [upload, second_upload].map(encode_fetch);
         let built_unix_millis = rounds.environment.clock.get_unix_millis();
         self.fetches.insert(id, (Arc::new(Fetch { view, id, inputs, built_unix_millis, canary_index, secrets }), 0));

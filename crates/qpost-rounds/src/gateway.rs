@@ -5,31 +5,34 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qpost_net::{Connection, FrameReceiver};
-use qpost_protocol::codec::decode;
+use qpost_net::{Connection, FrameReceiver, FrameSender};
+use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::poll::list_gateways;
-use qpost_protocol::reply::{PollOutcome, PollReply};
-use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Response};
+use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply};
+use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Request, Response};
 use qpost_protocol::{ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-use crate::builder::BuilderJob;
+use crate::builder::{BuilderJob, FetchFrames};
 use crate::health::ConflictSource;
 use crate::session::Session;
 use crate::view::View;
 
 /// The fraction of a round after which the next candidate is tried beside those that have not connected.
 const CANDIDATE_DELAY: f64 = 0.125;
-/// One notice of a conflict, up to two replies each for the polls and the mailbox, and a second part.
-const MAX_REPLIES: usize = 6;
+/// The fraction of a round after a mailbox reply at which its remainder is requested. It hides how long the verification took.
+const REMAINDER_DELAY: f64 = 0.02;
+/// One notice of a conflict, a request for syndromes, up to two replies each for the polls and the mailbox, the remainders of
+/// the latter, and a second part.
+const MAX_REPLIES: usize = 9;
 
 /// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
 /// Dropping it closes the connection.
 pub struct GatewayConnection {
     epoch: u64,
     /// It takes the fetch, and whether a second gateway gets it too.
-    frame_sender: Option<oneshot::Sender<([Vec<u8>; 2], bool)>>,
+    frame_sender: Option<oneshot::Sender<([FetchFrames; 2], bool)>>,
     has_response: Arc<AtomicBool>,
     task: JoinHandle<Option<()>>,
 }
@@ -60,7 +63,7 @@ impl GatewayConnection {
 
     /// Queues the fetch, and returns false if every candidate has failed. If `is_duplicated`, the next candidate gets
     /// the second of `frames`, and key holders answer through both.
-    pub fn send_fetch(&mut self, frames: [Vec<u8>; 2], is_duplicated: bool) -> bool {
+    pub fn send_fetch(&mut self, frames: [FetchFrames; 2], is_duplicated: bool) -> bool {
         self.frame_sender.take().is_some_and(|sender| sender.send((frames, is_duplicated)).is_ok())
     }
 }
@@ -99,10 +102,10 @@ struct Exchange {
 }
 
 impl Exchange {
-    async fn send_fetch(self, mut frame: oneshot::Receiver<([Vec<u8>; 2], bool)>) -> Option<()> {
+    async fn send_fetch(self, mut frame: oneshot::Receiver<([FetchFrames; 2], bool)>) -> Option<()> {
         let (session, view) = (&self.session, &self.view);
         let mut candidates = list_gateways(&view.epoch, self.id);
-        let (mut sender, receiver, ([first_frame, second_frame], is_duplicated)) = loop {
+        let (sender, receiver, ([first_frames, second_frames], is_duplicated)) = loop {
             let (sender, mut receiver) = connect_candidate(session, view, &mut candidates).await?.split();
             tokio::select! {
                 biased;
@@ -111,27 +114,54 @@ impl Exchange {
                 frame = &mut frame => break (sender, receiver, frame.ok()?),
             }
         };
-        let use_first_gateway = async {
-            sender.send_frame(&first_frame).await.ok()?;
-            self.receive_replies(receiver).await
-        };
+        let use_first_gateway = self.exchange_frames((sender, receiver), first_frames);
         let use_second_gateway = async {
             is_duplicated.then_some(())?;
-            let (mut sender, receiver) = connect_candidate(session, view, &mut candidates).await?.split();
-            sender.send_frame(&second_frame).await.ok()?;
-            self.receive_replies(receiver).await
+            self.exchange_frames(connect_candidate(session, view, &mut candidates).await?.split(), second_frames).await
         };
         futures::future::join(use_first_gateway, use_second_gateway).await.0
     }
 
-    async fn receive_replies(&self, mut receiver: FrameReceiver) -> Option<()> {
+    /// Has the builder verify `reply`. The result returns it after [`REMAINDER_DELAY`], if it does not open.
+    fn verify_mailbox(&self, reply: MailboxReply) -> impl Future<Output = Option<MailboxReply>> + use<> {
+        let delay = tokio::time::sleep(self.view.get_parameters().get_round_duration().mul_f64(REMAINDER_DELAY));
+        let (rejection, rejected) = oneshot::channel();
+        // If the builder has failed, its error ends the session.
+        _ = self.jobs.send(BuilderJob::VerifyMailbox { id: self.id, reply, rejection: Some(rejection) });
+        async move {
+            let reply = rejected.await.ok()?;
+            delay.await;
+            Some(reply)
+        }
+    }
+
+    /// Sends the fetch, and handles the gateway's responses.
+    async fn exchange_frames(
+        &self,
+        (mut sender, mut receiver): (FrameSender, FrameReceiver),
+        FetchFrames { upload, mut syndromes }: FetchFrames,
+    ) -> Option<()> {
         let &Self { ref session, id, ref jobs, .. } = self;
+        sender.send_frame(&upload).await.ok()?;
+        drop(upload);
+        let (mut verifications, mut rejected_mailboxes) = (FuturesUnordered::new(), Vec::<MailboxReply>::new());
         // Only this gateway's second part fits its first.
         let (mut has_polls, mut has_cells, mut first_part) = (false, false, None);
         for _ in 0..MAX_REPLIES {
-            let Ok(Ok(response)) = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map(|frame| decode(&frame)) else {
-                break;
+            let frame = loop {
+                let rejected: Option<MailboxReply> = tokio::select! {
+                    biased;
+                    Some(rejected) = verifications.next() => rejected,
+                    frame = receiver.receive_frame(MAX_RESPONSE_BYTES) => break frame,
+                };
+                if let Some(reply) = rejected {
+                    let (round, commit_round) = (id.round, reply.format.commit_round);
+                    // After a failure the receiver fails too, once it has returned the frames that have arrived.
+                    _ = sender.send_frame(&encode(&Request::GetMailboxRemainder { round, commit_round })).await;
+                    rejected_mailboxes.push(reply);
+                }
             };
+            let Ok(Ok(response)) = frame.map(|frame| decode(&frame)) else { break };
             self.has_response.store(true, Ordering::Relaxed);
             match response {
                 Response::Polls { round, reply } if round == id.round && !has_cells => {
@@ -150,7 +180,18 @@ impl Exchange {
                     jobs.send(BuilderJob::VerifyPolls { id, reply }).ok()?;
                 }
                 Response::Mailbox { round, reply } if round == id.round => {
-                    jobs.send(BuilderJob::VerifyMailbox { id, reply }).ok()?;
+                    verifications.push(self.verify_mailbox(reply))
+                }
+                Response::MailboxRemainder { round, commit_round, values } if round == id.round => {
+                    let mut replies =
+                        rejected_mailboxes.extract_if(.., |reply| reply.format.commit_round == commit_round);
+                    let Some(reply) = replies.next() else { continue };
+                    let reply = MailboxReply { remainder: Some(values), ..reply };
+                    jobs.send(BuilderJob::VerifyMailbox { id, reply, rejection: None }).ok()?;
+                }
+                Response::SyndromeRequest { round } if round == id.round => {
+                    let Some(frame) = syndromes.take() else { continue };
+                    _ = sender.send_frame(&frame).await;
                 }
                 Response::Refused(Refusal::OverQuota) => {
                     session.health.lock().record_conflict(id.round, ConflictSource::Gateway);

@@ -6,10 +6,9 @@ use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
 use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::parameters::{
-    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_dealer_quorum, get_degree, get_expansion_lanes,
+    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_degree, get_expansion_lanes,
 };
 use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, get_long_budget};
-use qpost_protocol::reply::PadSet;
 use qpost_protocol::window::{PageWindow, Window};
 use qpost_rounds::CANARY_PERIOD;
 use qpost_rounds::schedule::{ALL_SUMS_PERIOD, MailboxSummary, PublicInputs, ReplySummary, Schedule};
@@ -154,18 +153,17 @@ pub(super) fn add_fetch_steps(
         repliers.count
     };
     let reply_bytes = count_dense_bytes(FETCH_CELLS * BODY_ELEMENTS);
-    let syndrome_bytes = count_dense_bytes(2 * PadSet::ALL.len() * scheme.get_syndrome_capacity());
+    let is_sent = |&is_deferred: &bool| !is_deferred || repliers.width != FetchWidth::Whole;
+    let syndrome_bytes = count_dense_bytes(scheme.iter_deferral_flags().filter(is_sent).count());
     let selector_bytes = predict_upload(scheme.get_max_input_rows()) - predict_upload(0) + syndrome_bytes;
 
-    // A quorum of shares with one element of their MAC, and t checksums with both.
     let mailbox_lanes = Lanes::choose_healthy(server_count, threshold).mailbox;
-    let quorum = get_dealer_quorum(threshold, get_degree(threshold, mailbox_lanes));
     let count_rows = |&(header, count): &(FetchHeader, usize)| {
         count
             * if header.has_all_sums { SumSet::All } else { SumSet::Short }.get_indices().len().div_ceil(mailbox_lanes)
     };
     let share_bytes = count_dense_bytes(fetches.iter().map(count_rows).sum()) / clients.max(1.0);
-    let mailbox_bytes = quorum as f64 * share_bytes + count_dense_bytes(quorum + 3 * threshold);
+    let mailbox_bytes = (get_degree(threshold, mailbox_lanes) + 1) as f64 * share_bytes + servers / 8.0;
 
     steps.server.extend([
         ("poll forward", fetches.iter().map(predict_parts).sum()),

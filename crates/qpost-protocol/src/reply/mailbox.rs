@@ -1,11 +1,13 @@
 //! A mailbox: padded and authenticated by the servers, passed on by the gateway, and decoded by the client.
 //!
 //! The gateway gets no syndromes of these pads. They would have to serve every version of the mailbox, and the
-//! difference of two versions shows whether mail has arrived. So it passes on enough shares to include `degree + 1` correct
-//! ones, and only the checksums of the further shares, which locate the wrong ones.
+//! difference of two versions shows whether mail has arrived. So it passes on `degree + 1` shares, and the sum of a quorum's
+//! authenticators. If a share is wrong, the client requests the *remainder*: enough further shares to include `degree + 1`
+//! correct ones, and the checksums of further ones, which locate the wrong ones.
 
 use qpost_field::{
-    Elements, Fp, Matrix, add_scaled, compute_interpolation_matrix, dot_product, get_lane_points, locate_errors,
+    Elements, Fp, Matrix, add_assign, add_scaled, compute_interpolation_matrix, dot_product, get_lane_points,
+    locate_errors,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,9 +100,13 @@ pub struct MailboxReply {
     pub format: MailboxFormat,
     /// One bit for each key holder, which is set if its share is included.
     pub holder_bits: Vec<u8>,
-    /// The entry of each of those holders, and then zeros.
+    /// The padded shares of the first `degree + 1` of those holders, and then the sum of the authenticators of the first quorum.
     #[serde(with = "qpost_field::dense")]
     pub values: Elements,
+    /// What `values` lacks of each holder's entry, and then zeros. It travels in a
+    /// [response](crate::wire::Response::MailboxRemainder) of its own.
+    #[serde(skip)]
+    pub remainder: Option<Elements>,
 }
 
 impl MailboxReply {
@@ -116,11 +122,21 @@ impl MailboxReply {
         let shares = (shares.iter())
             .filter(|&(&server, share)| share.len() == zeros.len() && epoch.find_holder_index(server).is_some())
             .take(format.get_max_share_count(epoch));
-        let values = (0..format.get_max_share_count(epoch))
-            .zip(shares.clone().map(|(_, share)| share).chain(std::iter::repeat(&zeros)))
-            .flat_map(|(index, share)| create_entry(share, format.is_full_entry(epoch, index), &coefficients));
+        let (mut values, mut remainder, mut sum) = (Vec::new(), Vec::new(), [Fp::ZERO; AUTHENTICATOR_ELEMENTS]);
+        let padded_shares = shares.clone().map(|(_, share)| share).chain(std::iter::repeat(&zeros));
+        for (index, share) in padded_shares.take(format.get_max_share_count(epoch)).enumerate() {
+            let mut entry = create_entry(share, format.is_full_entry(epoch, index), &coefficients);
+            if index <= format.degree {
+                values.extend(entry.drain(..row_count));
+            }
+            if index < format.get_quorum(epoch) {
+                add_assign(&mut sum, &share[row_count..]);
+            }
+            remainder.extend(entry);
+        }
+        values.extend(sum);
         let holder_bits = encode_holders(epoch, &shares.map(|(&server, _)| server).collect());
-        Some(Self { format, holder_bits, values: Vec::from_iter(values).into() })
+        Some(Self { format, holder_bits, values: values.into(), remainder: Some(remainder.into()) })
     }
 }
 
@@ -164,8 +180,12 @@ impl<'a> MailboxPad<'a> {
     /// Returns the share in a full `entry`, or else its checksum alone.
     fn open_entry(&self, entry: &[Fp], is_full: bool, coefficients: &[Fp]) -> Vec<Fp> {
         let pad = if is_full { &self.pad[..] } else { &[dot_product(coefficients, &self.pad)] };
+        self.remove_pad(entry, pad)
+    }
+
+    fn remove_pad(&self, padded_values: &[Fp], pad: &[Fp]) -> Vec<Fp> {
         let inverse = self.factor.inverse().unwrap_or_default();
-        entry.iter().zip(pad).map(|(&padded, &pad)| (padded - pad) * inverse).collect()
+        padded_values.iter().zip(pad).map(|(&padded, &pad)| (padded - pad) * inverse).collect()
     }
 }
 
@@ -174,50 +194,108 @@ pub fn pad_mailbox_share(key: &LinkKey, context: &FetchContext, format: MailboxF
     *share = MailboxPad::new(key, &format.encode_pad_label(context), share.len()).seal_share(share);
 }
 
-/// One server's entry in a reply, as the client sees it.
-struct Entry<'a> {
+/// A server of a reply, as the client sees it.
+struct Holder<'a> {
     point: Fp,
     pad: MailboxPad<'a>,
-    values: &'a [Fp],
+}
+
+/// One server's entry in a reply with its remainder.
+struct Entry<'a> {
+    holder: &'a Holder<'a>,
+    values: Vec<Fp>,
     checksum: Fp,
     share: Option<Vec<Fp>>,
+}
+
+/// The polynomials of a mailbox, given by `degree + 1` shares.
+struct Polynomials {
+    points: Vec<Fp>,
+    shares: Matrix,
+}
+
+impl Polynomials {
+    /// Uses the first `degree + 1` of `shares`. Returns `None` if there are fewer.
+    fn from_shares(degree: usize, shares: impl Iterator<Item = (Fp, Vec<Fp>)>) -> Option<Self> {
+        let (points, shares): (Vec<_>, Vec<_>) = shares.take(degree + 1).unzip();
+        let row_count = shares.get(degree)?.len();
+        Some(Self { points, shares: Matrix::from_vec(degree + 1, row_count, shares.concat()) })
+    }
+
+    fn compute_values(&self, points: impl IntoIterator<Item = Fp>) -> Matrix {
+        compute_interpolation_matrix(&self.points, &Vec::from_iter(points)).multiply(&self.shares)
+    }
+}
+
+/// Returns the polynomials of `padded_shares`, if the authenticators of all `holders` on them have the sum `expected`.
+fn verify_sum(degree: usize, holders: &[Holder<'_>], padded_shares: &[Fp], expected: &[Fp]) -> Option<Polynomials> {
+    let row_count = padded_shares.len() / (degree + 1);
+    let shares = (holders.iter().zip(padded_shares.chunks(row_count)))
+        .map(|(Holder { point, pad }, padded_share)| (*point, pad.remove_pad(padded_share, &pad.pad)));
+    let (polynomials, mut sum) = (Polynomials::from_shares(degree, shares)?, [Fp::ZERO; AUTHENTICATOR_ELEMENTS]);
+    let shares = polynomials.compute_values(holders.iter().map(|holder| holder.point));
+    for (holder, share) in holders.iter().zip(shares.iter_rows()) {
+        add_assign(&mut sum, &holder.pad.seal_share(share)[row_count..]);
+    }
+    (sum == expected).then_some(polynomials)
+}
+
+/// Returns the polynomials that a quorum of `holders` authenticates, after their checksums have located the wrong entries.
+fn decode_entries(
+    (epoch, format): (&Epoch, MailboxFormat),
+    holders: &[Holder<'_>],
+    [mut padded_shares, mut remainder]: [&[Fp]; 2],
+    coefficients: &[Fp],
+) -> Option<Polynomials> {
+    let mut entries = Vec::new();
+    for (index, holder) in holders.iter().enumerate() {
+        let is_full = format.is_full_entry(epoch, index);
+        let mut values = padded_shares.split_off(..coefficients.len()).unwrap_or_default().to_vec();
+        let length = 1 + if is_full { coefficients.len() } else { AUTHENTICATOR_ELEMENTS };
+        values.extend(remainder.split_off(..length - values.len())?);
+        let opened = holder.pad.open_entry(&values, is_full, coefficients);
+        let checksum = if is_full { dot_product(coefficients, &opened) } else { opened[0] };
+        entries.push(Entry { holder, values, checksum, share: is_full.then_some(opened) });
+    }
+
+    let (points, checksums): (Vec<_>, Vec<_>) =
+        entries.iter().map(|entry| (entry.holder.point, entry.checksum)).unzip();
+    for index in locate_errors(&points, &checksums, format.degree)?.into_iter().rev() {
+        entries.remove(index);
+    }
+    let full_entries = entries.iter().filter_map(|entry| Some((entry.holder.point, entry.share.clone()?)));
+    let polynomials = Polynomials::from_shares(format.degree, full_entries)?;
+    let shares = polynomials.compute_values(entries.iter().map(|entry| entry.holder.point));
+    let is_authentic = |(entry, share): &(&Entry<'_>, &[Fp])| {
+        create_entry(&entry.holder.pad.seal_share(share), entry.share.is_some(), coefficients) == entry.values
+    };
+    let authentic_count = entries.iter().zip(shares.iter_rows()).filter(is_authentic).count();
+    (authentic_count >= format.get_quorum(epoch)).then_some(polynomials)
 }
 
 impl FetchSecrets {
     /// Returns the first sums of a mailbox, or `None` unless a [quorum](MailboxFormat::get_quorum) of servers
     /// authenticates shares of one polynomial. That depends on the errors only, and not on the mailbox.
+    ///
+    /// Without its remainder, `reply` opens only if its first quorum is correct.
     pub fn open_mailbox(&self, epoch: &Epoch, keys: &[LinkKey], reply: &MailboxReply) -> Option<Vec<Fp>> {
-        self.challenge_seeds.iter().find_map(|seed| self.open_entries(epoch, keys, reply, seed))
-    }
-
-    fn open_entries(&self, epoch: &Epoch, keys: &[LinkKey], reply: &MailboxReply, seed: &[u8; 32]) -> Option<Vec<Fp>> {
         (reply.format.lineage == epoch.ancestry.lineage).then_some(())?;
         let (format, servers) = (reply.format, decode_holders(epoch, &reply.holder_bits)?);
         let (packing, label) = (format.get_packing()?, format.encode_pad_label(&self.context));
         let (row_count, keys) = (packing.get_row_count(), find_keys(epoch, keys, &servers)?);
-        let coefficients = &ChecksumSeed::new(seed, ChecksumKind::Mailbox).generate_coefficients(row_count);
-        let (mut entries, mut unread) = (Vec::new(), &reply.values[..]);
-        for (index, (point, key)) in list_points(servers.iter()).into_iter().zip(keys).enumerate() {
-            let (is_full, pad) = (format.is_full_entry(epoch, index), MailboxPad::new(key, &label, row_count));
-            let values = unread.split_off(..1 + if is_full { row_count } else { AUTHENTICATOR_ELEMENTS })?;
-            let opened = pad.open_entry(values, is_full, coefficients);
-            let checksum = if is_full { dot_product(coefficients, &opened) } else { opened[0] };
-            entries.push(Entry { point, pad, values, checksum, share: is_full.then_some(opened) });
-        }
-
-        let (points, checksums): (Vec<_>, Vec<_>) = entries.iter().map(|entry| (entry.point, entry.checksum)).unzip();
-        for index in locate_errors(&points, &checksums, format.degree)?.into_iter().rev() {
-            entries.remove(index);
-        }
-        let full_entries = entries.iter().filter_map(|entry| Some((entry.point, entry.share.as_deref()?)));
-        let (basis_points, basis): (Vec<_>, Vec<_>) = full_entries.take(format.degree + 1).unzip();
-        let basis = (basis.len() > format.degree).then(|| Matrix::from_vec(basis.len(), row_count, basis.concat()))?;
-        let interpolate = |points: &[Fp]| compute_interpolation_matrix(&basis_points, points).multiply(&basis);
-        let shares = interpolate(&Vec::from_iter(entries.iter().map(|entry| entry.point)));
-        let is_authentic = |(entry, share): &(&Entry<'_>, &[Fp])| {
-            create_entry(&entry.pad.seal_share(share), entry.share.is_some(), coefficients) == entry.values
-        };
-        (entries.iter().zip(shares.iter_rows()).filter(is_authentic).count() >= format.get_quorum(epoch))
-            .then(|| format.sum_set.expand_sums(packing.unpack_elements(&interpolate(&get_lane_points(format.lanes)))))
+        let (padded_shares, sum) = reply.values.split_at_checked((format.degree + 1) * row_count)?;
+        let holders = Vec::from_iter(
+            (list_points(servers.iter()).into_iter().zip(keys))
+                .map(|(point, key)| Holder { point, pad: MailboxPad::new(key, &label, row_count) }),
+        );
+        let polynomials = match &reply.remainder {
+            None => verify_sum(format.degree, holders.get(..format.get_quorum(epoch))?, padded_shares, sum),
+            Some(remainder) => self.challenge_seeds.iter().find_map(|seed| {
+                let coefficients = ChecksumSeed::new(seed, ChecksumKind::Mailbox).generate_coefficients(row_count);
+                decode_entries((epoch, format), &holders, [padded_shares, remainder], &coefficients)
+            }),
+        }?;
+        let sums = packing.unpack_elements(&polynomials.compute_values(get_lane_points(format.lanes)));
+        Some(format.sum_set.expand_sums(sums))
     }
 }

@@ -4,6 +4,9 @@
 //! checksums are a codeword plus the servers' errors. So the gateway learns the errors and nothing else, provided that all
 //! honest shares lie on one polynomial. A server that knows the coefficients can choose errors that cancel, so a checksum
 //! tests only the shares that were sent before its seed was revealed.
+//!
+//! A healthy network answers whole rows under the first set of pads. Where it can, a client *defers* all other syndromes
+//! until its gateway requests them.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +19,7 @@ use crate::ServerId;
 use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::keys::LinkKey;
-use crate::poll::{FetchContext, FetchHeader, FetchScheme, FetchWidth};
+use crate::poll::{FetchContext, FetchHeader, FetchScheme, FetchUpload, FetchWidth};
 
 /// The checksums of the padded shares of one reply.
 pub type Checksums = BTreeMap<ServerId, Fp>;
@@ -60,7 +63,7 @@ pub(crate) struct PadSyndromes {
     challenge_seed: [u8; 32],
     /// For the secret and the revealed checksum of each set of pads: for each key holder after the first reply quorum, its
     /// pad's checksum minus the interpolation of theirs. Each part has those of an attempt without whole rows, then those
-    /// of whole rows if the header allows them, and then zeros.
+    /// of whole rows if the header allows them, and then zeros. The deferred ones may be omitted.
     #[serde(with = "qpost_field::dense")]
     pub(super) values: Elements,
 }
@@ -70,7 +73,7 @@ fn list_poll_checksums(pad_set: PadSet) -> [ChecksumKind; 2] {
 }
 
 /// Iterates over the checksums that have syndromes, in the order of [`PadSyndromes::values`].
-fn iter_poll_checksums() -> impl Iterator<Item = ChecksumKind> {
+fn iter_poll_checksums() -> impl Iterator<Item = ChecksumKind> + Clone {
     PadSet::ALL.into_iter().flat_map(list_poll_checksums)
 }
 
@@ -85,11 +88,24 @@ fn get_part_length(scheme: &FetchScheme, header: &FetchHeader) -> usize {
 }
 
 impl FetchScheme {
+    fn count_whole_syndromes(&self) -> usize {
+        if self.get_max_width() == FetchWidth::Whole { count_syndromes(self, FetchWidth::Whole) } else { 0 }
+    }
+
     /// Returns the most syndromes of one checksum and set of pads that an upload has.
-    pub fn get_syndrome_capacity(&self) -> usize {
-        let has_whole_rows = self.get_max_width() == FetchWidth::Whole;
-        let whole_count = if has_whole_rows { count_syndromes(self, FetchWidth::Whole) } else { 0 };
-        count_syndromes(self, FetchWidth::Narrow).max(count_syndromes(self, FetchWidth::Half) + whole_count)
+    pub(crate) fn get_syndrome_capacity(&self) -> usize {
+        let wide_count = count_syndromes(self, FetchWidth::Half) + self.count_whole_syndromes();
+        count_syndromes(self, FetchWidth::Narrow).max(wide_count)
+    }
+
+    /// Iterates over all syndromes of a fetch with polls, and yields whether each is deferred.
+    pub fn iter_deferral_flags(&self) -> impl Iterator<Item = bool> + Clone + use<> {
+        let (start, capacity) = (count_syndromes(self, FetchWidth::Half), self.get_syndrome_capacity());
+        let whole_offsets = start..start + self.count_whole_syndromes();
+        iter_poll_checksums().flat_map(move |kind| {
+            let (is_first_set, offsets) = (list_poll_checksums(PadSet::First).contains(&kind), whole_offsets.clone());
+            (0..capacity).map(move |offset| !(offsets.is_empty() || is_first_set && offsets.contains(&offset)))
+        })
     }
 }
 
@@ -134,8 +150,24 @@ impl PadSyndromes {
         })
     }
 
-    pub fn is_well_formed(&self, scheme: &FetchScheme, header: &FetchHeader) -> bool {
+    fn is_complete(&self, scheme: &FetchScheme, header: &FetchHeader) -> bool {
         self.values.len() == iter_poll_checksums().count() * get_part_length(scheme, header)
+    }
+
+    pub fn is_well_formed(&self, scheme: &FetchScheme, header: &FetchHeader) -> bool {
+        let undeferred_count = scheme.iter_deferral_flags().filter(|&is_deferred| !is_deferred).count();
+        self.is_complete(scheme, header) || (!header.is_mailbox_only && self.values.len() == undeferred_count)
+    }
+
+    /// Returns the syndromes of `kind` and `width`, and possibly further values. Returns `None` if they are deferred.
+    fn find_syndromes(&self, scheme: &FetchScheme, width: FetchWidth, kind: ChecksumKind) -> Option<&[Fp]> {
+        let part_index = iter_poll_checksums().position(|each| each == kind)?;
+        let (capacity, is_whole) = (scheme.get_syndrome_capacity(), width == FetchWidth::Whole);
+        if self.values.len() == iter_poll_checksums().count() * capacity {
+            let offset = if is_whole { count_syndromes(scheme, FetchWidth::Half) } else { 0 };
+            return self.values.get(part_index * capacity + offset..);
+        }
+        self.values.chunks(scheme.count_whole_syndromes().max(1)).nth(part_index).filter(|_| is_whole)
     }
 
     pub fn get_seed(&self, kind: ChecksumKind) -> ChecksumSeed {
@@ -158,11 +190,8 @@ impl PadSyndromes {
         kind: ChecksumKind,
         checksums: &Checksums,
     ) -> Option<Vec<ServerId>> {
-        let (scheme, part_index) =
-            (FetchScheme::from_epoch(epoch), iter_poll_checksums().position(|each| each == kind)?);
-        let offset = if width == FetchWidth::Whole { count_syndromes(&scheme, FetchWidth::Half) } else { 0 };
-        let (syndromes, quorum) =
-            (self.values.get(part_index * scheme.get_syndrome_capacity() + offset..)?, scheme.get_reply_quorum(width));
+        let scheme = FetchScheme::from_epoch(epoch);
+        let (syndromes, quorum) = (self.find_syndromes(&scheme, width, kind)?, scheme.get_reply_quorum(width));
         let subtract_syndrome = |(&server, &checksum): (&ServerId, &Fp)| {
             let syndrome_index = epoch.find_holder_index(server)?.checked_sub(quorum);
             Some((server, checksum - *syndrome_index.map_or(Some(&Fp::ZERO), |index| syndromes.get(index))?))
@@ -173,5 +202,36 @@ impl PadSyndromes {
             servers.remove(index);
         }
         Some(servers)
+    }
+}
+
+impl FetchUpload {
+    /// Removes and returns the deferred syndromes, if there are any. Their number does not depend on the width.
+    pub fn defer_syndromes(&mut self, scheme: &FetchScheme) -> Option<Elements> {
+        self.pad_syndromes.is_complete(scheme, &self.get_header()).then_some(())?;
+        let mut parts = [Vec::new(), Vec::new()];
+        for (&value, is_deferred) in self.pad_syndromes.values.iter().zip(scheme.iter_deferral_flags()) {
+            parts[usize::from(is_deferred)].push(value);
+        }
+        let [undeferred, deferred] = parts;
+        self.pad_syndromes.values = undeferred.into();
+        (!deferred.is_empty()).then(|| deferred.into())
+    }
+
+    /// Returns whether the reply in `format` needs deferred syndromes.
+    pub fn lacks_syndromes(&self, scheme: &FetchScheme, format: PollFormat) -> bool {
+        let (header, syndromes) = (self.get_header(), &self.pad_syndromes);
+        let is_undeferred =
+            format.pad_set == PadSet::First && scheme.get_width(&header, format.is_whole) == FetchWidth::Whole;
+        !is_undeferred && !syndromes.is_complete(scheme, &header)
+    }
+
+    /// Reverses [`Self::defer_syndromes`]. Returns `None` unless the upload lacks exactly as many syndromes as `deferred` has.
+    pub fn restore_syndromes(&self, scheme: &FetchScheme, deferred: &[Fp]) -> Option<Self> {
+        let mut parts = [self.pad_syndromes.values.iter(), deferred.iter()];
+        let values = scheme.iter_deferral_flags().map(|is_deferred| parts[usize::from(is_deferred)].next().copied());
+        let (values, mut upload) = (values.collect::<Option<Vec<_>>>()?, self.clone());
+        upload.pad_syndromes.values = values.into();
+        parts.iter().all(|part| part.len() == 0).then_some(upload)
     }
 }

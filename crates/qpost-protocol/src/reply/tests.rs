@@ -134,7 +134,13 @@ impl Exchange {
     }
 
     fn open_mailbox(&self, reply: &MailboxReply) -> Option<Vec<Fp>> {
-        self.secrets.open_mailbox(&self.fixture.epoch, &self.fixture.keys, reply)
+        let sums = self.secrets.open_mailbox(&self.fixture.epoch, &self.fixture.keys, reply);
+        assert!(self.open_without_remainder(reply).is_none_or(|opened| Some(opened) == sums));
+        sums
+    }
+
+    fn open_without_remainder(&self, reply: &MailboxReply) -> Option<Vec<Fp>> {
+        self.secrets.open_mailbox(&self.fixture.epoch, &self.fixture.keys, &decode(&encode(reply)).unwrap())
     }
 }
 
@@ -344,14 +350,75 @@ fn client_sends_exactly_as_many_syndromes_as_the_code_has() {
 #[test]
 fn mailbox_opens_with_one_size_despite_a_fifth_of_wrong_or_missing_shares() {
     let mut exchange = Exchange::new(20, Half);
-    let size = encode(&exchange.relay_mailbox(0, 0).1).len();
+    let get_sizes = |reply: &MailboxReply| (encode(reply).len(), reply.remainder.as_ref().unwrap().len());
+    let sizes = get_sizes(&exchange.relay_mailbox(0, 0).1);
     for (wrong_count, missing_count, is_open) in
         [(0, 0, true), (4, 0, true), (4, 5, true), (0, 9, true), (0, 10, false), (1, 9, false), (0, 20, false)]
     {
         let (sums, reply) = exchange.relay_mailbox(wrong_count, missing_count);
-        assert_eq!(encode(&reply).len(), size);
+        assert_eq!(get_sizes(&reply), sizes);
         assert!(exchange.open_mailbox(&reply) == is_open.then_some(sums), "{wrong_count} and {missing_count}");
     }
+}
+
+/// The quorum is 11 of 20 servers, of which the first 7 send their shares.
+#[test]
+fn mailbox_opens_without_its_remainder_exactly_if_its_first_quorum_is_correct() {
+    let (exchange, format) = (Exchange::new(20, Half), create_mailbox_format());
+    let (Fixture { epoch, keys, .. }, row_count) = (&exchange.fixture, MAILBOX_ELEMENTS.div_ceil(format.lanes));
+    // `row_count` and its successor are the indices of the authenticator.
+    for (server_count, wrong_server, wrong_index, is_open) in [
+        (11, 11, 0, true),
+        (10, 11, 0, false),
+        (20, 11, 0, true),
+        (20, 11, row_count, true),
+        (20, 0, 0, false),
+        (20, 10, 0, false),
+        (20, 6, row_count, false),
+        (20, 10, row_count + 1, false),
+    ] {
+        let create_share = |(server, key)| {
+            let (mut share, error) = (vec![Fp::ZERO; row_count], Fp::new((server == wrong_server).into()));
+            share.get_mut(wrong_index).into_iter().for_each(|element| *element += error);
+            pad_mailbox_share(key, &exchange.secrets.context, format, &mut share);
+            share[wrong_index] += if wrong_index >= row_count { error } else { Fp::ZERO };
+            share
+        };
+        let shares = exchange.label_shares(keys.iter().enumerate().take(server_count).map(create_share));
+        let reply = MailboxReply::from_shares(epoch, &exchange.upload, format, &shares).unwrap();
+        let opened = [exchange.open_without_remainder(&reply), exchange.open_mailbox(&reply)];
+        let expected = [is_open, server_count > 10].map(|is_open| is_open.then(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]));
+        assert!(opened == expected, "server {wrong_server} of {server_count} alters element {wrong_index}");
+    }
+}
+
+#[test]
+fn only_whole_rows_under_the_first_pads_are_decoded_without_the_deferred_syndromes() {
+    for (width, pad_set) in [Whole, Half, Narrow].into_iter().flat_map(|width| PadSet::ALL.map(|set| (width, set))) {
+        let mut exchange = Exchange::new(100, width);
+        exchange.format.pad_set = pad_set;
+        let (scheme, complete_upload) = (exchange.secrets.context.scheme, exchange.upload.clone());
+        let deferred = exchange.upload.defer_syndromes(&scheme).unwrap();
+        assert_eq!([exchange.upload.pad_syndromes.values.len(), deferred.len()], [2 * 26, 2 * 26 + 4 * 38]);
+        assert!(exchange.upload.is_well_formed(&exchange.fixture.epoch, ID));
+        let (mut shares, is_decoded) = (exchange.share_bodies(), (width, pad_set) == (Whole, PadSet::First));
+        shares.values_mut().next().unwrap()[0] += Fp::ONE;
+        let decoded = (PollOutcome::Decoded { agreeing_count: 99, wrong_count: 1 }, true);
+        assert_eq!(exchange.upload.lacks_syndromes(&scheme, exchange.format), !is_decoded);
+        assert_eq!(exchange.relay_polls(&shares), if is_decoded { decoded } else { (PollOutcome::Undecodable, false) });
+
+        assert!(exchange.upload.restore_syndromes(&scheme, &deferred[1..]).is_none());
+        assert!(complete_upload.restore_syndromes(&scheme, &deferred).is_none());
+        exchange.upload = exchange.upload.restore_syndromes(&scheme, &deferred).unwrap();
+        assert!(exchange.upload == complete_upload && !exchange.upload.lacks_syndromes(&scheme, exchange.format));
+    }
+}
+
+#[test]
+fn network_without_whole_rows_defers_no_syndromes() {
+    let Exchange { mut upload, secrets, .. } = Exchange::new(20, Half);
+    let complete_upload = upload.clone();
+    assert!(upload.defer_syndromes(&secrets.context.scheme).is_none() && upload == complete_upload);
 }
 
 /// The first t servers move to a polynomial that keeps `degree` honest shares. With the gateway's help they keep all checksums.
@@ -372,7 +439,8 @@ fn mailbox_is_never_wrong_although_errors_cancel_in_the_checksums() {
         };
         let shares = exchange.label_shares(keys.iter().enumerate().map(create_share));
         let reply = MailboxReply::from_shares(epoch, &exchange.upload, format, &shares).unwrap();
-        assert_eq!(reply.values.len(), 11 * (418 + 1) + 4 * 3);
+        assert_eq!([reply.values.len(), reply.remainder.as_ref().unwrap().len()], [7 * 418 + 2, 7 + 4 * 419 + 4 * 3]);
+        assert!(exchange.open_without_remainder(&reply).is_none());
         assert!(exchange.open_mailbox(&reply) == is_open.then(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]));
     }
 }
@@ -404,10 +472,15 @@ fn fuzz_replies_cause_no_panic_and_no_wrong_mailbox() {
     let mut exchange = Exchange::new(20, Half);
     let ((sums, mailbox), shares) = (exchange.relay_mailbox(0, 0), exchange.share_bodies());
     let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, exchange.format, &shares);
-    let seeds: [Result<MailboxReply, PollReply>; 2] = [Ok(mailbox), Err(polls)];
-    qpost_simulation::fuzz_values(&seeds, 2000, |reply| match reply {
-        Ok(reply) => assert!(exchange.open_mailbox(&reply).is_none_or(|opened| opened == sums)),
-        Err(reply) => drop(exchange.secrets.open_polls(&exchange.fixture.epoch, &exchange.fixture.keys, &reply)),
+    let remainder = mailbox.remainder.clone();
+    let seeds = [Ok((mailbox.clone(), None)), Ok((mailbox, remainder)), Err(polls)];
+    let Fixture { epoch, keys, .. } = &exchange.fixture;
+    qpost_simulation::fuzz_values(&seeds, 3000, |reply| match reply {
+        Ok((reply, remainder)) => {
+            let opened = exchange.secrets.open_mailbox(epoch, keys, &MailboxReply { remainder, ..reply });
+            assert!(opened.is_none_or(|opened| opened == sums));
+        }
+        Err(reply) => drop(exchange.secrets.open_polls(epoch, keys, &reply)),
     });
 }
 

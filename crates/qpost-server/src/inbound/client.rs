@@ -190,6 +190,16 @@ async fn handle_request(
             let id = SubmissionId { round, client };
             return inbound.polls.accept_fetch(id, epoch, upload, responses.clone()).err().map(Response::Refused);
         }
+        (Request::GetMailboxRemainder { round, commit_round }, _) => {
+            let fetch = inbound.polls.find_fetch(SubmissionId { round, client }, responses)?;
+            return fetch.take_mailbox_remainder(commit_round);
+        }
+        (Request::Syndromes { round, values }, _) => {
+            inbound
+                .polls
+                .add_syndromes(&*inbound.polls.find_fetch(SubmissionId { round, client }, responses)?, &values);
+            return None;
+        }
         (Request::GetEpoch { next_position, known_statement }, _) => {
             let quota = (Resource::Epoch(client), MAX_EPOCH_REQUESTS);
             match find_unchanged_response(inbound, next_position, known_statement) {

@@ -91,7 +91,7 @@ async fn send_response(
     let [acknowledgement, mailbox, polls, epoch, directory, snapshot, answer] = INBOUND_STEPS;
     let step = match response {
         Response::Acknowledgement { .. } => acknowledgement,
-        Response::Mailbox { .. } => mailbox,
+        Response::Mailbox { .. } | Response::MailboxRemainder { .. } => mailbox,
         Response::Polls { .. } | Response::SecondPart { .. } => polls,
         Response::Epoch { .. } | Response::EpochUnchanged(_) => epoch,
         Response::Directory { .. }

@@ -326,6 +326,8 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         Request::GetStatus { round: 1 },
         Request::GetDirectoryDigest { generation: 0, start_index: 1, length: 1 },
         Request::GetRetiredClients,
+        Request::GetMailboxRemainder { round: 1, commit_round: 1 },
+        Request::Syndromes { round: 1, values: vec![qpost_field::Fp::ONE; 4].into() },
     ]);
     let (admissions, parameters) = (list_admissions(&cluster), cluster.network.genesis.value.parameters.value.clone());
     let send_requests = |environment: Environment| async move {
@@ -334,8 +336,11 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         let (mut rng, mut response_count) = (environment.entropy.create_rng(), 0);
         for admission in admissions.iter().cycle().take(10 * SERVER_COUNT) {
             for request in &mut requests {
-                if let Request::Submit { round, .. } | Request::Relay { round, .. } | Request::Fetch { round, .. } =
-                    request
+                if let Request::Submit { round, .. }
+                | Request::Relay { round, .. }
+                | Request::Fetch { round, .. }
+                | Request::GetMailboxRemainder { round, .. }
+                | Request::Syndromes { round, .. } = request
                 {
                     *round = parameters.get_round_at(environment.clock.get_unix_millis());
                 }

@@ -95,6 +95,7 @@ impl<'a> OpenedFetch<'a> {
         });
         let mut reply = MailboxReply::from_shares(self.epoch, &self.upload, format, &shares).unwrap();
         self.corrupt_values(&mut reply.values);
+        reply.remainder.iter_mut().for_each(|values| self.corrupt_values(values));
         reply
     }
 

@@ -108,6 +108,24 @@ fn reading_resumes_within_three_rounds_although_a_server_lies_in_every_round() {
 }
 
 #[test]
+fn wrong_mailbox_share_in_every_round_costs_one_request_per_round_and_no_further_round() {
+    let [honest, lying] = [0, 12].map(|faulty_round_count| {
+        let mut network = Network::new(2);
+        network.add_faults(&Vec::from_iter((0..faulty_round_count).map(|round| (round, Fault::LyingServer))));
+        let count_texts = |index| {
+            network.queue_message(0, 1, &format!("text {index}"));
+            network.run_rounds(1.0);
+            assert_ne!(network.get_status(1).mailbox, MailboxHealth::Corrupt);
+            network.list_texts(1).len()
+        };
+        let text_counts = Vec::from_iter((0..12).map(count_texts));
+        (text_counts, network.servers.lock().frames[&ClientId(1)].len())
+    });
+    assert!(honest.0 == lying.0 && honest.0[11] >= 8, "{honest:?} and {lying:?}");
+    assert_eq!(lying.1 - honest.1, 11);
+}
+
+#[test]
 fn gateways_that_alter_replies_only_delay_mail() {
     let mut network = Network::new(2);
     network.add_faults(&Vec::from_iter((0..6).map(|round| (round, Fault::CorruptReplies))));

@@ -142,6 +142,8 @@ pub struct Servers {
     fetches: Vec<(SubmissionId, Fetch)>,
     /// The second parts of replies, which wait for the next deadline.
     second_parts: Vec<(Outlet, Response)>,
+    /// By fetch and gateway.
+    mailbox_remainders: BTreeMap<(SubmissionId, ServerId), qpost_field::Elements>,
     uploads: BTreeMap<SubmissionId, SubmissionUpload>,
     waiting_submits: BTreeMap<SubmissionId, Vec<WaitingSubmit>>,
 }
@@ -297,6 +299,7 @@ impl Servers {
             submissions,
             fetches,
             second_parts: Vec::new(),
+            mailbox_remainders: BTreeMap::new(),
             uploads: BTreeMap::new(),
             waiting_submits: BTreeMap::new(),
         }
@@ -419,6 +422,10 @@ impl Servers {
                     self.fetches.push((SubmissionId { round, client }, fetch));
                 }
                 return;
+            }
+            Request::GetMailboxRemainder { round, commit_round } => {
+                let values = self.mailbox_remainders.remove(&(SubmissionId { round, client }, server)).unwrap();
+                Response::MailboxRemainder { round, commit_round, values }
             }
             Request::GetEpoch { .. } => {
                 let round = self.statement_round.unwrap_or(self.get_parameters().get_round_at(unix_millis));
@@ -575,7 +582,8 @@ impl Servers {
         // Another copy's cell has the identifier 1.
         let find_cell_id = |round| self.cell_ids.get(&SubmissionId { round, ..id }).copied().unwrap_or(Fp::ONE);
         let confirmation = Confirmation::new(round, round + 1, latest).with_cell_ids(round, find_cell_id);
-        let reply = fetch.build_mailbox_reply(&sums, self, confirmation);
+        let mut reply = fetch.build_mailbox_reply(&sums, self, confirmation);
+        self.mailbox_remainders.extend(reply.remainder.take().map(|values| ((id, gateway), values)));
         let mut responses = vec![Response::Mailbox { round, reply }];
         if fault != Some(Fault::DropPollReplies) && has_polls {
             let mut reply = fetch.build_poll_reply(&self.rows);

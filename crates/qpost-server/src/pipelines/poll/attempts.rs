@@ -13,7 +13,7 @@ use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::get_replier_count;
 use qpost_protocol::poll::{FetchScheme, FetchWidth, get_batch_budget, get_long_budget};
-use qpost_protocol::reply::PollFormat;
+use qpost_protocol::reply::{PadSet, PollFormat};
 use qpost_protocol::schedule::{
     LATEST_FIRST_POLL_RETRY_TIME, LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME, SLOW_POLL_ABORT_TIME,
 };
@@ -58,6 +58,10 @@ enum Progress<'a> {
     Ended(AttemptOutcome),
 }
 
+fn get_format(threshold: usize, pad_set: PadSet, plan: &PollPlan) -> PollFormat {
+    PollFormat { threshold: threshold as u16, pad_set, is_whole: plan.is_whole() }
+}
+
 /// Reshares the selectors of `inputs`. `fetches` has this server's version of each of its fetches.
 async fn compute_selectors<C: Channel>(
     polls: &Polls,
@@ -91,7 +95,7 @@ async fn compute_selectors<C: Channel>(
     let mut plan = PollPlan::new(session.get_config(), code, details.rows.clone(), planned.collect(), limits);
     plan.voided_rows = state.list_voided_rows();
     plan.lines = polls.context.get_view().state.lines.clone();
-    polls.record_plan(opened.round, &plan);
+    polls.record_plan(opened.round, &plan, get_format(session.get_config().threshold, details.pad_set, &plan));
     let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.find_polls(fetch.id.client)?.share)).collect();
     let inputs = FetchInputs {
         holders: selection.holders.clone(),
@@ -202,7 +206,7 @@ async fn prepare_scan<'a>(
     } else {
         SenderRank::new(polls.context.id, selectors.holders.clone(), &manifest.light_servers)
     };
-    let format = PollFormat { threshold: attempt.state.threshold as u16, pad_set, is_whole: plan.is_whole() };
+    let format = get_format(attempt.state.threshold, pad_set, &plan);
     let scan = Scan { opened: opened.clone(), plan, selectors, format, rank };
     Ok(Progress::Endorsed(Box::new(EndorsedAttempt { scan, session, endorsements, is_last })))
 }

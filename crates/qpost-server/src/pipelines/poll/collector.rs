@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use qpost_field::Fp;
 use qpost_protocol::reply::PadSet;
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use tokio::time::Instant;
@@ -16,6 +17,9 @@ use super::replies::{ReplyKind, ReplyShares, ShareRequest};
 /// of the mailboxes, each with all sums and with the short set.
 const MAX_KINDS_PER_SERVER: usize = PadSet::ALL.len() + 2 * 2;
 
+/// The first contribution of each sender. Only requests cause further ones.
+type HeldContributions = BTreeMap<ServerId, Contribution<Vec<Fp>>>;
+
 /// The fetches of one round, and the shares of their replies.
 #[derive(Default)]
 pub struct RelayedRound {
@@ -24,6 +28,8 @@ pub struct RelayedRound {
     pub conflicting_clients: BTreeSet<ClientId>,
     pub is_forwarded: bool,
     kinds: BTreeMap<ServerId, BTreeSet<ReplyKind>>,
+    /// The replies that wait for their client's deferred syndromes.
+    held: BTreeMap<(ClientId, ReplyKind), HeldContributions>,
     pending: BTreeMap<(ClientId, ReplyKind), PendingReply>,
     finished: BTreeSet<(ClientId, ReplyKind)>,
 }
@@ -63,22 +69,62 @@ impl RelayedRound {
             Some((client, contribution))
         }));
 
-        let kind = message.kind;
         for (client, contribution) in contributions {
-            let (fetch, key) = (&self.fetches[&client], (client, kind));
-            // The client has no key with a server outside its epoch, and could not remove that pad.
-            if self.finished.contains(&key)
-                || fetch.is_answered(kind)
-                || fetch.epoch.find_holder_index(sender).is_none()
-                || fetch.get_share_length(kind).is_none()
-            {
-                continue;
+            self.add_contribution((client, message.kind), (sender, contribution), live_servers, straggler_timeout);
+        }
+    }
+
+    /// Completes `fetch` with its deferred `syndromes`, and adds the contributions that have waited for them.
+    pub fn add_syndromes(
+        &mut self,
+        fetch: &RelayedFetch,
+        syndromes: &[Fp],
+        live_servers: &ServerSet,
+        straggler_timeout: Duration,
+    ) {
+        if !fetch.restore_syndromes(syndromes) {
+            return;
+        }
+        for (key, contributions) in Vec::from_iter(self.held.extract_if(.., |key, _| key.0 == fetch.id.client)) {
+            // Shares come first, so that no announcement causes a request for one that has arrived.
+            let mut contributions = Vec::from_iter(contributions);
+            contributions.sort_by_key(|(_, contribution)| !matches!(contribution, Contribution::Share(_)));
+            for (sender, contribution) in contributions {
+                let contribution = contribution.map_share(Vec::as_slice);
+                self.add_contribution(key, (sender, contribution), live_servers, straggler_timeout);
             }
-            let create_reply = || PendingReply::new(fetch.clone(), kind, live_servers, straggler_timeout);
-            if self.pending.entry(key).or_insert_with(create_reply).add_contribution(sender, contribution) {
-                self.pending.remove(&key);
-                self.finished.insert(key);
+        }
+    }
+
+    fn add_contribution(
+        &mut self,
+        key @ (client, kind): (ClientId, ReplyKind),
+        (sender, contribution): (ServerId, Contribution<&[Fp]>),
+        live_servers: &ServerSet,
+        straggler_timeout: Duration,
+    ) {
+        let fetch = &self.fetches[&client];
+        // The client has no key with a server outside its epoch, and could not remove that pad.
+        if self.finished.contains(&key)
+            || fetch.is_answered(kind)
+            || fetch.epoch.find_holder_index(sender).is_none()
+            || fetch.get_share_length(kind).is_none()
+        {
+            return;
+        }
+        if fetch.lacks_syndromes(kind) {
+            let held = self.held.entry(key).or_default();
+            held.entry(sender).or_insert_with(|| contribution.map_share(|share| share.to_vec()));
+            // t servers alone can invent a kind. A gateway that takes part in the attempt has asked at its plan.
+            if held.len() > fetch.epoch.threshold {
+                fetch.request_syndromes(kind);
             }
+            return;
+        }
+        let create_reply = || PendingReply::new(fetch.clone(), kind, live_servers, straggler_timeout);
+        if self.pending.entry(key).or_insert_with(create_reply).add_contribution(sender, contribution) {
+            self.pending.remove(&key);
+            self.finished.insert(key);
         }
     }
 
@@ -107,7 +153,6 @@ impl RelayedRound {
 
 #[cfg(test)]
 mod tests {
-    use qpost_field::Fp;
     use qpost_protocol::SubmissionId;
     use qpost_protocol::confirmation::Outcome;
     use qpost_protocol::keys::{LinkKey, Secret};
@@ -266,6 +311,35 @@ mod tests {
             });
             assert_eq!(Vec::from_iter(received), outcomes[..expected_count]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn half_rows_wait_for_the_deferred_syndromes_which_t_servers_alone_do_not_request() {
+        let (epoch, id) = (create_genesis_state(75).epoch, SubmissionId { round: 1, client: ClientId(0) });
+        let keys = Vec::from_iter((0..75).map(|index| LinkKey(Secret::from_bytes([index; 32]))));
+        let (scheme, format) = (FetchScheme::from_epoch(&epoch), PollFormat::from_threshold(epoch.threshold));
+        let context = FetchContext { id, nonce: Default::default(), scheme, header: FetchHeader::default() };
+        let mut upload = FetchUpload::new(&epoch, &context, &keys, &[Fp::ZERO; 24], [1; 32]);
+        let (syndromes, servers) = (upload.defer_syndromes(&scheme).unwrap(), (0..75).map(ServerId).collect());
+        let ((responses, mut receiver), mut relayed) = (mpsc::channel(8), RelayedRound::default());
+        let fetch = Arc::new(RelayedFetch::new(id, epoch.clone(), upload, responses));
+        relayed.fetches.insert(id.client, fetch.clone());
+        for (index, key) in keys.iter().enumerate() {
+            let mut share = vec![Fp::new((index == 3).into()); scheme.get_reply_share_length(FetchWidth::Half)];
+            pad_poll_share(key, &context, format, &mut share);
+            let empty = ReplyShares::new(1, ReplyKind::Polls(format));
+            let message = ReplyShares { clients: vec![id.client], shares: share.into(), ..empty };
+            relayed.add_shares(ServerId(index as u16), &message, &servers, STRAGGLER_TIMEOUT);
+            assert_eq!(receiver.len(), usize::from(index >= epoch.threshold), "index is {index}");
+        }
+        assert!(matches!(*receiver.try_recv().unwrap(), Response::SyndromeRequest { round: 1 }));
+        tokio::time::advance(100 * STRAGGLER_TIMEOUT).await;
+        relayed.add_syndromes(&fetch, &syndromes[1..], &servers, STRAGGLER_TIMEOUT);
+        assert!(relayed.handle_deadlines().is_none() && receiver.is_empty());
+        relayed.add_syndromes(&fetch, &syndromes, &servers, STRAGGLER_TIMEOUT);
+        let Response::Polls { reply, .. } = *receiver.try_recv().unwrap() else { panic!("expected the polled cells") };
+        let agreeing_count = scheme.get_reply_quorum(FetchWidth::Half) + epoch.threshold;
+        assert_eq!(reply.outcome, PollOutcome::Decoded { agreeing_count, wrong_count: 1 });
     }
 
     fn create_mailbox_message(version: u64, sum_set: SumSet) -> ReplyShares {

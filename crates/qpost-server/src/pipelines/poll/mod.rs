@@ -23,12 +23,13 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
+use qpost_field::Fp;
 use qpost_mpc::poll::PollPlan;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::poll::{FetchUpload, list_gateways};
-use qpost_protocol::reply::PadSet;
+use qpost_protocol::reply::{PadSet, PollFormat};
 use qpost_protocol::wire::{Refusal, Response};
-use qpost_protocol::{Round, ServerId, SubmissionId};
+use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep_until;
 
@@ -37,7 +38,7 @@ use self::collector::RelayedRound;
 use self::confirmations::RecentConfirmations;
 pub use self::mailbox::run_gateway;
 use self::pending_reply::{PlanSummary, RelayedFetch};
-use self::replies::{ReplyMessage, WithheldShares, answer_requests};
+use self::replies::{ReplyKind, ReplyMessage, WithheldShares, answer_requests};
 use self::scans::Scan;
 use self::width::WholeRowBackoff;
 use crate::attempt::AttemptDriver;
@@ -124,12 +125,32 @@ impl Polls {
         Ok(())
     }
 
-    /// Records what this gateway's replies to the fetches of `round` state of `plan`.
-    fn record_plan(&self, round: Round, plan: &PollPlan) {
+    /// Returns the fetch `id`, if it has arrived on the connection of `responses`.
+    pub fn find_fetch(&self, id: SubmissionId, responses: &mpsc::Sender<Box<Response>>) -> Option<Arc<RelayedFetch>> {
+        let rounds = self.rounds.lock();
+        rounds.get(&id.round)?.fetches.get(&id.client).filter(|fetch| fetch.responses.same_channel(responses)).cloned()
+    }
+
+    /// Completes `fetch` with its deferred `syndromes`, and continues the replies that have waited for them.
+    pub fn add_syndromes(&self, fetch: &RelayedFetch, syndromes: &[Fp]) {
+        let live_servers = self.list_live_servers();
+        if let Some(relayed) = self.rounds.lock().get_mut(&fetch.id.round) {
+            relayed.add_syndromes(fetch, syndromes, &live_servers, self.context.timeouts.message);
+            self.shares_added.notify_one();
+        }
+    }
+
+    fn list_live_servers(&self) -> ServerSet {
+        self.context.mesh.get_connected().difference(&self.context.get_view().state.exclusions.get_excluded())
+    }
+
+    /// Records what this gateway's replies to the fetches of `round` state of `plan`, and requests the syndromes of `format`.
+    fn record_plan(&self, round: Round, plan: &PollPlan, format: PollFormat) {
         let planned = BTreeSet::from_iter(plan.get_fetches().iter().map(|fetch| fetch.id));
         for fetch in self.rounds.lock().get(&round).iter().flat_map(|relayed| relayed.fetches.values()) {
             *fetch.plan.lock() =
                 PlanSummary { priority_limit: plan.get_priority_limit(), is_planned: planned.contains(&fetch.id) };
+            fetch.request_syndromes(ReplyKind::Polls(format));
         }
     }
 
@@ -151,8 +172,7 @@ impl Polls {
             }
             Err(_) => return,
         };
-        let excluded = self.context.get_view().state.exclusions.get_excluded();
-        let live_servers = self.context.mesh.get_connected().difference(&excluded);
+        let live_servers = self.list_live_servers();
         if let Some(relayed) = self.rounds.lock().get_mut(&message.round) {
             relayed.add_shares(from, &message, &live_servers, self.context.timeouts.message);
             self.shares_added.notify_one();

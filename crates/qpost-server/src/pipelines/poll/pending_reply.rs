@@ -4,7 +4,8 @@
 //! gateway requests once it has the shares that it will interpolate.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload, FetchWidth, PriorityLimit};
 use qpost_protocol::reply::{ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollFormat, PollOutcome, PollReply};
 use qpost_protocol::wire::Response;
-use qpost_protocol::{ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -33,13 +34,19 @@ const WHOLE_ROW_TIMEOUT_COUNT: f64 = 6.0;
 pub struct RelayedFetch {
     pub id: SubmissionId,
     pub epoch: Arc<Epoch>,
+    scheme: FetchScheme,
     pub upload: FetchUpload,
+    /// `upload` with its deferred syndromes.
+    completed_upload: OnceLock<FetchUpload>,
+    has_requested_syndromes: AtomicBool,
     /// The connection on which the fetch arrived.
     pub responses: mpsc::Sender<Box<Response>>,
     pub plan: Mutex<PlanSummary>,
     sent_polls: Mutex<SentPolls>,
     /// The finished replies that lack their confirmation.
     unsent_mailboxes: Mutex<Vec<MailboxReply>>,
+    /// The remainder of each sent mailbox reply, by its commit round.
+    mailbox_remainders: Mutex<BTreeMap<Round, Elements>>,
     /// The second part of the reply until it is sent, and whether it is due.
     second_part: Mutex<(Option<Elements>, bool)>,
 }
@@ -69,12 +76,16 @@ impl RelayedFetch {
     ) -> Self {
         Self {
             id,
+            scheme: FetchScheme::from_epoch(&epoch),
             epoch,
             upload,
+            completed_upload: OnceLock::new(),
+            has_requested_syndromes: AtomicBool::new(false),
             responses,
             plan: Mutex::default(),
             second_part: Mutex::default(),
             unsent_mailboxes: Mutex::default(),
+            mailbox_remainders: Mutex::default(),
             sent_polls: Mutex::new(SentPolls::Nothing),
         }
     }
@@ -82,6 +93,39 @@ impl RelayedFetch {
     /// Returns whether a reply of `kind` is useless, because another attempt has answered the polls.
     pub fn is_answered(&self, kind: ReplyKind) -> bool {
         matches!(kind, ReplyKind::Polls(_)) && *self.sent_polls.lock() == SentPolls::Cells
+    }
+
+    fn get_fullest_upload(&self) -> &FetchUpload {
+        self.completed_upload.get().unwrap_or(&self.upload)
+    }
+
+    /// Returns whether a reply of `kind` has to wait for the deferred syndromes.
+    pub fn lacks_syndromes(&self, kind: ReplyKind) -> bool {
+        let ReplyKind::Polls(format) = kind else { return false };
+        self.get_fullest_upload().lacks_syndromes(&self.scheme, format)
+    }
+
+    /// Asks the client for the deferred syndromes, once, if a reply of `kind` needs them.
+    pub fn request_syndromes(&self, kind: ReplyKind) {
+        if self.lacks_syndromes(kind)
+            && !self.is_answered(kind)
+            && !self.has_requested_syndromes.load(Ordering::Relaxed)
+        {
+            let is_sent = self.responses.try_send(Response::SyndromeRequest { round: self.id.round }.into()).is_ok();
+            self.has_requested_syndromes.store(is_sent, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether `syndromes` are the first that complete the upload.
+    pub fn restore_syndromes(&self, syndromes: &[Fp]) -> bool {
+        let upload = self.upload.restore_syndromes(&self.scheme, syndromes);
+        upload.is_some_and(|upload| self.completed_upload.set(upload).is_ok())
+    }
+
+    /// Answers the first request for the remainder of the mailbox reply of `commit_round`.
+    pub fn take_mailbox_remainder(&self, commit_round: Round) -> Option<Response> {
+        let values = self.mailbox_remainders.lock().remove(&commit_round)?;
+        Some(Response::MailboxRemainder { round: self.id.round, commit_round, values })
     }
 
     /// Sends `response`, unless it is a reply to the polls that is no better than an earlier one.
@@ -109,6 +153,8 @@ impl RelayedFetch {
             match confirmations.find_confirmation(&reply.format, self.id.client) {
                 Some(confirmation) => {
                     reply.format.confirmation = confirmation;
+                    let remainder = reply.remainder.take().map(|values| (reply.format.commit_round, values));
+                    self.mailbox_remainders.lock().extend(remainder);
                     self.send_response(Response::Mailbox { round: self.id.round, reply });
                 }
                 None => unsent.push(reply),
@@ -130,8 +176,7 @@ impl RelayedFetch {
     }
 
     fn get_width(&self, format: PollFormat) -> (FetchScheme, FetchWidth) {
-        let scheme = FetchScheme::from_epoch(&self.epoch);
-        (scheme, scheme.get_width(&self.upload.get_header(), format.is_whole))
+        (self.scheme, self.scheme.get_width(&self.upload.get_header(), format.is_whole))
     }
 
     /// Returns `None` if the fetch has no reply of `kind`.
@@ -159,11 +204,22 @@ impl RelayedFetch {
 
 /// What a key holder has sent for one reply.
 #[derive(Clone, Copy)]
-pub enum Contribution<'a> {
+pub enum Contribution<Share> {
     Unanswered,
     Withheld { is_light: bool },
-    Share(&'a [Fp]),
+    Share(Share),
     Checksum(Fp),
+}
+
+impl<Share> Contribution<Share> {
+    pub fn map_share<'a, T>(&'a self, convert: impl FnOnce(&'a Share) -> T) -> Contribution<T> {
+        match *self {
+            Self::Unanswered => Contribution::Unanswered,
+            Self::Withheld { is_light } => Contribution::Withheld { is_light },
+            Self::Share(ref share) => Contribution::Share(convert(share)),
+            Self::Checksum(checksum) => Contribution::Checksum(checksum),
+        }
+    }
 }
 
 /// What the gateway has requested last. A reply passes through some of these, in this order.
@@ -220,7 +276,7 @@ impl PendingReply {
         Self {
             kind,
             quorum,
-            min_share_count: quorum + FetchScheme::from_epoch(epoch).get_spare_share_count() / 3,
+            min_share_count: quorum + fetch.scheme.get_spare_share_count() / 3,
             straggler_timeout,
             shares: PaddedShares::new(),
             checksums: Checksums::new(),
@@ -239,7 +295,7 @@ impl PendingReply {
     }
 
     /// Adds the `contribution` of the key holder `sender`. Returns whether the reply is finished.
-    pub fn add_contribution(&mut self, sender: ServerId, contribution: Contribution<'_>) -> bool {
+    pub fn add_contribution(&mut self, sender: ServerId, contribution: Contribution<&[Fp]>) -> bool {
         let (is_new_sender, has_revealed_seed) = (self.senders.insert(sender), self.requested == Requested::Checksums);
         let get_seed = || self.fetch.upload.get_checksum_seed(self.kind.get_pad_set());
         match contribution {
@@ -307,8 +363,8 @@ impl PendingReply {
 
     /// Sends the reply if `is_final`, or if t servers cannot have altered it. Returns whether the reply is finished.
     fn try_reply(&mut self, is_final: bool) -> bool {
-        let (RelayedFetch { id: SubmissionId { round, .. }, epoch, upload, .. }, shares) = (&*self.fetch, &self.shares);
-        let count = shares.len() + self.checksums.len();
+        let (RelayedFetch { id: SubmissionId { round, .. }, epoch, .. }, shares) = (&*self.fetch, &self.shares);
+        let (upload, count) = (self.fetch.get_fullest_upload(), shares.len() + self.checksums.len());
         if !is_final && count < self.sufficient_count {
             return false;
         }
