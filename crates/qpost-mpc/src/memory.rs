@@ -288,6 +288,7 @@ impl MemoryNetwork {
             lagging_servers: ServerSet::default(),
             spare_dealer_count: get_spare_count(participants.len()),
             dealer_rotation: 0,
+            dealer_delays: BTreeMap::new(),
             has_recent_failure: false,
             is_robust: false,
             keys: keys.clone(),

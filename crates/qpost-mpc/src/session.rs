@@ -45,6 +45,8 @@ pub struct SessionConfig {
     pub spare_dealer_count: usize,
     /// Rotates the dealers. Consecutive values, such as rounds, spread their work evenly.
     pub dealer_rotation: u32,
+    /// Moves servers back in the order of the dealers, or forward if negative. `i8::MAX` is the length of that order.
+    pub dealer_delays: BTreeMap<ServerId, i8>,
     /// Whether an attempt has recently failed. Layers then wait for so many receivers that `threshold` can go silent.
     pub has_recent_failure: bool,
     /// Whether all holders deal and sign their dealings. That costs up to a third more bytes, and lets the servers

@@ -8,6 +8,7 @@ mod entropy;
 pub mod platform;
 mod rate_limiter;
 mod sockets;
+mod upload_history;
 mod wakeups;
 
 use std::io;
@@ -23,6 +24,7 @@ pub use disk::{DISK_PAGE_BYTES, DirectoryDisk, Disk, File, FileIdentity, MemoryD
 pub use entropy::{Entropy, Rng};
 pub use rate_limiter::RateLimiter;
 pub use sockets::{CONNECT_TIMEOUT, Listener, Reader, Sockets, Socks5Sockets, Stream, TcpSockets, Writer};
+pub use upload_history::UploadHistory;
 pub use wakeups::{create_runtime_builder, get_wakeup_interval, set_wakeup_interval};
 
 /// Everything outside the process that protocol code may use.

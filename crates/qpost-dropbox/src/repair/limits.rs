@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
-use tokio::time::Instant;
 
 use super::RepairView;
 use super::message::{Query, Request};
@@ -31,8 +30,6 @@ const MIN_OWNER_RATE_FRACTION: f64 = 0.25;
 const MIN_DECODING_CHUNKS_PER_ROUND: f64 = 40.0;
 /// The part of its link that a requester may use.
 const LINK_FRACTION: f64 = 0.5;
-/// The time constant of [`UploadHistory`].
-const UPLOAD_HISTORY_ROUNDS: f64 = 16.0;
 /// The cost of a small response, and of the fingerprint of one chunk, in sent chunks.
 pub(super) const SMALL_RESPONSE_COST: f64 = 1.0 / 64.0;
 
@@ -83,31 +80,6 @@ pub(super) fn get_peer_upload_rate(view: &RepairView) -> f64 {
     (PEER_RATE_FACTOR * get_upload_rate(view) / view.members.len().max(1) as f64).max(MIN_PEER_CHUNKS_PER_ROUND)
 }
 
-/// The mean rate at which this server sends, for repair and all other work. Older bytes have less weight.
-pub(super) struct UploadHistory {
-    time: Instant,
-    total_bytes: u64,
-    weighted_bytes: f64,
-    weighted_rounds: f64,
-}
-
-impl UploadHistory {
-    /// `total_bytes` is the count of the bytes that the server has sent so far.
-    pub fn new(total_bytes: u64) -> Self {
-        Self { time: Instant::now(), total_bytes, weighted_bytes: 0.0, weighted_rounds: 0.0 }
-    }
-
-    /// Records the current `total_bytes`, and returns the mean kilobytes per round.
-    pub fn measure_rate(&mut self, total_bytes: u64, round_duration: Duration) -> u32 {
-        let round_count = std::mem::replace(&mut self.time, Instant::now()).elapsed().div_duration_f64(round_duration);
-        let byte_count = total_bytes.saturating_sub(std::mem::replace(&mut self.total_bytes, total_bytes));
-        let decay = 1.0 + round_count / UPLOAD_HISTORY_ROUNDS;
-        self.weighted_bytes = (self.weighted_bytes + byte_count as f64) / decay;
-        self.weighted_rounds = (self.weighted_rounds + round_count) / decay;
-        (self.weighted_bytes / self.weighted_rounds.max(1.0) / 1000.0) as u32
-    }
-}
-
 /// Returns the cost of serving the valid `request`, in sent chunks.
 pub(super) fn get_request_cost(request: &Request) -> f64 {
     let chunk_count: f64 =
@@ -143,17 +115,5 @@ mod tests {
         assert_eq!(rates[0], MIN_DECODING_CHUNKS_PER_ROUND);
         // The survivors of an outage all receive slots, and none decodes faster for it.
         assert!(replace_members(101..501).into_iter().all(|rate| rate == MIN_DECODING_CHUNKS_PER_ROUND));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn upload_rate_depends_neither_on_the_uptime_nor_on_the_interval_of_the_samples() {
-        for (sample_count, round_count) in [(1, 2), (100, 2), (3, 50)] {
-            let (mut history, round_duration) = (UploadHistory::new(7), Duration::from_secs(60));
-            for index in 1..=sample_count {
-                tokio::time::sleep(round_duration * round_count).await;
-                let total_bytes = 7 + index * u64::from(round_count) * 20_000_500;
-                assert_eq!(history.measure_rate(total_bytes, round_duration), 20_000);
-            }
-        }
     }
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use qpost_protocol::ServerId;
-use qpost_runtime::RateLimiter;
+use qpost_runtime::{RateLimiter, UploadHistory};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -13,7 +13,7 @@ use super::cache::{is_decoder, load_share};
 use super::channel::{QueuedRequest, RequestKey};
 use super::codeword::{BatchChallenge, Challenge};
 use super::decoder::ShareRequest;
-use super::limits::{SMALL_RESPONSE_COST, UploadHistory, get_peer_upload_rate, get_request_cost, get_upload_rate};
+use super::limits::{SMALL_RESPONSE_COST, get_peer_upload_rate, get_request_cost, get_upload_rate};
 use super::message::{Query, Request, Response, Span};
 use super::{Context, RepairView};
 use crate::Encoding;

@@ -4,6 +4,8 @@
 //! reserves, and deal when a holder before them is unavailable or the exchange stalls. Only traffic depends on the
 //! choice, so servers need not agree on it.
 
+use std::collections::BTreeMap;
+
 use qpost_protocol::{ServerId, ServerSet};
 
 use crate::quorum::Quorum;
@@ -15,6 +17,14 @@ const MIN_SPARE_DEALERS: usize = 2;
 /// Returns the usual number of dealers beyond a quorum.
 pub fn get_spare_count(participant_count: usize) -> usize {
     (participant_count * SPARE_DEALER_PERCENT / 100).max(MIN_SPARE_DEALERS)
+}
+
+/// Moves each server of `order` by its [delay](crate::SessionConfig::dealer_delays).
+fn apply_delays(order: &mut Vec<ServerId>, delays: &BTreeMap<ServerId, i8>) {
+    let get_shift = |id| delays.get(&id).map_or(0, |&delay| i64::from(delay) * order.len() as i64);
+    let mut ranked = Vec::from_iter((0..).zip(&*order).map(|(index, &id)| (index * i64::from(i8::MAX) + get_shift(id), id)));
+    ranked.sort_unstable();
+    *order = ranked.into_iter().map(|(_, id)| id).collect();
 }
 
 /// The holders of one exchange, in the order in which they deal.
@@ -39,6 +49,7 @@ impl Ranking {
         let turn_count = config.dealer_rotation.wrapping_add(session.inbox.get_sequence().into());
         let offset = ((u64::from(turn_count.wrapping_mul(0x9E37_79B9)) * order.len() as u64) >> u32::BITS) as usize;
         order.rotate_left(offset);
+        apply_delays(&mut order, &config.dealer_delays);
         let timely = session.latest_receivers.difference(&config.lagging_servers);
         order.sort_by_key(|&id| (config.light_servers.contains(id), !timely.contains(id)));
         let (spare_count, light_spare_count) = if needs_surplus {
@@ -77,5 +88,17 @@ impl Ranking {
         };
         let select_all = || (self.quorum.iter_requirements().flat_map(select_holders).collect(), unavailable.clone());
         &self.selection.get_or_insert_with(select_all).0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_moves_a_server_by_its_fraction_of_the_order() {
+        let mut order = [5, 6, 7, 0, 1, 2, 3, 4].map(ServerId).to_vec();
+        apply_delays(&mut order, &[(5, i8::MAX), (6, 40), (4, i8::MIN), (9, 1)].map(|(id, delay)| (ServerId(id), delay)).into());
+        assert_eq!(order, [4, 7, 0, 6, 1, 2, 3, 5].map(ServerId));
     }
 }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_mpc::{MpcError, Step};
 use qpost_protocol::{Round, ServerId, ServerSet};
+use qpost_runtime::UploadHistory;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -84,6 +86,8 @@ pub struct AttemptHistory {
     pub(super) silent_servers: Mutex<ServerSet>,
     /// The servers that have most recently announced that they are slow.
     pub(super) light_servers: Mutex<ServerSet>,
+    /// This server's upload since its first attempt.
+    upload: Mutex<Option<UploadHistory>>,
 }
 
 impl AttemptHistory {
@@ -132,6 +136,12 @@ impl AttemptHistory {
         let mut corrected = Vec::from_iter(dealers.iter().filter_map(|id| Some((*rounds.get(&id)?, id))));
         corrected.sort_unstable();
         corrected.into_iter().rev().take(max_count).map(|(_, id)| id).collect()
+    }
+
+    /// Returns the recent kilobytes per round of this server, which has sent `total_bytes` so far.
+    pub(super) fn measure_upload(&self, total_bytes: u64, round_duration: Duration) -> u32 {
+        let mut upload = self.upload.lock();
+        upload.get_or_insert_with(|| UploadHistory::new(total_bytes)).measure_rate(total_bytes, round_duration)
     }
 
     pub(super) fn record_lag(&self, round: Round) {

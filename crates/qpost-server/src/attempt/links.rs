@@ -10,6 +10,11 @@ const MAX_AWAITED_SLOWDOWN: u64 = 4;
 /// A server is slow if its rate is below the median divided by this.
 const MAX_FAST_SLOWDOWN: u64 = 2;
 
+/// A server that exceeds the median upload by that median divided by this deals last. See journal/dealer-turns.md.
+const FULL_DELAY_DIVISOR: i64 = 16;
+/// Up to this threshold, nearly all servers deal in every layer.
+const MAX_UNBALANCED_THRESHOLD: usize = 10;
+
 /// What a server says about itself when it enters an attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkStatus {
@@ -18,6 +23,9 @@ pub struct LinkStatus {
     pub is_lagging: bool,
     /// Whether it must save traffic.
     pub prefers_light_work: bool,
+    /// What it has recently sent per round.
+    #[serde(with = "postcard::fixint::le")]
+    pub upload_kilobytes: u32,
 }
 
 /// The status of each server. They are unverified, so only timing and the division of work depend on them. Rates count
@@ -56,6 +64,22 @@ impl Links {
             .collect()
     }
 
+    /// Returns the [delay](qpost_mpc::SessionConfig::dealer_delays) of each of `participants`, which evens out the uploads
+    /// of those that are not light. It is empty if all would be 0.
+    pub fn compute_dealer_delays(&self, participants: &ServerSet, light_servers: &ServerSet, threshold: usize) -> Vec<i8> {
+        let find_upload = |id| self.0.get(&id).map(|status| i64::from(status.upload_kilobytes));
+        let mut uploads = Vec::from_iter(participants.difference(light_servers).iter().filter_map(find_upload));
+        uploads.sort_unstable();
+        let median = uploads.get(uploads.len() / 2).copied().unwrap_or(0);
+        if median == 0 || threshold <= MAX_UNBALANCED_THRESHOLD {
+            return Vec::new();
+        }
+        let max_delay = i64::from(i8::MAX);
+        let compute_delay = |upload| FULL_DELAY_DIVISOR * max_delay * (upload - median) / median;
+        let delays = participants.iter().map(|id| find_upload(id).map_or(0, compute_delay));
+        delays.map(|delay| delay.clamp(-max_delay, max_delay) as i8).collect()
+    }
+
     /// Returns up to `max_count` servers: the slow ones, those with the lowest rates first, and then those that prefer
     /// light work.
     pub fn select_light_servers(&self, max_count: usize) -> ServerSet {
@@ -80,7 +104,7 @@ mod tests {
     #[test]
     fn slowest_servers_are_light_and_their_rate_delays_no_timeout() {
         let mut links = build_links(&[20, 5, 20, 20, 12]);
-        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false });
+        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 });
         assert_eq!(links.find_slow_servers(), ServerSet::from_iter([ServerId(0), ServerId(1)]));
         assert_eq!(links.select_light_servers(1), ServerSet::from_iter([ServerId(1)]));
         assert_eq!([0, 1].map(|count| links.get_min_awaited_rate(&links.select_light_servers(count))), [5, 12]);
@@ -89,10 +113,21 @@ mod tests {
     #[test]
     fn request_for_light_work_displaces_no_slow_server() {
         let mut links = build_links(&[20, 20, 20, 20, 5]);
-        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 15, is_lagging: false, prefers_light_work: true });
-        links.0.insert(ServerId(1), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false });
+        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 15, is_lagging: false, prefers_light_work: true, upload_kilobytes: 0 });
+        links.0.insert(ServerId(1), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 });
         assert_eq!(links.select_light_servers(2), ServerSet::from_iter([1, 4].map(ServerId)));
         assert_eq!(links.select_light_servers(4), ServerSet::from_iter([0, 1, 4].map(ServerId)));
+    }
+
+    #[test]
+    fn dealer_delay_is_proportional_to_the_excess_upload_and_bounded() {
+        let statuses = [1600, 1600, 1650, 1575, 0, u32::MAX, 400, 400]
+            .map(|upload_kilobytes| LinkStatus { upload_kilobytes, ..Default::default() });
+        let links = Links((0..).map(ServerId).zip(statuses).collect());
+        let [participants, light_servers] = [0..9, 6..8].map(|ids| ids.map(ServerId).collect());
+        let delays = [11, 10].map(|threshold| links.compute_dealer_delays(&participants, &light_servers, threshold));
+        assert_eq!(delays, [vec![0, 0, 63, -31, -127, 127, -127, -127, 0], vec![]]);
+        assert_eq!(build_links(&[20; 9]).compute_dealer_delays(&participants, &light_servers, 11), []);
     }
 
     #[test]

@@ -36,6 +36,8 @@ pub struct Manifest<Inputs> {
     pub participants: ServerSet,
     /// The participants that receive seeds instead of shares, and deal last.
     pub light_servers: ServerSet,
+    /// The [delay](qpost_mpc::SessionConfig::dealer_delays) of each participant, or of none.
+    pub dealer_delays: Vec<i8>,
     /// Whether all holders deal and sign.
     pub is_robust: bool,
     pub inputs: Inputs,
@@ -195,8 +197,10 @@ impl Attempt<'_> {
         }
         let (participants, light_servers) = self.select_participants(&reports);
         let is_robust = self.expects_deviations();
-        let manifest =
-            encode(&Manifest { leader, participants, light_servers, is_robust, inputs: select_inputs(&reports)? });
+        let links = self.driver.inbox.state.lock().collect_links(&participants);
+        let dealer_delays = links.compute_dealer_delays(&participants, &light_servers, self.state.threshold);
+        let inputs = select_inputs(&reports)?;
+        let manifest = encode(&Manifest { leader, participants, light_servers, dealer_delays, is_robust, inputs });
         self.context.mesh.exempt_next_records();
         for to in self.context.mesh.get_connected().iter() {
             self.send_message(to, "manifest", MessageKind::Manifest, &manifest);

@@ -56,6 +56,7 @@ impl Attempt<'_> {
             lagging_servers: links.find_lagging_servers(),
             spare_dealer_count: get_spare_count(manifest.participants.len()),
             dealer_rotation: (self.id.round as u32).wrapping_add(self.id.index.into()),
+            dealer_delays: manifest.participants.iter().zip(manifest.dealer_delays.iter().copied()).collect(),
             has_recent_failure: *self.driver.failure_count.lock() > 0
                 || self.driver.history.has_recent_failure(self.id.round),
             is_robust: manifest.is_robust,

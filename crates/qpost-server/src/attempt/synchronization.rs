@@ -84,10 +84,13 @@ impl Attempt<'_> {
         let (mut connected, mut informed) = (self.context.mesh.watch_connected(), ServerSet::default());
         let is_lagging = self.driver.history.is_lagging(self.id.round);
         let prefers_light_work = self.context.prefers_light_work.load(Ordering::Relaxed);
+        let (total_bytes, round_duration) =
+            (self.context.traffic.get_totals().bytes_sent, self.context.parameters.get_round_duration());
         let status = encode(&LinkStatus {
             bytes_per_second: self.context.link_bytes_per_second,
             is_lagging,
             prefers_light_work,
+            upload_kilobytes: self.driver.history.measure_upload(total_bytes, round_duration),
         });
         loop {
             let current = connected.borrow_and_update().clone();
