@@ -24,7 +24,7 @@ mod wait;
 
 pub use channel::{Channel, Event, Step};
 pub use error::MpcError;
-pub use layer::broadcast_digits;
+pub use layer::{broadcast_digits, distribute_digits};
 pub use publish::{
     BodyLayout, Destination, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, RoundTags,
     RowEncoder, RowPart, authenticate_round, decode_rows, recover_mailboxes, recover_rows,

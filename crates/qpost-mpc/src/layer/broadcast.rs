@@ -5,13 +5,13 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use super::Shared;
 use super::collection::Collection;
-use super::open::{open_shares, open_unverified_shares};
+use super::open::{open_privately, open_shares, open_unverified_shares};
 use super::opening::encode_shares;
 use crate::error::require_argument;
 use crate::inbox::Kind;
 use crate::session::get_server_points;
 use crate::wait::Wakeup;
-use crate::{Channel, Layout, MpcError, Session, Step, balance_lanes};
+use crate::{Channel, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// Returns the `count` digits below `radix` that `source` passes as `digits`. Other servers pass `None`.
 ///
@@ -24,10 +24,7 @@ pub async fn broadcast_digits<C: Channel>(
     radix: u32,
     digits: Option<&[u32]>,
 ) -> Result<Vec<u32>, MpcError> {
-    let is_valid = (2..Fp::MODULUS).contains(&radix)
-        && digits.is_none_or(|digits| digits.len() == count && digits.iter().all(|&digit| digit < radix));
-    let message = "radix must be at least 2 and below the modulus, and digits must be count values below it";
-    session.abort_on_error(session.require_running().and(require_argument(is_valid, message)))?;
+    session.abort_on_error(session.require_running().and(check_digits(count, radix, digits)))?;
     let participants = session.config.participants.clone();
     let layout = get_code_layout(count_packed_elements(count, radix), participants.len(), session.config.threshold);
     if let Some(digits) = digits {
@@ -40,6 +37,35 @@ pub async fn broadcast_digits<C: Channel>(
     let decoded = open_unverified_shares(session, Step::Broadcast, vec![layout], piece).await;
     let elements = session.abort_on_error(decoded)?.tensors[0].get_row(0, 0);
     Ok(unpack_digits(&elements, radix).take(count).collect())
+}
+
+/// Gives the other participants the `count` digits below `radix` that all honest `holders` pass as `digits`.
+///
+/// Each holder sends each of them one piece of a code, and waits for nothing. The result is `None` for a holder.
+pub async fn distribute_digits<C: Channel>(
+    session: &mut Session<C>,
+    holders: &ServerSet,
+    count: usize,
+    radix: u32,
+    digits: Option<&[u32]>,
+) -> Result<Option<Vec<u32>>, MpcError> {
+    session.abort_on_error(check_digits(count, radix, digits))?;
+    let layout = get_code_layout(count_packed_elements(count, radix), holders.len(), session.config.threshold);
+    let piece = digits.and_then(|digits| {
+        let pieces = encode_pieces(&pack_digits(digits, radix), layout, &[session.get_own_point()]);
+        Tensor::from_shares(layout, pieces.into_vec())
+    });
+    let receivers = session.config.participants.difference(holders);
+    let pieces = Shared::new(layout, holders.clone(), piece)
+        .map(|piece| receivers.iter().map(|receiver| (receiver, piece.clone())).collect());
+    let opened = open_privately(session, Step::Broadcast, pieces).await?;
+    Ok(opened.map(|opened| unpack_digits(&opened.get_row(0, 0), radix).take(count).collect()))
+}
+
+fn check_digits(count: usize, radix: u32, digits: Option<&[u32]>) -> Result<(), MpcError> {
+    let is_valid = (2..Fp::MODULUS).contains(&radix)
+        && digits.is_none_or(|digits| digits.len() == count && digits.iter().all(|&digit| digit < radix));
+    require_argument(is_valid, "radix must be at least 2 and below the modulus, and digits must be count values below it")
 }
 
 /// Returns this server's piece, or `None` if `source` has failed or the other servers have continued.
@@ -138,5 +164,25 @@ mod tests {
             });
             assert!(results.await.into_values().all(|result| result.as_ref() == Ok(&digits)), "radix {radix}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_other_servers_get_the_pieces_of_holders_and_correct_wrong_ones() {
+        let [servers, holders] = [20, 17].map(|count| ServerSet::from_iter((0..count).map(ServerId)));
+        let (digits, mut network) = (Vec::from_iter((0..1000).map(|index| index % 256)), MemoryNetwork::new(1));
+        network.set_interceptor(|envelope| {
+            assert!(envelope.sender.0 < 17 && envelope.receiver.0 >= 17);
+            let index = envelope.payload.len() - 4;
+            envelope.payload[index] ^= u8::from(envelope.sender.0 < 4);
+            Action::Deliver
+        });
+        let results = network.run_attempt(&servers, ServerId(0), 4, async |session| {
+            let own_digits = holders.contains(session.config.own_id).then_some(&digits[..]);
+            let result = distribute_digits(session, &holders, digits.len(), 256, own_digits).await.unwrap();
+            assert!(result.as_deref() == own_digits.xor(Some(&digits)));
+            session.get_transcript().to_owned()
+        });
+        let transcripts = Vec::from_iter(results.await.into_values());
+        assert!(transcripts == vec![transcripts[0]; 20]);
     }
 }

@@ -31,7 +31,7 @@ use qpost_protocol::parameters::get_dealer_quorum;
 use rand_chacha::ChaCha20Rng;
 
 use self::agreement::Agreement;
-pub use self::broadcast::broadcast_digits;
+pub use self::broadcast::{broadcast_digits, distribute_digits};
 pub(crate) use self::broadcast::{count_packed_elements, distribute_elements, pack_digits, unpack_digits};
 use self::check::{check_dealings, describe_masks};
 pub(crate) use self::dealing::ELEMENT_BYTES;

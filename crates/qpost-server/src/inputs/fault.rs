@@ -29,6 +29,8 @@ pub enum ManifestFault {
     NotForwarded(u64),
     #[error("it names this server among {dealer_count} dealers of sharings with other nonces")]
     WrongNonces { dealer_count: usize },
+    #[error("it names this server among {dealer_count} dealers of fetches with other headers")]
+    WrongHeaders { dealer_count: usize },
     #[error("it leaves out more than 10% of the inputs: {omitted_count} of {expected_count}")]
     OmittedInputs { omitted_count: usize, expected_count: usize },
     #[error("it leaves out {0} submissions that an earlier commit has passed over")]

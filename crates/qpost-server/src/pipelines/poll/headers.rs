@@ -1,12 +1,13 @@
 //! Gives all participants of a poll attempt the same public part of each fetch.
 //!
 //! A client or a gateway can show servers different headers, or none. If the reports differ, one participant, the
-//! *source*, broadcasts its version. A server with another version treats its share as missing.
+//! *source*, determines the version. The dealers have the same, and send it to the other participants. If there are none, the
+//! source broadcasts it. A server with another version treats its share as missing.
 
-use qpost_mpc::{Channel, MpcError, Session, broadcast_digits};
-use qpost_protocol::ServerId;
+use qpost_mpc::{Channel, MpcError, Session, broadcast_digits, distribute_digits};
 use qpost_protocol::codec::encode;
 use qpost_protocol::poll::{FetchHeader, MAX_HEADER_BYTES};
+use qpost_protocol::{ServerId, ServerSet};
 
 /// A header names its epoch modulo this. Only the latest few epochs accept fetches.
 pub const EPOCH_PERIOD: u64 = 1 << 12;
@@ -41,14 +42,19 @@ fn decode_headers(digits: &[u32], header_count: usize) -> Vec<Option<EpochHeader
 /// Returns the `own_headers` of `source`, which has reported that all of its headers have `header_bytes`.
 pub async fn broadcast_headers<C: Channel>(
     session: &mut Session<C>,
-    source: ServerId,
+    (source, dealers): (ServerId, &ServerSet),
     header_bytes: usize,
     own_headers: &[Option<EpochHeader>],
 ) -> Result<Vec<Option<EpochHeader>>, MpcError> {
     let byte_count = own_headers.len() + header_bytes.min(own_headers.len() * MAX_EPOCH_HEADER_BYTES);
-    let own_digits = (session.get_config().own_id == source).then(|| encode_headers(own_headers, byte_count));
-    let digits = broadcast_digits(session, source, byte_count, 1 << u8::BITS, own_digits.as_deref()).await?;
-    Ok(decode_headers(&digits, own_headers.len()))
+    let (own_id, radix) = (session.get_config().own_id, 1 << u8::BITS);
+    let is_sender = if dealers.is_empty() { own_id == source } else { dealers.contains(own_id) };
+    let own_digits = is_sender.then(|| encode_headers(own_headers, byte_count));
+    let digits = match dealers.is_empty() {
+        true => Some(broadcast_digits(session, source, byte_count, radix, own_digits.as_deref()).await?),
+        false => distribute_digits(session, dealers, byte_count, radix, own_digits.as_deref()).await?,
+    };
+    Ok(digits.map_or_else(|| own_headers.to_vec(), |digits| decode_headers(&digits, own_headers.len())))
 }
 
 #[cfg(test)]

@@ -51,7 +51,7 @@ fn select_code(codes: &DropboxCodes, named_lanes: impl Iterator<Item = usize> + 
 /// The leader's choice besides the fetches.
 #[derive(Serialize, Deserialize)]
 pub struct PollDetails {
-    /// The participant that broadcasts the headers, unless all have reported the same.
+    /// The participant whose headers count, unless all have reported the same.
     pub source: Option<ServerId>,
     /// The reported digest of the source. Servers with the same one keep their headers, whatever it broadcasts.
     pub header_digest: Digest,
@@ -197,6 +197,13 @@ pub fn check_manifest<'a>(
         return Err(ManifestFault::UnknownCode(details.code_lanes));
     }
     report.holdings[&FETCH_GROUP].check_dealers(attempt.context.id, &selection.dealers, selection.nonce_digest)?;
+    // The receivers of the headers accuse a dealer with another version.
+    if details.source.is_some()
+        && selection.dealers.contains(attempt.context.id)
+        && report.details.digest != details.header_digest
+    {
+        return Err(ManifestFault::WrongHeaders { dealer_count: selection.dealers.len() });
+    }
     let find_fetch = |id: SubmissionId| {
         let fetch = opened.find_polls(id.client);
         if id.round != opened.round || id.client.0 as usize >= latest.state.get_parameters().client_capacity {
