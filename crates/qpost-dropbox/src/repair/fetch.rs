@@ -4,12 +4,18 @@ use std::time::Duration;
 
 use qpost_field::Elements;
 use qpost_protocol::ServerId;
+use qpost_protocol::code::Code;
 use tokio::time::{Instant, sleep_until};
 
-use super::Context;
 use super::channel::RequestSet;
-use super::message::{Query, Response};
+use super::message::{Query, Response, Span};
+use super::schedule::get_first_recent_row;
+use super::{Context, NetworkLoad};
 use crate::Encoding;
+
+/// The part of its link with which a server downloads old rows during a shuffle or a preparation. At the full rate it would be
+/// late for their layers, and so take one of the spares of wide lanes.
+const YIELDING_LINK_FRACTION: f64 = 0.25;
 
 /// When a download moves on from its first candidate.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,6 +81,19 @@ impl Download {
     }
 }
 
+/// Returns the time that `download` takes at the rate that the current load allows it.
+fn compute_request_interval(context: &Context, encoding: Encoding, download: &Download) -> Duration {
+    let is_old = |span: &Span| {
+        let view = context.view.borrow();
+        span.get_rows().start < get_first_recent_row(&view, Code::from_lanes(view.codes.polled_lanes))
+    };
+    let NetworkLoad { is_round_active, is_preparing, .. } = (context.config.get_load)();
+    let is_yielding = (is_round_active || is_preparing) && download.query.get_spans().iter().all(is_old);
+    let link_fraction = if is_yielding { YIELDING_LINK_FRACTION } else { 1.0 };
+    let share_bytes = download.count_share_elements(encoding) * size_of::<u32>();
+    Duration::from_secs_f64(share_bytes as f64 / (link_fraction * context.config.link_bytes_per_second.max(1) as f64))
+}
+
 /// Returns, for each download, the first share of the right length and its sender. The shares are not verified.
 ///
 /// A download moves to its next candidate on a refusal, or after `hedge_delay`; a late share is still accepted.
@@ -97,9 +116,7 @@ pub(super) async fn fetch_shares(
             }
             if download.ask_next_candidate(tag, &mut requests) {
                 is_last_wait = false;
-                let share_bytes = download.count_share_elements(encoding) * size_of::<u32>();
-                request_time +=
-                    Duration::from_secs_f64(share_bytes as f64 / context.config.link_bytes_per_second.max(1) as f64);
+                request_time += compute_request_interval(context, encoding, download);
             }
         }
         let timeout = if is_last_wait { context.get_request_timeout() / 2 } else { hedge_delay };

@@ -90,6 +90,8 @@ impl RepairView {
 pub struct NetworkLoad {
     /// Whether a round is past its deadline and not committed. All but the newest rows wait meanwhile.
     pub is_round_active: bool,
+    /// Whether this server takes part in a preparation. Like an active round, that slows the downloads of old rows.
+    pub is_preparing: bool,
     /// The members with the slowest links. They are asked last, except for the chunks of their slots.
     pub light_servers: ServerSet,
     /// Whether this server must save traffic. It then leaves the chunks of its slots to their next decoders.

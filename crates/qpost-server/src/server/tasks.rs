@@ -161,10 +161,11 @@ pub(super) async fn start_tasks(
 
     let (repair_view_sender, repair_view) = watch::channel(context.get_view().state.build_repair_view());
     let get_load = {
-        let context = context.clone();
+        let (context, preparations) = (context.clone(), preparations.clone());
         Box::new(move || NetworkLoad {
             // A round commits during the period of the next one.
             is_round_active: context.get_view().state.get_committed_round() + 1 < context.get_round(),
+            is_preparing: preparations.driver.inbox.is_active(),
             light_servers: context.progress.lock().light_servers.clone(),
             prefers_light_work: context.prefers_light_work.load(std::sync::atomic::Ordering::Relaxed),
         })

@@ -75,7 +75,8 @@ fn shares_of_a_batch_arrive_at_the_rate_of_the_link() {
 #[test]
 fn old_rows_wait_for_the_round_and_light_servers_send_none() {
     let mut cluster = Cluster::start(15, 30, 600);
-    cluster.set_load(NetworkLoad { is_round_active: true, light_servers: create_set(0..3), prefers_light_work: true });
+    let load = NetworkLoad { light_servers: create_set(0..3), prefers_light_work: true, ..NetworkLoad::default() };
+    cluster.set_load(NetworkLoad { is_round_active: true, ..load.clone() });
     let newcomer = cluster.add_server();
     cluster.run_rounds(4);
     // The newest 64 chunks do not wait, and one batch of 35 starts after 2 rounds.
@@ -83,9 +84,23 @@ fn old_rows_wait_for_the_round_and_light_servers_send_none() {
     let sum_light_bytes =
         |cluster: &Cluster| -> u64 { (0..3).map(|id| cluster.get_traffic(ServerId(id)).bytes_sent).sum() };
     let bytes_before = sum_light_bytes(&cluster);
-    cluster.set_load(NetworkLoad { is_round_active: false, light_servers: create_set(0..3), prefers_light_work: true });
+    cluster.set_load(load);
     cluster.wait_for_repair(&create_set(30..31), 4.0);
     assert!(sum_light_bytes(&cluster) - bytes_before < 3 * cluster.get_row_bytes());
+}
+
+/// With cold caches, each chunk also takes 2 stored shares and over 9 fingerprints from other servers.
+#[test]
+fn servers_with_slow_links_send_only_the_shares_of_their_slots() {
+    let mut cluster = Cluster::start(15, 30, 600);
+    cluster.set_load(NetworkLoad { light_servers: create_set(0..3), ..NetworkLoad::default() });
+    cluster.add_server();
+    cluster.wait_for_repair(&create_set(30..31), 8.0);
+    for server in create_set(0..3).iter() {
+        let owned_count = (0..200).filter(|&chunk| cluster.view.slots.find_owner(chunk) == Some(server)).count();
+        let sent_count = cluster.get_traffic(server).bytes_sent as f64 / (3 * cluster.get_row_bytes()) as f64;
+        assert_eq!(sent_count.round() as usize, owned_count, "{server} has sent {sent_count} shares");
+    }
 }
 
 #[test]
