@@ -80,6 +80,13 @@ fn steady_repair_starts_with_a_newcomer_and_warm_caches() {
     // Each of the 1,080 chunks has one decoder, and the prefill leaves 16 of them uncached.
     let chunks = std::collections::BTreeSet::from_iter(caches.flatten().map(|entry| entry.unwrap().file_name()));
     assert!(chunks.len() >= 1080 - 16, "{} chunks are cached", chunks.len());
+    // The founders own the 512 slots in turn. Servers 0, 3, 6 and 9 lack the first 3, 26, 49 and 71 chunks from 540 on.
+    for chunk in 0..1080 {
+        let owner = chunk % 512 % 10;
+        let uncached_count = if owner % 3 == 0 { [3, 26, 49, 71][owner / 3] } else { 0 };
+        let is_cached = directory.join(format!("run/servers/{owner}/dropbox/decoded/1-{chunk}")).exists();
+        assert!(is_cached || (540..540 + uncached_count).contains(&chunk), "server {owner} lacks chunk {chunk}");
+    }
 }
 
 /// Kills the process when a test ends early.

@@ -33,5 +33,5 @@ pub use init::{change_address, init_server, init_slot_server, prefill_dropbox, r
 pub use membership::{REACHABILITY_ACTION, get_leave_timeout};
 pub use monitoring::{ContactSummary, ProvenState, fetch_proven_state, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
-pub use server::{ServerOptions, run_server};
+pub use server::{ServerOptions, get_pacing_rate, run_server};
 pub use storage::PROBE_BYTES;

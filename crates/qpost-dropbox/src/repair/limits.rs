@@ -36,17 +36,29 @@ pub(super) const SMALL_RESPONSE_COST: f64 = 1.0 / 64.0;
 /// Returns the chunks per round that a requester downloads.
 pub(super) fn get_download_rate(view: &RepairView) -> f64 {
     let retained_rows = view.rows.end.saturating_sub(view.rows.start);
-    let chunk_count = retained_rows as f64 / get_narrowest_lanes(view);
-    (chunk_count * (1.0 + get_cache_fraction(view)) / FULL_REPAIR_ROUNDS).max(MIN_CHUNKS_PER_ROUND)
+    let chunk_count = count_newcomer_chunks(retained_rows, get_narrowest_lanes(view), view.members.len());
+    (chunk_count / FULL_REPAIR_ROUNDS).max(MIN_CHUNKS_PER_ROUND)
+}
+
+/// Returns the chunks that a newcomer downloads. Its cache as a first decoder has k / n of the size of its store.
+fn count_newcomer_chunks(row_count: u64, lanes: f64, member_count: usize) -> f64 {
+    row_count as f64 / lanes * (1.0 + lanes / member_count.max(1) as f64)
+}
+
+/// Returns the rounds in which a newcomer with a link of `bytes_per_second` repairs `row_count` rows and fills its cache. A
+/// small dropbox takes fewer.
+pub fn predict_repair_rounds(
+    (code, row_count): (Code, u64),
+    member_count: usize,
+    bytes_per_second: u64,
+    round_duration: Duration,
+) -> f64 {
+    let chunk_count = count_newcomer_chunks(row_count, code.get_lanes() as f64, member_count);
+    (chunk_count / get_link_download_rate(bytes_per_second, round_duration)).max(FULL_REPAIR_ROUNDS)
 }
 
 fn get_narrowest_lanes(view: &RepairView) -> f64 {
     view.codes.polled_lanes.min(view.codes.target_lanes) as f64
-}
-
-/// Returns k / n, the size of a first decoder's cache relative to its store.
-fn get_cache_fraction(view: &RepairView) -> f64 {
-    get_narrowest_lanes(view) / view.members.len().max(1) as f64
 }
 
 /// Returns the most chunks per round that a requester downloads over a link of `bytes_per_second`.

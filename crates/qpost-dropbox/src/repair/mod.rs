@@ -38,6 +38,7 @@ use tokio::time::Instant;
 pub use self::cache::prefill_cache;
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
+pub use self::limits::predict_repair_rounds;
 use self::limits::{get_download_rate, get_link_download_rate, is_link_sufficient};
 pub use self::responder::MAX_REPAIR_PAYLOAD_BYTES;
 pub use self::slots::DecoderSlots;

@@ -6,31 +6,31 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use qpost_admin::NetworkLayout;
-use qpost_dropbox::{DecoderSlots, Dropbox, prefill_cache};
+use qpost_dropbox::{DecoderSlots, Dropbox, predict_repair_rounds, prefill_cache};
 use qpost_field::{Matrix, Prf};
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_runtime::{DirectoryDisk, Disk, Environment};
-use qpost_server::prefill_dropbox;
-use rand::SeedableRng;
-use rand::seq::index::sample;
-use rand_chacha::ChaCha8Rng;
+use qpost_server::{get_pacing_rate, prefill_dropbox};
 use rayon::prelude::*;
 
 use super::RunOptions;
 
-/// The members that are younger than an hour at 10% churn an hour, and so still repair: 1 - exp(-0.1).
-const NEWCOMER_FRACTION: f64 = 0.095;
+/// That of a server at 10% churn an hour.
+const MEAN_LIFETIME_ROUNDS: f64 = 600.0;
+/// The rounds from a workload's `server_join` until that server repairs at its full rate.
+const JOIN_ROUNDS: f64 = 1.0;
 /// The chunks that no decoder has cached at that churn: a departed server's stay so for 7 rounds on average.
 const UNCACHED_FRACTION: f64 = 7.0 / 600.0;
 /// A day is counted in 60 s rounds, so that short test rounds do not inflate the dropbox.
 const ROUNDS_PER_DAY: f64 = 1440.0;
-/// The days with every client online that the default storage budget holds.
-const BUDGET_DAYS: f64 = 7.0;
+/// The days with every client online that the default storage budget holds, with room for a run's own rows.
+const BUDGET_DAYS: f64 = 7.5;
 /// The rows stand for ciphertexts, which are public. Every machine must generate the same ones.
 const ROW_KEY: [u8; 32] = [0; 32];
 
@@ -39,11 +39,22 @@ pub(super) fn count_rows(day_count: f64, client_count: usize) -> u64 {
     (day_count.min(BUDGET_DAYS) * ROUNDS_PER_DAY * client_count.div_ceil(COLUMN_COUNT) as f64).ceil() as u64
 }
 
-/// Returns the founders that start as newcomers, each with the fraction of the rows that it still lacks.
-fn select_newcomers(founder_count: usize) -> BTreeMap<usize, f64> {
-    let newcomer_count = (NEWCOMER_FRACTION * founder_count as f64).round() as usize;
-    let servers = sample(&mut ChaCha8Rng::seed_from_u64(0), founder_count, newcomer_count);
-    servers.into_iter().zip((0..).map(|rank| (f64::from(rank) + 0.5) / newcomer_count as f64)).collect()
+/// Returns the founders that start as newcomers if they have this machine's links, each with the fraction of the rows that it
+/// lacks. As many then repair in the workload's round 0 as under steady churn, although no server joins before it.
+fn select_newcomers(options: &RunOptions, founder_count: usize, code: Code, row_count: u64) -> BTreeMap<usize, f64> {
+    let round_duration = Duration::from_secs_f64(options.round_seconds);
+    let bytes_per_second = get_pacing_rate(options.upload_mbit_per_second, round_duration);
+    let repair_rounds = predict_repair_rounds((code, row_count), founder_count, bytes_per_second, round_duration);
+    // A prefilled newcomer has its cache, and gets its own shares at the whole rate.
+    let store_rounds = repair_rounds / (1.0 + code.get_lanes() as f64 / founder_count as f64);
+    let warmup_rounds = options.warmup_rounds.unwrap_or(0) as f64;
+    let get_missing_fraction = |rank: usize| {
+        let age = -MEAN_LIFETIME_ROUNDS * (1.0 - (rank as f64 + 0.5) / founder_count as f64).ln();
+        (age < repair_rounds).then(|| ((warmup_rounds + JOIN_ROUNDS + repair_rounds - age) / store_rounds).min(1.0))
+    };
+    // The youngest comes first. The factor is prime, and spreads consecutive ranks over the machines.
+    let servers = (0..founder_count).map(|rank| (rank * 7919 + founder_count / 2) % founder_count);
+    servers.zip((0..).map_while(get_missing_fraction)).collect()
 }
 
 /// Returns the rows that `server` has not cached. Decoding them stands in for the slots that changed their owners before
@@ -74,8 +85,10 @@ pub(super) fn prefill_servers(
     if !options.steady_repair {
         return Ok(());
     }
-    let (newcomers, store) =
-        (select_newcomers(founder_count), Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code));
+    let (newcomers, store) = (
+        select_newcomers(options, founder_count, code, row_count),
+        Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code),
+    );
     let slots = DecoderSlots::new(&(0..founder_count).map(|server| ServerId(server as u16)).collect());
     servers.par_iter().try_for_each(|&server| {
         let (disk, uncached) =

@@ -65,7 +65,10 @@ pub async fn distribute_digits<C: Channel>(
 fn check_digits(count: usize, radix: u32, digits: Option<&[u32]>) -> Result<(), MpcError> {
     let is_valid = (2..Fp::MODULUS).contains(&radix)
         && digits.is_none_or(|digits| digits.len() == count && digits.iter().all(|&digit| digit < radix));
-    require_argument(is_valid, "radix must be at least 2 and below the modulus, and digits must be count values below it")
+    require_argument(
+        is_valid,
+        "radix must be at least 2 and below the modulus, and digits must be count values below it",
+    )
 }
 
 /// Returns this server's piece, or `None` if `source` has failed or the other servers have continued.
@@ -180,9 +183,9 @@ mod tests {
             let own_digits = holders.contains(session.config.own_id).then_some(&digits[..]);
             let result = distribute_digits(session, &holders, digits.len(), 256, own_digits).await.unwrap();
             assert!(result.as_deref() == own_digits.xor(Some(&digits)));
-            session.get_transcript().to_owned()
+            Ok(session.get_transcript().to_owned())
         });
-        let transcripts = Vec::from_iter(results.await.into_values());
+        let transcripts = Vec::from_iter(results.await.into_values().map(Result::unwrap));
         assert!(transcripts == vec![transcripts[0]; 20]);
     }
 }

@@ -22,7 +22,8 @@ pub fn get_spare_count(participant_count: usize) -> usize {
 /// Moves each server of `order` by its [delay](crate::SessionConfig::dealer_delays).
 fn apply_delays(order: &mut Vec<ServerId>, delays: &BTreeMap<ServerId, i8>) {
     let get_shift = |id| delays.get(&id).map_or(0, |&delay| i64::from(delay) * order.len() as i64);
-    let mut ranked = Vec::from_iter((0..).zip(&*order).map(|(index, &id)| (index * i64::from(i8::MAX) + get_shift(id), id)));
+    let mut ranked =
+        Vec::from_iter((0..).zip(&*order).map(|(index, &id)| (index * i64::from(i8::MAX) + get_shift(id), id)));
     ranked.sort_unstable();
     *order = ranked.into_iter().map(|(_, id)| id).collect();
 }
@@ -98,7 +99,10 @@ mod tests {
     #[test]
     fn delay_moves_a_server_by_its_fraction_of_the_order() {
         let mut order = [5, 6, 7, 0, 1, 2, 3, 4].map(ServerId).to_vec();
-        apply_delays(&mut order, &[(5, i8::MAX), (6, 40), (4, i8::MIN), (9, 1)].map(|(id, delay)| (ServerId(id), delay)).into());
+        apply_delays(
+            &mut order,
+            &[(5, i8::MAX), (6, 40), (4, i8::MIN), (9, 1)].map(|(id, delay)| (ServerId(id), delay)).into(),
+        );
         assert_eq!(order, [4, 7, 0, 6, 1, 2, 3, 5].map(ServerId));
     }
 }

@@ -66,7 +66,12 @@ impl Links {
 
     /// Returns the [delay](qpost_mpc::SessionConfig::dealer_delays) of each of `participants`, which evens out the uploads
     /// of those that are not light. It is empty if all would be 0.
-    pub fn compute_dealer_delays(&self, participants: &ServerSet, light_servers: &ServerSet, threshold: usize) -> Vec<i8> {
+    pub fn compute_dealer_delays(
+        &self,
+        participants: &ServerSet,
+        light_servers: &ServerSet,
+        threshold: usize,
+    ) -> Vec<i8> {
         let find_upload = |id| self.0.get(&id).map(|status| i64::from(status.upload_kilobytes));
         let mut uploads = Vec::from_iter(participants.difference(light_servers).iter().filter_map(find_upload));
         uploads.sort_unstable();
@@ -104,7 +109,10 @@ mod tests {
     #[test]
     fn slowest_servers_are_light_and_their_rate_delays_no_timeout() {
         let mut links = build_links(&[20, 5, 20, 20, 12]);
-        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 });
+        links.0.insert(
+            ServerId(0),
+            LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 },
+        );
         assert_eq!(links.find_slow_servers(), ServerSet::from_iter([ServerId(0), ServerId(1)]));
         assert_eq!(links.select_light_servers(1), ServerSet::from_iter([ServerId(1)]));
         assert_eq!([0, 1].map(|count| links.get_min_awaited_rate(&links.select_light_servers(count))), [5, 12]);
@@ -113,8 +121,14 @@ mod tests {
     #[test]
     fn request_for_light_work_displaces_no_slow_server() {
         let mut links = build_links(&[20, 20, 20, 20, 5]);
-        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 15, is_lagging: false, prefers_light_work: true, upload_kilobytes: 0 });
-        links.0.insert(ServerId(1), LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 });
+        links.0.insert(
+            ServerId(0),
+            LinkStatus { bytes_per_second: 15, is_lagging: false, prefers_light_work: true, upload_kilobytes: 0 },
+        );
+        links.0.insert(
+            ServerId(1),
+            LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 },
+        );
         assert_eq!(links.select_light_servers(2), ServerSet::from_iter([1, 4].map(ServerId)));
         assert_eq!(links.select_light_servers(4), ServerSet::from_iter([0, 1, 4].map(ServerId)));
     }
@@ -127,7 +141,7 @@ mod tests {
         let [participants, light_servers] = [0..9, 6..8].map(|ids| ids.map(ServerId).collect());
         let delays = [11, 10].map(|threshold| links.compute_dealer_delays(&participants, &light_servers, threshold));
         assert_eq!(delays, [vec![0, 0, 63, -31, -127, 127, -127, -127, 0], vec![]]);
-        assert_eq!(build_links(&[20; 9]).compute_dealer_delays(&participants, &light_servers, 11), []);
+        assert!(build_links(&[20; 9]).compute_dealer_delays(&participants, &light_servers, 11).is_empty());
     }
 
     #[test]

@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 
 use self::outage::{Outage, report_outage};
 use self::routing::Router;
+pub use self::tasks::get_pacing_rate;
 use self::tasks::start_tasks;
 use crate::identity::{IDENTITY_FILE, Identity, parse_port};
 use crate::inbound::{InboundQueue, serve_connections_in_standby};

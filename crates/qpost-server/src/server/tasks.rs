@@ -42,12 +42,12 @@ use crate::transport::Topic;
 /// one interval share an fsync.
 const ENTRY_BATCHES_PER_ROUND: u32 = 100;
 
-/// Returns the pacing for an uplink. A tenth of its speed is left for clients. See journal/pacing.md.
-fn select_pacing(upload_mbit_per_second: Option<NonZeroU32>, round_duration: Duration, timeouts: Timeouts) -> Pacing {
+/// Returns the bytes per second to which a server paces an uplink. A tenth of its speed is left for clients. See journal/pacing.md.
+pub fn get_pacing_rate(upload_mbit_per_second: Option<NonZeroU32>, round_duration: Duration) -> u64 {
     const DEFAULT_MBIT_PER_SECOND: f64 = 20.0;
     let default_speed = DEFAULT_MBIT_PER_SECOND * (60.0 / round_duration.as_secs_f64()).max(1.0);
     let mbit_per_second = upload_mbit_per_second.map_or(default_speed, |speed| speed.get().into());
-    Pacing { bytes_per_second: (0.9 * mbit_per_second * 1e6 / 8.0) as u64, max_delay: timeouts.pacing }
+    (0.9 * mbit_per_second * 1e6 / 8.0) as u64
 }
 
 pub(super) async fn start_tasks(
@@ -81,7 +81,8 @@ pub(super) async fn start_tasks(
     let round_duration = parameters.get_round_duration();
     let timeouts = Timeouts::from_round_duration(round_duration);
     mesh.set_idle_timeout(timeouts.idle_connection);
-    let pacing = select_pacing(process.upload_mbit_per_second, round_duration, timeouts);
+    let bytes_per_second = get_pacing_rate(process.upload_mbit_per_second, round_duration);
+    let pacing = Pacing { bytes_per_second, max_delay: timeouts.pacing };
     mesh.set_pacing(pacing);
 
     let context = Arc::new(Context {

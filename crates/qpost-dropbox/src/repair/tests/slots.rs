@@ -97,7 +97,8 @@ fn old_rows_take_a_quarter_of_the_link_during_a_preparation() {
             let is_old = cluster.count_missing_rows(newcomer) < ROW_COUNT - 3 * 64;
             let bytes_before = cluster.get_traffic(newcomer).bytes_received;
             cluster.simulation.run_for(Duration::from_secs(1)).unwrap();
-            max_bytes = max_bytes.max(u64::from(is_old) * (cluster.get_traffic(newcomer).bytes_received - bytes_before));
+            max_bytes =
+                max_bytes.max(u64::from(is_old) * (cluster.get_traffic(newcomer).bytes_received - bytes_before));
             assert!(cluster.simulation.get_elapsed() < 30 * cluster.parameters.get_round_duration());
         }
         max_bytes as f64 / BYTES_PER_SECOND as f64

@@ -73,7 +73,8 @@ async fn compute_selectors<C: Channel>(
 ) -> Result<(PollPlan, UnendorsedSelectors), AttemptError> {
     let mut headers = Vec::from_iter(fetches.iter().map(|fetch| fetch.map(OpenedFetch::get_header)));
     if let Some(source) = details.source {
-        let source_headers = broadcast_headers(session, (source, &selection.dealers), details.header_bytes, &headers).await?;
+        let source_headers =
+            broadcast_headers(session, (source, &selection.dealers), details.header_bytes, &headers).await?;
         if report.details.digest != details.header_digest {
             headers = source_headers;
         }
