@@ -84,7 +84,7 @@ fn steady_repair_starts_with_a_newcomer_and_warm_caches() {
     for chunk in 0..1080 {
         let owner = chunk % 512 % 10;
         let uncached_count = if owner % 3 == 0 { [3, 26, 49, 71][owner / 3] } else { 0 };
-        let is_cached = directory.join(format!("run/servers/{owner}/dropbox/decoded/1-{chunk}")).exists();
+        let is_cached = directory.join(format!("run/servers/{owner}/dropbox/decoded/1-{chunk:012}")).exists();
         assert!(is_cached || (540..540 + uncached_count).contains(&chunk), "server {owner} lacks chunk {chunk}");
     }
 }

@@ -87,6 +87,19 @@ fn missing_acknowledgements_only_triple_the_relayed_bytes() {
 /// The links carry 14 whole uploads in about 0.8 of the relay timeout.
 #[test]
 fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spare_gateway() {
+    // Members that stay silent raise the first grade, so they cause only one completion.
+    assert_eq!(count_relayed_messages(1_800_000), [1, 2, 1, 2, 1, 2].map(|send_count| 14 * send_count));
+}
+
+/// The links need about 1.2 relay timeouts for 14 whole uploads, so late acknowledgements raise the next first grade too.
+#[test]
+fn completions_that_outlast_the_relay_timeout_save_in_their_round_without_a_spare_gateway() {
+    assert_eq!(count_relayed_messages(1_200_000), [1, 2, 1, 1, 2, 1].map(|send_count| 14 * send_count));
+}
+
+/// Returns the relayed messages of rounds in which 0, 2, 0, 2, 2 and 4 members get none, and the members have links of
+/// `bits_per_second`. Asserts that each submission is saved through one gateway.
+fn count_relayed_messages(bits_per_second: u64) -> Vec<usize> {
     let mut cluster = Cluster::start_network(2, SERVER_COUNT, ParameterChanges::default());
     cluster.stop_client(1);
     let is_member = |&server: &usize| cluster.servers[server].log.lock().submitters.contains(ClientId(0));
@@ -99,7 +112,7 @@ fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spa
     cluster.simulation.run_for(std::time::Duration::from_millis(delay_millis)).unwrap();
     // A gateway cannot be skipped, so those of the past rounds are.
     members.sort_by_key(|&server| !cluster.servers[server].log.lock().relayed.iter().any(|id| id.client.0 == 0));
-    for (round, skipped_count) in (first_round..).zip([0, 2, 0, 2, 2, 3]) {
+    for (round, skipped_count) in (first_round..).zip([0, 2, 0, 2, 2, 4]) {
         let message_count = Arc::new(AtomicUsize::new(0));
         for &server in &members {
             let filter =
@@ -107,7 +120,7 @@ fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spa
             *cluster.servers[server].interceptor.lock() = Some(Box::new(filter));
         }
         // The limit applies only while the client submits, so that it slows no computation.
-        for (tenths, bits_per_second) in [(6, 0), (3, 1_800_000), (1, 0)] {
+        for (tenths, bits_per_second) in [(6, 0), (3, bits_per_second), (1, 0)] {
             let hosts = members.iter().map(|&server| cluster.servers[server].host);
             hosts.for_each(|host| cluster.simulation.set_host_bandwidth(host, NonZeroU64::new(bits_per_second)));
             cluster.simulation.run_for(ROUND * tenths / 10).unwrap();
@@ -119,6 +132,5 @@ fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spa
         assert_eq!(cluster.servers.iter().filter(|server| server.log.lock().relayed.contains(id)).count(), 1);
         message_counts.push(message_count.load(Ordering::Relaxed));
     }
-    // Members that stay silent raise the first grade, so they cause only one completion.
-    assert_eq!(message_counts, [1, 2, 1, 2, 1, 2].map(|send_count| 14 * send_count));
+    message_counts
 }

@@ -86,22 +86,23 @@ fn byzantine_owners_and_sources_cost_one_decoding_of_their_chunks_and_a_bounded_
 
 #[test]
 fn old_rows_take_a_quarter_of_the_link_during_a_preparation() {
-    const BYTES_PER_SECOND: u64 = 1_000_000;
+    const BYTES_PER_SECOND: u64 = 4_000_000;
     let [usual, yielding] = [false, true].map(|is_preparing| {
         let mut cluster = start_warm_cluster(4);
         cluster.set_link_rate(BYTES_PER_SECOND);
         cluster.set_load(NetworkLoad { is_preparing, ..NetworkLoad::default() });
         let (newcomer, mut max_bytes) = (cluster.add_server(), 0);
+        cluster.simulation.run_for(Duration::from_millis(1)).unwrap();
         while cluster.count_missing_rows(newcomer) > 0 {
             // The newest 64 chunks never yield, and the second batch has some of them.
             let is_old = cluster.count_missing_rows(newcomer) < ROW_COUNT - 3 * 64;
             let bytes_before = cluster.get_traffic(newcomer).bytes_received;
-            cluster.simulation.run_for(Duration::from_secs(1)).unwrap();
+            cluster.simulation.run_for(Duration::from_millis(250)).unwrap();
             max_bytes =
                 max_bytes.max(u64::from(is_old) * (cluster.get_traffic(newcomer).bytes_received - bytes_before));
             assert!(cluster.simulation.get_elapsed() < 30 * cluster.parameters.get_round_duration());
         }
-        max_bytes as f64 / BYTES_PER_SECOND as f64
+        4.0 * max_bytes as f64 / BYTES_PER_SECOND as f64
     });
-    assert!(usual > 0.8 && yielding < 0.35, "the busiest seconds use {usual} and {yielding} of the link");
+    assert!(usual > 0.8 && yielding < 0.35, "the busiest 250 ms use {usual} and {yielding} of the link");
 }
