@@ -25,8 +25,9 @@ const OTHER_MESSAGE_COUNT: f64 = 14.0;
 const MESSAGE_OVERHEAD_BYTES: f64 = 27.0;
 /// The ledger's bytes to each other server in a round. Measured at 100 servers under churn.
 const LEDGER_BYTES_PER_PEER: f64 = 320.0;
-/// What a server sends beyond the modelled messages, such as keep-alives and handshakes, per other server. Measured likewise.
-const OTHER_BYTES_PER_PEER: f64 = 470.0;
+/// What a server sends beyond the modelled messages, such as pulls, keep-alives and handshakes, per other server. Fitted to 500
+/// servers on links that lose 1% of the packets. Without loss it is about a third of that.
+const OTHER_BYTES_PER_PEER: f64 = 1300.0;
 /// The bytes of the busiest established server relative to the mean of the fast ones. Measured over 12 rounds.
 const BUSIEST_SERVER_FACTOR: f64 = 1.05;
 /// The part of the dropbox that the mean newcomer gets before it leaves.
