@@ -34,6 +34,8 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 - [Replacing the allocator: no gain](allocator.md)
 - [Field kernels](field-kernels.md)
 - [A client's bytes](client-bytes.md)
+- [A fetch's redundancy on request](deferred-redundancy.md)
+- [Dealing by upload](dealer-turns.md)
 - [An hour of short rounds](soak.md)
 
 ## Writing

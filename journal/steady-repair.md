@@ -48,6 +48,14 @@ busiest established server from 0.262 to 0.225. The minimum rates apply at that 
 The last two rows were timed with `qpost`'s clearing allocator.
 A server computes about 17,000 fingerprints and 105 shares per round, so repair still takes about 0.35 s of CPU and reads 1.3 GB.
 
+## The lab's steady state
+
+`--steady-repair` gave the [reference run](large-runs.md) only 4.0 MB of the planned 6.3, for three reasons. Newcomers finished during the warm-up, in which no server joins. Its 7 days of rows were
+9% below the storage budget. And each slow link among the 47 newcomers took the place of a fast one, although steady churn has 40 fast newcomers and 16 slow ones.
+
+Founders now get the ages of steady churn, and each machine derives its newcomers from its link rate and the warm-up. With 100 server processes, a day of rows of 600 clients and 9 rounds of warm-up,
+repair took 0.61 MB instead of 0.55, in one run each. The plan's formula gives 0.58 for that store.
+
 ## Not built
 
 | option | calculated gain | why not |
