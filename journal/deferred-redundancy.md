@@ -39,4 +39,4 @@ requests the syndromes once it has the attempt's plan, or once over t servers ha
 | All sums in every eighth round | 1.1 | It delays the recovery from a flood. |
 | The changes of an epoch in place of all key holders | About 1 | An epoch costs a client about 90 KB once an hour, which `qpost plan` omits. |
 
-The goal of 50 KB is out of reach: the six cells and the submission alone are 49 KB.
+The goal of 50 KB is below this design's [bound](roofline.md#a-client) of 56 KB.

@@ -1,6 +1,6 @@
 # Roofline of a round
 
-Figures are for the mean server and one round without failures, with all clients online and 7 days of rows. Each cell has the *reference*
+Figures are for the mean server and one round without failures, with all clients online and a full dropbox of 7.5 days. Each cell has the *reference*
 size, 500 servers and 5,000 clients on 20 Mbit/s, and then the *large* one, 1,000 servers and 50,000 clients on 50 Mbit/s. Round trips take 100 ms.
 "Now" is `qpost plan`, which [write-path.md](write-path.md) compares with measurements. Everything else is calculated.
 
@@ -16,7 +16,7 @@ Bytes per server grow as the clients divided by n. Messages grow as n, because e
 
 | step | least MB | now | the gap | exchanges | data packets | multiplications, 1e9 | seconds before the commit |
 |---|---|---|---|---|---|---|---|
-| Relay and forward | 0.35, 2.3 | 1.22, 9.0 | The committee stores a cell 4.7 times. | 1 | 800, 3,700 | Small | |
+| Relay and forward | 0.35, 2.3 | 1.22, 8.9 | The committee stores a cell 4.3 times. | 1 | 800, 3,700 | Small | |
 | Preparation | 0.10, 1.6 | 0.52, 6.0 | The basis; sums from all servers; the positions | 2.6, 8.3 | 1,700, 12,500 | 0.03, 0.8, and roots | |
 | Input | 0.42, 2.6 | 0.82, 6.2 | t surplus dealers; the first matrices | 2 | 1,400, 6,100 | 0.06, 0.8 | 0.7, 1.7 |
 | First stage | 0.92, 5.7 | 1.34, 8.7 | The second matrices, twice; 84 of 90 lanes; constraints | 3 | 2,400, 9,000 | 0.10, 1.4 | 0.9, 2.0 |
@@ -40,38 +40,63 @@ The manifest and the ledger add 6 hops, and arithmetic 0.03 or 0.7 s. The rest o
 
 ## Reading, repair and the rest
 
+Half of the clients poll in a round, and get [whole rows](whole-rows.md) from the nine tenths of the servers that have all rows.
+
 | step | least MB | now | the gap |
 |---|---|---|---|
-| Forwarding fetches | 0.11, 1.1 | 0.24, 2.4 | Headers and nonces |
-| Selectors | 3.10, 62.0 | 3.65, 67.3 | Spares, and long windows. A single dealer would need 2.3, 46.5. |
-| Replies | 2.48, 12.5 | 2.59, 13.0 | Spares |
-| Mailbox replies | 0.09, 0.5 | 0.21, 1.4 | All servers send, with MACs. |
-| To clients | 0.28, 1.4 | 0.37, 2.0 | Mailboxes are raw shares. |
-| Repair at 10% churn an hour | 4.8, 24 | 6.6, 33 | Decoders change with the membership. |
-| Ledger, checks of layers, framing | 0 | 0.9, 2.3 | |
-| **Total, with the write path** | **16.6, 146** | **22.3, 184** | |
+| Forwarding fetches | 0.09, 1.9 | 0.31, 4.2 | Headers, nonces and MACs |
+| Selectors | 1.36, 36.2 | 1.56, 41.7 | Spares, and the polls that follow canaries. A single dealer would need 1.0, 27. |
+| Replies | 1.50, 7.6 | 1.79, 9.0 | All holders of the rows send, and not only a quorum; canaries |
+| Mailbox replies | 0.05, 0.3 | 0.18, 1.2 | All servers send, with MACs. |
+| To clients | 0.29, 1.4 | 0.32, 1.6 | A mailbox is a whole polynomial. |
+| Repair at 10% churn an hour | 5.3, 27 | 6.3, 32 | The least is the newcomers' own shares. A departure also costs the [decoding](decoder-slots.md) of its slots. |
+| Ledger, checks of layers, framing, pulls | 0 | 1.5, 3.6 | |
+| **Total, with the write path** | **13.1, 106** | **19.6, 149** | |
 
-So the targets of 16 and 150 MB on the *busiest* server are about the least that the *mean* one needs in this design. With 1,000 of the
-5,000 online, the mean server sends 12.3 MB, of which the write path is 3.1 and the repair of 30 days 5.6.
+The mean server is thus at 1.5 and 1.4 times this design's bound. No single gap exceeds 1 MB at the reference size, apart from the last row, which has five kinds.
 
 ## The busiest server
 
-| cause | above the mean |
+| cause | above the mean, at the reference size |
 |---|---|
-| With a tenth of the servers light, the others deal and receive their part. | 11% of all reshares |
-| A server deals a layer completely or not at all. One that deals in all of a round's layers sends 6.9 MB for them instead of 4.9. | It evens out over rounds. |
-| The leader sends each server a decision and a Merkle path in each layer. | 1.4 MB, or 3.6 MB, in one round of n |
-| Repair | 20% of repair |
+| With a tenth of the servers light, the others deal and receive their part. | 0.9 MB |
+| Newcomers answer no polls, and light servers few of half rows. | 0.4 MB |
+| Relaying, pulls, leading, and layers that a server deals completely or not at all. [Turns by upload](dealer-turns.md) even out most of it. | 5%, or 1.0 MB |
+| **The busiest established server** | **22.0 and 169 MB** |
+
+**The goal of 16 MB is out of reach in this design.** The bound alone gives a fast server 14.0 MB. The committee's tolerance of ten Byzantine members adds 0.9, decoding 0.8, and the
+frames and checks of the least exchanges about 0.8. That is 16.5 MB without any spare server. Three floors would have to move:
+
+| floor | MB | what would lower it |
+|---|---|---|
+| Every cell is stored for a week at 6.9 times its size, and a newcomer downloads its whole share. | 5.3 | A wider code, which the reply quorum 2t + 2c + k - 2 forbids, or [not storing dummies](write-path-prototypes.md#removing-dummies-from-storage), which weakens a promise |
+| Two stages and the new sums are reshared at 19 times their size. | 2.6 | Fewer spare servers, or a lower t |
+| A poll has 150 selector sharings, and a reply 414 shares for 72 values. | 2.9 | A [smaller field](whole-rows.md#not-built-a-field-of-11-bits), for the selectors alone |
+
+## A client
+
+| KB per round at the reference size | least | now | the gap |
+|---|---|---|---|
+| Submission | 18.2 | 23.2 | MACs, and a digest for each member |
+| Polls | 9.3 | 12.5 | MACs, canaries and syndromes |
+| Six cells | 26.1 | 26.1 | |
+| Mailbox | 2.5 | 5.5, or 7.1 with narrow lanes | The t random coefficients of each polynomial |
+| Framing | 0 | 0.9 | |
+| **Total** | **56.1** | **68.1, or 69.7** | |
+
+The goal of 50 KB is below that bound. An epoch adds about 90 KB once an hour.
 
 ## CPU and memory
 
 | resource | reference | large |
 |---|---|---|
-| Scans: 1e10 or 2.1e11 multiplications, at the measured 25e9 per second | 0.4 s | 8 s |
+| Scans: 5.6e9 or 2e11 multiplications, at the measured 25e9 per second | 0.2 s | 8 s |
+| Repair: the fingerprints of 1.1 or 11 GB, and the newcomers' shares | 0.25 s | 2.3 s |
 | Other multiplications | 0.04 s | 1.2 s |
 | Roots of the power sums | 0.04 s | 0.6 s |
 | Messages: about 35 or 41 per peer, at the measured 62 µs | 1.1 s | 2.5 s |
 | Encryption and decryption, at the measured 1 GB/s | 0.05 s | 0.4 s |
 | One copy of the dealings of the largest layer of the write path | 2.6 MB | 13 MB |
 
-At the reference size, the number of messages limits the CPU time. At the large size, the scans do.
+These times are of loopback. On links with an MTU of 1,500 and losses, the median server of the reference run took 3.6 s for 57,000 packets.
+At the reference size, the number of messages and packets limits the CPU time. At the large size, the scans do.
