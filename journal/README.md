@@ -64,6 +64,7 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 - [The window schedule](window-schedule.md)
 - [Samples of older rows](samples.md)
 - [Strided windows](strided-windows.md)
+- [Extended windows](extended-windows.md)
 - [Sweeps after an absence (L14)](sweeps.md)
 - [Finding cells after a mailbox overflows](index-pages.md)
 - [Mailboxes that name senders](sender-table.md)

@@ -49,6 +49,15 @@ pub struct ReadingOptions {
     /// The cells that the measured client must read
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=60_000))]
     pub cells: u32,
+    /// The cells of a burst that arrive in each round [default: all, or 125 per mailbox if there are over 500]
+    #[arg(long, conflicts_with = "away_rounds", value_parser = clap::value_parser!(u16).range(1..))]
+    pub round_cells: Option<u16>,
+    /// The rounds in which no fetch gets a reply, from the arrival of the burst's middle cell on
+    #[arg(long, default_value_t = 0, conflicts_with = "away_rounds", value_parser = clap::value_parser!(u64).range(..=1000))]
+    pub outage_rounds: u64,
+    /// The servers that hold keys, at least 70% of all [default: all]
+    #[arg(long)]
+    pub key_holders: Option<usize>,
     /// The rounds of its absence, in which the cells arrive; with 0 they are a burst while it is online
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pub away_rounds: u64,
@@ -160,7 +169,9 @@ fn run_trial(options: &ReadingOptions, mut model: Model) -> (u64, Vec<u64>, u64)
         let sender_count = options.senders.map_or(options.clients - usize::from(options.flooders), usize::from);
         let is_single_round = cell_count <= (MAX_ROUND_CELLS * mailbox_count).min(sender_count);
         let round_cells = if is_single_round { cell_count } else { BURST_ROUND_CELLS * mailbox_count };
-        let round_count = cell_count.div_ceil(round_cells.min(sender_count));
+        let round_count = cell_count.div_ceil(options.round_cells.map_or(round_cells, usize::from).min(sender_count));
+        let outage_round = start_round + round_count as u64 / 2;
+        model.outage_rounds = outage_round..outage_round + options.outage_rounds;
         (0..round_count).for_each(|index| _ = model.run_round((cell_count + index) / round_count));
     }
     model.finish_reading();
@@ -198,7 +209,17 @@ pub fn model_reading(options: &ReadingOptions) -> Result<ReadingReport> {
         "--kind needs --group-writers or --announcers"
     );
     let parameters = Parameters::derive_defaults(servers, clients, round_duration, 0);
-    let network = ModelNetwork::new(&parameters, servers, cost.rows_per_round, cost.retained_rounds);
+    let (holder_count, min_holder_count) = (options.key_holders.unwrap_or(servers), (7 * servers).div_ceil(10));
+    ensure!(
+        (min_holder_count..=servers).contains(&holder_count),
+        "--key-holders is {holder_count}, expected {min_holder_count} to {servers}"
+    );
+    ensure!(
+        options.kind == CellKind::Mail || (options.round_cells.is_none() && options.outage_rounds == 0),
+        "--round-cells and --outage-rounds need --kind mail"
+    );
+    let network = ModelNetwork::new(&parameters, servers, cost.rows_per_round, cost.retained_rounds)
+        .with_holders(&parameters, holder_count);
 
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let [min_trials, max_trials] = DEFAULT_TRIAL_LIMITS;

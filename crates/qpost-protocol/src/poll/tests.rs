@@ -6,7 +6,7 @@ use crate::codec::encode;
 use crate::fixtures::{Fixture, ID, TARGETS, create_short_header};
 use crate::parameters::Parameters;
 use crate::selector::{MAX_SELECTOR_LENGTH, multiply_digits};
-use crate::window::{Depth, LaggingRange, MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES};
+use crate::window::{Depth, LaggingRange, MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES, Substitution};
 
 fn create_long_header(entry_count: u64) -> FetchHeader {
     let window = Window::from_end(9 + entry_count).with_lagging_rows(9..9 + entry_count, 0);
@@ -106,6 +106,10 @@ fn fuzz_part_opens_only_unmodified_and_under_its_own_code() {
     let Fixture { epoch, keys, mut rng } = Fixture::new(500);
     let part = split_fetch(&epoch, ID, &keys, create_short_header(), &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
     assert!(encode(&part).len() <= 80);
+    // The next round's fetch has no polls.
+    let header = FetchHeader { is_mailbox_only: true, ..FetchHeader::default() };
+    let next_part = split_fetch(&epoch, ID, &keys, header, &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
+    assert!(encode(&part).len() + encode(&next_part).len() <= 2 * 56);
     qpost_simulation::fuzz_values(std::slice::from_ref(&part), 2000, |mutated| {
         assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
     });
@@ -139,7 +143,7 @@ fn largest_header_fits_its_padding() {
         end: u64::MAX,
         depth: Depth::Full,
         phase: u8::MAX,
-        repeat_lag: u8::MAX,
+        substitution: Substitution::Repeat(u8::MAX),
         has_previous_pass: true,
         lagging_ranges,
     };

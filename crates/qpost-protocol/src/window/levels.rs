@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use serde::Serialize;
 use tinyvec::ArrayVec;
 
+use super::REPEATED_LEVEL_COUNT;
 use crate::code::Code;
 use crate::parameters::{COLUMN_COUNT, Parameters};
 
@@ -86,7 +87,7 @@ impl Levels {
     /// Returns the levels of a window of `entry_count` rows, which has `planned_entry_count` while all members hold keys.
     ///
     /// The strides grow geometrically, and the last level ends before its rows expire. A shorter window than the planned
-    /// one omits some of the first strides, and keeps the others.
+    /// one omits some of the middle strides, and keeps the others.
     pub(crate) fn derive(parameters: &Parameters, code: Code, planned_entry_count: u64, entry_count: u64) -> Self {
         let level_entries = derive_level_entries(parameters).min(entry_count / (MIN_STRIDED_LEVELS as u64 + 1));
         let planned_count = count_strided_levels(level_entries, planned_entry_count);
@@ -102,8 +103,11 @@ impl Levels {
         }
         let mut strides: ArrayVec<[u32; MAX_STRIDED_LEVELS]> = list_strides(last_index).collect();
         let omitted_count = planned_count.saturating_sub(count_strided_levels(level_entries, entry_count));
-        // Every second level goes, and never one of the last three.
-        (0..omitted_count).for_each(|index| _ = strides.remove(index % (strides.len() - 3)));
+        // Every second level goes, from the fifth last backward, since ordinary mail depends on the first ones.
+        for count in 0..omitted_count {
+            let last_index = strides.len() - MIN_STRIDED_LEVELS;
+            strides.remove(last_index.checked_sub(count).unwrap_or(last_index));
+        }
         let dense_rows = entry_count - strides.len() as u64 * level_entries;
         Self { dense_rows: dense_rows as u32, level_entries: level_entries as u32, strides }
     }
@@ -111,6 +115,11 @@ impl Levels {
     /// Returns the rows of level 0.
     pub fn get_dense_rows(&self) -> u64 {
         self.dense_rows.into()
+    }
+
+    /// Returns the rows of level 0 with a [`Substitution::Extension`](super::Substitution::Extension).
+    pub fn get_extended_rows(&self) -> u64 {
+        self.get_dense_rows() + (self.strides.len() - REPEATED_LEVEL_COUNT) as u64 * self.get_level_entries()
     }
 
     /// Returns Q, the entries of each strided level.
@@ -175,6 +184,12 @@ mod tests {
                 assert!(levels.get_dense_rows() >= count_required_entries(levels.get_level_entries(), 0), "{levels:?}");
             }
         }
+    }
+
+    #[test]
+    fn epoch_that_lacks_a_few_key_holders_keeps_the_first_two_strides() {
+        assert_eq!(derive_levels(500, 480, 5000).strides[..], [2, 7, 17, 37, 211, 491, 1223, 3037]);
+        assert_eq!(derive_levels(1000, 995, 50_000).strides[..], [3, 11, 103, 337, 1087, 3449]);
     }
 
     #[test]

@@ -32,16 +32,18 @@ pub const ROW_BITS: usize = 48;
 pub const DISTANCE_BITS: usize = 28;
 /// The number of values of [`Window::phase`].
 pub const PHASE_COUNT: u8 = 12;
-/// The largest value of [`Window::repeat_lag`].
+/// The largest lag of a [`Substitution::Repeat`].
 pub const MAX_REPEAT_LAG: u8 = 31;
 /// The largest stride of [`Depth::Recent`].
 pub const MAX_RECENT_STRIDE: u64 = 50;
 /// The largest stride to which a phase applies. Servers have the rows of those levels in their page cache.
 const MAX_PHASED_STRIDE: u64 = 128;
-/// The last levels, which a window with a [`Window::repeat_lag`] has twice.
+/// The last levels, which no [`Substitution`] replaces.
 pub const REPEATED_LEVEL_COUNT: usize = 2;
-/// The levels between each of those and the one that it replaces.
+/// The levels between each of those and the one that its repeat replaces.
 const REPLACED_LEVEL_OFFSET: usize = 3;
+/// The lowest level that a repeat replaces. Ordinary mail needs the earlier ones.
+const MIN_REPLACED_LEVEL: usize = 2;
 
 /// The levels that a window has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +55,18 @@ pub enum Depth {
     Recent,
     /// All levels.
     Full,
+}
+
+/// The rows that a window has in place of some strided levels, with as many entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Substitution {
+    /// It has the levels of its [`Depth`].
+    #[default]
+    None,
+    /// The last levels with the residues of this many passes earlier, in place of two middle levels. It requires [`Depth::Full`].
+    Repeat(u8),
+    /// A level 0 of [`Levels::get_extended_rows`], in place of all strided levels but the last ones. [`Depth::Dense`] ignores it.
+    Extension,
 }
 
 /// Rows that a client scans with a smaller stride than that of the common window.
@@ -76,8 +90,8 @@ pub struct Window {
     /// Advances the residues of the first levels by this many twelfths of their cycle, so that the mailboxes of one client
     /// scan different rows.
     pub phase: u8,
-    /// Unless it is 0, the last levels also have the residues of this many passes earlier, in place of two middle levels.
-    pub repeat_lag: u8,
+    /// It makes up for scans that unanswered fetches have missed.
+    pub substitution: Substitution,
     /// Whether it has the residues of the previous pass, because it completes a fetch of that pass's last round.
     pub has_previous_pass: bool,
     /// A window with any of these is *long*.
@@ -193,7 +207,7 @@ impl Window {
         self.end < 1 << ROW_BITS
             && self.pages.is_valid()
             && self.phase < PHASE_COUNT
-            && self.repeat_lag <= MAX_REPEAT_LAG
+            && self.get_repeat_lag() <= MAX_REPEAT_LAG
             && self.lagging_ranges.iter().all(is_valid_range)
             && self.count_lagging_entries(levels) <= MAX_LAGGING_ENTRIES
     }
@@ -210,13 +224,27 @@ impl Window {
         (round / PASS_ROUNDS).saturating_sub(self.has_previous_pass.into())
     }
 
+    /// Returns the lag of its [`Substitution::Repeat`], or 0.
+    pub fn get_repeat_lag(&self) -> u8 {
+        if let Substitution::Repeat(lag) = self.substitution { lag } else { 0 }
+    }
+
+    /// Returns whether it has a [`Substitution::Extension`].
+    pub fn is_extended(&self) -> bool {
+        self.substitution == Substitution::Extension && self.depth != Depth::Dense
+    }
+
     fn get_rows(&self, distances: Range<u64>) -> Range<u64> {
         self.end.saturating_sub(distances.end)..self.end.saturating_sub(distances.start)
     }
 
     /// Returns the rows of level 0.
     pub fn get_dense_rows(&self, levels: &Levels) -> Range<u64> {
-        self.get_rows(0..levels.get_dense_rows())
+        self.get_rows(0..self.count_dense_rows(levels))
+    }
+
+    fn count_dense_rows(&self, levels: &Levels) -> u64 {
+        if self.is_extended() { levels.get_extended_rows() } else { levels.get_dense_rows() }
     }
 
     /// Iterates over the rows that each lagging range spans.
@@ -226,17 +254,28 @@ impl Window {
 
     /// Iterates over the rows that each level and lagging range spans in `round`, and their class, in the order of the entries.
     fn iter_spans(&self, levels: &Levels, round: Round) -> impl Iterator<Item = (Range<u64>, ResidueClass)> {
-        let (pass, level_count) = (self.get_pass(round), levels.get_level_count());
-        let repeated_count = if self.repeat_lag > 0 && self.depth == Depth::Full { REPEATED_LEVEL_COUNT } else { 0 };
-        let first_repeated = level_count - repeated_count;
-        let is_included = move |&(index, Level { stride, .. }): &(usize, Level)| match self.depth {
-            Depth::Dense => index == 0,
-            Depth::Recent => stride <= MAX_RECENT_STRIDE,
-            Depth::Full => !(first_repeated..level_count).contains(&(index + REPLACED_LEVEL_OFFSET)),
+        let (pass, first_last_level) = (self.get_pass(round), levels.get_level_count() - REPEATED_LEVEL_COUNT);
+        let has_repeat = self.get_repeat_lag() > 0 && self.depth == Depth::Full;
+        let replaced_levels = if has_repeat {
+            let first_level = (first_last_level - REPLACED_LEVEL_OFFSET).max(MIN_REPLACED_LEVEL);
+            first_level..first_level + REPEATED_LEVEL_COUNT
+        } else {
+            1..if self.is_extended() { first_last_level } else { 1 }
         };
-        let current = levels.iter_levels().enumerate().filter(is_included).map(move |(_, level)| (level, pass));
-        let earlier_pass = pass.saturating_sub(self.repeat_lag.into());
-        let repeated = levels.iter_levels().skip(first_repeated).map(move |level| (level, earlier_pass));
+        let is_included = move |&(index, Level { stride, .. }): &(usize, Level)| {
+            !replaced_levels.contains(&index)
+                && match self.depth {
+                    Depth::Dense => false,
+                    Depth::Recent => stride <= MAX_RECENT_STRIDE,
+                    Depth::Full => true,
+                }
+        };
+        let dense = Level { distances: 0..self.count_dense_rows(levels), stride: 1 };
+        let strided = levels.iter_levels().enumerate().skip(1).filter(is_included).map(|(_, level)| level);
+        let current = std::iter::once(dense).chain(strided).map(move |level| (level, pass));
+        let earlier_pass = pass.saturating_sub(self.get_repeat_lag().into());
+        let repeated = levels.iter_levels().skip(first_last_level).filter(move |_| has_repeat);
+        let repeated = repeated.map(move |level| (level, earlier_pass));
         let common = current.chain(repeated).map(|(Level { distances, stride }, pass)| {
             (distances, ResidueClass::from_pass(stride, pass + get_phase_offset(stride, self.phase)))
         });

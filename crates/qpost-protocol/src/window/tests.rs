@@ -1,7 +1,9 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::*;
 use crate::fixtures::Fixture;
+use crate::parameters::Parameters;
 use crate::poll::FetchScheme;
 use crate::selector::{MAX_SELECTOR_LENGTH, get_entry_pair};
 use crate::table::PageShape;
@@ -31,12 +33,33 @@ fn every_level_scans_every_row_in_both_rounds_of_a_pass_before_it_expires() {
 #[test]
 fn repeat_has_the_old_rows_of_the_earlier_pass_and_the_same_length() {
     let (levels, window) = (create_scheme().levels, Window::from_end(9_000_000));
-    let repeat = Window { repeat_lag: 3, ..window };
+    let repeat = Window { substitution: Substitution::Repeat(3), ..window };
     assert_eq!(repeat.count_row_entries(&levels), window.count_row_entries(&levels));
     for round in [94, 100] {
         for range in window.iter_ranges(&levels, round).skip(levels.get_level_count() - REPEATED_LEVEL_COUNT) {
             let mut rows = range.indices.map(|index| range.class.get_row(index));
             assert!(rows.all(|row| repeat.find_row_entry(&levels, 100, row).is_some()));
+        }
+    }
+}
+
+#[test]
+fn substitutions_keep_the_length_and_the_last_levels_in_every_epoch() {
+    for (server_count, client_count) in [(10, 3), (60, 2000), (200, 20_000), (500, 5000), (1000, 50_000)] {
+        let parameters = Parameters::derive_defaults(server_count, client_count, Duration::from_secs(60), 0);
+        let FetchScheme { threshold, code, .. } = FetchScheme::from_parameters(&parameters, server_count);
+        for holder_count in 7 * server_count / 10..server_count + 5 {
+            let (levels, common) =
+                (FetchScheme::new(&parameters, threshold, code, holder_count).levels, Window::from_end(1 << 40));
+            let list_rows = |window: Window| Vec::from_iter(window.iter_spans(&levels, 7));
+            let extended = Window { substitution: Substitution::Extension, ..common };
+            let repeat = Window { substitution: Substitution::Repeat(3), ..common };
+            assert_eq!(list_rows(extended)[1..], *list_rows(common).last_chunk::<REPEATED_LEVEL_COUNT>().unwrap());
+            assert_eq!(list_rows(repeat)[..MIN_REPLACED_LEVEL], list_rows(common)[..MIN_REPLACED_LEVEL]);
+            let entry_count = common.count_row_entries(&levels);
+            assert_eq!([extended, repeat].map(|window| window.count_row_entries(&levels)), [entry_count; 2]);
+            assert!(Window { depth: Depth::Recent, ..extended }.count_row_entries(&levels) <= entry_count);
+            assert_eq!(Window { depth: Depth::Dense, ..extended }.count_row_entries(&levels), levels.get_dense_rows());
         }
     }
 }
@@ -79,7 +102,13 @@ fn short_windows_cover_every_short_and_index_page_and_long_ones_the_long_pages()
 fn fuzz_valid_window_gives_its_rows_and_pages_distinct_entries_within_its_selector() {
     let (scheme, common) = (create_scheme(), Window { pages: PAGES, ..Window::from_end(9_000_000) });
     let long = common.with_lagging_rows(4_000_000..8_400_000, 0).with_lagging_rows(5..4_000_000, 6);
-    let windows = [Window::default(), Window::from_end(3000), Window { repeat_lag: 2, phase: 5, ..common }, long];
+    let windows = [
+        Window::default(),
+        Window::from_end(3000),
+        Window { substitution: Substitution::Repeat(2), phase: 5, ..common },
+        long,
+        Window { substitution: Substitution::Extension, ..common },
+    ];
     qpost_simulation::fuzz_values(&windows, 2000, |window| {
         if !window.is_valid(&scheme.levels) {
             return;
@@ -113,7 +142,7 @@ fn window_with_a_field_beyond_its_limit_is_invalid() {
         Window::from_end(1 << ROW_BITS),
         Window::from_end(1 << DISTANCE_BITS).with_lagging_rows(0..1, 0),
         Window { phase: PHASE_COUNT, ..window },
-        Window { repeat_lag: MAX_REPEAT_LAG + 1, ..window },
+        Window { substitution: Substitution::Repeat(MAX_REPEAT_LAG + 1), ..window },
     ] {
         assert!(!invalid.is_valid(&levels), "{invalid:?}");
     }

@@ -6,7 +6,9 @@
 use std::ops::Range;
 
 use qpost_protocol::poll::FetchHeader;
-use qpost_protocol::window::{Level, PASS_ROUNDS, StridedRange, get_phase_offset, get_residue_step};
+use qpost_protocol::window::{
+    Level, PASS_ROUNDS, REPEATED_LEVEL_COUNT, StridedRange, get_phase_offset, get_residue_step,
+};
 
 use super::own_ages::{CATCH_UP_SCANS, OwnAges, find_lag};
 use super::sweep::{Sweep, find_sweep_level};
@@ -30,6 +32,8 @@ pub struct ScanForecast {
     pass_rows: u64,
     /// The oldest row within retention.
     first_row: u64,
+    /// The passes from the current one on whose windows are extended.
+    extended_count: u64,
     own_ages: OwnAges,
     /// The rows of the sweep, and its remaining passes.
     sweep: (Range<u64>, u64),
@@ -63,7 +67,7 @@ impl ScanForecast {
     pub(super) fn new(
         inputs: PublicInputs,
         (header, [has_second_part, follows_first_fetch]): (FetchHeader, [bool; 2]),
-        [pass_rows, first_row]: [u64; 2],
+        [pass_rows, first_row, extended_count]: [u64; 3],
         own_ages: OwnAges,
         sweep: &Sweep,
     ) -> Self {
@@ -86,6 +90,7 @@ impl ScanForecast {
             ranges,
             pass_rows,
             first_row,
+            extended_count,
             own_ages,
             sweep,
             cycles: levels.iter_levels().map(create_cycle).collect(),
@@ -98,7 +103,7 @@ impl ScanForecast {
         Self::new(
             self.inputs,
             (header, [self.has_second_part, self.follows_first_fetch]),
-            [self.pass_rows, self.first_row],
+            [self.pass_rows, self.first_row, 0],
             self.own_ages,
             &Sweep::default(),
         )
@@ -126,7 +131,8 @@ impl ScanForecast {
     pub fn find_next_slot(&self, row: u64, slot: u64) -> Option<u64> {
         // The other methods count slots from the first mailbox's in this pass.
         let own_slot = self.inputs.mailbox_index as u64;
-        let finders = [Self::find_common_slot, Self::find_lagging_slot, Self::find_sweep_slot];
+        let finders =
+            [Self::find_common_slot, Self::find_extended_slot, Self::find_lagging_slot, Self::find_sweep_slot];
         let slot = finders.into_iter().filter_map(|find_slot| find_slot(self, row, own_slot + slot + 1)).min()?;
         // Once rows expire, they do so as fast as new ones arrive.
         let first_row = self.first_row + slot / self.inputs.mailbox_count as u64 * self.pass_rows;
@@ -151,9 +157,11 @@ impl ScanForecast {
     fn find_common_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
         let (end, mailbox_count) = (self.header.window.end, self.inputs.mailbox_count as u64);
         let first_end = end + first_slot / mailbox_count * self.pass_rows;
-        let mut cycles = self.cycles.iter().skip_while(|cycle| row + cycle.level.distances.end < first_end);
-        cycles.find_map(|cycle @ Cycle { level: Level { distances, stride }, .. }| {
-            let count_passes = |distance| self.count_passes_until(row, distance);
+        let mut cycles = (0..).zip(&self.cycles).skip_while(|(_, cycle)| row + cycle.level.distances.end < first_end);
+        cycles.find_map(|(index, cycle @ Cycle { level: Level { distances, stride }, .. })| {
+            let is_replaced = (1..self.cycles.len() - REPEATED_LEVEL_COUNT).contains(&index);
+            let first_pass = if is_replaced { self.extended_count } else { 0 };
+            let count_passes = |distance| self.count_passes_until(row, distance).max(first_pass);
             let slots = self.get_slots([distances.start, distances.end].map(count_passes), first_slot);
             let (pass, first_index) = (slots.start / mailbox_count, slots.start % mailbox_count);
             let common_wait = cycle.count_waiting_passes(row, self.get_pass() + pass);
@@ -163,6 +171,11 @@ impl ScanForecast {
             });
             mailbox_slots.min().filter(|slot| slots.contains(slot))
         })
+    }
+
+    fn find_extended_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
+        let pass_count = self.count_passes_until(row, self.inputs.scheme.levels.get_extended_rows());
+        self.get_slots([0, pass_count.min(self.extended_count)], first_slot).next()
     }
 
     /// Returns the first slot from `first_slot` on in the `passes` in which a lagging range of `cycle` has `row`.

@@ -4,6 +4,7 @@
 //! gateways reported, all of which servers know. `journal/strided-windows.md` has the runs behind each constant.
 
 mod backoff;
+mod extension;
 mod forecast;
 mod own_ages;
 mod sweep;
@@ -18,11 +19,14 @@ use qpost_protocol::poll::{
     FetchHeader, FetchScheme, FetchWidth, IDLE_NICENESS, LongRequest, PriorityLimit, is_poll_scheduled,
 };
 use qpost_protocol::table::{MAX_SENDER_SUBMISSIONS, TableExtent};
-use qpost_protocol::window::{Depth, Levels, MAX_REPEAT_LAG, PASS_ROUNDS, PHASE_COUNT, REPEATED_LEVEL_COUNT, Window};
+use qpost_protocol::window::{
+    Depth, Levels, MAX_REPEAT_LAG, PASS_ROUNDS, PHASE_COUNT, REPEATED_LEVEL_COUNT, Substitution, Window,
+};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use self::backoff::OldRowBackoff;
+use self::extension::{EXTENDED_FETCHES, Extension};
 pub use self::forecast::ScanForecast;
 use self::own_ages::{LaggingRows, OwnAges};
 use self::sweep::Sweep;
@@ -153,6 +157,7 @@ struct RecentFetches {
     /// The passes with a fetch whose last levels have not been scanned.
     unscanned_passes: BTreeSet<u64>,
     backoff: OldRowBackoff,
+    extension: Extension,
     priority_limit: PriorityLimit,
     /// The latest round in which that limit refused a long fetch.
     refusal_round: Option<Round>,
@@ -192,6 +197,7 @@ impl Schedule {
             self.recent.latest_round.replace(round).is_none_or(|other| other.abs_diff(round) > REPLY_ROUNDS);
         if was_offline {
             self.recent.first_round = Some(round);
+            self.recent.extension.start_session(round);
         }
         // Otherwise they precede the scheduled polls, and do not arrive together with a first part.
         let has_all_sums = was_offline || (round + 1 + u64::from(inputs.mailbox.0)).is_multiple_of(ALL_SUMS_PERIOD);
@@ -207,8 +213,7 @@ impl Schedule {
         let is_repetition = !is_poll_scheduled(inputs.get_id()) && !was_offline;
         let has_previous_pass = is_repetition && round.is_multiple_of(PASS_ROUNDS);
         let mut window = Window { end: self.version, depth, phase, has_previous_pass, ..Window::default() };
-        window.repeat_lag =
-            self.recent.unscanned_passes.first().map_or(0, |&other| window.get_pass(round).saturating_sub(other) as u8);
+        window.substitution = self.choose_substitution(&scheme.levels, round, window.get_pass(round));
         let mut header = FetchHeader { window, max_width: inputs.max_width, has_all_sums, ..FetchHeader::default() };
         self.add_lagging_rows(inputs, &mut header);
         header.window.pages = self.table.choose_pages(&header.window, self.first_row);
@@ -219,6 +224,24 @@ impl Schedule {
         recent.unanswered.insert(round, (header.window, has_second_part));
         (recent.latest_poll_round, recent.second_part_round) = (Some(round), has_second_part.then_some(round));
         header
+    }
+
+    /// Returns what the fetch of `round`, which has the residues of `pass`, scans to make up for unanswered ones.
+    fn choose_substitution(&mut self, levels: &Levels, round: Round, pass: u64) -> Substitution {
+        // While few clients are online, level 0 scans each row as often without an extension.
+        let first_strided_row = self.version.checked_sub(levels.get_dense_rows() + 1);
+        let own_age = first_strided_row.and_then(|row| self.own_ages.find_age(row));
+        self.recent.extension.record_fetch(round);
+        if self.recent.extension.count_due_fetches() > 0 && own_age.is_some_and(|age| age < EXTENDED_FETCHES) {
+            return Substitution::Extension;
+        }
+        let lag = self.recent.unscanned_passes.first().map_or(0, |&other| pass.saturating_sub(other) as u8);
+        if lag > 0 { Substitution::Repeat(lag) } else { Substitution::None }
+    }
+
+    /// Returns the passes from that of `window` on that will be extended if each is answered.
+    fn count_extended_passes(&self, window: &Window) -> u64 {
+        if window.is_extended() { self.recent.extension.count_due_fetches().into() } else { 0 }
     }
 
     /// Adds the pass of `round` to those that a window should repeat if it is missed. The last levels scan a row only once each.
@@ -236,11 +259,14 @@ impl Schedule {
         let &PublicInputs { round, ref scheme, .. } = inputs;
         // After an absence, this estimate lets the second fetch be long without displacing one that was admitted.
         let new_row_count = round.saturating_sub(self.version_round).saturating_mul(self.round_rows);
-        let next_window = Window::from_end(self.version.saturating_add(new_row_count));
+        let mut next_window = Window::from_end(self.version.saturating_add(new_row_count));
+        if self.count_extended_passes(&header.window) > 1 {
+            next_window.substitution = Substitution::Extension;
+        }
         let mut next_ages = self.own_ages.clone();
         next_ages.add_rows(self.version..next_window.end);
-        let lagging = self.own_ages.list_lagging_rows(&scheme.levels, self.version);
-        let next_lagging = next_ages.list_lagging_rows(&scheme.levels, next_window.end);
+        let lagging = self.own_ages.list_lagging_rows(&scheme.levels, &header.window);
+        let next_lagging = next_ages.list_lagging_rows(&scheme.levels, &next_window);
         let lowest_age = lagging.get_lowest_age().into_iter().chain(next_lagging.get_lowest_age()).min();
         let is_sweep_due = self.sweep.extend_window(&scheme.levels, next_window).is_long();
         header.request.niceness = match lowest_age {
@@ -266,7 +292,7 @@ impl Schedule {
         }
         recent.is_request_reduced = recent.refusal_round.is_some_and(|other| other.abs_diff(round) < PASS_ROUNDS);
         next_ages.record_scan(&scheme.levels, &header.window);
-        let next_lagging = next_ages.list_lagging_rows(&scheme.levels, next_window.end);
+        let next_lagging = next_ages.list_lagging_rows(&scheme.levels, &next_window);
         let next_window = extend_window(&next_lagging, next_window, recent.is_request_reduced);
         header.request = LongRequest::new(next_window.count_lagging_entries(&scheme.levels), header.request.niceness);
     }
@@ -280,7 +306,7 @@ impl Schedule {
         ScanForecast::new(
             *inputs,
             (header, [has_second_part, follows_first_fetch]),
-            [pass_rows, self.first_row],
+            [pass_rows, self.first_row, self.count_extended_passes(&header.window)],
             self.own_ages.clone(),
             &self.sweep,
         )
@@ -288,7 +314,8 @@ impl Schedule {
 
     /// Returns the oldest row that is due in every pass.
     pub fn find_first_dense_row(&self, levels: &Levels) -> u64 {
-        let lagging_row = self.own_ages.list_lagging_rows(levels, self.version).find_first_dense_row();
+        let lagging_row =
+            self.own_ages.list_lagging_rows(levels, &Window::from_end(self.version)).find_first_dense_row();
         lagging_row.into_iter().fold(self.version.saturating_sub(levels.get_dense_rows()), u64::min)
     }
 
@@ -351,9 +378,11 @@ impl Schedule {
         let Some((window, has_second_part)) = fetch else { return };
         recent.are_replies_late = recent.latest_round != Some(inputs.round);
         // Narrow fetches can stay suspect although their cells are correct.
-        if reply.is_failure && inputs.max_width != FetchWidth::Narrow {
+        let is_lost = reply.is_failure && inputs.max_width != FetchWidth::Narrow;
+        if is_lost {
             recent.second_part_round.take_if(|round| *round == inputs.round);
         }
+        recent.extension.record_reply(inputs.round, window.is_extended(), is_lost);
         let is_complete = window.depth == Depth::Full && !reply.is_failure;
         if is_complete {
             recent.backoff.record_success(reply.has_few_repliers);
@@ -363,7 +392,7 @@ impl Schedule {
             return;
         }
         self.own_ages.record_scan(&inputs.scheme.levels, &window);
-        for lag in [0, window.repeat_lag].into_iter().filter(|_| is_complete) {
+        for lag in [0, window.get_repeat_lag()].into_iter().filter(|_| is_complete) {
             recent.unscanned_passes.remove(&window.get_pass(inputs.round).saturating_sub(lag.into()));
         }
     }

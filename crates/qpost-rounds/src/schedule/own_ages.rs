@@ -41,12 +41,13 @@ pub fn find_lag(levels: &Levels, own_age: u64) -> Option<(usize, u64)> {
 }
 
 impl Segment {
-    /// Returns the part that lags in a window before `end`, which may be empty, and its level.
-    fn find_lagging_rows(&self, levels: &Levels, end: u64) -> (Range<u64>, usize) {
+    /// Returns the part that lags in `window`, which may be empty, and its level.
+    fn find_lagging_rows(&self, levels: &Levels, window @ &Window { end, .. }: &Window) -> (Range<u64>, usize) {
         let min_distance = LAG_RATIO * u64::from(self.age) * levels.get_level_entries();
         let may_lag = end.saturating_sub(self.rows.start) > min_distance;
         let (level, distance) = may_lag.then(|| find_lag(levels, self.age.into())).flatten().unwrap_or((0, u64::MAX));
-        let rows = end.saturating_sub((1 << DISTANCE_BITS) - 1)..end.saturating_sub(distance);
+        let end_row = end.saturating_sub(distance).min(window.get_dense_rows(levels).start);
+        let rows = end.saturating_sub((1 << DISTANCE_BITS) - 1)..end_row;
         (intersect_rows(&self.rows, &rows), level)
     }
 }
@@ -78,10 +79,10 @@ impl OwnAges {
         segment.rows.contains(&row).then_some(segment.age)
     }
 
-    /// Returns the rows that lag in a window before `end`.
-    pub fn list_lagging_rows(&self, levels: &Levels, end: u64) -> LaggingRows {
+    /// Returns the rows that lag in `window`.
+    pub fn list_lagging_rows(&self, levels: &Levels, window: &Window) -> LaggingRows {
         let mut parts = Vec::from_iter(self.0.iter().filter_map(|segment| {
-            let (rows, level) = segment.find_lagging_rows(levels, end);
+            let (rows, level) = segment.find_lagging_rows(levels, window);
             (!rows.is_empty()).then_some((Segment { rows, age: segment.age }, level))
         }));
         parts.sort_by_key(|(segment, _)| segment.age);
@@ -93,7 +94,7 @@ impl OwnAges {
         let mut scanned = Vec::from_iter(window.iter_lagging_rows());
         scanned.sort_by_key(|rows| rows.start);
         for segment in std::mem::replace(&mut self.0, Vec::with_capacity(2 * MAX_SEGMENTS)) {
-            let (lagging_rows, mut next_row) = (segment.find_lagging_rows(levels, window.end).0, segment.rows.start);
+            let (lagging_rows, mut next_row) = (segment.find_lagging_rows(levels, window).0, segment.rows.start);
             let common_rows = lagging_rows.end..window.end;
             for rows in scanned.iter().map(|rows| intersect_rows(rows, &lagging_rows)).chain([common_rows]) {
                 let rows = intersect_rows(&rows, &(next_row..segment.rows.end));

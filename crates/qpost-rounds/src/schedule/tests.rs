@@ -150,7 +150,7 @@ fn last_levels_of_every_pass_are_scanned_although_a_quarter_of_the_fetches_are_l
     let answered = headers.iter().enumerate().filter(|&(index, header)| is_answered(index) && !header.is_mailbox_only);
     let scans = BTreeSet::from_iter(answered.flat_map(|(index, header)| {
         let pass = first_pass + index as u64 / PASS_ROUNDS;
-        [pass, pass - u64::from(header.window.repeat_lag)]
+        [pass, pass - u64::from(header.window.get_repeat_lag())]
     }));
     assert_eq!(scans.range(first_pass..first_pass + 90).count(), 90);
 }
@@ -174,6 +174,57 @@ fn full_windows_resume_within_a_pass_after_an_outage_of_all_polls() {
                 .iter()
                 .all(|header| header.is_mailbox_only || header.window.depth == Depth::Full)
         );
+    }
+}
+
+/// Returns the replies of a network whose polls fail in `outage_rounds`.
+fn fail_polls(outage_rounds: Range<usize>) -> impl Fn(usize, &FetchHeader) -> Option<ReplySummary> {
+    move |index, _| (!outage_rounds.contains(&index)).then_some(SUCCESS)
+}
+
+#[test]
+fn eight_answered_fetches_after_an_outage_are_extended_instead_of_long() {
+    for (outage_rounds, expected) in [(1, vec![]), (2, vec![]), (6, vec![6, 8, 10, 12, 14, 16, 18, 20])] {
+        let headers = Mailbox::new(0, 1).run_rounds(60, fail_polls(0..outage_rounds));
+        let mut indices = list_indices(&headers, |header| header.window.is_extended());
+        indices.retain(|&index| index >= outage_rounds);
+        assert_eq!(indices, expected, "outage_rounds is {outage_rounds}");
+        assert_eq!(list_indices(&headers, |header| header.window.is_long() || header.request.size > 0), [0; 0]);
+    }
+}
+
+#[test]
+fn gateways_that_drop_two_passes_in_three_extend_only_one_answered_fetch_in_16() {
+    let headers = Mailbox::new(0, 1).run_rounds(9600, |index, _| (index % 6 > 3).then_some(SUCCESS));
+    let indices = list_indices(&headers, |header| header.window.is_extended());
+    assert_eq!(indices.iter().filter(|&index| index % 6 > 3 && *index >= 4800).count(), 800 / 16);
+}
+
+#[test]
+fn rows_of_an_outage_lag_if_frequent_losses_allow_no_extended_fetch() {
+    let mut mailbox = Mailbox::new(0, 1);
+    mailbox.run_rounds(300, |index, _| (index % 10 > 0).then_some(SUCCESS));
+    let first_row = mailbox.schedule.version;
+    let headers = mailbox.run_rounds(14, fail_polls(0..10));
+    let has_row = |header: &FetchHeader| header.window.iter_lagging_rows().any(|rows| rows.contains(&first_row));
+    assert_eq!(list_indices(&headers, |header| header.window.is_extended()), [0; 0]);
+    assert!(list_indices(&headers, has_row).contains(&12));
+}
+
+#[test]
+fn forecast_names_exactly_the_extended_fetches_that_cover_a_row() {
+    let mut mailbox = Mailbox::new(0, 1);
+    mailbox.run_rounds(4, fail_polls(0..4));
+    let Mailbox { inputs, mut schedule } = mailbox.clone();
+    let header = schedule.choose_header(&inputs);
+    let (forecast, headers) = (schedule.forecast_scans(&inputs, header), mailbox.run_rounds(16, fail_polls(0..0)));
+    for row in (1..400).map(|index: u64| header.window.end - index.pow(2)) {
+        let is_covered = |&slot: &u64| {
+            let window = headers[2 * slot as usize].window;
+            window.find_row_entry(&inputs.scheme.levels, inputs.round + 2 * slot, row).is_some()
+        };
+        let slots = std::iter::successors(forecast.find_next_slot(row, 0), |&slot| forecast.find_next_slot(row, slot));
+        assert!(slots.take_while(|&slot| slot < 8).eq((1..8).filter(is_covered)), "row is {row}");
     }
 }
 

@@ -37,7 +37,9 @@ pub struct Model {
     pub mass_return: Option<Arc<MassReturn>>,
     /// The probability that a gateway returns nothing.
     pub loss_probability: f64,
-    /// The probability that it alters every cell and page of a reply.
+    /// The rounds whose fetches get no reply at all, although they commit.
+    pub outage_rounds: Range<Round>,
+    /// The probability that a gateway alters every cell and page of a reply.
     pub alteration_probability: f64,
     /// The mailboxes that send junk in every round.
     pub flooders: Vec<ClientId>,
@@ -52,6 +54,8 @@ pub struct Model {
     pub read_rounds: Vec<Round>,
     /// The answered polls that were not dummies.
     pub poll_count: u64,
+    /// The polls of `unread` cells that canaries have displaced.
+    pub displaced_count: u64,
     /// The round from which the mailboxes hold cells.
     reset_round: Round,
     mailboxes: Vec<Schedule>,
@@ -73,6 +77,7 @@ impl Model {
             row_count: network.get_rows(round).end,
             mass_return: None,
             loss_probability: 0.0,
+            outage_rounds: 0..0,
             alteration_probability: 0.0,
             flooders: Vec::new(),
             contacts: Vec::new(),
@@ -82,6 +87,7 @@ impl Model {
             unread: BTreeSet::new(),
             read_rounds: Vec::new(),
             poll_count: 0,
+            displaced_count: 0,
             reset_round: 0,
             mailboxes: vec![Schedule::default(); mailbox_count],
             second_parts: Vec::new(),
@@ -199,21 +205,26 @@ impl Model {
             add_group_polls(&self.groups, &scans, &unanswered, &mut polls);
             if has_routine_canary {
                 let column = self.fault_rng.random_range(0..FETCH_CELLS);
-                (polls[column], polls[get_partner_column(column)]) = (None, None);
+                let displaced = [column, get_partner_column(column)].map(|column| polls[column].take());
+                self.displaced_count += displaced
+                    .iter()
+                    .filter(|poll| matches!(poll, Some(Poll::Cell(key)) if self.unread.contains(&key.position)))
+                    .count() as u64;
             }
             fetches.push((inputs, header, polls.into_iter().flatten().collect()));
         }
         let ids = fetches.iter().map(|(inputs, header, _)| (SubmissionId { round, client: inputs.mailbox }, header));
         let (deferred, priority_limit) = self.admit_fetches(ids);
         self.publish_rounds(1, mail_count, 0);
+        let is_outage = self.outage_rounds.contains(&round);
         // A client that has been away has lost them.
         for (fetch_round, header, poll) in
-            std::mem::take(&mut self.second_parts).into_iter().filter(|part| part.0 + 1 == round)
+            std::mem::take(&mut self.second_parts).into_iter().filter(|part| part.0 + 1 == round && !is_outage)
         {
             self.answer_poll([fetch_round, round], header, poll, false);
         }
         for (inputs, header, polls) in &fetches {
-            if self.fault_rng.random_bool(self.loss_probability) {
+            if self.fault_rng.random_bool(self.loss_probability) || is_outage {
                 continue;
             }
             let (schedule, mut summary) =

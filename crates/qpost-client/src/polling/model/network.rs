@@ -51,6 +51,12 @@ impl ModelNetwork {
         }
     }
 
+    /// Returns the network in an epoch of only `holder_count` key holders.
+    pub fn with_holders(self, parameters: &Parameters, holder_count: usize) -> Self {
+        let scheme = FetchScheme::new(parameters, self.scheme.threshold, self.scheme.code, holder_count);
+        Self { scheme, has_canaries: scheme.get_max_width() == FetchWidth::Whole, ..self }
+    }
+
     /// Returns the rows within retention before the commit of `round`.
     pub fn get_rows(&self, round: Round) -> Range<u64> {
         round.saturating_sub(self.retention_rounds) * self.rows_per_round..round * self.rows_per_round

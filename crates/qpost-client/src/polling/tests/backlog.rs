@@ -118,16 +118,21 @@ fn overflowed_legacy_mailbox_yields_its_cells_with_one_reading_of_each_page_desp
 
 #[test]
 fn new_mail_is_read_within_one_pass_during_a_search() {
-    let mut model = Model::start_online(1, ROWS_PER_ROUND, 3);
-    // With this seed, one would displace the cell.
-    model.network.has_canaries = false;
-    (0..100).for_each(|index| model.deliver_cells(model.inputs.round + index, &Vec::from_iter(0..30), false));
-    let rows = model.publish_rounds(100, 0, 0);
-    model.run_round(0);
-    model.run_round(1);
-    model.run_rounds(2);
-    assert!(model.unread.is_empty());
-    assert_eq!(model.backlog.find_lowest_pending_row(|_| true), Some(rows.start));
+    for (seed, has_canaries) in (0..8).map(|seed| (seed, true)).chain([(3, false)]) {
+        let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+        model.network.has_canaries = has_canaries;
+        (0..100).for_each(|index| model.deliver_cells(model.inputs.round + index, &Vec::from_iter(0..30), false));
+        let rows = model.publish_rounds(100, 0, 0);
+        model.run_round(0);
+        model.run_round(1);
+        model.run_rounds(2);
+        // Only a canary delays the cell, and by one round. With seed 0 it is polled early enough for that.
+        let expected = (u64::from(has_canaries && [0, 3].contains(&seed)), usize::from(has_canaries && seed == 3));
+        assert_eq!((model.displaced_count, model.unread.len()), expected, "seed is {seed}");
+        model.run_rounds(expected.1 as u64);
+        assert!(model.unread.is_empty());
+        assert_eq!(model.backlog.find_lowest_pending_row(|_| true), Some(rows.start));
+    }
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! The rounds until mail is read, with 5,000 clients online. `--nocapture` prints the figures of the documentation.
 
+use std::time::Duration;
+
 use qpost_protocol::ClientId;
 use qpost_protocol::mailbox::MAX_DECODED_CELLS;
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::position::Position;
 use qpost_protocol::window::Window;
 
@@ -57,6 +60,39 @@ fn single_cell_is_read_within_four_rounds_of_being_queued() {
     let lossless = Case { loss_probability: 0.0, ..SINGLE_CELL };
     assert!(measure_rounds("1 cell, no loss", &lossless, 1000).2 <= 4);
     assert_eq!(measure_rounds("1 cell, no loss and no canary", &Case { has_canaries: false, ..lossless }, 200).2, 3);
+}
+
+#[test]
+fn single_cell_takes_at_most_three_rounds_or_exactly_one_more_if_a_canary_displaces_it() {
+    let mut displaced_count = 0;
+    for seed in 0..1000 {
+        let [plain, with_canaries] = [false, true].map(|has_canaries| {
+            let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+            model.network.has_canaries = has_canaries;
+            (model.drain_backlog(1), model.displaced_count)
+        });
+        assert!(plain.0 <= 3 && with_canaries.1 <= 1, "seed is {seed}");
+        match with_canaries {
+            (round_count, 0) => assert!(round_count <= plain.0, "seed is {seed}"),
+            (round_count, _) => assert_eq!(round_count, plain.0 + 1, "seed is {seed}"),
+        }
+        displaced_count += with_canaries.1;
+    }
+    assert!((1..=20).contains(&displaced_count), "displaced_count is {displaced_count}");
+}
+
+#[test]
+fn mail_of_an_outage_of_four_rounds_is_read_within_16_rounds_of_the_last_cell_also_with_fewer_key_holders() {
+    let parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
+    for (holder_count, seed) in [500, 480].into_iter().flat_map(|count| (0..200).map(move |seed| (count, seed))) {
+        let network = create_network(ROWS_PER_ROUND).with_holders(&parameters, holder_count);
+        let mut model = Model::join_network(network, 1, 2 * RETENTION_ROUNDS + seed, seed);
+        model.skip_stored_rows();
+        model.outage_rounds = model.inputs.round + 5..model.inputs.round + 9;
+        (0..10).for_each(|_| _ = model.run_round(3));
+        let round_count = model.drain_backlog(0);
+        assert!(round_count <= 16, "round_count is {round_count} with {holder_count} holders and seed {seed}");
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use qpost_field::{Fp, get_party_point};
 use qpost_protocol::poll::{FetchHeader, FetchScheme, FetchWidth, PollTarget};
 use qpost_protocol::selector::{MAX_SELECTOR_LENGTH, get_entry_pair};
-use qpost_protocol::window::{Depth, MAX_LAGGING_ENTRIES, Window};
+use qpost_protocol::window::{Depth, MAX_LAGGING_ENTRIES, Substitution, Window};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 
 use self::scenario::{RowFault, STORED_ROWS, Scenario, create_long_window};
@@ -232,7 +232,7 @@ async fn row_is_read_through_each_level_a_phase_a_repeat_and_a_lagging_range_fro
     for (index, level) in levels.iter_levels().enumerate() {
         let (mut scenario, common) = (Scenario::new(20), Window::from_end(row + level.distances.end));
         let window = match index {
-            9 => Window { repeat_lag: 3, ..common },
+            9 => Window { substitution: Substitution::Repeat(3), ..common },
             0 | 1 | 3.. => Window { phase: 7, ..common },
             2 => Window { depth: Depth::Dense, ..common }.with_lagging_rows(9..row + 1, index),
         };
