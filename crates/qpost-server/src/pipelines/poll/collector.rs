@@ -16,6 +16,8 @@ use super::replies::{ReplyKind, ReplyShares, ShareRequest};
 /// The kinds of reply that a gateway takes from one server for one round: polls under each set of pads, and two versions
 /// of the mailboxes, each with all sums and with the short set.
 const MAX_KINDS_PER_SERVER: usize = PadSet::ALL.len() + 2 * 2;
+/// The replies to one fetch that one server can start: polls under each set of pads, and two versions of its mailbox.
+const MAX_STARTED_REPLIES: usize = PadSet::ALL.len() + 2;
 
 /// The first contribution of each sender. Only requests cause further ones.
 type HeldContributions = BTreeMap<ServerId, Contribution<Vec<Fp>>>;
@@ -30,6 +32,7 @@ pub struct RelayedRound {
     kinds: BTreeMap<ServerId, BTreeSet<ReplyKind>>,
     /// The replies that wait for their client's deferred syndromes.
     held: BTreeMap<(ClientId, ReplyKind), HeldContributions>,
+    started_counts: BTreeMap<(ServerId, ClientId), usize>,
     pending: BTreeMap<(ClientId, ReplyKind), PendingReply>,
     finished: BTreeSet<(ClientId, ReplyKind)>,
 }
@@ -120,6 +123,13 @@ impl RelayedRound {
                 fetch.request_syndromes(kind);
             }
             return;
+        }
+        if !self.pending.contains_key(&key) {
+            let started_count = self.started_counts.entry((sender, client)).or_default();
+            if *started_count == MAX_STARTED_REPLIES {
+                return;
+            }
+            *started_count += 1;
         }
         let create_reply = || PendingReply::new(fetch.clone(), kind, live_servers, straggler_timeout);
         if self.pending.entry(key).or_insert_with(create_reply).add_contribution(sender, contribution) {
@@ -359,13 +369,13 @@ mod tests {
     }
 
     #[test]
-    fn server_that_varies_versions_adds_six_pending_replies_per_client() {
+    fn server_that_varies_versions_adds_four_pending_replies_per_client() {
         let (mut relayed, _receiver) = create_round();
         for index in 0..100 {
             let message = create_mailbox_message(index % 10, SumSet::All);
             relayed.add_shares(ServerId(0), &message, &ServerSet::default(), STRAGGLER_TIMEOUT);
         }
-        assert_eq!(relayed.pending.len(), 6);
+        assert_eq!(relayed.pending.len(), 4);
     }
 
     /// A late commit makes the servers send the previous mailboxes, then the new ones, and then the polls.
