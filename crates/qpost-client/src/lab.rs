@@ -6,7 +6,7 @@ use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::window::{MAX_LAGGING_ENTRIES, MAX_LAGGING_RANGES};
 use qpost_rounds::Rounds;
 pub use qpost_rounds::lab::{IndexCache, Interceptor, Weakness};
-pub use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
+pub use qpost_rounds::schedule::{ALL_SUMS_PERIOD, MailboxSummary, PublicInputs, ReplySummary, Schedule};
 
 use crate::creation::derive_message_secret;
 use crate::error::Result;

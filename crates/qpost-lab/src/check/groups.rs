@@ -11,6 +11,9 @@ use super::{Conversations, Health, MAX_ANNOUNCEMENT_ROUNDS, MAX_READ_ROUNDS, Pre
 use crate::history::{Entry, GroupEvent, History};
 use crate::workload::{Action, MAX_GROUP_TEXT_BYTES};
 
+/// The fewest rounds from the queueing of a text until a reply has its cell: for the commit, the page and the cell.
+const MIN_POLL_ROUNDS: u64 = 3;
+
 /// The rounds from the queueing of texts to their reads, each with its frequency. It counts a read only if all these rounds
 /// were healthy, and both clients were online members in them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -290,7 +293,7 @@ impl<'a> Groups<'a> {
     pub fn list_fetched_cells(&self) -> Vec<(usize, RangeInclusive<u64>, u64)> {
         let texts = self.texts.iter().flat_map(|text| {
             let cell_count = text.byte_count.div_ceil(CELL_TEXT_BYTES) as u64;
-            text.reads.iter().map(move |(&client, &read)| (client, text.queued..=read, cell_count))
+            text.reads.iter().map(move |(&client, &read)| (client, text.queued + MIN_POLL_ROUNDS..=read, cell_count))
         });
         // The owner sends a snapshot in at least every second round.
         let snapshots = self.changes.iter().flat_map(|(round, clients)| {

@@ -1,5 +1,6 @@
 //! Checks a history against the network's promises.
 
+mod bytes;
 mod files;
 mod groups;
 mod health;
@@ -62,7 +63,7 @@ pub enum Promise {
     ReadLatency,
     /// A round commits within [`MAX_RECOVERY_ROUNDS`] of a failure of up to 20% of the servers.
     Recovery,
-    /// Every client sends the same cells and polls in every round that it is online throughout.
+    /// Every client sends the same cells and polls in every round that it is online throughout, and its bytes do not depend on its mail.
     UniformTraffic,
     /// Sending and reading resume within [`MAX_RESUMPTION_ROUNDS`] of a crash of up to 30% of the servers.
     Resumption,
@@ -216,5 +217,6 @@ pub fn check_history(history: &History) -> Verdict {
     recovery::check_recovery(history, &health, &mut verdict);
     resumption::check_resumption(history, &conversations, &presence, &mut verdict);
     traffic::check_traffic(history, &presence, &health, &mut verdict);
+    bytes::check_bytes(history, &presence, &mut verdict);
     verdict
 }

@@ -398,6 +398,76 @@ fn duplicate_or_receipt_allows_one_more_pass() {
 }
 
 #[test]
+fn only_a_group_cell_that_can_have_taken_a_poll_of_the_recipient_allows_one_more_pass() {
+    use crate::history::GroupEvent::{Queued, Read};
+    // The message is delivered in round 2. Without a group, it is due in round 6.
+    for (reader, [queue_round, read_round], last_timely_round) in
+        [(1, [1, 5], 8), (1, [4, 8], 8), (1, [5, 9], 6), (1, [0, 1], 6), (2, [1, 5], 6)]
+    {
+        let (mut history, sha256) = (build_history(&["a"], &["a"]), "text".to_owned());
+        history.entries.extend([
+            Entry::Group {
+                round: queue_round,
+                event: Queued { id: 9, from: 0, group: None, bytes: 1, sha256: sha256.clone() },
+            },
+            Entry::Group { round: read_round, event: Read { from: 0, to: reader, group: None, sha256 } },
+        ]);
+        for round in 6..10 {
+            move_reads(&mut history, round);
+            let is_late = list_broken_promises(&history).contains(&Promise::ReadLatency);
+            // A text that is queued in round 5 can take a poll only of a message that is read from round 8 on.
+            let is_excused = round <= last_timely_round || (queue_round, round) == (5, 8);
+            assert_eq!(is_late, !is_excused, "queue_round is {queue_round}, and round is {round}");
+        }
+    }
+}
+
+#[test]
+fn one_byte_for_each_message_is_a_violation_but_larger_differences_between_clients_and_rounds_are_not() {
+    use rand::{RngExt, SeedableRng};
+    for (extra_bytes, expected_count) in [([0, 0], 0), ([1, 0], 1), ([0, 1], 1)] {
+        let (mut history, mut rng) = (build_history(&[], &[]), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        (history.header.clients, history.entries) = (200, Vec::new());
+        let mut pairs = Vec::new();
+        for round in 0..20 {
+            for (from, to) in (0..200)
+                .map(|from| (from, (from + 7) % 200))
+                .filter(|(from, _)| rng.random_bool(if from % 5 == 0 { 0.4 } else { 0.1 }))
+            {
+                history.entries.push(Entry::Queued {
+                    round,
+                    id: pairs.len() as u64,
+                    from,
+                    to,
+                    bytes: 1,
+                    sha256: String::new(),
+                });
+                pairs.push((round, from, to));
+            }
+            for client in 0..200 {
+                // The busiest senders have larger uploads in every round, and downloads occur at random.
+                let bytes = 1000 * ((round + client as u64) % 4)
+                    + 50 * u64::from(client % 5 == 0)
+                    + 9000 * u64::from(rng.random_bool(0.05));
+                let has_sent = pairs.iter().any(|&(other, from, _)| (other, from) == (round, client));
+                let has_polled = pairs.iter().any(|&(other, _, to)| (other + 2, to) == (round, client));
+                history.entries.push(Entry::Traffic {
+                    round,
+                    client,
+                    cells_sent: 1,
+                    polls_sent: 6,
+                    bytes_sent: bytes + extra_bytes[0] * u64::from(has_sent),
+                    bytes_received: bytes + extra_bytes[1] * u64::from(has_polled),
+                    receipts_read: 0,
+                });
+            }
+        }
+        let violations = check_history(&history).violations.remove(&Promise::UniformTraffic).unwrap_or_default();
+        assert_eq!(violations.count, expected_count, "{violations:?}");
+    }
+}
+
+#[test]
 fn partition_of_clients_explains_only_their_traffic() {
     for (client, expected) in [(2, vec![]), (1, vec![Promise::UniformTraffic])] {
         let mut history = build_history(&[], &[]);
