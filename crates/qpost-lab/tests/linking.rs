@@ -76,9 +76,9 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     assert!(output.status.success() && report["difference_count"] == 0, "{report:#}");
     assert!(report["group_read_counts"][1].as_u64() > Some(0), "{report:#}");
     let expected_differences = [
-        // The first difference is in a request only if the coalition has that client's gateway.
-        ("polls_by_mail", "request|poll forward"),
-        ("dropped_dummies", "request|relay"),
+        // The first differing request goes to an honest server, which passes it on.
+        ("polls_by_mail", "poll forward"),
+        ("dropped_dummies", "relay"),
         ("content_retries", "poll forward"),
         ("no_shuffle", "positions follow from their slots"),
         ("pair_tag", "tags occur in several entries"),
@@ -95,7 +95,9 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     ];
     for (index, (name, expected)) in expected_differences.into_iter().enumerate() {
         let control = &report["controls"][index];
-        let difference = control["difference"].as_str().unwrap();
-        assert!(control["name"] == name && expected.split('|').any(|text| difference.contains(text)), "{control}");
+        assert!(control["name"] == name && control["difference"].as_str().unwrap().contains(expected), "{control}");
+    }
+    for control in [0, 1].map(|index| &report["controls"][index]) {
+        assert!(control["request_difference"].as_str().is_some_and(|text| text.contains("request")), "{control}");
     }
 }

@@ -53,6 +53,7 @@ pub(super) fn run_attacks(view: &View, trials: &[Trial], is_crossed: &[bool]) ->
         ("share_reconstruction", compare(|margins| margins.reconstruction)),
         ("timing_and_size", classify(|margins| margins.timing.clone())),
         ("intersection", compare(|margins| margins.intersection)),
+        ("column_correlation", compare(|margins| margins.columns)),
         ("unscheduled_polls", compare(|margins| margins.unscheduled_polls)),
         ("published_bodies", compare(|margins| margins.bodies)),
         ("markers", compare(|margins| margins.markers)),

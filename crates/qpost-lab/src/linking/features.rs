@@ -19,6 +19,8 @@ pub(super) struct Features {
     pub reconstruction: f64,
     /// Polls and mailbox arrivals of the recipient after the sender was likely to send.
     pub intersection: f64,
+    /// Polls of the recipient on the column of the sender's cell. A fetch polls every column or none.
+    pub columns: f64,
     /// Polls of the recipient outside its scheduled rounds, after the sender was likely to send.
     pub unscheduled_polls: f64,
     /// Plain encodings of the pair in the published bodies.
@@ -42,6 +44,7 @@ impl Features {
         let scores = [
             self.reconstruction,
             self.intersection,
+            self.columns,
             self.unscheduled_polls,
             self.bodies,
             self.markers,
@@ -55,6 +58,7 @@ impl Features {
     fn add_scaled(&mut self, other: &Self, factor: f64) {
         self.reconstruction += factor * other.reconstruction;
         self.intersection += factor * other.intersection;
+        self.columns += factor * other.columns;
         self.unscheduled_polls += factor * other.unscheduled_polls;
         self.bodies += factor * other.bodies;
         self.markers += factor * other.markers;
@@ -170,7 +174,6 @@ impl<'a> FeatureExtractor<'a> {
                 center_headers(|header, previous| find_window_start(&header).abs_diff(find_window_start(&previous))),
             ],
             arrivals: ArrivalEvidence { markers, exclusion: center_evidence(exclusion) },
-
             volume_residuals: (0..view.volumes[0].len()).map(|index| list_residuals(&expected_counts, index)).collect(),
             reply_residuals: list_residuals(&estimate_real_cells(view, trials, REPLY_PROBABILITY, find_reply_round), 0),
         }
@@ -201,6 +204,8 @@ impl<'a> FeatureExtractor<'a> {
         let has_arrival = view.arrivals[round][recipient].contains(&view.batches[sender]);
         features.intersection = probability * (get_reactions(&self.poll_counts)[POLL_INDEX] + f64::from(has_arrival));
         if let Some(poll_round) = reaction_rounds[POLL_INDEX] {
+            let has_polls = view.fetches[poll_round][recipient].is_some_and(|header| !header.is_mailbox_only);
+            features.columns = probability * f64::from(has_polls);
             let list_fetches = || view.fetches.iter().skip(poll_round).take(2).map(|fetches| fetches[recipient]);
             let poll_count = list_fetches().flatten().filter(|header| !header.is_mailbox_only).count();
             features.unscheduled_polls = probability * f64::from(poll_count > 1);

@@ -114,6 +114,8 @@ pub fn measure_poll_design(options: &PollOptions) -> Result<PollCost> {
 
 #[cfg(test)]
 mod tests {
+    use qpost_protocol::window::PASS_ROUNDS;
+
     use super::*;
 
     #[test]
@@ -135,6 +137,8 @@ mod tests {
             let expected_count = reshared.verified_cell_count;
             assert!(expected_count > 0 && (reshared.long_fetch_count > 0) == (online_fraction < 1.0), "{reshared:?}");
             assert_eq!([secret_points.verified_cell_count, shared_batches.verified_cell_count], [expected_count; 2]);
+            // A fetch with polls serves a whole pass. Secret points cost as much for six polls as for twelve.
+            assert!(secret_points.client_bytes > 2 * (reshared.client_bytes / PASS_ROUNDS), "{secret_points:?}");
             assert!(4 * secret_points.client_bytes > 5 * reshared.client_bytes, "{secret_points:?}");
             assert!(shared_batches.server_sent_bytes > reshared.server_sent_bytes, "{shared_batches:?}");
         }

@@ -32,6 +32,13 @@ pub(super) struct Entry {
     pub route: Option<Route>,
 }
 
+impl Entry {
+    /// Returns whether it has opened values that another server of the coalition has already seen.
+    fn is_opening_copy(&self) -> bool {
+        self.value["value"]["is_copy"] == true
+    }
+}
+
 type Histogram = [u64; BIN_COUNT];
 
 /// The differences between the first of several views and each other one.
@@ -45,6 +52,8 @@ pub(super) struct Comparison {
     /// By field: the differing bytes of the first view, and of the other ones. A broadcast counts once. The first view
     /// counts once per other view, which only lowers the distance that [`find_bias`] accepts for it.
     histograms: BTreeMap<String, [Histogram; 2]>,
+    /// By field: the differing bytes in copies of openings, which `histograms` omits.
+    copy_counts: BTreeMap<String, u64>,
 }
 
 fn parse_byte_string(values: &[Value]) -> Option<Vec<u8>> {
@@ -54,10 +63,12 @@ fn parse_byte_string(values: &[Value]) -> Option<Vec<u8>> {
 
 /// Returns the total variation distance from the uniform distribution, if random bytes would not have it. Their mean
 /// distance is at most 5.7 / sqrt(count), and exceeds that by 4 / sqrt(count) with a probability below 10^-13.
-fn find_bias(histogram: &Histogram) -> Option<f64> {
+///
+/// `copy_count` further bytes repeat those of `histogram`. They lower the limit like independent ones, but not below that bound.
+fn find_bias(histogram: &Histogram, copy_count: u64) -> Option<f64> {
     let count = histogram.iter().sum::<u64>() as f64;
     let distance = histogram.iter().map(|&bin| (bin as f64 / count - 1.0 / BIN_COUNT as f64).abs()).sum::<f64>() / 2.0;
-    (distance > MAX_BIAS + 9.7 / count.sqrt()).then_some(distance)
+    (distance > (MAX_BIAS + 9.7 / (count + copy_count as f64).sqrt()).max(9.7 / count.sqrt())).then_some(distance)
 }
 
 /// Returns the index and both values of each byte that differs.
@@ -99,7 +110,8 @@ impl Comparison {
             previous_entries = entries;
         }
         for (field, histograms) in std::mem::take(&mut comparison.histograms) {
-            match histograms.iter().find_map(find_bias) {
+            let copy_count = comparison.copy_counts.get(&field).copied().unwrap_or(0);
+            match histograms.iter().find_map(|histogram| find_bias(histogram, copy_count)) {
                 Some(distance) => {
                     comparison.add_difference(format!("{field}: the differing bytes are {distance:.2} from uniform"))
                 }
@@ -120,7 +132,10 @@ impl Comparison {
         match left.zip(right).filter(|(left, right)| left.field == right.field) {
             Some((left, right)) => {
                 self.compare_values(&left.field, &left.value, &right.value);
-                if !is_broadcast_copy(previous, current) {
+                if left.is_opening_copy() && left.bytes.len() == right.bytes.len() {
+                    let byte_count = iter_differing_bytes(&left.bytes, &right.bytes).count() as u64;
+                    *self.copy_counts.entry(left.field.clone()).or_default() += byte_count;
+                } else if !is_broadcast_copy(previous, current) {
                     self.compare_bytes(&left.field, &left.bytes, &right.bytes);
                 }
             }
@@ -236,6 +251,23 @@ mod tests {
         for (name, Comparison { differences, .. }) in comparisons {
             assert!(differences.len() == 1 && differences[0].ends_with("from uniform"), "{name}: {differences:?}");
         }
+    }
+
+    #[test]
+    fn copies_of_an_opening_reveal_a_bias_that_one_receiver_would_not_and_none_in_uniform_bytes() {
+        let count_biases = |byte_limit: u8, byte_count: usize, receiver_count: usize| {
+            let create_view = |seed| {
+                let mut rng = ChaCha8Rng::seed_from_u64(seed);
+                let bytes = Vec::from_iter((0..byte_count).map(|_| rng.random_range(0..byte_limit)));
+                (0..receiver_count).map(move |index| {
+                    let value = json!({"value": {"is_copy": index > 0}});
+                    Entry { field: "test".into(), value, bytes: bytes.clone(), route: None }
+                })
+            };
+            Comparison::from_views(vec![create_view(0), create_view(1)]).difference_count
+        };
+        assert_eq!([count_biases(114, 10_000, 1), count_biases(114, 10_000, 11)], [0, 1]);
+        assert_eq!([100, 1000, 10_000].map(|byte_count| count_biases(128, byte_count, 11)), [0; 3]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use qpost_client::lab::Weakness as ClientWeakness;
 use serde::Serialize;
 
-use self::comparison::Comparison;
+use self::comparison::{Comparison, Entry};
 use self::recorder::record_view;
 use self::scenario::{Mail, Scenario};
 use crate::node::instrumentation::Weakness;
@@ -71,6 +71,8 @@ pub struct ControlResult {
     pub is_detected: bool,
     /// The first difference.
     pub difference: Option<String>,
+    /// The first among the clients' requests to the coalition.
+    pub request_difference: Option<String>,
 }
 
 /// The outcome of [`run_view_test`].
@@ -92,19 +94,26 @@ pub struct ViewReport {
     pub controls: Vec<ControlResult>,
 }
 
-/// Runs `scenario` with each of `mails` side by side, and compares the first view with the others.
+/// Runs `scenario` with each of `mails` side by side, and compares the first view with the others. With a `weakness`, it also
+/// returns the first difference among their requests.
 fn compare_runs(
     scenario: &Scenario,
     mails: &[Mail],
     weakness: Option<Weakness>,
-) -> Result<(Comparison, Vec<(usize, usize)>)> {
+) -> Result<(Comparison, Option<String>, Vec<(usize, usize)>)> {
     std::thread::scope(|scope| {
         let start_run = |&mail| {
             let (sender, receiver) = sync_channel(ENTRY_QUEUE_LENGTH);
             (spawn_simulation_thread(scope, move || record_view(scenario, mail, weakness, sender)), receiver)
         };
         let (threads, receivers): (Vec<_>, Vec<_>) = mails.iter().map(start_run).unzip();
-        let mut comparison = Comparison::from_views(receivers.into_iter().map(IntoIterator::into_iter).collect());
+        let mut requests = vec![Vec::new(); mails.len()];
+        let views = receivers.into_iter().zip(&mut requests).map(|(receiver, requests)| {
+            let is_kept = move |entry: &&Entry| weakness.is_some() && entry.field == "request";
+            receiver.into_iter().inspect(move |entry| requests.extend(Some(entry).filter(is_kept).cloned()))
+        });
+        let mut comparison = Comparison::from_views(views.collect());
+        let request_comparison = Comparison::from_views(requests.into_iter().map(Vec::into_iter).collect());
         let mut read_counts = Vec::new();
         for (thread, mail) in threads.into_iter().zip(mails) {
             let result = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
@@ -114,7 +123,7 @@ fn compare_runs(
             comparison.difference_count += summary.faults.len();
             comparison.differences.splice(..0, summary.faults);
         }
-        Ok((comparison, read_counts))
+        Ok((comparison, request_comparison.differences.into_iter().next(), read_counts))
     })
 }
 
@@ -124,12 +133,18 @@ pub fn run_view_test(&ViewOptions { servers, clients, rounds, seed, healthy }: &
     let control_scenario = &Scenario::generate_events(CONTROL_SIZES, seed, false, true)?;
     std::thread::scope(|scope| {
         let run_control = move |weakness: Weakness| {
-            let (comparison, _) = compare_runs(control_scenario, &[Mail::None, Mail::Heavy], Some(weakness))?;
+            let (comparison, request_difference, _) =
+                compare_runs(control_scenario, &[Mail::None, Mail::Heavy], Some(weakness))?;
             let difference = comparison.differences.into_iter().next();
-            Ok(ControlResult { name: weakness.get_name(), is_detected: difference.is_some(), difference })
+            Ok(ControlResult {
+                name: weakness.get_name(),
+                is_detected: difference.is_some(),
+                difference,
+                request_difference,
+            })
         };
         let threads = CONTROLS.map(|weakness| scope.spawn(move || run_control(weakness)));
-        let (comparison, read_counts) = compare_runs(&scenario, &[Mail::None, Mail::Light, Mail::Heavy], None)?;
+        let (comparison, _, read_counts) = compare_runs(&scenario, &[Mail::None, Mail::Light, Mail::Heavy], None)?;
         let controls = threads.map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         let (read_counts, group_read_counts) = read_counts.into_iter().unzip();
         Ok(ViewReport {

@@ -106,10 +106,7 @@ impl Interceptor for Recorder {
             let bytes = encode_values(values);
             let key = hash_value("view opening", &(label, step, &bytes));
             let is_first = *self.run.first_receivers.lock().entry(key).or_insert(self.server) == self.server;
-            (
-                json!({"length": values.len(), "zeros": format_zero_indices(values)}),
-                if is_first { bytes } else { Vec::new() },
-            )
+            (json!({"is_copy": !is_first, "zeros": format_zero_indices(values)}), bytes)
         });
         self.run.table.lock().opened_values.extend(values);
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use qpost_lab::history::{Entry, History};
 use qpost_lab::simulate::{ReadTrace, TracedCell, TracedFetch};
-use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::reply::get_partner_column;
 
 /// The replies to one fetch that the injected fault may alter or withhold.
@@ -56,20 +56,9 @@ fn compute_deadline(trace: &ReadTrace, target: &TracedCell, get_fault: impl Fn(&
             !columns[index].cells.is_empty()
                 || unknown_cells.clone().any(|cell| cell.column == index && cell.round < fetch.round)
         });
-        // Among over six cells, a poll may give way to a partner whose sender has fewer.
-        let get_class = |cell: &&TracedCell| {
-            let is_counted =
-                |other: &&TracedCell| (other.from, other.to) == (cell.from, cell.to) && other.round < fetch.round;
-            trace.cells.iter().filter(is_counted).count().ilog2()
-        };
-        let classes = columns.each_ref().map(|column| column.cells.iter().map(get_class).min());
-        let has_large_backlog = columns.iter().map(|column| column.cells.len()).sum::<usize>() > FETCH_CELLS;
         for (index, column) in columns.iter_mut().enumerate().filter(|_| has_polls) {
             let has_partner = is_real[get_partner_column(index)];
-            let is_outclassed = has_large_backlog
-                && classes[get_partner_column(index)].is_some_and(|class| Some(class) < classes[index]);
-            let cells =
-                column.apply_poll(fault.affects_polls || is_outclassed || (has_partner && !fetch.has_second_part));
+            let cells = column.apply_poll(fault.affects_polls || (has_partner && !fetch.has_second_part));
             if cells.iter().any(|cell| (cell.round, cell.from) == (target.round, target.from)) {
                 return round + u64::from(has_partner);
             }
@@ -81,7 +70,8 @@ fn compute_deadline(trace: &ReadTrace, target: &TracedCell, get_fault: impl Fn(&
     round
 }
 
-/// Asserts that each message is published from the round in which it was queued, and read no later than the model reads it.
+/// Asserts that each message is published from the round in which it was queued, and read when the model reads it. After a
+/// possible fault it may be read earlier.
 pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl Fn(&TracedFetch) -> FetchFault) {
     for entry in &history.entries {
         let &Entry::Queued { round, from, to, sha256: ref expected_hash, .. } = entry else { continue };
@@ -89,16 +79,18 @@ pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl
         let cell = cell.unwrap_or_else(|| panic!("{entry:?} has no published cell"));
         // The ratchet decrypts a sender's cells in order, including its receipts and resends.
         let sender_cells = trace.cells.iter().filter(|cell| (cell.from, cell.to) == (from, to) && cell.round <= round);
-        // The first may follow a restore, so it also waits for the earlier cells, whose senders are unknown until they are read.
-        let first_round = sender_cells.clone().map(|cell| cell.round).min();
-        let earlier_cells = trace.cells.iter().filter(|cell| cell.to == to && Some(cell.round) < first_round);
-        let required_cells = sender_cells.chain(earlier_cells);
-        let deadline = required_cells.map(|cell| compute_deadline(trace, cell, &get_fault)).fold(0, u64::max);
+        let deadline = sender_cells.map(|cell| compute_deadline(trace, cell, &get_fault)).fold(0, u64::max);
         let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
         let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
+        // Without a fault the model is exact, so a second part costs only the cells that need it.
+        let has_fault =
+            trace.fetches.iter().filter(|fetch| fetch.client == to && fetch.round < deadline).any(|fetch| {
+                let FetchFault { affects_mailbox, affects_polls } = get_fault(fetch);
+                affects_mailbox || affects_polls
+            });
         assert!(
-            read_round.is_some_and(|round| round <= deadline),
-            "{cell:?}: read_round is {read_round:?}, expected at most {deadline}, with the cells {:?} and the fetches {:?}",
+            read_round.is_some_and(|round| round == deadline || (round < deadline && has_fault)),
+            "{cell:?}: read_round is {read_round:?}, expected {deadline}, with the cells {:?} and the fetches {:?}",
             Vec::from_iter(trace.cells.iter().filter(|cell| cell.to == to)),
             Vec::from_iter(trace.fetches.iter().filter(|fetch| fetch.client == to))
         );

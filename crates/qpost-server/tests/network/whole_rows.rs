@@ -83,13 +83,15 @@ fn list_rounds(widths: &Widths, width: FetchWidth) -> Vec<Round> {
 #[test]
 fn healthy_network_answers_whole_rows_and_half_ones_after_the_crash_of_a_fifth() {
     let (mut cluster, widths) = start_network(|_| Withholder(&[]));
-    // The later phase reads in the middle of the fourth round. The crash below fails one more.
-    cluster.assert_all_read(4);
+    // Client 1 has the later phase, and polls exactly one round after client 0.
+    cluster.run_rounds(3);
+    assert_eq!(Vec::from_iter(cluster.clients.iter().map(|(_, log)| log.lock().read_texts.len())), [1, 0]);
+    cluster.assert_all_read(1);
     assert_eq!(list_rounds(&widths, FetchWidth::Half), [0; 0]);
     assert!(list_rounds(&widths, FetchWidth::Whole).len() >= 3, "widths is {widths:?}");
     cluster.crash_servers(60..SERVER_COUNT.into());
     cluster.send_text(0, 1);
-    cluster.assert_all_read(5);
+    cluster.assert_all_read(4);
     assert!(!list_rounds(&widths, FetchWidth::Half).is_empty(), "widths is {widths:?}");
 }
 
