@@ -25,8 +25,8 @@ struct Cohort {
     ranks: Vec<(usize, f64)>,
 }
 
-/// Returns the cohorts, ranked by the bytes that `select_bytes` takes from those sent and received.
-fn list_cohorts(history: &History, presence: &Presence, select_bytes: fn([u64; 2]) -> u64) -> Vec<Cohort> {
+/// Returns the cohorts, ranked by the sent bytes if `direction` is 0, and by the received ones if it is 1.
+fn list_cohorts(history: &History, presence: &Presence, direction: usize) -> Vec<Cohort> {
     let mut samples = BTreeMap::<_, Vec<_>>::new();
     for entry in &history.entries {
         if let &Entry::Traffic { round, client, bytes_sent, bytes_received, .. } = entry
@@ -34,7 +34,7 @@ fn list_cohorts(history: &History, presence: &Presence, select_bytes: fn([u64; 2
             && (round.saturating_sub(MIN_ONLINE_ROUNDS)..=round)
                 .all(|other| presence.is_online_throughout(client, other))
         {
-            let sample = (select_bytes([bytes_sent, bytes_received]), client);
+            let sample = ([bytes_sent, bytes_received][direction], client);
             samples.entry((round, client as u64 % ALL_SUMS_PERIOD)).or_default().push(sample);
         }
     }
@@ -76,9 +76,8 @@ pub(super) fn check_bytes(history: &History, presence: &Presence, verdict: &mut 
             recipients.insert((round, to));
         }
     }
-    let directions: [(_, fn([u64; 2]) -> u64); 2] = [("send", |bytes| bytes[0]), ("receive", |bytes| bytes[1])];
-    for (verb, select_bytes) in directions {
-        let cohorts = list_cohorts(history, presence, select_bytes);
+    for (direction, verb) in ["send", "receive"].into_iter().enumerate() {
+        let cohorts = list_cohorts(history, presence, direction);
         for (role, events) in [("senders", &senders), ("recipients", &recipients)] {
             for delay in 0..MAX_READ_ROUNDS {
                 let has_mail = |round: u64, client| round >= delay && events.contains(&(round - delay, client));

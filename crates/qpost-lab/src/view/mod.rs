@@ -94,13 +94,16 @@ pub struct ViewReport {
     pub controls: Vec<ControlResult>,
 }
 
+/// The messages and the texts to groups that the clients of one run have read.
+type ReadCounts = (usize, usize);
+
 /// Runs `scenario` with each of `mails` side by side, and compares the first view with the others. With a `weakness`, it also
 /// returns the first difference among their requests.
 fn compare_runs(
     scenario: &Scenario,
     mails: &[Mail],
     weakness: Option<Weakness>,
-) -> Result<(Comparison, Option<String>, Vec<(usize, usize)>)> {
+) -> Result<(Comparison, Option<String>, Vec<ReadCounts>)> {
     std::thread::scope(|scope| {
         let start_run = |&mail| {
             let (sender, receiver) = sync_channel(ENTRY_QUEUE_LENGTH);
