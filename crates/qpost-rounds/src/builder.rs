@@ -49,6 +49,7 @@ pub struct Plan {
     pub fetch: FetchPlan,
     /// Whether the following rounds should use the next committee.
     pub needs_other_committee: bool,
+    pub committed_directory_length: u32,
     pub committed_revoked_count: u32,
     /// See [`Builder::revocation_check_millis`].
     pub revocation_check_millis: Option<u64>,
@@ -106,7 +107,9 @@ pub struct Builder {
     pub(crate) state: RequestState,
     /// The latest submission of each mailbox that is planned and not built, unless its reservation has failed.
     reservations: BTreeMap<ClientId, SubmissionId>,
-    /// The revocations that the latest authentic mailbox reply counts. An entry committee cannot conceal these.
+    /// The admissions that the latest authentic mailbox reply counts. An entry committee cannot conceal these.
+    committed_directory_length: u32,
+    /// Its revocations.
     committed_revoked_count: u32,
     /// The time of that reply's fetch, unless its commit was old. The next plan takes it.
     revocation_check_millis: Option<u64>,
@@ -199,6 +202,7 @@ impl Builder {
             inputs,
             canary_index: canary.flatten().map(|canary| canary.pair_index),
             fetch: FetchPlan { scans, rows, lineage: self.state.row_writers.get_lineage(), first_dense_row },
+            committed_directory_length: self.committed_directory_length,
             committed_revoked_count: self.committed_revoked_count,
             revocation_check_millis: self.revocation_check_millis.take(),
             needs_other_committee,
@@ -261,6 +265,7 @@ impl Builder {
         let sums = fetch.secrets.open_mailbox(&fetch.view.epoch, &fetch.view.keys[&id.client], reply);
         if sums.is_some() {
             self.state.follow_lineage(&fetch.view.epoch).then_some(())?;
+            self.committed_directory_length = format.directory_length;
             self.committed_revoked_count = format.revoked_count;
             let is_current = format.commit_round.saturating_add(1) >= id.round;
             self.revocation_check_millis = is_current.then_some(fetch.built_unix_millis);

@@ -74,7 +74,9 @@ struct RoundLoop {
     unavailable_round_count: u64,
     /// The nonce of this round's submission, real or dummy. The worker stores its cell identifier before the sharing exists.
     nonce: Nonce,
-    /// The lower bound of a status's `revoked_count`.
+    /// The lower bound of a status's `directory_length`.
+    committed_directory_length: u32,
+    /// That of its `revoked_count`.
     committed_revoked_count: u32,
     needs_other_committee: bool,
     acknowledgements: Option<AcknowledgementSet>,
@@ -135,6 +137,7 @@ pub async fn run_rounds(
         committee_index,
         nonce: Nonce::default(),
         needs_other_committee: false,
+        committed_directory_length: 0,
         committed_revoked_count: 0,
         acknowledgements,
         unreported_saved_round: None,
@@ -430,6 +433,7 @@ impl RoundLoop {
             self.session.set_clock_offset(offset);
         }
         let mut status = acknowledgements.find_status()?;
+        status.directory_length = status.directory_length.max(self.committed_directory_length);
         status.revoked_count = status.revoked_count.max(self.committed_revoked_count);
         self.latest_status = Some((acknowledgements.round, status));
         self.clock_error_millis = acknowledgements.find_clock_error();
@@ -484,6 +488,7 @@ impl RoundLoop {
             plan: plan.fetch.clone(),
             slot: slot.create_writer(),
         });
+        self.committed_directory_length = plan.committed_directory_length;
         self.committed_revoked_count = plan.committed_revoked_count;
         if plan.revocation_check_millis.is_some() {
             *self.session.shared.revocation_check_millis.lock() = plan.revocation_check_millis;

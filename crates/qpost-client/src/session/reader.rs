@@ -178,7 +178,7 @@ impl Reader {
             return Ok(());
         }
         let directory = self.files.open_directory()?;
-        if directory.get_length() >= self.get_directory_length() {
+        if directory.get_length() >= self.get_directory_length() && !self.is_directory_stale()? {
             // The directory can have the identifier of a refused mailbox for another client.
             let admissions = directory.list_extra_mailboxes(self.secret.get_id())?;
             let refused_ids =
@@ -220,7 +220,7 @@ impl Reader {
             return Ok(());
         }
         let directory = self.files.open_directory()?;
-        if !directory.is_partial() && count_ledger_admissions(&self.files, &directory)? < self.get_directory_length() {
+        if !directory.is_partial() && self.is_directory_stale()? {
             return Ok(());
         }
         for cell in cells {
@@ -331,10 +331,11 @@ impl Reader {
         self.read_messages(records, view, id.round)
     }
 
-    /// Returns whether the directory may lack admissions that the ledger has.
+    /// Returns whether the directory may lack the sender of a delivered cell. Only an authentic mailbox reply decides that,
+    /// because an entry committee can state any length.
     fn is_directory_stale(&self) -> Result<bool> {
         let length = count_ledger_admissions(&self.files, &self.files.open_directory()?)?;
-        Ok(self.status.is_none_or(|status| length < status.directory_length as usize))
+        Ok(self.latest_reading.is_none_or(|reading| length < reading.directory_length))
     }
 
     /// Searches the `pages` that `fetch` has returned. They stay unread while the directory lacks some senders.
@@ -425,7 +426,7 @@ impl Reader {
         let directory = self.files.open_directory()?;
         let namesakes = directory.list_namesake_ids(cell.claimed_sender);
         if mailbox.is_some_and(|mailbox| !namesakes.contains(mailbox)) && self.is_directory_stale()? {
-            return Ok(if directory.is_partial() { CellVerdict::UnknownMailbox } else { CellVerdict::Invalid });
+            return Ok(CellVerdict::UnknownMailbox);
         }
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         // The shuffle orders the cells of one commit at random, so a predecessor can be in a later row.

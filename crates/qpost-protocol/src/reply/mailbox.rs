@@ -49,7 +49,9 @@ pub struct MailboxFormat {
     pub sum_set: SumSet,
     /// The lines of the sender table at that commit.
     pub table: TableExtent,
-    /// The number of revoked clients at that commit, which an entry committee could conceal.
+    /// The number of admitted mailboxes at that commit, which an entry committee could understate.
+    pub directory_length: u32,
+    /// The number of revoked clients at that commit, which it could conceal.
     pub revoked_count: u32,
     /// The lineage of that commit.
     pub lineage: Lineage,

@@ -21,6 +21,7 @@ fn create_mailbox_format() -> MailboxFormat {
         lanes: 3,
         sum_set: SumSet::All,
         table: Default::default(),
+        directory_length: 0,
         revoked_count: 0,
         lineage: 0,
     }

@@ -48,6 +48,8 @@ pub struct Commits {
     pub threshold: usize,
     /// The key holders that have reported the loss of their disks since the latest commit.
     pub wiped_servers: ServerSet,
+    /// The number of admitted mailboxes at the latest commit.
+    pub directory_length: u32,
     /// The number of revoked clients at the latest commit.
     pub revoked_count: u32,
     /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
@@ -138,6 +140,7 @@ impl LedgerState {
         self.commits.narrow_commit_count = self.count_narrow_commits(action);
         let commits = &mut self.commits;
         (commits.threshold, commits.wiped_servers) = (self.threshold, ServerSet::default());
+        commits.directory_length = self.directory.get_length() as u32;
         commits.revoked_count = self.revocations.client_orders.len() as u32;
         (commits.body_layout, commits.row_senders) = (Some(result.body_layout), result.row_senders.clone());
         commits.preparation_serial = commits.preparation_serial.max(result.preparation_serial);

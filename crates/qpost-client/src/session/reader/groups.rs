@@ -33,6 +33,7 @@ pub struct LatestReading {
     commit_round: Round,
     row_count: u64,
     table: TableExtent,
+    pub(super) directory_length: usize,
 }
 
 impl Reader {
@@ -60,6 +61,7 @@ impl Reader {
             commit_round: format.commit_round,
             row_count: format.version,
             table: format.table,
+            directory_length: format.directory_length as usize,
         };
         let is_repeated = |old: LatestReading| {
             latest.row_count < old.row_count || (latest.round, latest.row_count) == (old.round, old.row_count)

@@ -87,6 +87,7 @@ impl<'a> OpenedFetch<'a> {
             lanes: 1,
             sum_set,
             table: TableExtent { line_count, first_mailbox_line, sender_count: SENDER_COUNT, ..TableExtent::default() },
+            directory_length: servers.directory.len() as u32,
             revoked_count: servers.revoked.len() as u32,
             lineage: servers.ancestry.lineage,
         };

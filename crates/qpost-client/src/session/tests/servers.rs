@@ -112,6 +112,8 @@ pub struct Servers {
     pub expects_repeats: bool,
     /// The clients that servers report as revoked, under their own signatures, instead of `revoked`.
     pub forged_revoked: Option<ClientSet>,
+    /// The `directory_length` of every status.
+    pub forged_directory_length: Option<u32>,
     /// The clients that each server reports as revoked by an online key, instead of `revoked`. With `None` it refuses.
     pub online_revoked: BTreeMap<ServerId, Option<ClientSet>>,
     pub faults: BTreeMap<Round, Fault>,
@@ -280,6 +282,7 @@ impl Servers {
             client_orders: Vec::new(),
             forged_directory: None,
             forged_revoked: None,
+            forged_directory_length: None,
             online_revoked: BTreeMap::new(),
             page_length: 2,
             page_delay: Duration::ZERO,
@@ -362,7 +365,7 @@ impl Servers {
             first_row: self.claimed_first_row,
             row_count: self.rows.len() as u64,
             retention_rounds: self.get_parameters().retention_rounds,
-            directory_length: self.directory.len() as u32,
+            directory_length: self.forged_directory_length.unwrap_or(self.directory.len() as u32),
             revoked_count: (self.forged_revoked.as_ref().unwrap_or(&self.revoked).len()
                 + self.revoked_targets.len()
                 + self.client_orders.len()) as u32,

@@ -260,6 +260,7 @@ fn import_commits(old: &V3State) -> Commits {
         coin: old.coin,
         threshold: old.committed_threshold,
         wiped_servers: Default::default(),
+        directory_length: old.directory.admissions.len() as u32,
         revoked_count: old.activation.committed_revoked_count,
         body_layout: old.extension.body_layout.map(|layout| BodyLayout {
             block_count: layout.block_count,

@@ -32,6 +32,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         lanes: layout.lanes,
         sum_set: layout.sum_set,
         table: mailboxes.table,
+        directory_length: mailboxes.directory_length,
         revoked_count: mailboxes.revoked_count,
         lineage: mailboxes.lineage,
     };
