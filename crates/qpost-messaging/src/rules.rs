@@ -110,6 +110,8 @@ pub enum Rule {
     LowerFloorAfterRollback,
     /// A newcomer counts no earlier message as missing.
     OmitGapOfNewcomer,
+    /// A deleted text to a group that is not delivered holds back the later ones.
+    AwaitFloorCell,
     /// Each Olm message lists its sender's backup keys.
     AnnounceInMessage,
     /// So does each session request.

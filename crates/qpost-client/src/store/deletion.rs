@@ -63,7 +63,7 @@ impl Transaction<'_> {
     fn delete_entries(&mut self, peer: ClientId, entries: &[TimelineEntry], includes_received: bool) -> Result<()> {
         let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(TimelineEntry::get_outbox_id));
         let highest_id = self.update_peer(peer, |records, peer| {
-            records.detach_messages(peer, |id| outbox_ids.contains(&id));
+            records.detach_messages(peer, |id| outbox_ids.contains(&id))?;
             records.remove_entries(peer, entries).map(|()| peer.conversation.incoming.get_highest_id().0)
         })?;
         if !includes_received {
@@ -81,11 +81,20 @@ impl Transaction<'_> {
         peer.contact.id != self.mailbox_ids[0] && !crate::is_group_id(peer.contact.id) && !peer.state.is_blocked
     }
 
-    fn detach_messages(&self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) {
+    /// A text to a group keeps its state without its sealed form, because a floor cell replaces each of its resends.
+    fn detach_messages(&mut self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) -> Result<()> {
+        if crate::is_group_id(peer.contact.id) {
+            for message in peer.conversation.outgoing.list_progress() {
+                if message.outbox_id.is_some_and(&is_deleted) {
+                    self.remove_sealed_message(peer.contact.id, message.id)?;
+                }
+            }
+        }
         peer.conversation.outgoing.handle_deletion(is_deleted);
-        if !self.keeps_deleted_messages(peer) {
+        if !self.keeps_deleted_messages(peer) && !crate::is_group_id(peer.contact.id) {
             peer.conversation.outgoing.abandon_deleted_messages();
         }
+        Ok(())
     }
 
     /// Stops sending the unsent message `id` and its file, or returns what that requires. A saved caption still arrives.
@@ -96,7 +105,7 @@ impl Transaction<'_> {
         includes_successors: bool,
     ) -> Result<Result<Cancellation, CancelScope>> {
         let result = if self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent()) {
-            self.detach_messages(peer, |other_id| other_id == id);
+            self.detach_messages(peer, |other_id| other_id == id)?;
             Ok(Cancellation { outbox_ids: vec![id], may_arrive: true })
         } else {
             peer.conversation.outgoing.handle_cancellation(id, includes_successors)

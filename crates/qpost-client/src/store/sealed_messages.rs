@@ -58,11 +58,11 @@ impl Transaction<'_> {
         self.store_encapsulated_keys(recipient.id, &[(id, sealed.encapsulated_key)].into()).map(|()| sealed)
     }
 
-    /// Returns the messages of the next cell to `peer`. One without a usable sealed form is sealed again from its text, or is
-    /// abandoned if that is deleted.
-    pub(super) fn load_next_messages(&mut self, peer: &mut Peer) -> Result<BTreeMap<MessageId, SealedMessage>> {
+    /// Returns the messages of the next cell to `peer`, up to `last_id`. One without a usable sealed form is sealed again from its
+    /// text, or is abandoned if that is deleted.
+    pub(super) fn load_next_messages(&mut self, peer: &mut Peer, last_id: MessageId) -> Result<BTreeMap<MessageId, SealedMessage>> {
         let (mut messages, outgoing) = (BTreeMap::new(), &mut peer.conversation.outgoing);
-        while let Some((id, outbox_id)) = outgoing.poll_required_message(&messages) {
+        while let Some((id, outbox_id)) = outgoing.poll_required_message(&messages).filter(|&(id, _)| id <= last_id) {
             let sealed = match (self.find_sealed_message(&peer.contact, id)?, outbox_id) {
                 (Some(sealed), _) => sealed,
                 (None, Some(outbox_id)) => {
@@ -98,9 +98,14 @@ impl Transaction<'_> {
         for message in removed {
             let key = (peer.0.into(), message.id.0, 0);
             needs_rotation |= message.outbox_id.is_none() && self.get_unless_damaged(ENCAPSULATED_KEYS, key)?.is_some();
-            self.remove(CIPHERTEXTS, key)?;
-            self.remove(ENCAPSULATED_KEYS, key)?;
+            self.remove_sealed_message(peer, message.id)?;
         }
         if needs_rotation { self.erase_sent_texts(peer) } else { Ok(()) }
+    }
+
+    /// The caller then erases the text key of `peer`.
+    pub(super) fn remove_sealed_message(&mut self, peer: ClientId, id: MessageId) -> Result<()> {
+        self.remove(CIPHERTEXTS, (peer.0.into(), id.0, 0))?;
+        self.remove(ENCAPSULATED_KEYS, (peer.0.into(), id.0, 0))
     }
 }

@@ -3,7 +3,7 @@
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::messages::files::EncryptedFile;
-use qpost_messaging::messages::{CompressedContent, IdleScope, Transition, TransitionKind};
+use qpost_messaging::messages::{CompressedContent, IdleScope, MessageId, Transition, TransitionKind};
 use qpost_messaging::{CellOutcome, SubmittedPayload};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -158,7 +158,7 @@ impl Transaction<'_> {
     ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
         self.record_withdrawal_submission(id, submission)?;
         self.update_peer_in_scope(id, IdleScope::Neighbors(Vec::new()), |records, peer| {
-            let sealed_messages = records.load_next_messages(peer)?;
+            let sealed_messages = records.load_next_messages(peer, MessageId(u64::MAX))?;
             let chunk = records.load_next_chunk(peer)?;
             let payload = peer.conversation.poll_payload_with_chunk(submission, &sealed_messages, chunk);
             let submitted_payload =

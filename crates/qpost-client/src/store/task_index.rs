@@ -92,11 +92,11 @@ impl Peer {
         let needs_scan = !files.outgoing.is_empty()
             || outgoing.is_backing_off()
             || messages.iter().any(|message| message.outbox_id.is_none());
+        let has_receipts = !is_group_id(self.contact.id);
         let tasks = [
             (Task::SendPart, first_queued.map(|message| message.outbox_id.unwrap_or(0))),
-            // A group sends no receipts.
-            (Task::CheckTimeouts, outgoing.find_timeout_start().filter(|_| !is_group_id(self.contact.id))),
-            (Task::ScanOutbox, needs_scan.then_some(0)),
+            (Task::CheckTimeouts, outgoing.find_timeout_start().filter(|_| has_receipts)),
+            (Task::ScanOutbox, (needs_scan && has_receipts).then_some(0)),
             (Task::CheckGaps, (incoming.has_messages() || files.incoming.needs_poll()).then_some(0)),
             (
                 Task::AwaitDelivery,

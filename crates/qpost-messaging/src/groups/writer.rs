@@ -173,6 +173,7 @@ impl Group {
             });
             self.writer.epoch = Some((number, EpochStart { previous_epoch, sequence }));
         }
+        let last_id = last_id.min(outgoing.find_last_sendable_id()?);
         self.writer.epoch.map(|(_, start)| WritePermit { key, start, last_id })
     }
 }

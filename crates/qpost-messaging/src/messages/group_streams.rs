@@ -15,6 +15,10 @@ impl UnconfirmedMessage {
     fn is_expired(&self, first_row: u64) -> bool {
         self.reported_stage == Stage::Delivered && !self.parts.iter().any(|part| part.may_be_lost(first_row))
     }
+
+    fn is_deleted_and_queued(&self) -> bool {
+        self.outbox_id.is_none() && self.is_queued()
+    }
 }
 
 impl Outgoing {
@@ -48,20 +52,45 @@ impl Outgoing {
         Some(sequence)
     }
 
-    /// Returns the payload of a group's cell, with as many of the first queued parts of `sealed_messages` as fit.
+    fn find_first_undelivered(&self) -> Option<(&MessageId, &UnconfirmedMessage)> {
+        self.messages.iter().find(|(_, message)| message.get_stage() < Stage::Delivered)
+    }
+
+    /// Returns whether the next cell of a group only raises the floor, instead of resending a deleted message.
+    pub fn is_floor_cell_due(&self) -> bool {
+        self.find_first_undelivered().is_some_and(|(_, message)| message.is_deleted_and_queued())
+    }
+
+    /// Returns a bound on the messages that may leave, or `None` if no queued one may. A deleted message that is not delivered holds
+    /// back the later ones, whose lower floors would otherwise replace that of its floor cell.
+    pub(crate) fn find_last_sendable_id(&self) -> Option<MessageId> {
+        let is_holding =
+            |message: &UnconfirmedMessage| message.outbox_id.is_none() && message.get_stage() < Stage::Delivered;
+        match self.messages.iter().find(|(_, message)| is_holding(message) && is_rule_enabled!(AwaitFloorCell)) {
+            None => Some(MessageId(u64::MAX)),
+            Some((&id, _)) if self.is_floor_cell_due() => Some(id),
+            Some((&id, _)) => self.find_first_queued_id().filter(|&first| first < id).map(|_| MessageId(id.0 - 1)),
+        }
+    }
+
+    /// Returns the payload of a group's cell, with as many of the first queued parts of `sealed_messages` as fit. A floor cell
+    /// has none, and its outcome counts for the deleted messages that its floor passes.
     pub fn poll_group_payload(
         &mut self,
         submission: SubmissionId,
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
     ) -> Payload {
-        let undelivered = self.messages.iter().find(|(_, message)| message.reported_stage < Stage::Delivered);
-        let floor = undelivered.map_or(self.highest_id, |(&id, _)| id);
-        Payload {
-            round: submission.round,
-            floor,
-            parts: self.poll_parts(submission, sealed_messages),
-            ..Payload::default()
+        let is_floor_cell = self.is_floor_cell_due();
+        let mut floor = MessageId(self.highest_id.0.saturating_add(1));
+        for (&id, message) in self.messages.iter_mut().filter(|(_, message)| message.get_stage() < Stage::Delivered) {
+            if !message.is_deleted_and_queued() {
+                floor = id;
+                break;
+            }
+            message.parts.fill(Transmission::Submitted(submission));
         }
+        let parts = if is_floor_cell { Vec::new() } else { self.poll_parts(submission, sealed_messages) };
+        Payload { round: submission.round, floor, parts, ..Payload::default() }
     }
 
     /// Returns whether the cells of the oldest message precede `first_row`, so that no restart can lose them.
@@ -96,12 +125,15 @@ impl Incoming {
         }
         self.position.next_sequence = self.position.next_sequence.max(first_sequence.unwrap_or(0));
         self.handle_floor(&payload, true, arrival);
+        // A writer does not resend a predecessor that has expired unread, so an absence must not delay the timeout.
+        let arrival = Arrival { round: arrival.round.min(payload.round), ..arrival };
         Ok(self.handle_payload(payload, arrival, &history, &mut Receipts::default()))
     }
 
-    /// Waits for the predecessors that a restart may have lost, which their writer resends.
-    pub fn handle_group_rollback(&mut self) {
-        if is_rule_enabled!(LowerFloorAfterRollback) {
+    /// Waits for the predecessors that a restart may have lost, if it has lost the cell that stated the floor. The writer resends
+    /// them and that cell.
+    pub fn handle_group_rollback(&mut self, first_lost_row: u64) {
+        if self.floor.row >= first_lost_row && is_rule_enabled!(LowerFloorAfterRollback) {
             self.floor.id = MessageId::default();
         }
     }

@@ -109,10 +109,10 @@ impl Transaction<'_> {
     }
 
     /// Lets each writer's messages wait for the predecessors that a restart may have lost.
-    pub(in crate::store) fn lower_group_floors(&mut self) -> Result<()> {
+    pub(in crate::store) fn lower_group_floors(&mut self, first_lost_row: u64) -> Result<()> {
         for (group, writer, _) in self.tables.list_keys(STREAMS)? {
             self.update_stream((ClientId(group as u32), ClientId(writer as u32)), |_, incoming| {
-                incoming.handle_group_rollback();
+                incoming.handle_group_rollback(first_lost_row);
                 Ok(Vec::new())
             })?;
         }

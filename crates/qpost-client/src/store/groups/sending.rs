@@ -1,5 +1,7 @@
 //! This client's texts to its groups.
 
+use std::collections::BTreeMap;
+
 use qpost_messaging::SubmittedPayload;
 use qpost_messaging::groups::{CellContent, Group, OwnerCells, WritePermit};
 use qpost_messaging::messages::IdleScope;
@@ -51,9 +53,11 @@ impl Transaction<'_> {
         permit: &WritePermit,
         submission: SubmissionId,
     ) -> Result<Option<(CellContent, SubmittedPayload)>> {
-        self.update_peer_in_scope(id, IdleScope::Neighbors(Vec::new()), |records, peer| {
-            let mut sealed_messages = records.load_next_messages(peer)?;
-            sealed_messages.retain(|&id, _| id <= permit.last_id);
+        let is_floor_cell = self.get_peer(id)?.conversation.outgoing.is_floor_cell_due();
+        let scope = if is_floor_cell { IdleScope::All } else { IdleScope::Neighbors(Vec::new()) };
+        self.update_peer_in_scope(id, scope, |records, peer| {
+            let sealed_messages =
+                if is_floor_cell { BTreeMap::new() } else { records.load_next_messages(peer, permit.last_id)? };
             let payload = peer.conversation.outgoing.poll_group_payload(submission, &sealed_messages);
             let submitted = SubmittedPayload { peer: id, part_keys: payload.list_part_keys(), is_request: false };
             Ok((CellContent { start: permit.start, payload }, submitted))
@@ -67,7 +71,7 @@ impl Transaction<'_> {
 
     /// Resends the texts and the notices that can have been in a row from `first_lost_row` on.
     pub(in crate::store) fn handle_group_rollback(&mut self, first_lost_row: u64) -> Result<()> {
-        self.lower_group_floors()?;
+        self.lower_group_floors(first_lost_row)?;
         self.update_groups(|records, id, group| {
             group.handle_rollback(first_lost_row);
             records.requeue_group_texts(id, first_lost_row)
