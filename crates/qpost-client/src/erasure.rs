@@ -18,7 +18,7 @@ pub struct MessageTimer {
     pub lifetime_seconds: Option<u32>,
     /// `None` until a sent message is delivered, or a received one has been shown with its whole file.
     pub expiry_unix_millis: Option<u64>,
-    /// Whether its sender has changed the conversation's lifetime with it.
+    /// Whether its sender has changed the conversation's lifetime with it, or it is the first with one that a restore had lost.
     pub is_change: bool,
 }
 

@@ -121,8 +121,8 @@ pub enum ClientError {
         /// The number of all parts.
         part_count: usize,
     },
-    /// The sender has cancelled the file with this name.
-    #[error("the sender has cancelled {0:?} before it was complete")]
+    /// The sender has cancelled or lost the file with this name.
+    #[error("{0:?} is incomplete and no longer being sent; ask its sender to send it again")]
     CancelledFile(String),
     /// The parts of the file with this name do not match its manifest.
     #[error("{0:?} has arrived damaged; ask its sender to send it again")]

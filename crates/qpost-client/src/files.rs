@@ -22,8 +22,10 @@ pub struct FileStatus {
     pub part_count: usize,
     /// The number of those that this device has.
     pub stored_part_count: usize,
-    /// Whether its sender has cancelled it before it was complete.
+    /// Whether it is incomplete and no longer being sent, as after a cancellation or a restore.
     pub is_cancelled: bool,
+    /// Whether it is incomplete, and its sender has sent nothing of it for a retention period. It can still resume.
+    pub is_stalled: bool,
     /// Whether its parts do not form the file that its caption describes.
     pub is_damaged: bool,
 }

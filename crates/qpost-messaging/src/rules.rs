@@ -170,4 +170,8 @@ pub enum Rule {
     QueryAfterRestore,
     /// A file expires if its recipient has lost the confirmed caption.
     ExpireFileWithoutCaption,
+    /// A file that a later list of its sender excludes is not shown as arriving.
+    EndUnlistedFile,
+    /// That list waits for the unread cells before it.
+    ReadRowsBeforeList,
 }

@@ -431,7 +431,7 @@ impl Reader {
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         // The shuffle orders the cells of one commit at random, so a predecessor can be in a later row.
         let row = match frame {
-            Frame::Message(_) => self.backlog.find_last_commit_row(key, is_sender),
+            Frame::Message(_) | Frame::SessionRequest(_) => self.backlog.find_last_commit_row(key, is_sender),
             _ => arrival.row,
         };
         let arrival = Arrival { row, ..arrival };

@@ -10,7 +10,7 @@ use qpost_messaging::messages::files::{
     EncryptedFile, FileAction, FileChunk, FileEntry, FileHistory, FileManifest, Files, PartialProgress,
 };
 use qpost_messaging::messages::{MessageId, ReceivedPayload};
-use qpost_protocol::ClientId;
+use qpost_protocol::{ClientId, Round};
 use qpost_store::Erasable;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -107,7 +107,7 @@ impl<Raw: Readable> Records<Raw> {
             Some(FileEntry::Incomplete { .. }) => {
                 self.get_peer(address.peer)?.conversation.files.incoming.get_progress(address.id)
             }
-            _ => PartialProgress { chunk_count: part_count, is_cancelled: false },
+            _ => PartialProgress { chunk_count: part_count, ..PartialProgress::default() },
         };
         let (MessageReference::Inbox(id) | MessageReference::Outbox(id)) = reference;
         Ok(Some(FileStatus {
@@ -118,6 +118,7 @@ impl<Raw: Readable> Records<Raw> {
             part_count,
             stored_part_count: progress.chunk_count.min(part_count),
             is_cancelled: progress.is_cancelled,
+            is_stalled: progress.is_stalled,
             is_damaged: entry == Some(FileEntry::Damaged),
         }))
     }
@@ -192,19 +193,19 @@ impl Transaction<'_> {
         Ok(states.get_combined_state())
     }
 
-    /// Stores the `manifest` of message `id` from `peer`, which is shown at `inbox_index`.
+    /// Stores the `manifest` of message `id` from `peer`, which was submitted in `round` and is shown at `inbox_index`.
     pub(super) fn record_caption(
         &mut self,
         peer: ClientId,
         files: &mut Files,
-        id: MessageId,
+        (id, round): (MessageId, Round),
         inbox_index: u64,
         manifest: &FileManifest,
     ) -> Result<()> {
         let (address, chunk_count) = (FileAddress::from_incoming(peer, id), manifest.chunk_count);
         self.store_manifest(MessageReference::Inbox(inbox_index), address, manifest)?;
         self.insert(FILE_ENTRIES, address.get_key(), &FileEntry::Incomplete { chunk_count })?;
-        self.apply_file_actions(peer, files.incoming.handle_caption(id, chunk_count))
+        self.apply_file_actions(peer, files.incoming.handle_caption(id, chunk_count, round))
     }
 
     /// Applies and removes the file items of an authenticated `payload`.

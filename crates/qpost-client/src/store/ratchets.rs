@@ -272,10 +272,11 @@ impl Transaction<'_> {
             .into_iter()
             .try_for_each(|(due_round, _)| self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0)))?;
         let mut ratchet = self.load_online_ratchet(peer, round)?;
-        let Some(request) = ratchet.take_request(round, self.backup_keys, &mut self.tables.rng) else {
+        let Some(mut request) = ratchet.take_request(round, self.backup_keys, &mut self.tables.rng) else {
             return Ok(None);
         };
         self.store_ratchet(peer, &ratchet)?;
+        request.transfers = Some(self.get_peer(peer)?.conversation.files.outgoing.list_transfers());
         Ok(Some(Frame::SessionRequest(request)))
     }
 
@@ -301,7 +302,15 @@ impl Transaction<'_> {
                 self.insert(WAITING_CELLS, cell.get_key(), &cell)
             }
             Frame::V1SessionRequest(request) => self.answer_request(secret, sender, request.into(), arrival.round),
-            Frame::SessionRequest(request) => self.answer_request(secret, sender, request, arrival.round),
+            Frame::SessionRequest(mut request) => {
+                if let Some(list) = request.transfers.take() {
+                    self.update_conversation(sender.id, |conversation| {
+                        conversation.files.incoming.handle_transfer_list(list, request.round, arrival);
+                        Vec::new()
+                    })?;
+                }
+                self.answer_request(secret, sender, request, arrival.round)
+            }
         }
     }
 

@@ -145,6 +145,7 @@ impl Transaction<'_> {
         arrival: Arrival,
     ) -> Result<()> {
         self.record_notice(sender, payload.get_notice(), arrival.row)?;
+        payload.find_timer_setting().map_or(Ok(()), |setting| self.recover_timer_setting(sender, setting))?;
         let mut history = History::new();
         for id in payload.iter_named_ids() {
             history.extend(self.get(HISTORY, (sender.0.into(), id.0, 0))?.map(|entry| (id, entry)));
@@ -217,9 +218,10 @@ impl Transaction<'_> {
         message: ShownMessage,
         files: &mut Files,
     ) -> Result<()> {
-        let (id, bytes) = (message.chunks.id, self.take_chunks(sender.id, message.chunks)?);
+        let (id, round) = (message.chunks.id, message.submission_round);
+        let bytes = self.take_chunks(sender.id, message.chunks)?;
         let (index, file) = self.insert_inbox_message(secret, (sender, sender), is_sender_revoked, message, &bytes)?;
-        file.map_or(Ok(()), |manifest| self.record_caption(sender.id, files, id, index, &manifest))
+        file.map_or(Ok(()), |manifest| self.record_caption(sender.id, files, (id, round), index, &manifest))
     }
 
     /// Opens the `bytes` of a message from `sender` in the conversation with `peer`, which is that sender or a group. Returns
@@ -229,7 +231,7 @@ impl Transaction<'_> {
         secret: &MessageSecret,
         (peer, sender): (&Contact, &Contact),
         is_sender_revoked: bool,
-        ShownMessage { chunks, sent_unix_millis, missing_count }: ShownMessage,
+        ShownMessage { chunks, sent_unix_millis, missing_count, .. }: ShownMessage,
         bytes: &[u8],
     ) -> Result<(u64, Option<FileManifest>)> {
         // Only a deviating sender writes a malformed message. The user sees that it has sent one.

@@ -9,6 +9,7 @@ use qpost_messaging::messages::TimerSetting;
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
+use super::restores::RESTORE;
 use super::timeline::MessageReference;
 use super::{ALL_KEYS, Key, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::MessageTimer;
@@ -20,7 +21,8 @@ const TIMER_SETTINGS: Table<TimerSetting> = Table::with_version(216, 1);
 const TIMERS: Table<StoredTimer> = Table::with_version(217, 1);
 /// By the expiry and the key of the reference, for each timer that has started.
 const EXPIRIES: Table<MessageReference> = Table::with_version(218, 1);
-
+/// By peer, from [`Transaction::recover_timer_setting`] until a message has the recovered setting.
+const UNMARKED_CHANGES: Table<()> = Table::with_version(221, 1);
 /// Present while the secret of a restored backup may decrypt the cells of a message that has disappeared.
 pub(super) const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, 1);
 /// A timer that ends this much later than a new one would was started before the clock was set back.
@@ -108,8 +110,26 @@ impl Transaction<'_> {
         if crate::is_group_id(peer) && !self.get_group(peer)?.is_owned() {
             return Err(crate::GroupError::ChangesLifetime.into());
         }
+        if crate::is_group_id(peer) {
+            self.update_group(peer, |_, group| {
+                group.requeue_own_snapshot();
+                Ok(())
+            })?;
+        }
         let setting = self.get_timer_setting(peer)?.create_successor(lifetime_seconds, self.unix_millis);
+        self.remove(UNMARKED_CHANGES, (peer.0.into(), 0, 0))?;
         self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &setting)
+    }
+
+    /// Adopts a `setting` that `peer`, or the owner of that group, has stated without a message, if a restore can have lost it. Only a
+    /// message, which the user sees, extends a lifetime.
+    pub(super) fn recover_timer_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+        let (setting, key) = (setting.clamp_fields(self.unix_millis), (peer.0.into(), 0, 0));
+        if !setting.shortens_lifetime(self.get_timer_setting(peer)?) || self.get(RESTORE, SINGLE_KEY)?.is_none() {
+            return Ok(());
+        }
+        self.insert(UNMARKED_CHANGES, key, &())?;
+        self.insert(TIMER_SETTINGS, key, &setting)
     }
 
     /// Gives the new message of `writer` at `position` its timer, and adopts the setting that it carries if that is later. In a
@@ -132,12 +152,17 @@ impl Transaction<'_> {
         let is_adopted = !crate::is_group_id(peer) || self.get_group(peer)?.owner == Some(writer);
         let new_setting = if is_adopted { old_setting.merge_setting(carried_setting) } else { old_setting };
         self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &new_setting)?;
+        let is_recovered =
+            carried_setting == new_setting && self.get(UNMARKED_CHANGES, (peer.0.into(), 0, 0))?.is_some();
+        if is_recovered {
+            self.remove(UNMARKED_CHANGES, (peer.0.into(), 0, 0))?;
+        }
         let timer = StoredTimer {
             peer,
             position,
             // The conversation's setting may be later than the message, so it does not apply.
             setting: carried_setting,
-            is_change: new_setting.lifetime_seconds != old_setting.lifetime_seconds,
+            is_change: is_recovered || new_setting.lifetime_seconds != old_setting.lifetime_seconds,
             expiry_unix_millis: None,
             is_exposed_to_backup: self.has_backup_secret()?,
         };

@@ -49,6 +49,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @property {number} part_count
  * @property {number} stored_part_count
  * @property {boolean} is_cancelled
+ * @property {boolean} is_stalled
  * @property {boolean} is_damaged
  *
  * @typedef {{name: string, content: string, original: boolean}} FileUpload

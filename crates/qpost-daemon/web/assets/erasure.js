@@ -24,6 +24,7 @@ export function createTimerChange(message) {
   if (!timer?.is_change) return [];
   const seconds = timer.lifetime_seconds;
   const text = seconds ? `now disappear after ${formatSeconds(seconds)}` : "no longer disappear";
+  if (message.direction === "outgoing") return [createElement("p", { class: "gap" }, `Restored: messages ${text}`)];
   const author = "author" in message ? "The owner" : "This contact";
   return [createElement("p", { class: "gap" }, `${author}'s change: messages ${text}`)];
 }

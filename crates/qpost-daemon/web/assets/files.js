@@ -37,8 +37,9 @@ export function createPhotoUrl(bytes) {
  */
 function createIncompleteState({ part_count: count, stored_part_count: storedCount, ...file }, canArrive) {
   if (file.is_damaged) return [createElement("span", { class: "error" }, "It arrived damaged. Ask for it again.")];
-  if (file.is_cancelled) return [createElement("span", { class: "error" }, "The sender cancelled this file.")];
-  const advice = canArrive ? describeReceiveDuration(count - storedCount) : "The sender is revoked.";
+  if (file.is_cancelled) return [createElement("span", { class: "error" }, "This file is no longer being sent.")];
+  const forecast = file.is_stalled ? "It has stalled. Ask its sender." : describeReceiveDuration(count - storedCount);
+  const advice = canArrive ? forecast : "The sender is revoked.";
   return [
     createElement("progress", { max: String(count), value: String(storedCount), "aria-label": "Received parts" }),
     createElement("span", { class: "details" }, `${storedCount} of ${formatCount(count, "part")} received. ${advice}`),

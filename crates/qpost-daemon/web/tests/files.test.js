@@ -94,7 +94,7 @@ test("an unsupported photo is explained, and a cancelled file shows its progress
   await checkView(recipient, "file-receiving");
   await sender.getByRole("button", { name: "Cancel sending" }).click();
   await sender.getByRole("button", { name: "Cancel and delete" }).click();
-  await recipient.getByText("The sender cancelled this file.").waitFor();
+  await recipient.getByText("This file is no longer being sent.").waitFor();
 });
 
 test("neither the name nor the content of a file runs in the page", async () => {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::content_key::BackupKeyList;
 use super::olm::PublicKey;
+use crate::messages::files::TransferList;
 
 /// Names one end of a session. The initiator's is even, and the responder's is the next odd number.
 pub type SessionId = u32;
@@ -66,11 +67,13 @@ pub struct SessionRequest {
     /// The order of the requester's next message.
     pub(super) next_order: SendOrder,
     /// The round of its submission, or the highest value if that is unknown.
-    pub(super) round: Round,
+    pub round: Round,
     /// That of the first request with `prekey`.
     pub(super) prekey_round: Round,
     /// Whether the requester is restored, and can reply in no session yet. It may then be only a trial run.
     pub(super) is_restored: bool,
+    /// The requester's files. The request can be the only cell that follows a restore.
+    pub transfers: Option<TransferList>,
 }
 
 /// The first two fields of a [`SessionRequest`].
@@ -87,6 +90,7 @@ impl From<V1SessionRequest> for SessionRequest {
             round: Round::MAX,
             prekey_round: Round::MAX,
             is_restored: false,
+            transfers: None,
         }
     }
 }

@@ -306,6 +306,7 @@ impl Ratchet {
             prekey_round: if is_rule_enabled!(StateFirstUseOfPrekey) { first_round } else { round },
             is_restored: self.ages.restore_round.is_some()
                 && !self.sessions.iter().any(|(_, session)| session.can_send() && session.get_remote_key().is_some()),
+            transfers: None,
         })
     }
 

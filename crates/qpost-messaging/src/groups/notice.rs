@@ -10,7 +10,7 @@ use qpost_protocol::lineage::Lineage;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::MAX_NOTICE_BYTES;
+use crate::messages::{MAX_NOTICE_BYTES, TimerSetting};
 
 /// The most members of a group, besides its owner.
 pub const MAX_MEMBERS: usize = 200;
@@ -74,6 +74,8 @@ pub struct Snapshot {
     pub members: Vec<Member>,
     /// Oldest first.
     pub epochs: Vec<GroupEpoch>,
+    /// The group's setting, which the caller stores. A restored client recovers it from here.
+    pub timer: TimerSetting,
 }
 
 /// The answer of a member that has accepted the invitation.

@@ -195,6 +195,11 @@ impl Group {
         }
     }
 
+    /// Sends the owner's snapshot to itself again, because the caller's part of it has changed.
+    pub fn requeue_own_snapshot(&mut self) {
+        self.ownership.iter_mut().for_each(|ownership| ownership.requeue_snapshot(self.own_id));
+    }
+
     /// Removes every member, the owner too.
     pub(super) fn close_group(&mut self) {
         let changes = self.list_members().into_iter().map(|member| Change::Remove(member.id));
@@ -325,7 +330,7 @@ impl Group {
                 (Vec::new(), last_epoch.into_iter().chain([create_removal_epoch(self.newest_epoch, start)]).collect())
             }
         };
-        Notice::Snapshot(Snapshot { id: self.id, name: self.name.clone(), members, epochs })
+        Notice::Snapshot(Snapshot { id: self.id, name: self.name.clone(), members, epochs, timer: Default::default() })
     }
 
     /// Applies the `reply` of `sender`, whose newest epoch has `number`.

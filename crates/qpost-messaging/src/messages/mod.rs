@@ -43,6 +43,7 @@ pub use unconfirmed::{Transition, TransitionKind};
 use crate::envelope::MessageSecret;
 use crate::{Arrival, CellOutcome, Watermark};
 use files::{FileAction, FileChunk, FileHistory, FileItem, Files};
+use payload::SenderState;
 use receipts::Receipts;
 
 /// The payload of a cell of any release.
@@ -74,6 +75,11 @@ impl ReceivedPayload {
     /// Returns the [notice of a group](crate::groups::Notice), which is empty unless the payload has nothing else.
     pub fn get_notice(&self) -> &[u8] {
         &self.payload.notice
+    }
+
+    /// Returns the setting that its sender had, if it states that.
+    pub fn find_timer_setting(&self) -> Option<TimerSetting> {
+        self.payload.sender_state.as_ref().map(|state| state.timer)
     }
 
     /// Iterates over the identifier of each part.
@@ -116,23 +122,24 @@ impl Conversation {
             || (self.files.incoming.has_queued_reply() && self.receipts.min_due_round <= round)
     }
 
-    /// Calls [`Self::poll_payload_with_chunk`] without one.
+    /// Calls [`Self::poll_payload_with_chunk`] without a chunk or a timer.
     pub fn poll_payload(
         &mut self,
         submission: SubmissionId,
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
     ) -> Payload {
-        self.poll_payload_with_chunk(submission, sealed_messages, None)
+        self.poll_payload_with_chunk(submission, sealed_messages, None, TimerSetting::default())
     }
 
-    /// Returns the payload of `submission`: as many of the first queued parts as fit, then of the file items, and then of the
-    /// receipts. `sealed_messages` must leave [`Outgoing::poll_required_message`] no result. `chunk` is that of
+    /// Returns the payload of `submission`: as many of the first queued parts as fit, then of the file items, the list of the files
+    /// with `timer`, and then the receipts. `sealed_messages` must leave [`Outgoing::poll_required_message`] no result. `chunk` is that of
     /// [`files::OutgoingFiles::find_next_chunk`].
     pub fn poll_payload_with_chunk(
         &mut self,
         submission: SubmissionId,
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
         chunk: Option<FileChunk>,
+        timer: TimerSetting,
     ) -> Payload {
         let parts = self.outgoing.poll_parts(submission, sealed_messages);
         parts.iter().for_each(|part| self.files.outgoing.handle_sent_part(part.id));
@@ -141,6 +148,7 @@ impl Conversation {
         // No chunk precedes its caption.
         let chunk = chunk.filter(|_| !self.outgoing.has_queued_part());
         payload.file_items = self.files.poll_items(submission, chunk, payload.count_free_file_bytes());
+        payload.add_sender_state(SenderState { transfers: self.files.outgoing.list_transfers(), timer });
         let is_standalone = payload.list_part_keys().is_empty();
         let receipts = self.receipts.poll_receipts(submission, payload.count_fitting_receipts(), is_standalone);
         Payload { receipts, ..payload }
@@ -160,6 +168,9 @@ impl Conversation {
         arrival: Arrival,
         history: &FileHistory,
     ) -> (Vec<Transition>, Vec<FileAction>) {
+        if let Some(SenderState { transfers, .. }) = received.payload.sender_state.clone() {
+            self.files.incoming.handle_transfer_list(transfers, received.payload.round, arrival);
+        }
         let items = std::mem::take(&mut received.payload.file_items);
         self.files.handle_items(items, received.payload.round, arrival, history)
     }

@@ -4,9 +4,10 @@ use qpost_protocol::Round;
 use qpost_protocol::codec::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::files::FileItem;
+use super::files::{FileItem, TransferList};
 use super::id::{IdRange, MessageId};
 use super::sealing::{MAX_SEALED_BYTES, Sealing};
+use super::timer::TimerSetting;
 
 /// The length of each chunk of a sealed message but the last.
 pub const CHUNK_BYTES: usize = 3600;
@@ -64,6 +65,13 @@ pub(super) struct Receipt {
     pub follows_gap: bool,
 }
 
+/// The state of a sender that a restore at either end can have hidden from the recipient.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct SenderState {
+    pub transfers: TransferList,
+    pub timer: TimerSetting,
+}
+
 /// The authenticated content of a cell.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Payload {
@@ -76,9 +84,12 @@ pub struct Payload {
     pub(super) notice: Vec<u8>,
     pub(super) receipts: Vec<Receipt>,
     pub(super) parts: Vec<Part>,
-    /// They follow the encoding of the other fields, unless there are none.
+    /// They and `sender_state` follow the encoding of the other fields, unless both are empty.
     #[serde(skip)]
     pub(super) file_items: Vec<FileItem>,
+    /// Present if there was space for it.
+    #[serde(skip)]
+    pub(super) sender_state: Option<SenderState>,
 }
 
 impl Payload {
@@ -98,16 +109,23 @@ impl Payload {
         if !self.notice.is_empty() {
             return encode(&(VERSION_MARKER, NOTICE_VERSION, self.round, &self.notice));
         }
-        let file_bytes = if self.file_items.is_empty() { Vec::new() } else { encode(&self.file_items) };
-        [encode(&(VERSION_MARKER, PAYLOAD_VERSION, self)), file_bytes].concat()
+        let extension_bytes = match &self.sender_state {
+            Some(state) => encode(&(&self.file_items, state)),
+            None if self.file_items.is_empty() => Vec::new(),
+            None => encode(&self.file_items),
+        };
+        [encode(&(VERSION_MARKER, PAYLOAD_VERSION, self)), extension_bytes].concat()
     }
 
     /// Returns the payload of `bytes`, which follow the [`VERSION_MARKER`], if it is well-formed.
     pub(super) fn from_versioned_bytes(bytes: &[u8]) -> Option<Self> {
-        let (mut payload, file_bytes): (Self, _) =
+        let (mut payload, mut rest): (Self, _) =
             postcard::take_from_bytes(bytes.strip_prefix(&[PAYLOAD_VERSION])?).ok()?;
-        if !file_bytes.is_empty() {
-            payload.file_items = decode(file_bytes).ok()?;
+        if !rest.is_empty() {
+            (payload.file_items, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            payload.sender_state = Some(decode(rest).ok()?);
         }
         payload.is_well_formed().then_some(payload)
     }
@@ -125,7 +143,7 @@ impl Payload {
 
     /// Returns all but the round.
     pub fn get_content(&self) -> impl Serialize {
-        (self.floor, &self.notice, &self.receipts, &self.parts, &self.file_items)
+        (self.floor, &self.notice, &self.receipts, &self.parts, &self.file_items, &self.sender_state)
     }
 
     /// Returns the value of the message's identifier, and the index, of each part. A file's chunk has a key that
@@ -142,6 +160,11 @@ impl Payload {
     pub(super) fn count_free_file_bytes(&self) -> usize {
         // The length of each list can take a second byte.
         MAX_PAYLOAD_BYTES.saturating_sub(self.to_bytes().len() + 2 * RECEIPT_BYTES + 3)
+    }
+
+    /// Adds `state` to this payload, which has no receipts yet, if two of those still fit.
+    pub(super) fn add_sender_state(&mut self, state: SenderState) {
+        self.sender_state = Some(state).filter(|state| encode(state).len() <= self.count_free_file_bytes());
     }
 
     /// Returns the number of receipts that fit into this payload, which has none yet.

@@ -35,6 +35,11 @@ impl TimerSetting {
         std::cmp::max_by_key(self, other, |setting| (setting.version, std::cmp::Reverse(setting.get_lifetime_rank())))
     }
 
+    /// Returns whether this setting is later than `other`, and has a shorter lifetime.
+    pub fn shortens_lifetime(self, other: Self) -> bool {
+        self.version >= other.version && self.get_lifetime_rank() < other.get_lifetime_rank()
+    }
+
     fn get_lifetime_rank(self) -> u64 {
         self.lifetime_seconds.map_or(u64::MAX, u64::from)
     }

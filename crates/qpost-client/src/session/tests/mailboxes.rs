@@ -51,7 +51,7 @@ fn four_mailboxes_are_one_contact_that_sends_four_cells_per_round_in_order() {
 }
 
 /// Admits mailboxes 2 to 4 of client 1, as the organizer's order does.
-fn add_mailboxes(network: &Network) {
+pub(super) fn add_mailboxes(network: &Network) {
     let (directory, key) = (&mut network.servers.lock().directory, crate::testing::get_organizer_key());
     let keys = key.sign_value(get_network(), derive_mailbox_keys(&directory[1]));
     for id in (2..=4).map(ClientId) {

@@ -1,7 +1,9 @@
 //! A new client on a slow link, while it downloads a directory of many pages.
 
 use qpost_protocol::admission::Grant;
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
 
+use super::reading::JUNK_ROWS;
 use super::*;
 use crate::testing::{get_network, get_organizer_key};
 
@@ -71,4 +73,48 @@ fn one_honest_answer_holds_queued_mail_for_a_client_that_is_revoked_during_the_d
     assert!(network.get_status(4).directory_length < DIRECTORY_LENGTH);
     let count_cells = |recipient| network.servers.lock().list_cell_rounds(4, recipient).len();
     assert_eq!([0, 3].map(count_cells), [1, 0]);
+}
+
+/// Returns a network whose entry committees state the directory's present length for good.
+fn freeze_directory_length(client_count: usize) -> Network {
+    let mut network = Network::new(client_count);
+    network.run_rounds(3.0);
+    network.servers.lock().forged_directory_length = Some(client_count as u32);
+    network
+}
+
+#[test]
+fn mail_of_a_sender_that_every_status_conceals_is_read_also_after_an_overflow() {
+    for has_overflow in [false, true] {
+        let mut network = freeze_directory_length(1);
+        network.simulation.crash_host(network.clients[0].host);
+        network.add_client();
+        network.run_rounds(4.0);
+        network.queue_message(1, 0, "text");
+        network.run_rounds(5.0);
+        assert_eq!(network.list_states(1), [MessageState::Delivered]);
+        network.simulation.crash_host(network.clients[1].host);
+        network.servers.lock().deliver_junk(JUNK_ROWS, has_overflow.then_some(ClientId(0)));
+        network.simulation.restart_host(network.clients[0].host);
+        network.run_rounds(30.0);
+        assert_eq!(network.list_texts(0), ["text"], "has_overflow is {has_overflow}");
+    }
+}
+
+#[test]
+fn mail_from_added_mailboxes_waits_for_a_slow_download_of_their_admissions() {
+    let mut network = Network::new(2);
+    network.simulation.crash_host(network.clients[0].host);
+    mailboxes::add_mailboxes(&network);
+    network.run_rounds(4.0);
+    let texts = Vec::from_iter((0..8).map(|index| qpost_fixtures::create_random_text(index, CELL_TEXT_BYTES)));
+    texts.iter().for_each(|text| network.queue_message(1, 0, text));
+    network.run_rounds(5.0);
+    network.simulation.crash_host(network.clients[1].host);
+    network.servers.lock().page_delay = 100 * create_parameters().get_round_duration();
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(20.0);
+    network.servers.lock().page_delay = Duration::ZERO;
+    network.run_rounds(60.0);
+    assert!(network.list_texts(0) == texts);
 }

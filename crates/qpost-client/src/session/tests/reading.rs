@@ -5,7 +5,7 @@ use super::*;
 use crate::MailboxHealth;
 
 /// These rows overflow a mailbox.
-const JUNK_ROWS: usize = 50;
+pub(super) const JUNK_ROWS: usize = 50;
 
 /// Returns what the servers observe of client 0 in a run with faults and a crash. Every run has the
 /// same rows, and `junk_recipient` gets the first ones.

@@ -54,6 +54,7 @@ impl Transaction<'_> {
         if let Some((id, known)) =
             groups.iter().find(|(_, group)| (group.owner, group.id) == (Some(owner), snapshot.id))
         {
+            self.recover_timer_setting(*id, snapshot.timer)?;
             let membership = self.update_group(*id, |records, group| {
                 group.handle_snapshot(snapshot, row);
                 let has_unread_cells =
@@ -73,8 +74,10 @@ impl Transaction<'_> {
             >= MAX_OWNER_INVITATIONS
             || (invitations.count() >= MAX_INVITATIONS && !self.get_peer(owner)?.is_accepted())
             || compute_name_key(&snapshot.name) == compute_name_key(ANNOUNCEMENTS_NAME);
+        let timer = snapshot.timer;
         let group = Group::from_snapshot(self.mailbox_ids[0], owner, snapshot).filter(|_| !is_refused);
-        group.map_or(Ok(()), |group| self.insert_group(&group).map(drop))
+        let id = group.map(|group| self.insert_group(&group)).transpose()?;
+        id.map_or(Ok(()), |id| self.recover_timer_setting(id, timer))
     }
 
     /// Pins `contact`, and lets it get receipts and session requests.
@@ -141,7 +144,13 @@ impl Transaction<'_> {
                 }
                 Ok(contact.is_some().then(|| group.poll_snapshot(recipient, submission)))
             })?;
-            if let Some((contact, notice)) = contact.zip(notice) {
+            if let Some((contact, mut notice)) = contact.zip(notice) {
+                // A removed client learns nothing of the group's present.
+                if let Notice::Snapshot(snapshot) = &mut notice
+                    && !snapshot.members.is_empty()
+                {
+                    snapshot.timer = self.get_timer_setting(id)?;
+                }
                 return self.encrypt_notice(secret, contact, submission, notice).map(Some);
             }
         }

@@ -124,6 +124,33 @@ fn change_is_marked_and_affects_no_earlier_message() {
 }
 
 #[test]
+fn restored_client_recovers_a_shorter_lifetime_from_its_contact_and_marks_it() {
+    for (lost_seconds, expected_seconds) in [(Some(60), 60), (Some(2 * HOUR_SECONDS), HOUR_SECONDS), (None, HOUR_SECONDS)] {
+        let (alice, bob) = create_timed_pair();
+        let backup = alice.write_backup();
+        run_call(alice.client.set_lifetime_seconds(bob.contact.id, lost_seconds));
+        exchange_cells(&alice, &bob, 10..30);
+        let alice = restore_after_minutes(&backup, 7, 1);
+        exchange_cells(&alice, &bob, 30..40);
+        ["first", "second"].into_iter().for_each(|text| alice.queue_message(&bob, text));
+        let timers = run_call(alice.client.list_outbox()).into_iter().filter_map(|message| message.timer);
+        assert_eq!(
+            Vec::from_iter(timers.map(|timer| (timer.lifetime_seconds, timer.is_change))),
+            [(Some(expected_seconds), lost_seconds == Some(60)), (Some(expected_seconds), false)]
+        );
+    }
+}
+
+#[test]
+fn client_that_is_not_restored_adopts_a_setting_only_from_a_message() {
+    let (alice, bob) = create_timed_pair();
+    bob.update(|records| records.change_timer_setting(alice.contact.id, Some(60)));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "text", 10), None);
+    assert_eq!(exchange_cells(&alice, &bob, 11..40), 1);
+    assert_eq!(run_call(alice.client.get_lifetime_seconds(bob.contact.id)), Some(HOUR_SECONDS));
+}
+
+#[test]
 fn change_does_not_affect_an_earlier_message_that_is_fetched_later() {
     let (alice, bob) = create_timed_pair();
     run_call(bob.client.set_lifetime_seconds(alice.contact.id, None));
@@ -256,6 +283,8 @@ fn only_the_owner_sets_the_lifetime_of_a_group() {
     assert_eq!(get_lifetime(), Some(HOUR_SECONDS));
     run_call(reader.client.list_inbox(0));
     assert_eq!([0, 2, 61].map(|minutes| reader.expire_messages(minutes)), [(3, 0), (2, 0), (1, 0)]);
+    let remaining = run_call(reader.client.list_inbox(0)).remove(0);
+    assert!(remaining.from_id == parties[1].contact.id && remaining.timer.is_none());
     assert_eq!(parties[0].expire_messages(61), (2, 0));
 }
 

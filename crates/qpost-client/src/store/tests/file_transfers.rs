@@ -1,5 +1,6 @@
 //! Files between whole stores.
 
+use qpost_messaging::conversation::Frame;
 use qpost_messaging::messages::Message;
 use qpost_messaging::messages::files::{EncryptedFile, MAX_FILE_BYTES};
 use rand::Rng as _;
@@ -154,7 +155,6 @@ fn sender_that_is_restored_from_before_a_cancellation_delivers_the_whole_file_wi
 }
 
 #[test]
-#[should_panic(expected = "W270")]
 fn recipient_is_told_of_a_file_that_its_restored_sender_has_lost() {
     let (alice, bob) = create_answered_pair();
     let backup = alice.write_backup();
@@ -165,7 +165,69 @@ fn recipient_is_told_of_a_file_that_its_restored_sender_has_lost() {
     exchange_cells(&alice, &bob, 110..150);
     assert_eq!(bob.list_texts().last().unwrap(), "next");
     let file = run_call(bob.client.list_inbox(0)).into_iter().find_map(|message| message.file).unwrap();
-    assert!(file.is_cancelled, "W270: the file is still shown as arriving");
+    assert!(file.is_cancelled, "the file is still shown as arriving");
+}
+
+#[test]
+fn session_request_alone_ends_a_lost_file_and_keeps_an_earlier_one() {
+    let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 5000));
+    alice.queue_file(&bob, "kept.pdf", &content);
+    transfer_cells(&alice, &bob, 100..103);
+    let backup = alice.write_backup();
+    exchange_cells(&alice, &bob, 103..130);
+    let empty_backup = alice.write_backup();
+    alice.queue_file(&bob, "lost.pdf", &create_random_bytes(1, 80_000));
+    transfer_cells(&alice, &bob, 130..137);
+    for (backup, is_request) in [(backup, false), (empty_backup, true)] {
+        let (alice, bob) = (restore_from_backup(&backup, 7), Party::open(bob.disk.copy_contents(), 8));
+        let cells = transfer_cells(&alice, &bob, 140..141);
+        let is_single_request = matches!(decode(&cells[0].1), Ok(Frame::SessionRequest(_)));
+        assert!(is_single_request || !is_request);
+        let files = run_call(bob.client.list_inbox(0)).into_iter().filter_map(|message| message.file);
+        assert_eq!(Vec::from_iter(files.map(|file| (file.is_complete, file.is_cancelled))), [(true, false), (false, true)]);
+    }
+}
+
+#[test]
+fn file_that_its_restored_sender_has_lost_is_completed_by_an_unread_or_late_cell() {
+    for is_unread in [true, false] {
+        let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 10_000));
+        let backup = alice.write_backup();
+        alice.queue_file(&bob, "scan.pdf", &content);
+        transfer_cells(&alice, &bob, 100..103);
+        let last_cell = alice.submit_cell(103, DELIVERED).unwrap();
+        let request = restore_from_backup(&backup, 7).submit_cell(104, DELIVERED).unwrap();
+        bob.receive_cell(&alice, &request, is_unread.then_some(103));
+        assert_eq!(bob.get_last_file().is_cancelled, !is_unread);
+        bob.receive_cell(&alice, &last_cell, None);
+        assert!(bob.load_last_file() == content && !bob.get_last_file().is_cancelled);
+    }
+}
+
+#[test]
+fn files_beyond_a_full_list_stay_arriving() {
+    let (alice, bob) = create_answered_pair();
+    (0..12).for_each(|seed| _ = alice.queue_file(&bob, "part", &create_random_bytes(seed, 7000)));
+    for round in 100..130 {
+        transfer_cells(&alice, &bob, round..round + 1);
+        let mut files = run_call(bob.client.list_inbox(0)).into_iter().filter_map(|message| message.file);
+        assert!(!files.any(|file| file.is_cancelled), "round {round}");
+    }
+    assert!(bob.get_last_file().is_complete);
+}
+
+#[test]
+fn file_of_a_silent_sender_is_stalled_after_a_retention_period_until_it_resumes() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_file(&bob, "scan.pdf", &create_random_bytes(0, 80_000));
+    transfer_cells(&alice, &bob, 100..103);
+    for (round, lowest_pending_row, is_stalled) in [(218, None, false), (999, Some(0), false), (219, None, true)] {
+        let watermark = Watermark { round, retention_rounds: 100, lowest_pending_row, lowest_scheduled_row: None };
+        bob.update(|records| records.read_messages(&bob.secret, watermark, |_| Ok(false)));
+        assert_eq!((bob.get_last_file().is_stalled, bob.get_last_file().is_cancelled), (is_stalled, false));
+    }
+    transfer_cells(&alice, &bob, 220..221);
+    assert!(!bob.get_last_file().is_stalled);
 }
 
 #[test]

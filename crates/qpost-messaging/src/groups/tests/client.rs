@@ -173,7 +173,7 @@ impl Client {
         self.unread_notices.retain(|&row| row < size.row_count);
         for stream in self.streams.values_mut() {
             stream.unread_lines.retain(|&line| line < size.line_count);
-            stream.incoming.handle_group_rollback();
+            stream.incoming.handle_group_rollback(size.row_count);
             stream.unread_cells.retain(|&row, _| row < size.row_count);
         }
         self.group.iter_mut().for_each(|group| group.handle_rollback(size.row_count));

@@ -9,6 +9,7 @@ mod receiving;
 mod sending;
 #[cfg(test)]
 mod tests;
+mod transfer_list;
 
 use std::collections::BTreeSet;
 
@@ -21,6 +22,7 @@ pub(super) use name::MAX_NAME_BYTES;
 pub use name::sanitize_file_name;
 pub use receiving::{FileAction, FileEntry, FileHistory, IncomingFiles, PartialProgress};
 pub use sending::{FileProgress, OutgoingFiles};
+pub use transfer_list::TransferList;
 
 use super::id::MessageId;
 use super::payload::CHUNK_BYTES;

@@ -6,9 +6,11 @@ use qpost_protocol::{Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::manifest::MAX_CHUNK_COUNT;
-use super::{FileChunk, FileItem, ItemList};
+use super::{FileChunk, FileItem, ItemList, TransferList};
 use crate::messages::id::MessageId;
+use crate::messages::incoming::has_timed_out;
 use crate::messages::transmission::{Stage, Transmission};
+use crate::rules::is_rule_enabled;
 use crate::{Arrival, Watermark};
 
 /// The quota of one peer: 4 MiB in this many files. A sender that follows the rules needs a quarter of the bytes.
@@ -51,8 +53,28 @@ pub enum FileAction {
 pub struct PartialProgress {
     /// The number of stored chunks.
     pub chunk_count: usize,
-    /// Whether its sender has cancelled it.
+    /// Whether its sender has cancelled it, or no longer has it.
     pub is_cancelled: bool,
+    /// Whether its sender has sent nothing of it for a retention period.
+    pub is_stalled: bool,
+}
+
+/// What the latest poll has concluded about a file with a caption. It discards no chunk, because a saved cell can be committed
+/// late, and a restored sender can have the file again.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Activity {
+    #[default]
+    Arriving,
+    Stalled,
+    Unlisted,
+}
+
+/// The [`TransferList`] of the peer's newest cell that has one.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct ReceivedList {
+    list: TransferList,
+    submission_round: Round,
+    row: u64,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -65,6 +87,16 @@ struct PartialFile {
     query: Option<(Round, u64)>,
     /// The submission round of an abort. Only a sender that is restored from before it submits a later item.
     abort_round: Option<Round>,
+    /// The highest submission round of its caption and its items.
+    submission_round: Round,
+    activity: Activity,
+}
+
+impl ReceivedList {
+    /// Returns whether the list was submitted after everything of `file`, and excludes its `id`.
+    fn excludes_file(&self, id: MessageId, file: &PartialFile) -> bool {
+        file.submission_round < self.submission_round && self.list.excludes_id(id) && is_rule_enabled!(EndUnlistedFile)
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -81,14 +113,18 @@ pub struct IncomingFiles {
     partial: BTreeMap<MessageId, PartialFile>,
     /// Oldest first, and at most one for each file.
     replies: VecDeque<Reply>,
+    transfer_list: Option<ReceivedList>,
 }
 
 impl IncomingFiles {
     /// Returns the progress of file `id`, whose entry is [`FileEntry::Incomplete`].
     pub fn get_progress(&self, id: MessageId) -> PartialProgress {
-        self.partial.get(&id).map_or_else(PartialProgress::default, |file| PartialProgress {
+        // The quota drops the file that has waited longest.
+        let dropped_progress = PartialProgress { is_stalled: true, ..PartialProgress::default() };
+        self.partial.get(&id).map_or(dropped_progress, |file| PartialProgress {
             chunk_count: file.stored_indices.len(),
-            is_cancelled: file.abort_round.is_some(),
+            is_cancelled: file.abort_round.is_some() || file.activity == Activity::Unlisted,
+            is_stalled: file.abort_round.is_none() && file.activity == Activity::Stalled,
         })
     }
 
@@ -99,17 +135,41 @@ impl IncomingFiles {
 
     /// Returns whether [`Self::poll_files`] can have work in a later round.
     pub fn needs_poll(&self) -> bool {
-        self.partial.values().any(|file| file.query.is_some() || !file.has_caption)
+        self.partial.iter().any(|(&id, file)| {
+            let may_change = match file.activity {
+                Activity::Arriving => true,
+                Activity::Stalled => self.transfer_list.as_ref().is_some_and(|list| list.excludes_file(id, file)),
+                Activity::Unlisted => false,
+            };
+            file.query.is_some() || !file.has_caption || (may_change && file.abort_round.is_none())
+        })
+    }
+
+    /// Records the `list` of a cell that was submitted in `round`, unless a newer one is known.
+    pub fn handle_transfer_list(&mut self, list: TransferList, round: Round, arrival: Arrival) {
+        let submission_round = round.min(arrival.round);
+        if !list.is_well_formed() || self.transfer_list.as_ref().is_some_and(|old| old.submission_round > submission_round) {
+            return;
+        }
+        for (_, file) in self.partial.iter_mut().filter(|(id, _)| list.contains_id(**id)) {
+            file.activity = if file.activity == Activity::Unlisted { Activity::Arriving } else { file.activity };
+        }
+        self.transfer_list = Some(ReceivedList { list, submission_round, row: arrival.row });
     }
 
     pub(in crate::messages) fn has_queued_reply(&self) -> bool {
         self.replies.iter().any(|reply| reply.transmission == Transmission::Queued)
     }
 
-    /// Records that the caption of file `id` is shown. The caller has stored [`FileEntry::Incomplete`].
-    pub fn handle_caption(&mut self, id: MessageId, chunk_count: u8) -> Option<FileAction> {
-        self.partial.get_mut(&id)?.has_caption = true;
-        self.complete_file(id, chunk_count)
+    /// Records that the caption of file `id`, which was submitted in `round`, is shown. The caller has stored
+    /// [`FileEntry::Incomplete`].
+    pub fn handle_caption(&mut self, id: MessageId, chunk_count: u8, round: Round) -> Vec<FileAction> {
+        let file = self.partial.entry(id).or_default();
+        (file.has_caption, file.arrival_round) = (true, file.arrival_round.max(round));
+        file.submission_round = file.submission_round.max(round);
+        let mut actions = Vec::from_iter(self.complete_file(id, chunk_count));
+        self.enforce_quota(&mut actions);
+        actions
     }
 
     /// Forgets file `id`, which the user has deleted. The caller removes its chunks, and stores [`FileEntry::Closed`].
@@ -140,6 +200,7 @@ impl IncomingFiles {
             return;
         }
         (file.has_caption, file.arrival_round, file.abort_round) = (chunk_count.is_some(), arrival.round, None);
+        (file.submission_round, file.activity) = (file.submission_round.max(round.min(arrival.round)), Activity::Arriving);
         match item {
             FileItem::Chunk(chunk) => {
                 if chunk_count.is_none_or(|count| chunk.index < count) && file.stored_indices.insert(chunk.index) {
@@ -177,12 +238,22 @@ impl IncomingFiles {
         }
     }
 
-    /// Answers each query whose earlier cells have been read, and discards the chunks whose caption has timed out.
+    /// Answers each query whose earlier cells have been read, ends the wait for the files that are unlisted or stalled, and discards
+    /// the chunks whose caption has timed out.
     pub fn poll_files(&mut self, watermark: Watermark) -> Vec<FileAction> {
         let mut queries = Vec::new();
+        let is_read = |row: u64| watermark.lowest_pending_row.is_none_or(|pending| pending > row);
+        let list = self.transfer_list.as_ref().filter(|list| is_read(list.row) || !is_rule_enabled!(ReadRowsBeforeList));
         for (&id, file) in &mut self.partial {
-            let query =
-                file.query.take_if(|&mut (_, row)| watermark.lowest_pending_row.is_none_or(|pending| pending > row));
+            if list.is_some_and(|list| list.excludes_file(id, file)) && file.has_caption {
+                file.activity = Activity::Unlisted;
+            } else if file.activity == Activity::Arriving
+                && watermark.lowest_pending_row.is_none()
+                && has_timed_out(file.arrival_round, watermark)
+            {
+                file.activity = Activity::Stalled;
+            }
+            let query = file.query.take_if(|&mut (_, row)| is_read(row));
             queries.extend(query.map(|(round, _)| (id, round)));
         }
         queries.into_iter().for_each(|(id, round)| self.queue_reply(id, Some(round)));

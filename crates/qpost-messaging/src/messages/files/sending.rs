@@ -6,7 +6,7 @@ use qpost_protocol::{Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::manifest::MAX_CHUNK_COUNT;
-use super::{FileChunk, FileItem, ItemList};
+use super::{FileChunk, FileItem, ItemList, TransferList};
 use crate::MessageState;
 use crate::messages::id::MessageId;
 use crate::messages::resend_timeouts::ResendTimeouts;
@@ -133,6 +133,11 @@ impl OutgoingFiles {
     /// Returns whether no file waits for a receipt.
     pub fn is_empty(&self) -> bool {
         self.transfers.is_empty()
+    }
+
+    /// Returns the list of the files of which the peer can know.
+    pub fn list_transfers(&self) -> TransferList {
+        TransferList::from_ids(self.transfers.iter().filter(|(_, transfer)| transfer.has_left).map(|(&id, _)| id))
     }
 
     /// Iterates over the oldest transfers that fit into [`MAX_UNCONFIRMED_CHUNKS`].

@@ -8,7 +8,7 @@ use qpost_protocol::Round;
 use serde::{Deserialize, Serialize};
 
 pub use ordering::ShownMessage;
-pub(super) use ordering::ShownPosition;
+pub(super) use ordering::{ShownPosition, has_timed_out};
 
 use super::id::{IdRange, MessageId};
 use super::payload::{Header, Part, Payload, Receipt};

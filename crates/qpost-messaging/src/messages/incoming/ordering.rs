@@ -22,6 +22,8 @@ pub struct ShownMessage {
     pub chunks: ChunkSet,
     /// The time at which it was queued, as its sender states it.
     pub sent_unix_millis: u64,
+    /// The round in which its header was submitted.
+    pub submission_round: Round,
     /// The number of unavailable messages directly before it.
     pub missing_count: u64,
 }
@@ -58,7 +60,7 @@ impl ShownPosition {
 }
 
 /// A sender that is online resends within one retention period. A backlog may hold that resend.
-fn has_timed_out(start_round: Round, watermark: Watermark) -> bool {
+pub fn has_timed_out(start_round: Round, watermark: Watermark) -> bool {
     let period_count = if watermark.lowest_pending_row.is_none() { 1 } else { 2 };
     let timeout_rounds =
         watermark.retention_rounds.saturating_mul(period_count).saturating_add(RECEIPT_INTERVAL_ROUNDS);
@@ -178,7 +180,8 @@ impl Incoming {
             }
             let missing_count =
                 if is_in_order { std::mem::take(&mut self.position.unreported_missing_count) } else { 0 };
-            messages.push(ShownMessage { chunks, sent_unix_millis: header.sent_unix_millis, missing_count });
+            let (sent_unix_millis, submission_round) = (header.sent_unix_millis, message.header.round.min(round));
+            messages.push(ShownMessage { chunks, sent_unix_millis, submission_round, missing_count });
             actions.push(Action::RecordHistory(id, HistoryEntry::Shown));
             receipts.queue_receipt(Receipt { id, follows_gap }, round);
         }

@@ -77,7 +77,10 @@ pub(super) fn describe_file(file: &FileStatus) -> String {
     let progress = match file {
         FileStatus { is_complete: true, .. } => String::new(),
         FileStatus { is_damaged: true, .. } => ", DAMAGED".to_owned(),
-        FileStatus { is_cancelled: true, .. } => ", cancelled by its sender".to_owned(),
+        FileStatus { is_cancelled: true, .. } => ", incomplete and no longer being sent".to_owned(),
+        FileStatus { is_stalled: true, .. } => {
+            format!(", stalled at {} of {} parts; ask its sender", file.stored_part_count, file.part_count)
+        }
         _ => format!(", {} of {} parts have arrived", file.stored_part_count, file.part_count),
     };
     format!("file {}: \"{}\", {}{progress}", file.id, escape_line(&file.name), DecimalBytes(file.bytes as u64))
