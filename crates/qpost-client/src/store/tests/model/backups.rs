@@ -16,8 +16,11 @@ pub struct BackupLog {
     latest_backup: Option<Vec<u8>>,
     /// The backup of the latest restore.
     restored_backup: Option<Vec<u8>>,
-    has_restore: bool,
-    is_rolled_back: bool,
+    pub has_restore: bool,
+    pub is_rolled_back: bool,
+    pub has_moved: bool,
+    /// The first round online after the latest restore or move.
+    reading_round: Option<Round>,
     /// Until the next restore: the number of cells before the latest withdrawal, and a secret that it has withdrawn.
     withdrawal: Option<(usize, BackupSecret)>,
 }
@@ -33,11 +36,19 @@ impl BackupLog {
         self.current_backups.extend((!self.has_restore).then(|| backup.to_vec()));
     }
 
+    pub fn record_interrupted_backup(&mut self) {
+        self.current_backups.retain(|backup| Some(backup) == self.latest_backup.as_ref());
+    }
+
+    pub fn record_move(&mut self) {
+        (self.has_moved, self.reading_round) = (true, None);
+    }
+
     /// Records a restore of `backup`, or else of a copy of the disk.
     pub fn record_restore(&mut self, backup: Option<&Vec<u8>>, is_rolled_back: bool) {
         self.current_backups.retain(|current| Some(current) == backup);
         (self.restored_backup, self.latest_backup) = (backup.cloned(), backup.cloned());
-        (self.has_restore, self.withdrawal) = (true, None);
+        (self.has_restore, self.withdrawal, self.reading_round) = (true, None, None);
         self.is_rolled_back |= is_rolled_back;
     }
 }
@@ -84,8 +95,10 @@ impl Simulation<'_> {
         let log = &mut self.logs[side];
         let unshown = log.fetched.keys().copied().filter(|&index| log.has_undecryptable_cell && !log.is_shown(index));
         log.recovered_texts = unshown.collect();
-        let recovery =
-            self.update_client(side, |_, records| records.recover_cells(&party.secret, &keys, |_| Ok(false)));
+        let (recovery, counters) = self.update_client(side, |_, records| {
+            Ok((records.recover_cells(&party.secret, &keys, |_| Ok(false))?, records.get_single(COUNTERS)?))
+        });
+        self.check_invariant(Invariant::BackupReadsMail, counters.undecryptable_count == 0 || !is_promised);
         self.check_invariant(Invariant::BackupReadsMail, recovery.remaining_cell_count == 0 || !is_promised);
     }
 
@@ -102,6 +115,27 @@ impl Simulation<'_> {
             );
         }
         Ok(())
+    }
+
+    /// Checks the backup secret of `side` at the end of its reading.
+    pub fn check_backup_secret(&mut self, records: &Transaction, side: usize) -> Result<()> {
+        let age = self.round - *self.backup_logs[side].reading_round.get_or_insert(self.round);
+        let Some(secret) = records.load_backup_secret()? else { return Ok(()) };
+        self.check_invariant(Invariant::SecretExpires, age <= 2 * self.scenario.get_retention_rounds());
+        let log = &self.logs[side];
+        let fetches = log.shown[..log.deleted_count].iter().flat_map(|shown| &log.fetched[&shown.index].rows);
+        // While rows are pending, a fetched cell can still wait for its decryption.
+        for (&row, _) in fetches.filter(|&(_, &round)| round == self.round && log.pending_rows.is_empty()) {
+            let Frame::Message(message) = self.network.get_cell(row).decode_frame() else { continue };
+            let pair_key = self.parties[side].secret.derive_incoming_key(&self.parties[1 - side].contact);
+            self.check_invariant(Invariant::DeletedTextIsErased, secret.decrypt_message(&message, &pair_key).is_none());
+        }
+        Ok(())
+    }
+
+    pub fn has_pending_withdrawal(&self, side: usize) -> bool {
+        let client = &self.parties[side].client;
+        client.store.read(|records| records.count_pending_withdrawals(&client.open_directory()?)).unwrap() > 0
     }
 
     /// Checks `frame`, which `side` submits, against the peer's latest withdrawal.

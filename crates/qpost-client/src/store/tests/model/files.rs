@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qpost_messaging::messages::files::EncryptedFile;
+use qpost_messaging::messages::files::{EncryptedFile, FileProgress, MAX_FILE_BYTES};
 use rand::seq::IndexedRandom;
 
 use super::invariants::Invariant;
@@ -18,7 +18,15 @@ pub struct SentFile {
     content: Vec<u8>,
     /// Whether it has been complete, or its recipient has deleted its caption.
     was_closed: bool,
+    chunk_count: usize,
+    /// Whether its sender has cancelled it alone, or has deleted it.
+    is_withdrawn: bool,
+    /// The number of rows at the first restore of its sender after its writing.
+    restore_row_count: Option<usize>,
 }
+
+/// The chunks of 1 MiB.
+const MAX_UNCONFIRMED_CHUNKS: usize = 292;
 
 impl Scenario {
     /// Returns the scenario of [`Self::generate`], with files added.
@@ -38,6 +46,17 @@ impl Scenario {
         scenario.events.sort_by_key(|event| event.0);
         scenario
     }
+
+    /// Returns a scenario in which an absent recipient is sent over 1 MiB.
+    pub fn generate_with_long_files(seed: u64) -> Self {
+        let mut scenario = Self { seed, profile: Profile::NoTimeouts, mailbox_counts: [2; 2], events: Vec::new() };
+        let rng = &mut scenario.create_rng("long files", 0, 0);
+        scenario.events.push((0, 1, Action::GoOffline { round_count: EVENT_ROUNDS }));
+        for byte_count in [rng.random_range(270_000..350_000), rng.random_range(270_000..350_000), MAX_FILE_BYTES] {
+            scenario.events.push((0, 0, Action::WriteFile { byte_count }));
+        }
+        scenario
+    }
 }
 
 impl Simulation<'_> {
@@ -45,17 +64,21 @@ impl Simulation<'_> {
     pub fn write_file(&mut self, records: &mut Transaction, side: usize, byte_count: usize) -> Result<()> {
         let (index, rng) = (self.texts.len(), &mut self.scenario.create_rng("file key", self.round, side));
         let content = create_random_bytes(index as u64, byte_count);
-        self.write_text(records, side, 30, EncryptedFile::encrypt_content(&index.to_string(), &content, rng).as_ref())?;
-        self.texts[index].file = Some(SentFile { content, was_closed: false });
+        let file = EncryptedFile::encrypt_content(&index.to_string(), &content, rng).unwrap();
+        self.write_text(records, side, 30, Some(&file))?;
+        let chunk_count = file.manifest.chunk_count.into();
+        self.texts[index].file =
+            Some(SentFile { content, was_closed: false, chunk_count, is_withdrawn: false, restore_row_count: None });
         Ok(())
     }
 
     pub fn cancel_file(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
-        for sent in self.logs[side].sent.values_mut().rev().filter(|sent| !sent.is_deleted) {
+        for (&index, sent) in self.logs[side].sent.iter_mut().rev().filter(|(_, sent)| !sent.is_deleted) {
             let states = records.find_file_states(sent.outbox_id)?;
             if states.is_some_and(|states| !states.caption.is_unsent() && states.chunks.is_unsent()) {
                 // The caption is treated like a deleted text.
                 sent.is_deleted = true;
+                self.texts[index].file.iter_mut().for_each(|file| file.is_withdrawn = true);
                 return records.cancel_messages(sent.outbox_id, false).map(drop);
             }
         }
@@ -66,6 +89,52 @@ impl Simulation<'_> {
         for shown in &self.logs[side].shown {
             self.texts[shown.index].file.iter_mut().for_each(|file| file.was_closed = true);
         }
+        for &index in self.logs[side].sent.keys() {
+            self.texts[index].file.iter_mut().for_each(|file| file.is_withdrawn = true);
+        }
+    }
+
+    /// Records the restore of `side`, which must ask for the state of its files before any timeout.
+    pub fn record_file_restore(&mut self, side: usize) {
+        for file in self.texts.iter_mut().filter(|text| text.sender == side).filter_map(|text| text.file.as_mut()) {
+            file.restore_row_count.get_or_insert(self.network.rows.len());
+        }
+        if self.texts.iter().any(|text| text.file.is_some()) && !self.backup_logs[side].is_rolled_back {
+            let peer = self.parties[side].update(|records| records.find_peer(self.get_peer_id(side)));
+            let files = peer.map(|peer| peer.conversation.files.outgoing).unwrap_or_default();
+            self.check_invariant(Invariant::PromptResend, files.is_empty() || files.has_queued_item());
+        }
+    }
+
+    /// Checks the files of `side` in both directions.
+    pub fn check_transfers(&self, records: &Transaction, side: usize) -> Result<()> {
+        let has_files = self.texts.iter().any(|text| text.file.is_some());
+        let peer = if has_files { records.find_peer(self.get_peer_id(side))? } else { None };
+        let Some(files) = peer.map(|peer| peer.conversation.files) else { return Ok(()) };
+        let count_started_chunks = |progress: FileProgress| {
+            let chunk_count = self.texts[self.text_indices[&(side, progress.id)]].file.as_ref().unwrap().chunk_count;
+            if progress.queued_chunk_count < chunk_count { chunk_count } else { 0 }
+        };
+        let started_count: usize = files.outgoing.list_progress().into_iter().map(count_started_chunks).sum();
+        self.check_invariant(Invariant::BoundedFiles, started_count <= MAX_UNCONFIRMED_CHUNKS);
+        let first_pending_row = self.logs[side].pending_rows.first().copied().unwrap_or(usize::MAX);
+        for (&(sender, id), &index) in &self.text_indices {
+            let text = &self.texts[index];
+            let Some(file) = text.file.as_ref().filter(|_| sender != side) else { continue };
+            let has_reason = text.is_cancelled
+                || file.is_withdrawn
+                || self.is_restored[side]
+                || file.restore_row_count.is_some_and(|row_count| row_count <= first_pending_row);
+            self.check_invariant(Invariant::TrueFileState, has_reason || !files.incoming.get_progress(id).is_cancelled);
+        }
+        Ok(())
+    }
+
+    /// Checks a client that has read a cell of its idle peer.
+    pub fn check_incomplete_files(&self, side: usize) {
+        let inbox = self.parties[side].client.store.read(|records| records.list_inbox(0)).unwrap();
+        let is_arriving = inbox.iter().filter_map(|message| message.file.as_ref()).any(|file| file.is_arriving());
+        self.check_invariant(Invariant::TrueFileState, !is_arriving);
     }
 
     pub fn check_file_event(&mut self, side: usize, event: Event) {

@@ -53,12 +53,28 @@ pub enum Invariant {
     CopyRepeatsNoKey,
     /// A contact that has read a cell from after a withdrawal encrypts to no withdrawn key.
     WithdrawnKeyIsUnused,
+    /// The same holds for its ratchet alone, unless it has moved its store.
+    NoNeedlessRequest,
+    /// A client whose ratchet lacks the key of its peer's newest cell requests a session.
+    PromptRequest,
+    /// No two sessions start from one prekey, unless a disk was rolled back.
+    PrekeyIsAnsweredOnce,
+    /// A restored client has erased its backup's secret after two retention periods.
+    SecretExpires,
+    /// A backup key of a copy of a device is never used after a repeated message key, nor after the next exchange.
+    PlantedKeyIsUnused,
+    /// A trial run of a backup that only requests a session leaves the original its access.
+    TrialKeepsAccess,
     /// A complete file is the one that was sent with its caption, and one copy of a client completes it once.
     AuthenticFile,
     /// A confirmed file has been complete, or its recipient has deleted it. Only a restore of that client lets one expire.
     TrueFileReceipt,
     /// A client stores the chunks of no file that it has deleted and no longer sends.
     NoLeftoverChunk,
+    /// The files that have begun to leave and have no receipt are within the limit.
+    BoundedFiles,
+    /// A file is shown as no longer being sent only for a reason, and after the cells before that. No other stays incomplete.
+    TrueFileState,
 }
 
 /// What has happened to one text in any copy of its clients. Its index is its position in the order of writing.
@@ -121,6 +137,8 @@ pub struct DeviceLog {
     pub sent: BTreeMap<usize, SentText>,
     pub fetched: BTreeMap<usize, FetchedText>,
     pub shown: Vec<ShownText>,
+    /// The first of `shown` that the user has deleted.
+    pub deleted_count: usize,
     pub unresolved_cells: BTreeSet<usize>,
     /// By delivered cell: the row count of its confirmation.
     pub confirmed_row_counts: BTreeMap<usize, usize>,

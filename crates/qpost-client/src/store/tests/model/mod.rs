@@ -6,7 +6,9 @@ mod backups;
 mod files;
 mod invariants;
 mod network;
+mod probes;
 mod scenario;
+mod sessions;
 mod simulation;
 
 use std::panic::catch_unwind;
@@ -17,8 +19,10 @@ use rayon::prelude::*;
 use scenario::Scenario;
 use simulation::Simulation;
 
-/// Each rule, an invariant that fails without it, and a seed that shows this.
-const MUTATIONS: &[(Rule, Invariant, u64)] = &[
+/// A rule, an invariant that fails without it, and a seed that shows this.
+type Mutation = (Rule, Invariant, u64);
+
+const MUTATIONS: &[Mutation] = &[
     (Rule::SendWithoutWaiting, Invariant::NoIdleCell, 0),
     (Rule::ReportWithPredecessors, Invariant::SavedInOrder, 83),
     (Rule::SeparateSealings, Invariant::AuthenticText, 71),
@@ -59,6 +63,31 @@ const MUTATIONS: &[(Rule, Invariant, u64)] = &[
     (Rule::ResumeSession, Invariant::CopyLosesAccess, 2291),
 ];
 
+/// Their seeds are those of [`Scenario::generate_with_frequent_restores`].
+const SESSION_MUTATIONS: [Mutation; 14] = [
+    (Rule::BindListToKey, Invariant::PlantedKeyIsUnused, 0),
+    (Rule::IgnoreListOfStaticPrekey, Invariant::PlantedKeyIsUnused, 0),
+    (Rule::KeepConfirmedKey, Invariant::BackupReadsMail, 0),
+    (Rule::KeepUndecryptableCell, Invariant::BackupReadsMail, 0),
+    (Rule::RequestSessionDespiteSecret, Invariant::PromptRequest, 0),
+    (Rule::EraseSecretAtResend, Invariant::DeletedTextIsErased, 0),
+    (Rule::EraseSecretAfterTimeout, Invariant::SecretExpires, 0),
+    (Rule::SendWithdrawal, Invariant::AllConfirmed, 0),
+    (Rule::RepeatWithdrawal, Invariant::AllConfirmed, 0),
+    (Rule::SendInDisplacedSession, Invariant::TrialKeepsAccess, 0),
+    (Rule::StateFirstUseOfKey, Invariant::NoNeedlessRequest, 0),
+    (Rule::KeepReceivingKeys, Invariant::NoNeedlessRequest, 0),
+    (Rule::StateFirstUseOfPrekey, Invariant::PrekeyIsAnsweredOnce, 0),
+    (Rule::RenewPrekey, Invariant::AllConfirmed, 0),
+];
+
+/// Their seeds are those of [`Scenario::generate_with_files`].
+const FILE_MUTATIONS: [Mutation; 3] = [
+    (Rule::QueryAfterRestore, Invariant::PromptResend, 0),
+    (Rule::EndUnlistedFile, Invariant::TrueFileState, 0),
+    (Rule::ReadRowsBeforeList, Invariant::TrueFileState, 0),
+];
+
 fn find_violation(scenario: &Scenario, removed_rule: Option<Rule>) -> Option<Invariant> {
     REMOVED_RULE.set(removed_rule);
     let result = catch_unwind(|| Simulation::new(scenario).run_scenario());
@@ -92,6 +121,16 @@ fn seeds_violate_no_invariant() {
 #[test]
 fn seeds_with_files_violate_no_invariant() {
     check_seeds("0..40", Scenario::generate_with_files);
+}
+
+#[test]
+fn seeds_with_frequent_restores_violate_no_invariant() {
+    check_seeds("0..20", Scenario::generate_with_frequent_restores);
+}
+
+#[test]
+fn absent_recipient_of_long_files_violates_no_invariant() {
+    assert_eq!(find_violation(&Scenario::generate_with_long_files(0), None), None);
 }
 
 #[test]
@@ -129,16 +168,27 @@ fn recipient_decrypts_every_cell_after_a_move_and_three_restores_of_its_sender()
     assert_eq!(find_violation(&Scenario::generate(45900), None), None);
 }
 
-/// If a change has outdated the seed of a mutation, this searches for another and prints it.
 #[test]
 fn removing_any_rule_violates_an_invariant() {
     assert_eq!(find_violation(&Scenario::create_expired_receipt(), None), None);
+    let is_detected = |&(rule, invariant, _): &Mutation| {
+        find_violation(&Scenario::create_expired_receipt(), Some(rule)) == Some(invariant)
+    };
+    check_mutations(MUTATIONS.iter().copied().filter(|mutation| !is_detected(mutation)), Scenario::generate);
+}
+
+#[test]
+fn removing_a_rule_of_sessions_or_transfers_violates_an_invariant() {
+    check_mutations(SESSION_MUTATIONS, Scenario::generate_with_frequent_restores);
+    check_mutations(FILE_MUTATIONS, Scenario::generate_with_files);
+    check_mutations([(Rule::LimitUnconfirmedFiles, Invariant::BoundedFiles, 0)], Scenario::generate_with_long_files);
+}
+
+/// If a change has outdated the seed of a mutation, this searches for another and prints it.
+fn check_mutations(mutations: impl IntoIterator<Item = Mutation>, generate_scenario: fn(u64) -> Scenario) {
     let mut undetected_rules = Vec::new();
-    for &(rule, invariant, known_seed) in MUTATIONS {
-        if find_violation(&Scenario::create_expired_receipt(), Some(rule)) == Some(invariant) {
-            continue;
-        }
-        let is_detected = |&seed: &u64| find_violation(&Scenario::generate(seed), Some(rule)) == Some(invariant);
+    for (rule, invariant, known_seed) in mutations {
+        let is_detected = |&seed: &u64| find_violation(&generate_scenario(seed), Some(rule)) == Some(invariant);
         match Some(known_seed).filter(is_detected).or_else(|| (0..1000).par_bridge().find_any(is_detected)) {
             Some(seed) => println!("(Rule::{rule:?}, Invariant::{invariant:?}, {seed}),"),
             None => undetected_rules.push(rule),

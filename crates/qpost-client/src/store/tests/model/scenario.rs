@@ -51,6 +51,8 @@ pub enum Action {
         round_count: u64,
     },
     CreateBackup,
+    /// Creates a backup key whose file is never confirmed.
+    InterruptBackup,
     /// Copies the disk.
     CreateCopy,
     /// Replaces the client with a backup or a copy. `age` counts those from the newest.

@@ -50,6 +50,8 @@ pub struct Simulation<'a> {
     pub violation: OnceCell<Invariant>,
     pub parties: [Rc<Party>; 2],
     pub backup_logs: [BackupLog; 2],
+    /// The start of each request that has started a session.
+    pub answered_prekeys: BTreeSet<Vec<u8>>,
     images: [Vec<(Image, DeviceLog)>; 2],
     offline_end_rounds: [Round; 2],
     faults: [Option<Fault>; 2],
@@ -72,6 +74,7 @@ impl<'a> Simulation<'a> {
             violation: OnceCell::new(),
             parties: [0, 1].map(open_party).map(Rc::new),
             backup_logs: Default::default(),
+            answered_prekeys: BTreeSet::new(),
             images: Default::default(),
             offline_end_rounds: [0; 2],
             faults: [None; 2],
@@ -81,6 +84,8 @@ impl<'a> Simulation<'a> {
     /// Runs the events, and then rounds without faults until both clients are idle. Returns the first violated invariant.
     pub fn run_scenario(mut self) -> Option<Invariant> {
         let mut events = self.scenario.events.iter().peekable();
+        let rng = &mut self.scenario.create_rng("probe", 0, 0);
+        let (probed_side, probe_round) = (rng.random_range(0..2), rng.random_range(0..EVENT_ROUNDS / 2));
         while self.violation.get().is_none() {
             self.network.commit_round(self.round, &mut self.scenario.create_rng("shuffle", self.round, 0));
             while let Some(&(_, side, action)) = events.next_if(|event| event.0 == self.round) {
@@ -94,6 +99,9 @@ impl<'a> Simulation<'a> {
                     self.run_round(side);
                 }
             }
+            if self.round == probe_round {
+                self.probe_repeated_key(probed_side);
+            }
             if self.round == EVENT_ROUNDS + MAX_DRAIN_ROUNDS / 2 && self.awaits_missing_timeout() {
                 self.apply_action(1, Action::Reveal);
             }
@@ -102,6 +110,9 @@ impl<'a> Simulation<'a> {
                 (0..2).for_each(|side| self.check_leftover_chunks(side));
                 (0..2).for_each(|side| self.recover_mail(side));
                 self.check_access_of_copy();
+                (0..2).for_each(|side| self.check_incomplete_files(side));
+                self.probe_planted_key(probed_side, self.round + 60);
+                self.probe_trial_run(probed_side, self.round + 60);
                 break;
             }
             self.check_invariant(Invariant::AllConfirmed, self.round < EVENT_ROUNDS + MAX_DRAIN_ROUNDS);
@@ -129,6 +140,7 @@ impl<'a> Simulation<'a> {
                 && self.logs[side].pending_rows.is_empty()
                 && self.logs[side].unresolved_cells.is_empty()
                 && !self.is_sending_files(side)
+                && !self.has_pending_withdrawal(side)
         };
         self.network.is_idle() && (0..2).all(is_client_idle)
     }
@@ -199,6 +211,10 @@ impl<'a> Simulation<'a> {
                 self.backup_logs[side].record_backup(&backup);
                 self.images[side].push((Image::Backup(backup), self.logs[side].clone()));
             }
+            Action::InterruptBackup => {
+                crate::backup::create_backup(&party.client, None).unwrap();
+                self.backup_logs[side].record_interrupted_backup();
+            }
             Action::CreateCopy => {
                 let mut log = self.logs[side].clone();
                 log.sent.values_mut().for_each(|sent| sent.is_copied = true);
@@ -219,10 +235,14 @@ impl<'a> Simulation<'a> {
                 });
                 (self.logs[side], self.is_restored[side]) = (log.clone(), true);
                 self.logs[side].sent.keys().for_each(|&index| self.texts[index].cannot_arrive = false);
+                self.record_file_restore(side);
             }
             Action::Recover => self.recover_mail(side),
             Action::ForgetBackups => self.forget_backups(side),
-            Action::MoveStore => self.parties[side] = Party::open(party.disk.copy_files(), rng.random()).into(),
+            Action::MoveStore => {
+                self.parties[side] = Party::open(party.disk.copy_files(), rng.random()).into();
+                self.backup_logs[side].record_move();
+            }
             Action::Fault(fault) => self.faults[side] = Some(fault),
             Action::Stall { round_count } => self.network.stall_end_round = self.round + round_count,
             Action::RollBack { row_count } => {
@@ -290,6 +310,7 @@ impl<'a> Simulation<'a> {
     fn delete_conversation(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
         records.delete_conversation(self.get_peer_id(side), u64::MAX)?;
         self.record_deleted_files(side);
+        self.logs[side].deleted_count = self.logs[side].shown.len();
         self.check_outbox(side, &self.list_progress(records, side)?);
         self.logs[side].sent.retain(|&index, sent| {
             let is_cancelled = !sent.was_saved && !sent.is_deleted && !self.unconfirmed[side].contains(&index);
@@ -379,11 +400,13 @@ impl<'a> Simulation<'a> {
         }
         log.pending_rows
             .retain(|&row| !network.rows[row].is_lost && round < network.rows[row].commit_round + retention_rounds);
+        let (mut rows, had_secret) = (Vec::new(), records.has_backup_secret()?);
         for _ in 0..rng.random_range(0..=3) {
             let log = &mut self.logs[side];
             let Some(&row) = log.pending_rows.iter().choose(rng) else { break };
             log.pending_rows.remove(&row);
             log.read_rows.insert(row);
+            rows.push(row);
             let cell = self.network.get_cell(row);
             for &(index, part) in &cell.parts {
                 let fetched = log.fetched.entry(index).or_default();
@@ -395,7 +418,9 @@ impl<'a> Simulation<'a> {
             }
             self.print_trace(side, format_args!("fetches cell {} from row {row}", self.network.rows[row].cell_index));
             let (sender, arrival) = (&self.parties[1 - side].contact, Arrival { round, row: row as u64 });
+            let old_ratchet = cell.payload.is_request.then(|| records.load_ratchet(sender.id)).transpose()?;
             self.handle_event(records, side, MessageEvent::CellRead { sender, frame: cell.decode_frame(), arrival })?;
+            old_ratchet.map_or(Ok(()), |ratchet| self.check_answer(records, side, row, ratchet))?;
         }
         let lowest_row = self.logs[side].pending_rows.first().map(|&row| row as u64);
         if lowest_row.is_none() {
@@ -406,14 +431,16 @@ impl<'a> Simulation<'a> {
             Watermark { round, retention_rounds, lowest_pending_row: lowest_row, lowest_scheduled_row: lowest_row };
         records.decrypt_cells(&self.parties[side].secret, watermark)?;
         self.check_decryption(records, side)?;
+        self.check_request(records, side, &rows, had_secret)?;
         records.expire_backup_secret(watermark)?;
+        self.check_backup_secret(records, side)?;
         records.read_messages(&self.parties[side].secret, watermark, |_| Ok(false))?;
         self.check_events(side, take(&mut records.events), false);
         self.check_skipped_texts(side, &old_messages, &self.list_progress(records, side)?);
         if lowest_row.is_none() {
             self.check_withheld_texts(side);
         }
-        Ok(())
+        self.check_transfers(records, side)
     }
 
     fn submit_cell(
