@@ -110,7 +110,9 @@ pub enum Rule {
     LowerFloorAfterRollback,
     /// A newcomer counts no earlier message as missing.
     OmitGapOfNewcomer,
-    /// A deleted text to a group that is not delivered holds back the later ones.
+    /// A floor cell replaces the resend of a deleted text to a group.
+    SendFloorCell,
+    /// Such a text holds back the later ones until it or that cell is delivered.
     AwaitFloorCell,
     /// Each Olm message lists its sender's backup keys.
     AnnounceInMessage,

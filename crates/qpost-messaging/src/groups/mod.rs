@@ -281,9 +281,9 @@ impl Group {
         }
     }
 
-    /// An owner keeps them until its closing epoch, because the members may still need them.
+    /// An owner keeps them until its closing epoch, if another member may still need them.
     fn forget_keys(&mut self) {
-        if self.ownership.as_ref().is_some_and(Ownership::has_changes) {
+        if self.ownership.as_ref().is_some_and(Ownership::has_changes) && self.members.len() > 1 {
             return;
         }
         self.epochs.retain(|_, known| known.epoch.key.is_none());

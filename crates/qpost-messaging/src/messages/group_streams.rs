@@ -90,6 +90,7 @@ impl Outgoing {
             message.parts.fill(Transmission::Submitted(submission));
         }
         let parts = if is_floor_cell { Vec::new() } else { self.poll_parts(submission, sealed_messages) };
+        let floor = if is_floor_cell && !is_rule_enabled!(SendFloorCell) { MessageId::default() } else { floor };
         Payload { round: submission.round, floor, parts, ..Payload::default() }
     }
 

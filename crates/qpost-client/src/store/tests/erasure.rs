@@ -1,7 +1,7 @@
 //! The deletion of single messages, and disappearing messages.
 
 use qpost_messaging::groups::{EpochStart, Group, WritePermit};
-use qpost_messaging::messages::MessageId;
+use qpost_messaging::messages::{MessageId, Payload};
 
 use super::super::sealed_messages::ENCAPSULATED_KEYS;
 use super::file_transfers::{create_random_bytes, transfer_cells};
@@ -239,11 +239,7 @@ fn send_group_text(
     let payload = writer.update(|records| {
         setting.map_or(Ok(()), |seconds| records.change_timer_setting(group.id, seconds))?;
         records.queue_message(group.clone(), "secret".to_owned(), &CompressedContent::from_text("secret"))?;
-        let start = EpochStart { previous_epoch: None, sequence: 0 };
-        let permit = WritePermit { key: Secret::from_bytes([0; 32]), start, last_id: MessageId(u64::MAX) };
-        let submission = SubmissionId { round, client: writer.contact.id };
-        let (content, submitted_payload) = records.take_group_content(group.id, &permit, submission)?.unwrap();
-        records.record_outcome(submission, &submitted_payload, DELIVERED).map(|_| content.payload)
+        take_group_payload(records, writer, group, round)
     });
     for reader in parties.iter().filter(|party| party.contact.id != writer.contact.id) {
         let directory = reader.client.open_directory().unwrap();
@@ -253,6 +249,15 @@ fn send_group_text(
             records.read_group_messages(group.id, (reader.client.identity.network, &directory), |_| None)
         });
     }
+}
+
+/// Returns the payload of a cell of `writer` to `group` that is delivered in `round`.
+fn take_group_payload(records: &mut Transaction, writer: &Party, group: &Contact, round: Round) -> Result<Payload> {
+    let start = EpochStart { previous_epoch: None, sequence: 0 };
+    let permit = WritePermit { key: Secret::from_bytes([0; 32]), start, last_id: MessageId(u64::MAX) };
+    let submission = SubmissionId { round, client: writer.contact.id };
+    let (content, submitted_payload) = records.take_group_content(group.id, &permit, submission)?.unwrap();
+    records.record_outcome(submission, &submitted_payload, DELIVERED).map(|_| content.payload)
 }
 
 #[test]
@@ -269,6 +274,21 @@ fn deletion_of_a_group_text_erases_its_keys_and_its_sealed_form() {
     assert!(writer.update(|records| Ok(records.tables.decrypt_record(&sealing_key)?)).is_none());
     assert_eq!(writer.update(|records| records.load_encapsulated_keys(group.id)).len(), 1);
     assert_eq!(reader.list_texts(), ["secret"]);
+}
+
+#[test]
+fn one_floor_cell_replaces_the_lost_cells_of_deleted_group_texts_also_after_a_restore() {
+    let (parties, group) = create_group_members();
+    (10..14).for_each(|round| send_group_text(&parties, (&group, 0), round, None));
+    (0..3).for_each(|id| run_call(parties[0].client.delete_message(MessageReference::Outbox(id))));
+    let writer = restore_after_minutes(&parties[0].write_backup(), 7, 0);
+    writer.update(|records| records.requeue_group_texts(group.id, 0));
+    let part_counts = [20, 21].map(|round| {
+        assert_eq!(writer.list_states(), [MessageState::Resending]);
+        writer.update(|records| take_group_payload(records, &writer, &group, round)).list_part_keys().len()
+    });
+    assert_eq!((part_counts, writer.list_states()), ([0, 1], vec![MessageState::Delivered]));
+    assert_eq!(run_call(writer.client.get_status()).undelivered_message_count, 0);
 }
 
 #[test]

@@ -39,6 +39,52 @@ fn apply_reading(party: &Party, round: Round) {
 }
 
 #[test]
+fn restored_owner_recovers_the_lifetime_from_its_own_snapshot() {
+    let owner = Party::create(0);
+    let group = Group::create_group(owner.contact.id, "desk".into(), &mut Rng::seed_from_u64(0));
+    let id = owner.update(|records| records.insert_group(&group));
+    apply_reading(&owner, 1);
+    let take_snapshot = |round| {
+        let (directory, submission) = (owner.client.open_directory()?, SubmissionId { round, client: owner.contact.id });
+        owner.client.store.update(|records| {
+            let (_, frame, payload) = records.take_group_snapshot(&owner.secret, &directory, submission, false)?.unwrap();
+            records.record_outcome(submission, &payload, DELIVERED).map(|()| (round, encode(&frame)))
+        })
+    };
+    owner.accept_contact(&owner);
+    take_snapshot(2).unwrap();
+    let restored = ratchets::restore_from_backup(&owner.write_backup(), 7);
+    owner.update(|records| records.change_timer_setting(id, Some(60)));
+    restored.receive_cell(&owner, &take_snapshot(3).unwrap(), None);
+    assert_eq!(restored.update(|records| records.get_timer_setting(id)).lifetime_seconds, Some(60));
+}
+
+/// The owner needs the keys until its members have them. Nobody else does.
+#[test]
+fn member_that_leaves_erases_its_keys_at_once_and_an_owner_with_its_closing_epoch() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    member.accept_contact(&owner);
+    let (rng, submission) = (&mut Rng::seed_from_u64(0), SubmissionId { round: 0, client: owner.contact.id });
+    let mut group = Group::create_group(owner.contact.id, "desk".into(), rng);
+    group.request_changes(&[Change::Add { id: member.contact.id, is_writer: true }]).unwrap();
+    group.handle_reading(&create_reading(1), rng);
+    let [_, bytes] = [&owner, &member].map(|party| group.poll_snapshot(party.contact.id, submission).into_bytes());
+    member.update(|records| records.record_notice(owner.contact.id, &bytes, 1));
+    let id = owner.update(|records| records.insert_group(&group));
+    member.update(|records| records.handle_group_event(|group| _ = group.accept_invitation()));
+    let old_records = [&owner, &member]
+        .map(|party| (party, party.update(|records| records.get(GROUPS, (id.0.into(), 0, 0))).unwrap()));
+    let list_readable = || {
+        old_records.each_ref().map(|(party, old)| party.update(|records| Ok(records.tables.decrypt_record(old)?)).is_some())
+    };
+    [&owner, &member].iter().for_each(|party| _ = run_call(party.client.leave_group(id)));
+    assert_eq!(list_readable(), [true, false]);
+    owner.update(|records| records.handle_group_event(|group| group.handle_outcome(submission, DELIVERED)));
+    apply_reading(&owner, 2);
+    assert_eq!(list_readable(), [false, false]);
+}
+
+#[test]
 fn key_of_an_epoch_is_erased_once_its_cells_have_expired_or_the_user_has_left() {
     for has_left in [false, true] {
         let owner = Party::create(0);
@@ -54,15 +100,6 @@ fn key_of_an_epoch_is_erased_once_its_cells_have_expired_or_the_user_has_left() 
         assert!(can_decrypt());
         if has_left {
             run_call(owner.client.leave_group(id));
-            owner.update(|records| {
-                records.update_group(id, |_, group| {
-                    let submission = SubmissionId { round: 101, client: owner.contact.id };
-                    group.poll_snapshot(owner.contact.id, submission);
-                    group.handle_outcome(submission, DELIVERED);
-                    Ok(())
-                })
-            });
-            apply_reading(&owner, 102);
         } else {
             apply_reading(&owner, 300);
         }

@@ -106,6 +106,15 @@ impl Client {
         true
     }
 
+    /// Deletes the text that is `age` before the newest.
+    pub fn delete_text(&mut self, age: usize) {
+        let Some((&index, &(id, _))) = self.outbox.iter().nth_back(age) else { return };
+        self.conversation.outgoing.handle_deletion(|outbox_id| outbox_id == index as u64);
+        self.sealed_messages.remove(&id);
+        self.outbox.remove(&index);
+        self.apply_transitions(Vec::new());
+    }
+
     fn apply_transitions(&mut self, transitions: Vec<crate::messages::Transition>) {
         for transition in transitions.into_iter().chain(self.conversation.outgoing.poll_transitions()) {
             self.outbox.entry(transition.outbox_id as usize).and_modify(|(_, state)| {

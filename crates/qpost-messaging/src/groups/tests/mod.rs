@@ -10,8 +10,8 @@ use rand::SeedableRng;
 
 use super::owner::MAX_UNDELIVERED_EPOCHS;
 use super::*;
-use crate::messages::{CompressedContent, Incoming, MAX_NOTICE_BYTES, MessageId, Outgoing, SealedMessage};
-use crate::{Arrival, create_dummy_body};
+use crate::messages::{CompressedContent, Conversation, Incoming, MAX_NOTICE_BYTES, MessageId, Outgoing, SealedMessage};
+use crate::{Arrival, Watermark, create_dummy_body};
 
 const SUBMISSION: SubmissionId = SubmissionId { round: 7, client: ClientId(1) };
 
@@ -200,11 +200,13 @@ fn only_a_former_writer_gets_a_snapshot_once_it_is_unblocked() {
 }
 
 #[test]
-#[should_panic(expected = "W266")]
 fn successor_of_an_abandoned_text_is_shown_with_a_gap() {
     let rng = &mut Rng::seed_from_u64(8);
     let (group, mut outgoing) = (Group::create_group(ClientId(0), "desk".into(), rng), Outgoing::default());
     let mut incoming = Incoming::default();
+    let mut receive_payload = |payload, round| {
+        incoming.handle_group_payload(payload, None, Arrival { round, row: round }, |_| Ok::<_, ()>(None)).unwrap();
+    };
     for index in 0..3 {
         let id = outgoing.allocate_id(1000 * (index + 1), 0);
         let sealed = seal_text(&group, id, "text", rng);
@@ -212,17 +214,52 @@ fn successor_of_an_abandoned_text_is_shown_with_a_gap() {
         let payload = outgoing.poll_group_payload(SubmissionId { round: index, ..SUBMISSION }, &[(id, sealed)].into());
         // The cell of the second text fails.
         if index != 1 {
-            let arrival = Arrival { round: index, row: index };
-            incoming.handle_group_payload(payload, None, arrival, |_| Ok::<_, ()>(None)).unwrap();
+            receive_payload(payload, index);
         }
     }
-    outgoing.handle_deletion(|index| index == 1);
-    outgoing.abandon_deleted_messages();
+    let mut conversation = Conversation::default();
+    conversation.outgoing = outgoing;
+    conversation.outgoing.handle_deletion(|index| index == 1);
+    let delivered = CellOutcome::Delivered { row_count: 4 };
+    for (round, outcome) in [(1, CellOutcome::Failed), (2, delivered), (0, delivered)] {
+        assert!(!conversation.outgoing.is_floor_cell_due(), "the first text is not delivered");
+        conversation.handle_outcome(SubmissionId { round, ..SUBMISSION }, outcome);
+    }
+    for (round, outcome) in [(3, CellOutcome::Failed), (4, delivered)] {
+        let transitions = conversation.outgoing.poll_transitions();
+        assert!(conversation.outgoing.has_queued_part() && transitions.iter().all(|change| change.outbox_id == 0));
+        let submission = SubmissionId { round, ..SUBMISSION };
+        let payload = conversation.outgoing.poll_group_payload(submission, &BTreeMap::new());
+        assert_eq!(payload.list_part_keys(), []);
+        conversation.handle_outcome(submission, outcome);
+        if outcome == delivered {
+            receive_payload(payload, round);
+        }
+    }
+    assert_eq!(conversation.outgoing.poll_transitions().last().map(|change| change.outbox_id), Some(2));
     let watermark =
-        crate::Watermark { round: 100, retention_rounds: 10_000, lowest_pending_row: None, lowest_scheduled_row: None };
-    let shown_count = incoming.poll_group_messages(Some(watermark)).0.len();
-    assert!(shown_count > 0, "the first text is not shown");
-    assert!(shown_count == 2 || outgoing.has_queued_part(), "W266");
+        Watermark { round: 100, retention_rounds: 10_000, lowest_pending_row: None, lowest_scheduled_row: None };
+    let messages = incoming.poll_group_messages(Some(watermark)).0;
+    assert_eq!(Vec::from_iter(messages.iter().map(|message| message.missing_count)), [0, 1]);
+}
+
+#[test]
+fn text_whose_predecessor_has_expired_in_an_absence_waits_only_for_the_unread_cells() {
+    let rng = &mut Rng::seed_from_u64(9);
+    let (group, mut outgoing) = (Group::create_group(ClientId(0), "desk".into(), rng), Outgoing::default());
+    let [_, payload] = [0, 1].map(|round| {
+        let id = outgoing.allocate_id(0, 0);
+        let sealed = seal_text(&group, id, "text", rng);
+        outgoing.handle_new_message(id, round, 0, &sealed);
+        outgoing.poll_group_payload(SubmissionId { round, ..SUBMISSION }, &[(id, sealed)].into())
+    });
+    let mut incoming = Incoming::default();
+    incoming.handle_group_payload(payload, None, Arrival { round: 1000, row: 1 }, |_| Ok::<_, ()>(None)).unwrap();
+    let shown_counts = [(1017, None), (1500, Some(0)), (1018, None)].map(|(round, lowest_pending_row)| {
+        let watermark = Watermark { round, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
+        incoming.poll_group_messages(Some(watermark)).0.len()
+    });
+    assert_eq!(shown_counts, [0, 0, 1]);
 }
 
 #[test]

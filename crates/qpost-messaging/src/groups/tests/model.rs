@@ -18,6 +18,7 @@ pub const EPOCH_ROUNDS: u64 = 80;
 const CLIENT_COUNT: u32 = 5;
 const FAULTY_ROUNDS: Round = 170;
 const TOTAL_ROUNDS: Round = 240;
+const DELETION_RATE: f64 = 0.1;
 
 pub enum Cell {
     Notice {
@@ -112,6 +113,8 @@ struct Model {
     /// The round in which each client is online again.
     return_rounds: Vec<Round>,
     stall_end_round: Round,
+    /// The probability that a client deletes one of its latest texts in a round.
+    deletion_rate: f64,
     /// The clients that the owner has never added, or whose removal it has reported as complete.
     excluded_ids: BTreeSet<ClientId>,
     /// The clients that have been removed, restored, revoked or absent for a period. They may cause or report a gap.
@@ -130,7 +133,7 @@ fn iter_ids() -> impl Iterator<Item = ClientId> {
 }
 
 impl Model {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, deletion_rate: f64) -> Self {
         let mut rng = Rng::seed_from_u64(seed);
         let link_keys = iter_ids().map(|id| get_link_secret(id).get_public_key()).collect();
         let mut model = Self {
@@ -140,6 +143,7 @@ impl Model {
             backups: iter_ids().map(|_| None).collect(),
             return_rounds: iter_ids().map(|_| 0).collect(),
             stall_end_round: 0,
+            deletion_rate,
             excluded_ids: iter_ids().skip(1).collect(),
             disrupted_ids: BTreeSet::new(),
             texts: Vec::new(),
@@ -327,8 +331,13 @@ impl Model {
             self.inject_event(kinds);
         }
         for id in iter_ids().filter(|_| has_faults) {
-            if self.rng.random_bool(0.08) {
+            // A deletion matters most within a burst.
+            let is_burst = self.deletion_rate > 0.0 && self.network.round % 40 < 5;
+            if self.rng.random_bool(if is_burst { 0.7 } else { 0.08 }) {
                 self.write_text(id);
+            }
+            if self.deletion_rate > 0.0 && self.rng.random_bool(self.deletion_rate) {
+                self.clients[id.0 as usize].delete_text(self.rng.random_range(0..3));
             }
         }
         let is_online = |&id: &ClientId| {
@@ -371,7 +380,15 @@ impl Model {
         for writer in iter_ids().filter(|&writer| is_intact(writer) && is_intact(id)) {
             let shown = Vec::from_iter(client.inbox.iter().filter(|shown| self.texts[shown.index].writer == writer));
             check(Invariant::Order, shown.is_sorted_by(|left, right| left.index < right.index));
-            check(Invariant::NoFalseGap, shown.iter().all(|shown| shown.missing_count == 0));
+            let is_deleted = |&index: &usize| {
+                self.texts[index].writer == writer && !self.clients[writer.0 as usize].outbox.contains_key(&index)
+            };
+            let mut start_index = 0;
+            for shown in shown {
+                let deleted_count = (start_index..shown.index).filter(is_deleted).count();
+                check(Invariant::NoFalseGap, shown.missing_count <= deleted_count as u64);
+                start_index = shown.index + 1;
+            }
         }
         check(
             Invariant::Order,
@@ -400,8 +417,12 @@ impl Model {
 }
 
 fn list_violations(seed: u64, removed_rule: Option<Rule>) -> BTreeSet<Invariant> {
+    list_violations_with_deletions(seed, removed_rule, 0.0)
+}
+
+fn list_violations_with_deletions(seed: u64, removed_rule: Option<Rule>, deletion_rate: f64) -> BTreeSet<Invariant> {
     REMOVED_RULE.set(removed_rule);
-    let mut model = Model::new(seed);
+    let mut model = Model::new(seed, deletion_rate);
     let kinds = model.rng.random();
     (0..TOTAL_ROUNDS).for_each(|_| model.run_round(kinds));
     REMOVED_RULE.set(None);
@@ -416,9 +437,27 @@ fn list_violations(seed: u64, removed_rule: Option<Rule>) -> BTreeSet<Invariant>
 
 #[test]
 fn seeds_violate_no_invariant() {
-    let range = std::env::var("GROUP_MODEL_SEEDS").unwrap_or_else(|_| "0..60".to_owned());
+    check_seeds("0..60", 0.0);
+}
+
+#[test]
+fn seeds_with_deletions_violate_no_invariant() {
+    check_seeds("0..30", DELETION_RATE);
+}
+
+#[test]
+fn removing_a_rule_of_deletions_violates_an_invariant() {
+    for rule in [Rule::SendFloorCell, Rule::AwaitFloorCell] {
+        let is_detected = |&seed: &u64| !list_violations_with_deletions(seed, Some(rule), DELETION_RATE).is_empty();
+        assert!((0..200).find(is_detected).inspect(|seed| println!("{rule:?} {seed}")).is_some(), "{rule:?}");
+    }
+}
+
+fn check_seeds(default_range: &str, deletion_rate: f64) {
+    let range = std::env::var("GROUP_MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("GROUP_MODEL_SEEDS has the form START..END");
-    let results = (start.parse().unwrap()..end.parse().unwrap()).map(|seed| (seed, list_violations(seed, None)));
+    let seeds = start.parse().unwrap()..end.parse().unwrap();
+    let results = seeds.map(|seed| (seed, list_violations_with_deletions(seed, None, deletion_rate)));
     assert_eq!(Vec::from_iter(results.filter(|(_, violations)| !violations.is_empty())), []);
 }
 
