@@ -183,6 +183,7 @@ impl Group {
         if self.epochs.get(&known.epoch.number).is_none_or(|old| old.epoch.key.is_none() && known.epoch.key.is_some()) {
             self.epochs.insert(known.epoch.number, known);
         }
+        self.record_exclusions();
         if self.epochs.len() > MAX_EPOCHS {
             self.epochs.pop_first();
         }
@@ -302,7 +303,7 @@ impl Group {
         self.reply = Some(Transmission::Submitted(submission));
         let reply = match self.membership {
             Membership::Left => Reply::Left,
-            _ if self.undecrypted_row.is_some() => Reply::Outdated,
+            _ if self.undecrypted_row.is_some() || self.is_epoch_ended => Reply::Outdated,
             _ => Reply::Joined,
         };
         Notice::Reply { id: self.id, epoch: self.newest_epoch, reply }
@@ -354,6 +355,14 @@ impl Group {
         }
         self.is_epoch_ended = self.owner.is_some()
             && self.epochs.get(&self.newest_epoch).is_none_or(|known| known.epoch.rounds.end <= reading.round);
+        // The snapshot of a renewal or of this client's removal may have expired unread.
+        if let Some(Transmission::Delivered { submission, .. }) = self.reply
+            && submission.round.saturating_add(reading.epoch_rounds) <= reading.round
+            && (self.is_epoch_ended && self.membership == Membership::Joined)
+            && is_rule_enabled!(RequestSnapshotAtEpochEnd)
+        {
+            self.reply = Some(Transmission::Queued);
+        }
         // An epoch without a key, or with fewer writers, restricts the earlier ones.
         while let Some(oldest) = self.epochs.first_entry()
             && oldest.get().end_line.is_some_and(|end_line| end_line <= reading.first_line)

@@ -83,7 +83,7 @@ pub struct Snapshot {
 pub enum Reply {
     /// It has the snapshot. The reply advances the ratchet of the next one.
     Joined,
-    /// It could not decrypt a cell of the owner, and needs the snapshot again.
+    /// It could not decrypt a cell of the owner, or its epoch has ended. It needs the snapshot again.
     Outdated,
     /// It has left.
     Left,

@@ -9,13 +9,15 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::notice::{DropboxSize, GroupEpoch, MAX_MEMBERS, MAX_WRITERS, Member, Notice, Reply, Snapshot};
-use super::{Group, KnownEpoch, Membership, Reading};
+use super::{Group, Membership, Reading};
 use crate::messages::Transmission;
 use crate::rules::is_rule_enabled;
 use crate::{CellOutcome, Rng};
 
 /// The most epochs that a member can lack. A snapshot has room for as many.
 pub(super) const MAX_UNDELIVERED_EPOCHS: usize = 8;
+/// The latest exclusions of one writer that an owner keeps.
+const MAX_EXCLUSIONS: usize = 4;
 
 /// A request of the user, which the next epoch applies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -73,6 +75,9 @@ impl Delivery {
 pub(super) struct Ownership {
     changes: Vec<Change>,
     deliveries: BTreeMap<ClientId, Delivery>,
+    /// By ledger identifier: the number and the start of each epoch that has ended a client's right to write, oldest first. They
+    /// outlast the epochs, because that client can return at any time, and must learn which of its texts were rejected.
+    exclusions: BTreeMap<ClientId, Vec<(u64, DropboxSize)>>,
     /// The epochs since all snapshots were last delivered.
     undelivered_epoch_count: usize,
     /// Present while the original of this restored store may have started an unknown epoch: the changes from the backup.
@@ -296,12 +301,27 @@ impl Group {
         queued.min_by_key(get_rank).map(|(&id, delivery)| (id, delivery.is_urgent))
     }
 
-    /// Returns the end of an earlier membership of `member` as a writer, whose notice this snapshot may replace.
-    fn find_earlier_removal(&self, member: &Member) -> Option<GroupEpoch> {
-        let is_writer = |known: &&KnownEpoch| known.epoch.writers.contains(&get_ledger_id(member.id));
-        let mut earlier_epochs = self.epochs.range(..member.first_epoch).map(|(_, known)| known);
-        let mut later_epochs = self.epochs.range(earlier_epochs.rfind(is_writer)?.epoch.number..member.first_epoch);
-        later_epochs.nth(1).map(|(&number, known)| create_removal_epoch(number, known.epoch.start))
+    /// Records the writers that each epoch has excluded. A restored owner learns of epochs in any order.
+    pub(super) fn record_exclusions(&mut self) {
+        let Some(ownership) = &mut self.ownership else { return };
+        let epochs = self.epochs.values().map(|known| &known.epoch);
+        for (previous, epoch) in epochs.clone().zip(epochs.skip(1)) {
+            for &id in previous.writers.iter().filter(|id| !epoch.writers.contains(id)) {
+                let exclusions = ownership.exclusions.entry(id).or_default();
+                if let Err(index) = exclusions.binary_search_by_key(&epoch.number, |exclusion| exclusion.0) {
+                    exclusions.insert(index, (epoch.number, epoch.start));
+                }
+                exclusions.drain(..exclusions.len().saturating_sub(MAX_EXCLUSIONS));
+            }
+        }
+    }
+
+    /// Returns `epochs` after each earlier exclusion of `recipient`, whose notice this snapshot may replace.
+    fn prepend_exclusions(&self, recipient: ClientId, epochs: Vec<GroupEpoch>) -> Vec<GroupEpoch> {
+        let exclusions = self.ownership.iter().filter_map(|owner| owner.exclusions.get(&get_ledger_id(recipient)));
+        let first_number = epochs.first().map_or(0, |epoch| epoch.number);
+        let earlier = exclusions.flatten().filter(|exclusion| exclusion.0 < first_number);
+        earlier.map(|&(number, start)| create_removal_epoch(number, start)).chain(epochs).collect()
     }
 
     /// Returns the snapshot for the result of [`Self::find_snapshot_recipient`].
@@ -315,7 +335,7 @@ impl Group {
             Some(member) => {
                 let first_epoch = if is_rule_enabled!(WithholdEarlierKeys) { member.first_epoch } else { 0 };
                 let epochs = self.epochs.range(first_epoch..).map(|(_, known)| known.epoch.clone());
-                (self.members.clone(), self.find_earlier_removal(member).into_iter().chain(epochs).collect())
+                (self.members.clone(), epochs.collect())
             }
             None => {
                 let start = removal.or(self.find_exclusion_start(recipient)).unwrap_or_default();
@@ -330,6 +350,7 @@ impl Group {
                 (Vec::new(), last_epoch.into_iter().chain([create_removal_epoch(self.newest_epoch, start)]).collect())
             }
         };
+        let epochs = self.prepend_exclusions(recipient, epochs);
         Notice::Snapshot(Snapshot { id: self.id, name: self.name.clone(), members, epochs, timer: Default::default() })
     }
 

@@ -134,6 +134,12 @@ impl Group {
         later_epochs.find(|epoch| !epoch.writers.contains(&self.own_id)).map(|epoch| epoch.start.row_count)
     }
 
+    /// Returns the row before which the caller may forget its texts, if rows before `first_row` have expired. A text that follows
+    /// the start of the newest known epoch can have been rejected.
+    pub fn get_settled_row(&self, first_row: u64) -> u64 {
+        if self.owner.is_some() { first_row.min(self.get_newest_start().row_count) } else { first_row }
+    }
+
     /// Returns the start of the epochs up to the newest in which `id` is no writer.
     pub(super) fn find_exclusion_start(&self, id: ClientId) -> Option<DropboxSize> {
         let epochs = self.epochs.values().rev().map(|known| &known.epoch);

@@ -114,8 +114,8 @@ impl Reader {
             if has_expiry || changes.is_some_and(|changes| changes.first_voided_row < u64::MAX) {
                 records.set_group_loss(id, true)?;
             }
-            records.expire_group_texts(id, rows.start)?;
-            group.find_exclusion_row().map_or(Ok(()), |row| records.requeue_group_texts(id, row))
+            group.find_exclusion_row().map_or(Ok(()), |row| records.requeue_group_texts(id, row))?;
+            records.expire_group_texts(id, group.get_settled_row(rows.start))
         })?;
         expired_ids.into_iter().try_for_each(|id| records.remove_invitation(id))
     }

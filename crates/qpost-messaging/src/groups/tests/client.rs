@@ -232,7 +232,9 @@ impl Client {
         scans
             .into_iter()
             .for_each(|(writer, lines)| self.streams.entry(writer).or_default().unread_lines.extend(lines));
+        let settled_row = group.get_settled_row(network.get_first_row());
         self.requeue_rejected_texts();
+        self.conversation.outgoing.remove_expired_messages(settled_row);
     }
 
     fn requeue_rejected_texts(&mut self) {

@@ -467,9 +467,8 @@ fn second_removal_is_pending_until_the_first_removed_writer_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "W265")]
 fn rejected_text_of_a_writer_that_is_added_again_after_its_epoch_has_ended_is_not_shown_as_delivered() {
-    assert!(!list_violations(1588, None).contains(&Invariant::NoLoss), "W265");
+    assert!(!list_violations(1588, None).contains(&Invariant::NoLoss));
 }
 
 /// If a change has outdated the seed of a rule, this searches for another and prints it.
