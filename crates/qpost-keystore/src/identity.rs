@@ -193,7 +193,7 @@ impl Identity {
 
     /// Atomically replaces [`IDENTITY_FILE`], without erasing the old file.
     pub fn write(&self, environment: &Environment, passphrase: Option<&Passphrase>) -> Result<()> {
-        self.write_with_key(environment, passphrase, None)
+        self.write_with_key(environment, passphrase, None, |content| environment.disk.replace_file(IDENTITY_FILE, content))
     }
 
     /// Also stores `new_key`, and then makes it the newest storage key.
@@ -202,6 +202,7 @@ impl Identity {
         environment: &Environment,
         passphrase: Option<&Passphrase>,
         new_key: Option<Secret>,
+        replace_file: impl FnOnce(&[u8]) -> io::Result<()>,
     ) -> Result<()> {
         let added_keys = Vec::from_iter(self.storage_key.list_added_keys().into_iter().chain(new_key));
         let mut plaintext = Zeroizing::new(encode(&(self, &self.extra_admissions, &added_keys)));
@@ -211,7 +212,7 @@ impl Identity {
             plaintext.resize(padded_length, 0);
         }
         let protected = Protected::new(&plaintext, passphrase, &mut environment.entropy.create_rng())?;
-        environment.disk.replace_file(IDENTITY_FILE, &Zeroizing::new(encode_record(FILE_VERSION, &protected)))?;
+        replace_file(&Zeroizing::new(encode_record(FILE_VERSION, &protected)))?;
         *self.file_digest.lock() = compute_file_digest(&protected);
         self.storage_key.add_keys(added_keys);
         Ok(())
@@ -256,12 +257,9 @@ fn replace_and_erase_identity(
     passphrase: Option<&Passphrase>,
     new_key: Option<Secret>,
 ) -> Result<()> {
-    let (old_file, old_content) = (environment.disk.open_file(IDENTITY_FILE)?, read_identity_bytes(environment)?);
-    // A file that cannot be erased fails before any change.
-    old_file.write_at(0, &[])?;
-    let result = identity.write_with_key(environment, passphrase, new_key).and_then(|()| {
-        old_file.write_at(0, &vec![0; old_content.len()])?;
-        Ok(old_file.sync()?)
+    let old_content = read_identity_bytes(environment)?;
+    let result = identity.write_with_key(environment, passphrase, new_key, |content| {
+        environment.disk.replace_and_erase_file(IDENTITY_FILE, content)
     });
     result.map_err(|error| match read_identity_bytes(environment) {
         Ok(content) if content == old_content => error,

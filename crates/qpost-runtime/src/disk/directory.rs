@@ -12,6 +12,8 @@ use crate::{add_context, platform};
 /// The directory of `fsck` at each mount point, which only root can read.
 const RECOVERY_DIRECTORY: &str = "lost+found";
 const TEMPORARY_SUFFIX_BYTES: usize = 6;
+/// Follows the temporary prefix in the name of a link to a file that is being replaced.
+const LINK_SUFFIX: &str = "replaced";
 
 /// A [`Disk`] whose files and new directories only their owner can access. An operation fails while a volume on its path
 /// is not mounted.
@@ -81,6 +83,17 @@ impl DirectoryDisk {
         Ok(())
     }
 
+    /// Keeps the old file under a temporary name instead of a handle, because not every Windows can replace an open file.
+    pub(super) fn replace_and_erase_linked_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let link_path = self.run_on_file("link", name, |path| {
+            fs::OpenOptions::new().write(true).open(path)?;
+            let link_path = path.with_file_name(get_temporary_prefix(path) + LINK_SUFFIX);
+            erase_link(&link_path)?;
+            fs::hard_link(path, &link_path).map(|()| link_path)
+        })?;
+        self.replace_file(name, content).and(run_operation("erase", &link_path, erase_link))
+    }
+
     fn list_names(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         run_operation("list", &self.root, |_| {
@@ -144,6 +157,14 @@ fn erase_path(path: &Path) -> io::Result<()> {
     remove_path(path)
 }
 
+/// Erases a replaced file by its link. A crash can leave the link of one that is still in use, whose content must stay.
+fn erase_link(path: &Path) -> io::Result<()> {
+    match ignore_absence(platform::count_links(path))? {
+        Some(2..) => remove_path(path),
+        _ => erase_path(path),
+    }
+}
+
 impl Disk for DirectoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.run_on_file("open", name, |path| {
@@ -187,6 +208,13 @@ impl Disk for DirectoryDisk {
         })
     }
 
+    fn replace_and_erase_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        match cfg!(windows) {
+            true => self.replace_and_erase_linked_file(name, content),
+            false => super::replace_and_erase_open_file(self, name, content),
+        }
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.run_on_file("remove", name, remove_path)
     }
@@ -213,8 +241,14 @@ impl Disk for DirectoryDisk {
     }
 
     fn erase_temporary_files(&self) -> io::Result<()> {
-        let paths = self.list_names("")?.into_iter().map(|name| self.root.join(name));
-        paths.filter(|path| is_temporary_path(path)).try_for_each(|path| run_operation("erase", &path, erase_path))
+        self.list_names("")?.into_iter().map(|name| self.root.join(name)).try_for_each(|path| {
+            let file_name = path.file_name().unwrap_or_default().to_string_lossy();
+            match file_name.strip_prefix('.').and_then(|name| name.rsplit_once('~')) {
+                Some((_, LINK_SUFFIX)) => run_operation("erase", &path, erase_link),
+                _ if is_temporary_path(&path) => run_operation("erase", &path, erase_path),
+                _ => Ok(()),
+            }
+        })
     }
 }
 

@@ -29,6 +29,11 @@ pub trait Disk: Send + Sync {
     /// Atomically creates or replaces file `name`. Open handles keep the old file.
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()>;
 
+    /// Like [`Self::replace_file`], and then overwrites the old file with zeros. One that cannot be written fails before any change.
+    fn replace_and_erase_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        replace_and_erase_open_file(self, name, content)
+    }
+
     /// Removes file `name` if it exists.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
@@ -44,6 +49,15 @@ pub trait Disk: Send + Sync {
     fn erase_temporary_files(&self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn replace_and_erase_open_file(disk: &(impl Disk + ?Sized), name: &str, content: &[u8]) -> io::Result<()> {
+    let old_file = disk.open_file(name)?;
+    old_file.write_at(0, &[])?;
+    let zeros = vec![0; old_file.get_length()? as usize];
+    disk.replace_file(name, content)?;
+    old_file.write_at(0, &zeros)?;
+    old_file.sync()
 }
 
 /// A value that stays with a file for its lifetime, and that a copy of the file does not have.
@@ -190,6 +204,27 @@ mod tests {
         assert_eq!(disk.read_file("keys/link").unwrap().unwrap(), [0; 6]);
         assert_eq!(std::fs::read_dir(root.path().join("keys")).unwrap().count(), 1);
         assert!(other_paths.iter().all(|path| std::fs::read(path).unwrap() == b"kept"));
+    }
+
+    #[test]
+    fn replaced_file_is_erased_through_its_link_also_after_a_crash_but_never_while_it_is_current() {
+        let root = tempfile::tempdir().unwrap();
+        let disk = DirectoryDisk::open(root.path()).unwrap();
+        let create_link = || std::fs::hard_link(root.path().join("key"), root.path().join(".key~replaced")).unwrap();
+        let operations: [(&dyn Fn() -> io::Result<()>, _, _); 3] = [
+            (&|| disk.erase_temporary_files(), b"old", *b"old"),
+            (&|| disk.replace_file("key", b"new").and_then(|()| disk.erase_temporary_files()), b"new", [0; 3]),
+            (&|| disk.replace_and_erase_linked_file("key", b"new"), b"new", [0; 3]),
+        ];
+        for (run_operation, expected_content, expected_old_content) in operations {
+            disk.replace_file("key", b"old").unwrap();
+            let (old_file, mut old_content) = (disk.open_file("key").unwrap(), [1; 3]);
+            create_link();
+            run_operation().unwrap();
+            old_file.read_at(0, &mut old_content).unwrap();
+            assert_eq!(disk.read_file("key").unwrap().unwrap(), expected_content);
+            assert_eq!((old_content, std::fs::read_dir(root.path()).unwrap().count()), (expected_old_content, 1));
+        }
     }
 
     /// A file whose second page is a hole, in which writes fail with this error.
