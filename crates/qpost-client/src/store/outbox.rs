@@ -89,7 +89,7 @@ impl<Raw: Readable> Records<Raw> {
         let caption = Delivery {
             part_count,
             saved_part_count: progress.map_or(part_count, |progress| progress.saved_part_count),
-            is_held: *is_held && progress.is_some_and(|progress| progress.is_queued),
+            is_held: *is_held && progress.is_some_and(|progress| progress.needs_submission && !progress.is_saved),
             is_unconfirmed: progress
                 .is_some_and(|progress| progress.is_suspended || (*is_held && resends.has_timed_out)),
             is_receipt_overdue: progress.is_some_and(|progress| progress.is_suspended || resends.has_timed_out),
@@ -130,8 +130,8 @@ impl<Raw: Readable> Records<Raw> {
             let (outgoing, is_held) = (&peer.conversation.outgoing, peer.is_held(directory)?);
             size.cell_count += if is_held { 0 } else { outgoing.count_queued_cells() };
             let mut messages = BTreeMap::from_iter(outgoing.list_progress().into_iter().map(|message| {
-                let Progress { id, outbox_id, is_queued, is_saved, is_delivered, .. } = message;
-                (id, (outbox_id, is_queued, is_saved, is_delivered))
+                let Progress { id, outbox_id, needs_submission, is_saved, is_delivered, .. } = message;
+                (id, (outbox_id, needs_submission, is_saved, is_delivered))
             }));
             let files = &peer.conversation.files.outgoing;
             for file in files.list_progress() {
@@ -151,8 +151,8 @@ impl<Raw: Readable> Records<Raw> {
                 messages.into_values().filter(|&(.., is_delivered)| !is_delivered)
             {
                 let is_deleted = outbox_id.is_none();
-                size.held_message_count += u64::from(is_held && is_queued && !is_deleted);
-                size.saved_message_count += u64::from(if is_deleted { !is_held } else { is_saved });
+                size.held_message_count += u64::from(is_held && is_queued && !is_saved && !is_deleted);
+                size.saved_message_count += u64::from(if is_deleted { !is_held } else { is_saved && !(is_held && is_queued) });
             }
         }
         Ok(size)

@@ -56,6 +56,24 @@ fn cancelled_messages_are_erased_and_leave_no_gap() {
 }
 
 #[test]
+fn block_holds_a_message_whose_predecessor_must_be_resent() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "first");
+    let submission = SubmissionId { round: 0, client: alice.contact.id };
+    let directory = alice.client.open_directory().unwrap();
+    let (.., payload) = alice.update(|records| records.take_frame(&alice.secret, &directory, submission, None)).unwrap();
+    alice.send_message(&bob, "second", 1);
+    alice.update(|records| {
+        records.set_blocked(&bob.contact, true)?;
+        records.record_outcome(submission, &payload, CellOutcome::Failed)
+    });
+    let status = run_call(alice.client.get_status());
+    assert_eq!((status.held_message_count, status.undelivered_message_count), (2, 0));
+    assert!(run_call(alice.client.list_outbox()).iter().all(|message| message.delivery.is_held));
+    assert_eq!([1, 0].map(|id| run_call(alice.client.cancel_message(id))), [true; 2]);
+}
+
+#[test]
 fn message_that_a_submitted_successor_names_is_cancelled_only_together_with_it() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.queue_message(&bob, "lost");

@@ -33,6 +33,8 @@ pub struct Progress {
     pub saved_part_count: usize,
     /// Whether a part waits to be submitted.
     pub is_queued: bool,
+    /// Whether it cannot be reported as delivered before a part of it or of a predecessor is submitted.
+    pub needs_submission: bool,
     /// Whether it is reported as delivered.
     pub is_delivered: bool,
     /// Whether it is reported as saved or delivered.
@@ -114,12 +116,14 @@ impl Outgoing {
 
     /// Returns the progress of each message, oldest first.
     pub fn list_progress(&self) -> Vec<Progress> {
+        let first_queued_id = self.find_first_queued_id();
         let get_progress = |((&id, message), cancel_scope): ((_, &UnconfirmedMessage), _)| Progress {
             id,
             outbox_id: message.outbox_id,
             part_count: message.parts.len(),
             saved_part_count: message.parts.iter().filter(|part| part.get_stage() >= Stage::Saved).count(),
             is_queued: message.is_queued(),
+            needs_submission: message.reported_stage < Stage::Delivered && first_queued_id.is_some_and(|first| first <= id),
             is_delivered: message.reported_stage == Stage::Delivered,
             is_saved: message.reported_stage >= Stage::Saved,
             is_suspended: message.is_suspended(),
