@@ -193,7 +193,9 @@ impl Identity {
 
     /// Atomically replaces [`IDENTITY_FILE`], without erasing the old file.
     pub fn write(&self, environment: &Environment, passphrase: Option<&Passphrase>) -> Result<()> {
-        self.write_with_key(environment, passphrase, None, |content| environment.disk.replace_file(IDENTITY_FILE, content))
+        self.write_with_key(environment, passphrase, None, |content| {
+            environment.disk.replace_file(IDENTITY_FILE, content)
+        })
     }
 
     /// Also stores `new_key`, and then makes it the newest storage key.

@@ -110,6 +110,8 @@ pub enum Rule {
     LowerFloorAfterRollback,
     /// A newcomer counts no earlier message as missing.
     OmitGapOfNewcomer,
+    /// A snapshot states its recipient's earlier exclusions from the writers.
+    StateExclusions,
     /// A member whose epoch has ended asks for a snapshot.
     RequestSnapshotAtEpochEnd,
     /// A floor cell replaces the resend of a deleted text to a group.

@@ -406,6 +406,13 @@ impl Reader {
         body: &[Fp],
         key @ CellKey { sender: mailbox, .. }: CellKey,
     ) -> Result<CellVerdict> {
+        // The verdict must not depend on the body until the directory shows who owns the mailbox.
+        if let Some(mailbox) = mailbox
+            && self.is_directory_stale()?
+            && self.files.open_directory()?.find_admission(mailbox)?.is_none()
+        {
+            return Ok(CellVerdict::UnknownMailbox);
+        }
         let Some(cell) = self.secret.decrypt_body(body) else {
             return self.receive_group_cell(records, arrival, body, key);
         };
@@ -423,11 +430,6 @@ impl Reader {
             list_id_holders(&self.files.open_directory()?, cell.claimed_sender, |id| records.find_id_holder(id))?;
         let sender = senders.into_iter().find(|sender| self.secret.is_cell_from(&cell, sender));
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
-        let directory = self.files.open_directory()?;
-        let namesakes = directory.list_namesake_ids(cell.claimed_sender);
-        if mailbox.is_some_and(|mailbox| !namesakes.contains(mailbox)) && self.is_directory_stale()? {
-            return Ok(CellVerdict::UnknownMailbox);
-        }
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         // The shuffle orders the cells of one commit at random, so a predecessor can be in a later row.
         let row = match frame {

@@ -152,7 +152,8 @@ impl<Raw: Readable> Records<Raw> {
             {
                 let is_deleted = outbox_id.is_none();
                 size.held_message_count += u64::from(is_held && is_queued && !is_saved && !is_deleted);
-                size.saved_message_count += u64::from(if is_deleted { !is_held } else { is_saved && !(is_held && is_queued) });
+                size.saved_message_count +=
+                    u64::from(if is_deleted { !is_held } else { is_saved && !(is_held && is_queued) });
             }
         }
         Ok(size)

@@ -60,7 +60,11 @@ impl Transaction<'_> {
 
     /// Returns the messages of the next cell to `peer`, up to `last_id`. One without a usable sealed form is sealed again from its
     /// text, or is abandoned if that is deleted.
-    pub(super) fn load_next_messages(&mut self, peer: &mut Peer, last_id: MessageId) -> Result<BTreeMap<MessageId, SealedMessage>> {
+    pub(super) fn load_next_messages(
+        &mut self,
+        peer: &mut Peer,
+        last_id: MessageId,
+    ) -> Result<BTreeMap<MessageId, SealedMessage>> {
         let (mut messages, outgoing) = (BTreeMap::new(), &mut peer.conversation.outgoing);
         while let Some((id, outbox_id)) = outgoing.poll_required_message(&messages).filter(|&(id, _)| id <= last_id) {
             let sealed = match (self.find_sealed_message(&peer.contact, id)?, outbox_id) {

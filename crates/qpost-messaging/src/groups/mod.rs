@@ -181,9 +181,10 @@ impl Group {
         let known = KnownEpoch { epoch, first_member_epoch, end_line: None, is_polled: false };
         // A removal states the number of an epoch whose key a later invitation can bring.
         if self.epochs.get(&known.epoch.number).is_none_or(|old| old.epoch.key.is_none() && known.epoch.key.is_some()) {
-            self.epochs.insert(known.epoch.number, known);
+            let number = known.epoch.number;
+            self.epochs.insert(number, known);
+            self.record_exclusions(number);
         }
-        self.record_exclusions();
         if self.epochs.len() > MAX_EPOCHS {
             self.epochs.pop_first();
         }

@@ -16,8 +16,8 @@ use crate::{CellOutcome, Rng};
 
 /// The most epochs that a member can lack. A snapshot has room for as many.
 pub(super) const MAX_UNDELIVERED_EPOCHS: usize = 8;
-/// The latest exclusions of one writer that an owner keeps.
-const MAX_EXCLUSIONS: usize = 4;
+/// The exclusions of one writer that an owner keeps: the latest that it knows, the next one, and the newest ones.
+pub(super) const MAX_EXCLUSIONS: usize = 4;
 
 /// A request of the user, which the next epoch applies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -301,17 +301,20 @@ impl Group {
         queued.min_by_key(get_rank).map(|(&id, delivery)| (id, delivery.is_urgent))
     }
 
-    /// Records the writers that each epoch has excluded. A restored owner learns of epochs in any order.
-    pub(super) fn record_exclusions(&mut self) {
+    /// Records the writers that the new epoch `number` or its successor has excluded. A restored owner learns of epochs in any order.
+    pub(super) fn record_exclusions(&mut self, number: u64) {
         let Some(ownership) = &mut self.ownership else { return };
         let epochs = self.epochs.values().map(|known| &known.epoch);
-        for (previous, epoch) in epochs.clone().zip(epochs.skip(1)) {
+        let pairs = epochs.clone().zip(epochs.skip(1));
+        for (previous, epoch) in pairs.filter(|(previous, epoch)| [previous.number, epoch.number].contains(&number)) {
             for &id in previous.writers.iter().filter(|id| !epoch.writers.contains(id)) {
                 let exclusions = ownership.exclusions.entry(id).or_default();
                 if let Err(index) = exclusions.binary_search_by_key(&epoch.number, |exclusion| exclusion.0) {
                     exclusions.insert(index, (epoch.number, epoch.start));
                 }
-                exclusions.drain(..exclusions.len().saturating_sub(MAX_EXCLUSIONS));
+                if exclusions.len() > MAX_EXCLUSIONS {
+                    exclusions.remove(2);
+                }
             }
         }
     }
@@ -320,7 +323,8 @@ impl Group {
     fn prepend_exclusions(&self, recipient: ClientId, epochs: Vec<GroupEpoch>) -> Vec<GroupEpoch> {
         let exclusions = self.ownership.iter().filter_map(|owner| owner.exclusions.get(&get_ledger_id(recipient)));
         let first_number = epochs.first().map_or(0, |epoch| epoch.number);
-        let earlier = exclusions.flatten().filter(|exclusion| exclusion.0 < first_number);
+        let earlier =
+            exclusions.flatten().filter(|exclusion| exclusion.0 < first_number && is_rule_enabled!(StateExclusions));
         earlier.map(|&(number, start)| create_removal_epoch(number, start)).chain(epochs).collect()
     }
 
@@ -361,6 +365,10 @@ impl Group {
         let is_current = first_epoch.is_some_and(|first_epoch| first_epoch <= number);
         let removal = self.find_exclusion_start(sender).filter(|_| first_epoch.is_none());
         let Some(ownership) = &mut self.ownership else { return };
+        // The sender has applied every exclusion up to its newest epoch. A removed one can be restored from before the latest.
+        if let Some(exclusions) = ownership.exclusions.get_mut(&get_ledger_id(sender)) {
+            exclusions.drain(..exclusions.partition_point(|exclusion| exclusion.0 <= number).saturating_sub(1));
+        }
         if reply == Reply::Outdated || (reply == Reply::Joined && !ownership.deliveries.contains_key(&sender)) {
             let delivery = ownership.deliveries.entry(sender).or_insert(Delivery { removal, ..Delivery::NEW });
             delivery.transmission = Transmission::Queued;

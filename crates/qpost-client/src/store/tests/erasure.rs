@@ -125,7 +125,9 @@ fn change_is_marked_and_affects_no_earlier_message() {
 
 #[test]
 fn restored_client_recovers_a_shorter_lifetime_from_its_contact_and_marks_it() {
-    for (lost_seconds, expected_seconds) in [(Some(60), 60), (Some(2 * HOUR_SECONDS), HOUR_SECONDS), (None, HOUR_SECONDS)] {
+    for (lost_seconds, expected_seconds) in
+        [(Some(60), 60), (Some(2 * HOUR_SECONDS), HOUR_SECONDS), (None, HOUR_SECONDS)]
+    {
         let (alice, bob) = create_timed_pair();
         let backup = alice.write_backup();
         run_call(alice.client.set_lifetime_seconds(bob.contact.id, lost_seconds));

@@ -184,7 +184,10 @@ fn session_request_alone_ends_a_lost_file_and_keeps_an_earlier_one() {
         let is_single_request = matches!(decode(&cells[0].1), Ok(Frame::SessionRequest(_)));
         assert!(is_single_request || !is_request);
         let files = run_call(bob.client.list_inbox(0)).into_iter().filter_map(|message| message.file);
-        assert_eq!(Vec::from_iter(files.map(|file| (file.is_complete, file.is_cancelled))), [(true, false), (false, true)]);
+        assert_eq!(
+            Vec::from_iter(files.map(|file| (file.is_complete, file.is_cancelled))),
+            [(true, false), (false, true)]
+        );
     }
 }
 

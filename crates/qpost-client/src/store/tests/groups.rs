@@ -45,9 +45,11 @@ fn restored_owner_recovers_the_lifetime_from_its_own_snapshot() {
     let id = owner.update(|records| records.insert_group(&group));
     apply_reading(&owner, 1);
     let take_snapshot = |round| {
-        let (directory, submission) = (owner.client.open_directory()?, SubmissionId { round, client: owner.contact.id });
+        let (directory, submission) =
+            (owner.client.open_directory()?, SubmissionId { round, client: owner.contact.id });
         owner.client.store.update(|records| {
-            let (_, frame, payload) = records.take_group_snapshot(&owner.secret, &directory, submission, false)?.unwrap();
+            let (_, frame, payload) =
+                records.take_group_snapshot(&owner.secret, &directory, submission, false)?.unwrap();
             records.record_outcome(submission, &payload, DELIVERED).map(|()| (round, encode(&frame)))
         })
     };
@@ -75,7 +77,9 @@ fn member_that_leaves_erases_its_keys_at_once_and_an_owner_with_its_closing_epoc
     let old_records = [&owner, &member]
         .map(|party| (party, party.update(|records| records.get(GROUPS, (id.0.into(), 0, 0))).unwrap()));
     let list_readable = || {
-        old_records.each_ref().map(|(party, old)| party.update(|records| Ok(records.tables.decrypt_record(old)?)).is_some())
+        old_records
+            .each_ref()
+            .map(|(party, old)| party.update(|records| Ok(records.tables.decrypt_record(old)?)).is_some())
     };
     [&owner, &member].iter().for_each(|party| _ = run_call(party.client.leave_group(id)));
     assert_eq!(list_readable(), [true, false]);

@@ -61,7 +61,8 @@ fn block_holds_a_message_whose_predecessor_must_be_resent() {
     alice.queue_message(&bob, "first");
     let submission = SubmissionId { round: 0, client: alice.contact.id };
     let directory = alice.client.open_directory().unwrap();
-    let (.., payload) = alice.update(|records| records.take_frame(&alice.secret, &directory, submission, None)).unwrap();
+    let (.., payload) =
+        alice.update(|records| records.take_frame(&alice.secret, &directory, submission, None)).unwrap();
     alice.send_message(&bob, "second", 1);
     alice.update(|records| {
         records.set_blocked(&bob.contact, true)?;

@@ -8,10 +8,12 @@ use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_simulation::{fuzz_parser, fuzz_values};
 use rand::SeedableRng;
 
-use super::owner::MAX_UNDELIVERED_EPOCHS;
+use super::owner::{MAX_EXCLUSIONS, MAX_UNDELIVERED_EPOCHS};
 use super::*;
-use crate::messages::{CompressedContent, Conversation, Incoming, MAX_NOTICE_BYTES, MessageId, Outgoing, SealedMessage};
-use crate::{Arrival, Watermark, create_dummy_body};
+use crate::messages::{
+    CompressedContent, Conversation, Incoming, MAX_NOTICE_BYTES, MessageId, Outgoing, SealedMessage,
+};
+use crate::{Arrival, REMOVED_RULE, Rule, Watermark, create_dummy_body};
 
 const SUBMISSION: SubmissionId = SubmissionId { round: 7, client: ClientId(1) };
 
@@ -98,6 +100,11 @@ fn snapshot_of_the_largest_group_has_every_epoch_that_a_member_can_lack() {
         group.handle_reading(&create_reading(round), rng);
     }
     assert_eq!(group.epochs.len(), MAX_UNDELIVERED_EPOCHS);
+    let Notice::Snapshot(mut largest) = group.poll_snapshot(ClientId(60_001), SUBMISSION) else { unreachable!() };
+    largest.timer = largest.timer.create_successor(Some(u32::MAX), 1 << 42);
+    let exclusion = GroupEpoch { key: None, rounds: 0..0, writers: Vec::new(), ..largest.epochs[0].clone() };
+    largest.epochs.extend(vec![exclusion; MAX_EXCLUSIONS]);
+    assert!(qpost_protocol::codec::encode(&Notice::Snapshot(largest)).len() <= MAX_NOTICE_BYTES);
     let bytes = group.poll_snapshot(ClientId(60_001), SUBMISSION).into_bytes();
     let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(&bytes) else { panic!("the snapshot is malformed") };
     assert!(bytes.len() <= MAX_NOTICE_BYTES);
@@ -127,6 +134,49 @@ fn writer_that_is_added_again_before_it_learns_of_its_removal_repeats_the_reject
     assert_eq!((writer.find_exclusion_row(), writer.list_key_numbers()), (Some(20), vec![1, 3]));
     start_epoch(&mut writer, 4);
     assert_eq!(writer.find_exclusion_row(), None);
+}
+
+/// Returns the row from which a writer resends, if it has missed `removal_count` removals and returns after their epochs have
+/// expired.
+fn find_exclusion_row_after_absence(removal_count: u64, is_added_again: bool) -> Option<u64> {
+    let (rng, id) = (&mut Rng::seed_from_u64(7), ClientId(1));
+    let (mut owner, mut writer) = create_lagging_member(rng);
+    let cells = OwnerCells { reading_round: 2, commit_round: 2, row_count: 0, lowest_unread_row: None };
+    writer.poll_permit(&mut Outgoing::default(), 2, Some(cells), &Default::default()).unwrap();
+    writer.poll_reply(SUBMISSION);
+    writer.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 1 });
+    let changes = [Change::Remove(id), Change::Add { id, is_writer: true }].repeat(removal_count as usize);
+    for (round, &change) in (3..).zip(&changes[..changes.len() - usize::from(!is_added_again)]) {
+        deliver_snapshots(&mut owner);
+        apply_change(&mut owner, change, round);
+    }
+    let create_late_reading = |count: u64| {
+        let size = DropboxSize { lineage: 0, row_count: 1000 * count, line_count: 1000 * count };
+        Reading { size, first_line: size.line_count - 100, ..create_reading(count << 20) }
+    };
+    for count in 2..6 {
+        owner.handle_reading(&create_late_reading(count), rng);
+        deliver_snapshots(&mut owner);
+    }
+    assert!(!owner.epochs.contains_key(&3));
+    writer.handle_reading(&create_late_reading(5), rng);
+    assert_eq!(writer.get_settled_row(4900), 10, "the writer forgets a text that may be rejected");
+    if let (true, Notice::Reply { epoch, reply, .. }) = (writer.is_reply_due(), writer.poll_reply(SUBMISSION)) {
+        owner.handle_reply(id, epoch, reply);
+    }
+    deliver_snapshots(&mut owner).into_iter().for_each(|snapshot| writer.handle_snapshot(snapshot, 5000));
+    writer.find_exclusion_row()
+}
+
+#[test]
+fn writer_learns_of_its_first_removal_after_its_notices_and_epochs_have_expired() {
+    for removed_rule in [None, Some(Rule::StateExclusions), Some(Rule::RequestSnapshotAtEpochEnd)] {
+        REMOVED_RULE.set(removed_rule);
+        let rows = [(1, false), (1, true), (2, false), (9, true)]
+            .map(|(removal_count, is_added_again)| find_exclusion_row_after_absence(removal_count, is_added_again));
+        assert_eq!(rows == [Some(30); 4], removed_rule.is_none(), "{removed_rule:?}: {rows:?}");
+    }
+    REMOVED_RULE.set(None);
 }
 
 /// Returns an owner and its member 1, which has the key of epoch 1. The snapshots of epoch 2 are queued.

@@ -148,7 +148,9 @@ impl IncomingFiles {
     /// Records the `list` of a cell that was submitted in `round`, unless a newer one is known.
     pub fn handle_transfer_list(&mut self, list: TransferList, round: Round, arrival: Arrival) {
         let submission_round = round.min(arrival.round);
-        if !list.is_well_formed() || self.transfer_list.as_ref().is_some_and(|old| old.submission_round > submission_round) {
+        if !list.is_well_formed()
+            || self.transfer_list.as_ref().is_some_and(|old| old.submission_round > submission_round)
+        {
             return;
         }
         for (_, file) in self.partial.iter_mut().filter(|(id, _)| list.contains_id(**id)) {
@@ -200,7 +202,8 @@ impl IncomingFiles {
             return;
         }
         (file.has_caption, file.arrival_round, file.abort_round) = (chunk_count.is_some(), arrival.round, None);
-        (file.submission_round, file.activity) = (file.submission_round.max(round.min(arrival.round)), Activity::Arriving);
+        (file.submission_round, file.activity) =
+            (file.submission_round.max(round.min(arrival.round)), Activity::Arriving);
         match item {
             FileItem::Chunk(chunk) => {
                 if chunk_count.is_none_or(|count| chunk.index < count) && file.stored_indices.insert(chunk.index) {
@@ -243,7 +246,8 @@ impl IncomingFiles {
     pub fn poll_files(&mut self, watermark: Watermark) -> Vec<FileAction> {
         let mut queries = Vec::new();
         let is_read = |row: u64| watermark.lowest_pending_row.is_none_or(|pending| pending > row);
-        let list = self.transfer_list.as_ref().filter(|list| is_read(list.row) || !is_rule_enabled!(ReadRowsBeforeList));
+        let list =
+            self.transfer_list.as_ref().filter(|list| is_read(list.row) || !is_rule_enabled!(ReadRowsBeforeList));
         for (&id, file) in &mut self.partial {
             if list.is_some_and(|list| list.excludes_file(id, file)) && file.has_caption {
                 file.activity = Activity::Unlisted;

@@ -123,7 +123,8 @@ impl Outgoing {
             part_count: message.parts.len(),
             saved_part_count: message.parts.iter().filter(|part| part.get_stage() >= Stage::Saved).count(),
             is_queued: message.is_queued(),
-            needs_submission: message.reported_stage < Stage::Delivered && first_queued_id.is_some_and(|first| first <= id),
+            needs_submission: message.reported_stage < Stage::Delivered
+                && first_queued_id.is_some_and(|first| first <= id),
             is_delivered: message.reported_stage == Stage::Delivered,
             is_saved: message.reported_stage >= Stage::Saved,
             is_suspended: message.is_suspended(),

@@ -51,7 +51,9 @@ impl Simulation<'_> {
     pub fn probe_trial_run(&self, side: usize, round: Round) {
         let [device, peer] = [(side, 1), (1 - side, 2)].map(|(side, seed)| copy_party(&self.parties[side], seed));
         let trial = restore_after_minutes(&device.write_backup(), 3, round);
-        let Some(request) = trial.submit_cell(round, DELIVERED).filter(|cell| find_message(cell).is_none()) else { return };
+        let Some(request) = trial.submit_cell(round, DELIVERED).filter(|cell| find_message(cell).is_none()) else {
+            return;
+        };
         peer.receive_cell(&device, &request, None);
         let cell = peer.send_message(&device, "report", round + 1);
         self.check_invariant(Invariant::TrialKeepsAccess, can_decrypt(&device, &peer, &cell));

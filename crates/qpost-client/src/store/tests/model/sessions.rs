@@ -50,7 +50,8 @@ impl Simulation<'_> {
         let contexts = [old_ratchet, records.load_ratchet(self.get_peer_id(side))?];
         let [old_context, new_context] = contexts.map(|ratchet| encode(&ratchet.get_sending_context()));
         if old_context != new_context && !self.backup_logs.iter().any(|log| log.is_rolled_back) {
-            let is_first = self.answered_prekeys.insert(self.network.get_cell(row).frame[..PREKEY_PREFIX_BYTES].to_vec());
+            let is_first =
+                self.answered_prekeys.insert(self.network.get_cell(row).frame[..PREKEY_PREFIX_BYTES].to_vec());
             self.check_invariant(Invariant::PrekeyIsAnsweredOnce, is_first);
         }
         Ok(())
@@ -75,7 +76,10 @@ impl Simulation<'_> {
             && !(is_replay || ratchet.has_request() || ratchet.has_receiving_chain(&message))
         {
             let pair_key = self.parties[side].secret.derive_incoming_key(&self.parties[1 - side].contact);
-            self.check_invariant(Invariant::PromptRequest, Ratchet::default().decrypt_message(&message, &pair_key).is_some());
+            self.check_invariant(
+                Invariant::PromptRequest,
+                Ratchet::default().decrypt_message(&message, &pair_key).is_some(),
+            );
         }
         Ok(())
     }
