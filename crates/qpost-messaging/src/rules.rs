@@ -110,6 +110,8 @@ pub enum Rule {
     LowerFloorAfterRollback,
     /// A newcomer counts no earlier message as missing.
     OmitGapOfNewcomer,
+    /// An excluded writer also repeats its texts in the rows that a later restart has reused.
+    LowerExclusionRow,
     /// A snapshot states its recipient's earlier exclusions from the writers.
     StateExclusions,
     /// A member whose epoch has ended asks for a snapshot.

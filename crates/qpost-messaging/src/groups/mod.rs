@@ -321,6 +321,7 @@ impl Group {
         self.reply =
             self.reply.map(|reply| if reply.may_be_lost(first_lost_row) { Transmission::Queued } else { reply });
         self.undecrypted_row = self.undecrypted_row.map(|row| row.min(first_lost_row));
+        self.writer.handle_rollback(first_lost_row);
         if let Some(ownership) = self.ownership.as_mut().filter(|_| is_rule_enabled!(ResendSnapshotAfterRollback)) {
             ownership.handle_rollback(first_lost_row);
         }
@@ -350,6 +351,7 @@ impl Group {
 
     /// Ends, erases and starts the epochs that are due at `reading`.
     pub fn handle_reading(&mut self, reading: &Reading, rng: &mut Rng) {
+        self.writer.handle_lineage(reading.size.lineage);
         for known in self.epochs.values_mut().filter(|known| known.epoch.rounds.end <= reading.commit_round) {
             // Each submission that was pending at the end adds a line at most.
             known.end_line.get_or_insert(reading.size.line_count + CONFIRMED_SUBMISSION_COUNT as u64);

@@ -2,6 +2,7 @@
 
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::keys::Secret;
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::{ClientId, ClientSet, Round};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +71,27 @@ pub(super) struct Writer {
     /// The number of the epoch of the latest cell.
     epoch: Option<(u64, EpochStart)>,
     barrier: Option<Barrier>,
+    /// Each lineage that this client has entered, with the first row that it does not share with the previous one.
+    lineages: Vec<(Lineage, u64)>,
+}
+
+impl Writer {
+    /// The next [`Self::handle_lineage`] names the new lineage.
+    pub fn handle_rollback(&mut self, first_lost_row: u64) {
+        self.lineages.retain(|&(_, row)| row < first_lost_row);
+        self.lineages.push((Lineage::MAX, first_lost_row));
+    }
+
+    pub fn handle_lineage(&mut self, lineage: Lineage) {
+        self.lineages.extend(self.lineages.is_empty().then_some((lineage, 0)));
+        self.lineages.iter_mut().for_each(|entry| entry.0 = entry.0.min(lineage));
+    }
+
+    /// Returns the first row that can have been committed after `start`. A later restart can have reused earlier rows.
+    fn get_start_row(&self, start: DropboxSize) -> u64 {
+        let later = self.lineages.iter().filter(|entry| entry.0 > start.lineage && is_rule_enabled!(LowerExclusionRow));
+        later.map(|entry| entry.1).fold(start.row_count, u64::min)
+    }
 }
 
 /// Some messages wait only for the owner's cells that were delivered before they were written, so that a stream of mail from
@@ -131,13 +153,15 @@ impl Group {
     /// since. The caller queues those texts again at each reading, and before [`Self::poll_permit`], since the right can return.
     pub fn find_exclusion_row(&self) -> Option<u64> {
         let mut later_epochs = self.epochs.range(self.writer.epoch?.0..).map(|(_, known)| &known.epoch);
-        later_epochs.find(|epoch| !epoch.writers.contains(&self.own_id)).map(|epoch| epoch.start.row_count)
+        later_epochs
+            .find(|epoch| !epoch.writers.contains(&self.own_id))
+            .map(|epoch| self.writer.get_start_row(epoch.start))
     }
 
     /// Returns the row before which the caller may forget its texts, if rows before `first_row` have expired. A text that follows
     /// the start of the newest known epoch can have been rejected.
     pub fn get_settled_row(&self, first_row: u64) -> u64 {
-        if self.owner.is_some() { first_row.min(self.get_newest_start().row_count) } else { first_row }
+        if self.owner.is_some() { first_row.min(self.writer.get_start_row(self.get_newest_start())) } else { first_row }
     }
 
     /// Returns the start of the epochs up to the newest in which `id` is no writer.

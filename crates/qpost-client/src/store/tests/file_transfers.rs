@@ -195,14 +195,16 @@ fn session_request_alone_ends_a_lost_file_and_keeps_an_earlier_one() {
 fn file_that_its_restored_sender_has_lost_is_completed_by_an_unread_or_late_cell() {
     for is_unread in [true, false] {
         let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 10_000));
+        alice.accept_contact(&bob);
         let backup = alice.write_backup();
         alice.queue_file(&bob, "scan.pdf", &content);
-        transfer_cells(&alice, &bob, 100..103);
-        let last_cell = alice.submit_cell(103, DELIVERED).unwrap();
+        let cells = Vec::from_iter((100..104).filter_map(|round| alice.submit_cell(round, DELIVERED)));
+        let (last_cell, earlier_cells) = cells.split_last().unwrap();
+        earlier_cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
         let request = restore_from_backup(&backup, 7).submit_cell(104, DELIVERED).unwrap();
-        bob.receive_cell(&alice, &request, is_unread.then_some(103));
+        bob.receive_cell(&alice, &request, is_unread.then_some(last_cell.0));
         assert_eq!(bob.get_last_file().is_cancelled, !is_unread);
-        bob.receive_cell(&alice, &last_cell, None);
+        bob.receive_cell(&alice, last_cell, None);
         assert!(bob.load_last_file() == content && !bob.get_last_file().is_cancelled);
     }
 }

@@ -18,7 +18,7 @@ pub const EPOCH_ROUNDS: u64 = 80;
 const CLIENT_COUNT: u32 = 5;
 const FAULTY_ROUNDS: Round = 170;
 const TOTAL_ROUNDS: Round = 240;
-const DELETION_RATE: f64 = 0.1;
+const DELETION_RATE: f64 = 0.4;
 
 pub enum Cell {
     Notice {
@@ -113,7 +113,7 @@ struct Model {
     /// The round in which each client is online again.
     return_rounds: Vec<Round>,
     stall_end_round: Round,
-    /// The probability that a client deletes one of its latest texts in a round.
+    /// The probability that a client deletes one of its latest texts in a round of a burst.
     deletion_rate: f64,
     /// The clients that the owner has never added, or whose removal it has reported as complete.
     excluded_ids: BTreeSet<ClientId>,
@@ -330,14 +330,14 @@ impl Model {
         if has_faults {
             self.inject_event(kinds);
         }
+        // A deletion matters most in a burst of texts whose outcomes are late.
+        let is_burst = has_faults && self.deletion_rate > 0.0 && (FAULTY_ROUNDS - self.network.round) % 40 < 6;
         for id in iter_ids().filter(|_| has_faults) {
-            // A deletion matters most within a burst.
-            let is_burst = self.deletion_rate > 0.0 && self.network.round % 40 < 5;
             if self.rng.random_bool(if is_burst { 0.7 } else { 0.08 }) {
                 self.write_text(id);
             }
-            if self.deletion_rate > 0.0 && self.rng.random_bool(self.deletion_rate) {
-                self.clients[id.0 as usize].delete_text(self.rng.random_range(0..3));
+            if is_burst && self.rng.random_bool(self.deletion_rate) {
+                self.clients[id.0 as usize].delete_text(self.rng.random_range(0..4));
             }
         }
         let is_online = |&id: &ClientId| {
@@ -352,7 +352,7 @@ impl Model {
             network.commits.push(Commit { round: network.round, rows: first_row..network.rows.len() as u64 });
         }
         for id in online_ids {
-            if !(has_faults && self.rng.random_bool(0.1)) {
+            if !(has_faults && self.rng.random_bool(if is_burst { 0.6 } else { 0.1 })) {
                 self.read_replies(id, has_faults);
             }
         }
@@ -469,6 +469,7 @@ fn second_removal_is_pending_until_the_first_removed_writer_is_told() {
 #[test]
 fn rejected_text_of_a_writer_that_is_added_again_after_its_epoch_has_ended_is_not_shown_as_delivered() {
     assert!(!list_violations(1588, None).contains(&Invariant::NoLoss));
+    assert!(list_violations(1588, Some(Rule::LowerExclusionRow)).contains(&Invariant::NoLoss));
 }
 
 /// If a change has outdated the seed of a rule, this searches for another and prints it.
@@ -477,9 +478,9 @@ fn removing_any_rule_violates_an_invariant() {
     let mutations = [
         (Rule::WithholdEarlierKeys, Invariant::Secrecy, 12),
         (Rule::WaitForOwnerCells, Invariant::Secrecy, 5),
-        (Rule::WaitAfterUndecryptedCell, Invariant::Secrecy, 67),
+        (Rule::WaitAfterUndecryptedCell, Invariant::Secrecy, 86),
         (Rule::WaitForRevokedMember, Invariant::Secrecy, 2),
-        (Rule::StopAtEpochEnd, Invariant::Secrecy, 99),
+        (Rule::StopAtEpochEnd, Invariant::Secrecy, 148),
         (Rule::AwaitOwnSnapshots, Invariant::Secrecy, 232),
         (Rule::ResendSnapshotAfterRollback, Invariant::Secrecy, 217),
         (Rule::ScanFromEpochStart, Invariant::NoLoss, 2),
