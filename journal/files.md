@@ -79,7 +79,7 @@ Receipts and reports go only to accepted contacts, with a text or in the contact
 7. **Delete** cancels a file that was never saved. A saved one is still resent, without its key, for as long as a deleted text.
 8. A file becomes `expired` if its recipient is restored from before a caption that it had confirmed, and cannot read that again.
 9. **A restore** queues all chunks of each unsaved file again, because the original may have cancelled it. A file that the backup lacks
-   [stays incomplete](../docs/known-issues.md).
+   [is no longer shown as arriving](bugs/w270-file-of-a-restored-sender.md).
 
 ### The recipient
 

@@ -111,10 +111,11 @@ fn mail_from_added_mailboxes_waits_for_a_slow_download_of_their_admissions() {
     texts.iter().for_each(|text| network.queue_message(1, 0, text));
     network.run_rounds(5.0);
     network.simulation.crash_host(network.clients[1].host);
-    network.servers.lock().page_delay = 100 * create_parameters().get_round_duration();
+    network.servers.lock().page_delay = 15 * create_parameters().get_round_duration();
     network.simulation.restart_host(network.clients[0].host);
-    network.run_rounds(20.0);
+    network.run_rounds(14.0);
+    assert_eq!(network.get_status(0).directory_length, 2);
     network.servers.lock().page_delay = Duration::ZERO;
-    network.run_rounds(60.0);
+    network.run_rounds(20.0);
     assert!(network.list_texts(0) == texts);
 }

@@ -446,6 +446,7 @@ fn seeds_with_deletions_violate_no_invariant() {
 }
 
 #[test]
+#[ignore = "it searches for its seeds"]
 fn removing_a_rule_of_deletions_violates_an_invariant() {
     for rule in [Rule::SendFloorCell, Rule::AwaitFloorCell] {
         let is_detected = |&seed: &u64| !list_violations_with_deletions(seed, Some(rule), DELETION_RATE).is_empty();

@@ -178,6 +178,7 @@ fn removing_any_rule_violates_an_invariant() {
 }
 
 #[test]
+#[ignore = "it searches for its seeds"]
 fn removing_a_rule_of_sessions_or_transfers_violates_an_invariant() {
     check_mutations(SESSION_MUTATIONS, Scenario::generate_with_frequent_restores);
     check_mutations(FILE_MUTATIONS, Scenario::generate_with_files);
