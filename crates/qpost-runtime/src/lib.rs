@@ -74,13 +74,17 @@ impl Environment {
         }
     }
 
-    /// Like [`Self::run_blocking`], but on Linux with the lowest scheduling priority.
-    pub async fn run_idle<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
+    /// Like [`Self::run_blocking`], but on Linux it adds `increment` to the niceness, which ends at 19.
+    pub async fn run_with_niceness<T: Send + 'static>(
+        &self,
+        increment: i32,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         // Other systems have one priority per process.
         if self.clock.is_virtual() || !cfg!(target_os = "linux") {
             return self.run_blocking(function).await;
         }
-        self.run_blocking(move || run_on_idle_thread(std::thread::Builder::new(), function)).await
+        self.run_blocking(move || run_on_niced_thread(std::thread::Builder::new(), increment, function)).await
     }
 }
 
@@ -105,15 +109,20 @@ pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// Runs `function` on a new thread with the lowest priority, or on this one if the system refuses to create that.
-fn run_on_idle_thread<T: Send>(builder: std::thread::Builder, function: impl FnOnce() -> T + Send) -> T {
+/// Runs `function` on a new thread whose niceness is higher by `increment`, or on this one if the system refuses to create that.
+#[cfg_attr(not(unix), expect(unused_variables))]
+fn run_on_niced_thread<T: Send>(
+    builder: std::thread::Builder,
+    increment: i32,
+    function: impl FnOnce() -> T + Send,
+) -> T {
     let mut function = Some(function);
     // A thread cannot raise its priority again, so it must not return to the pool.
     let output = std::thread::scope(|scope| {
         let thread = builder.spawn_scoped(scope, || {
             #[cfg(unix)]
-            if let Err(error) = rustix::process::setpriority_process(None, IDLE_NICENESS) {
-                tracing::warn!(%error, "cannot set the niceness of a thread to {IDLE_NICENESS}");
+            if let Err(error) = rustix::process::nice(increment) {
+                tracing::warn!(%error, "cannot add {increment} to the niceness of a thread");
             }
             function.take().map(|function| function())
         });
@@ -121,9 +130,6 @@ fn run_on_idle_thread<T: Send>(builder: std::thread::Builder, function: impl FnO
     });
     output.or_else(|| function.map(|function| function())).expect("one of the two threads takes the function")
 }
-
-#[cfg(unix)]
-const IDLE_NICENESS: i32 = 19;
 
 /// Prefixes the message of `error` with `context`, and keeps its kind. A lack of file descriptors, which has none, gets
 /// [`io::ErrorKind::ResourceBusy`].
@@ -139,7 +145,7 @@ mod tests {
     #[test]
     fn function_runs_although_no_thread_can_be_created() {
         let builder = std::thread::Builder::new().stack_size(1 << 60);
-        assert_eq!(run_on_idle_thread(builder, || std::thread::current().id()), std::thread::current().id());
+        assert_eq!(run_on_niced_thread(builder, 1, || std::thread::current().id()), std::thread::current().id());
     }
 
     #[tokio::test]
@@ -147,7 +153,7 @@ mod tests {
         let (environment, get_niceness) =
             (Environment::from_disk(Arc::new(MemoryDisk::new())), || rustix::process::getpriority_process(None));
         let niceness = get_niceness();
-        assert_eq!(environment.run_idle(get_niceness).await, Ok(IDLE_NICENESS));
+        assert_eq!(environment.run_with_niceness(39, get_niceness).await, Ok(19));
         assert_eq!([get_niceness(), environment.run_blocking(get_niceness).await], [niceness; 2]);
     }
 }

@@ -46,7 +46,12 @@ impl Attempt<'_> {
 impl AttemptDriver {
     /// Returns whether an overload leaves no time between two shuffles.
     pub fn is_saturated(&self) -> bool {
-        self.context.mesh.is_overloaded() && *self.history.has_long_shuffle.lock()
+        self.context.mesh.is_overloaded() && self.has_long_shuffle()
+    }
+
+    /// Returns whether the latest shuffle has taken over a round.
+    pub fn has_long_shuffle(&self) -> bool {
+        *self.history.has_long_shuffle.lock()
     }
 
     /// Waits until the pause has expired, or prompt polls show that its overload has ended.

@@ -20,6 +20,10 @@ use super::{Polls, REPLY_ROUNDS};
 
 /// The ratio of the longest windows of consecutive tiers.
 const TIER_RATIO: u64 = 8;
+/// Every server waits for the arithmetic of a shuffle or a preparation, whose waits leave time for the short scan.
+const SHORT_SCAN_NICENESS: i32 = 7;
+/// It gives the lowest priority, whatever the process has.
+const LONG_SCAN_NICENESS: i32 = 39;
 
 /// The endorsed selectors of one attempt.
 pub struct Scan {
@@ -53,8 +57,8 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
     }
     let (shared, environment) = (scan.clone(), &polls.context.environment);
     let scan_tier = move || scan_windows(&shared.plan, &shared.selectors, |fetch| get_tier(fetch) == tier, &reader);
-    let replies =
-        if tier == 0 { environment.run_blocking(scan_tier).await } else { environment.run_idle(scan_tier).await };
+    let niceness = if tier == 0 { SHORT_SCAN_NICENESS } else { LONG_SCAN_NICENESS };
+    let replies = environment.run_with_niceness(niceness, scan_tier).await;
     let has_share = replies.iter().any(Option::is_some);
     let replies = scan.plan.get_fetches().iter().zip(replies).filter(|(fetch, _)| get_tier(fetch) == tier);
     let planned = BTreeSet::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client));

@@ -3,8 +3,9 @@
 mod pool;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use qpost_mpc::{
     Lanes, MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, choose_batch_size, prepare_shuffles,
 };
@@ -31,17 +32,40 @@ pub struct Preparations {
     context: Arc<Context>,
     pub driver: AttemptDriver,
     pub(super) pool: PreparationPool,
+    /// It is alive while a shuffle computes its own preparation.
+    inline_preparation: Mutex<Weak<()>>,
 }
 
 impl Preparations {
     pub fn new(context: Arc<Context>, driver: AttemptDriver) -> Self {
-        Self { context, driver, pool: PreparationPool::default() }
+        Self { context, driver, pool: PreparationPool::default(), inline_preparation: Mutex::default() }
+    }
+
+    /// Records that a shuffle computes its own preparation, until the result is dropped. A batch beside it would double the
+    /// work of a round that is late already, and be too late for the next shuffle too.
+    pub(super) fn start_inline_preparation(&self) -> Arc<()> {
+        let guard = Arc::new(());
+        *self.inline_preparation.lock() = Arc::downgrade(&guard);
+        guard
+    }
+
+    /// Waits for a running batch if the pool cannot serve the next shuffle, which has at least `submission_count` submissions.
+    pub(super) async fn wait_for_needed_batch(&self, state: &LedgerState, submission_count: usize) {
+        let pool = self.pool.list_unused(state);
+        if pool.iter().map(|preparation| preparation.get_id().get_slot_count()).sum::<usize>() < submission_count {
+            self.pool.wait_for_batch_end().await;
+        }
+        self.pool.wait_if_empty(state).await;
     }
 
     /// Lets a needed batch precede an overdue shuffle if this server is saturated. Each running pipeline lengthens every
     /// step of the polls, which become too late beside both. See journal/preparations-under-overload.md.
+    ///
+    /// After a long shuffle, an exhausted pool has the same effect. Every later shuffle would otherwise be long too.
     pub(super) async fn refill_pool_if_saturated(&self) {
-        if self.driver.is_saturated() && self.is_pool_low(&self.context.get_view().state) {
+        let state = &self.context.get_view().state;
+        let is_exhausted = self.driver.has_long_shuffle() && count_suitable_preparations(self, state) == 0;
+        if is_exhausted || (self.driver.is_saturated() && self.is_pool_low(state)) {
             let max_duration = MAX_SHUFFLE_DELAY_ROUNDS * self.context.parameters.get_round_duration();
             _ = tokio::time::timeout(max_duration, self.pool.request_batch()).await;
         }
@@ -57,11 +81,14 @@ impl Preparations {
         self.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
         let is_idle =
             |state: &LedgerState| state.sealed.is_none() && state.get_last_sealed_round() >= round.checked_sub(1);
+        let may_start_beside_shuffle = async {
+            self.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME).await;
+            self.inline_preparation.lock().strong_count() == 0
+        };
         let has_capacity = tokio::select! {
             biased;
             _ = self.context.ledger.wait_for_state(is_idle) => true,
-            () = self.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME),
-                if !self.driver.is_saturated() => true,
+            true = may_start_beside_shuffle, if !self.driver.is_saturated() => true,
             () = self.context.sleep_until_round_time(round, 1.0) => false,
         };
         if !(has_capacity && self.is_pool_low(&self.context.get_view().state)) {
@@ -103,6 +130,19 @@ fn count_suitable_preparations(preparations: &Preparations, state: &LedgerState)
 struct BatchDetails {
     is_full: bool,
     allows_wide_lanes: bool,
+    /// The stage of the leader's ledger, whose latest commit determines the size of the preparations.
+    stage: u64,
+}
+
+/// Returns [`count_clients`] at `stage`. A batch starts at a commit, so many servers enter it just before they apply that.
+async fn count_clients_at_stage(attempt: &Attempt<'_>, stage: u64) -> (usize, usize) {
+    if attempt.state.stage < stage {
+        let view = attempt.context.ledger.wait_for_state(|state| state.stage >= stage);
+        if let Ok(view) = tokio::time::timeout(attempt.timeouts.message, view).await {
+            return count_clients(&view.state);
+        }
+    }
+    count_clients(attempt.state)
 }
 
 /// Computes a full batch if most servers need one, and a single preparation otherwise.
@@ -112,12 +152,13 @@ async fn compute_batch(preparations: &Preparations, attempt: &Attempt<'_>) -> Re
             is_full: 2 * reports.values().filter(|&&is_low| is_low).count() > reports.len(),
             // The servers can be at different stages, and the ledger does not record failed preparations.
             allows_wide_lanes: attempt.state.commits.narrow_commit_count == 0 && !attempt.has_recent_wide_failure(),
+            stage: attempt.context.get_view().state.stage,
         })
     };
     let is_low = preparations.is_pool_low(attempt.state);
     let manifest = attempt.agree_on_manifest(&is_low, |_| true, select_details).await?;
-    let ((mut session, lanes), (last_count, client_count)) =
-        (start_session(attempt, &manifest, manifest.inputs.allows_wide_lanes), count_clients(attempt.state));
+    let (last_count, client_count) = count_clients_at_stage(attempt, manifest.inputs.stage).await;
+    let (mut session, lanes) = start_session(attempt, &manifest, manifest.inputs.allows_wide_lanes);
     let (first_serial, cell_count) =
         (attempt.id.round * MAX_BATCH_SIZE + 1, add_slot_margin(last_count).min(client_count));
     let serials = first_serial..first_serial + if manifest.inputs.is_full { choose_batch_size(cell_count) } else { 1 };

@@ -45,6 +45,10 @@ impl PreparationPool {
         _ = self.0.subscribe().wait_for(|pool| !pool.is_batch_requested).await;
     }
 
+    pub async fn wait_for_batch_end(&self) {
+        _ = self.0.subscribe().wait_for(|pool| !pool.is_batch_running).await;
+    }
+
     pub async fn wait_for_request(&self) {
         _ = self.0.subscribe().wait_for(|pool| pool.is_batch_requested).await;
     }

@@ -116,6 +116,7 @@ pub async fn run_shuffle(
         shares: find_shares(id),
     }));
 
+    let _inline_preparation = preparations.is_empty().then(|| rounds.preparations.start_inline_preparation());
     tracing::debug!(round, preparation_count = preparations.len(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest, allows_wide_shuffle(attempt));

@@ -8,6 +8,7 @@ mod released;
 
 use std::sync::Arc;
 
+use qpost_protocol::Round;
 use qpost_protocol::schedule::LATEST_PREPARATION_ENTRY_TIME;
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +30,12 @@ pub struct Rounds {
     pub preparations: Arc<Preparations>,
     pub publisher: Arc<Publisher>,
     pub driver: AttemptDriver,
+}
+
+/// Extrapolates the submissions of `round` from those that this server has saved, less a tenth for uneven committees.
+fn estimate_submission_count(entry: &Entry, state: &LedgerState, round: Round) -> usize {
+    let saved_count = entry.store.list_shares().iter().filter(|(id, _)| id.round == round).count();
+    saved_count * state.epoch.holders.len() / state.epoch.get_committee_sizes().member_count * 9 / 10
 }
 
 /// Fsyncs and announces this server's shares of an action. Its commit erases the bodies of the previous one, so the
@@ -107,7 +114,9 @@ impl AttemptPipeline for Rounds {
         let state = &self.context.get_view().state;
         if id.index == 0 && state.sealed.is_none() {
             // Finishing a preparation takes less time than starting again.
-            _ = timeout(self.context.timeouts.preparation, self.preparations.pool.wait_if_empty(state)).await;
+            let submission_count = estimate_submission_count(&self.entry, state, id.round);
+            let batch = self.preparations.wait_for_needed_batch(state, submission_count);
+            _ = timeout(self.context.timeouts.preparation, batch).await;
         }
     }
 
