@@ -1,7 +1,7 @@
 //! The transport that a session runs on.
 
 use bytes::Bytes;
-use qpost_protocol::ServerId;
+use qpost_protocol::{ServerId, ServerSet};
 
 /// The authenticated, confidential messages of one attempt.
 pub trait Channel: Send {
@@ -11,6 +11,14 @@ pub trait Channel: Send {
 
     /// Requests the messages that server `from` has sent and that have not arrived, on another path than the direct one.
     fn pull(&self, from: ServerId);
+
+    /// Tests whether `servers` still run. By default, the transport cannot.
+    fn probe_servers(&self, _servers: &ServerSet) {}
+
+    /// Returns the connected servers that have sent nothing since they failed such a test.
+    fn get_unresponsive_servers(&self) -> ServerSet {
+        ServerSet::default()
+    }
 
     /// Returns whether this server's link has been busy since the previous call. Awaited messages are then probably queued.
     fn is_congested(&mut self) -> bool;

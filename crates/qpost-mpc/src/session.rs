@@ -21,8 +21,8 @@ use crate::{Channel, Event, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
 
-/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `lagging_servers`, `has_recent_failure`,
-/// `timeouts` and `min_bytes_per_second`.
+/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `lagging_servers`, `slow_link_servers`,
+/// `has_recent_failure`, `timeouts` and `min_bytes_per_second`.
 #[derive(Clone)]
 pub struct SessionConfig {
     /// This server.
@@ -41,6 +41,8 @@ pub struct SessionConfig {
     pub light_servers: ServerSet,
     /// Participants that have often been late. Layers wait one tick for them, unless they need them for a quorum.
     pub lagging_servers: ServerSet,
+    /// Participants whose announced rate is low. Unlike the other light servers, they are certain to delay a layer in which they deal.
+    pub slow_link_servers: ServerSet,
     /// The holders beyond a quorum that deal at once. See [`get_spare_count`](crate::layer::get_spare_count).
     pub spare_dealer_count: usize,
     /// Rotates the dealers. Consecutive values, such as rounds, spread their work evenly.
@@ -79,6 +81,8 @@ pub struct Session<C> {
     pub(crate) rng: ChaCha20Rng,
     /// The receivers of the latest layer, which the next one waits for.
     pub(crate) latest_receivers: ServerSet,
+    /// The participants that were unresponsive at the latest tick. It stays empty in a robust session, which may need every honest server.
+    pub(crate) unresponsive_servers: ServerSet,
     /// Some servers, and how many of them the receivers of each layer should include.
     pub(crate) required_holders: (ServerSet, usize),
     /// A layer with fewer receivers fails.
@@ -120,6 +124,7 @@ impl<C: Channel> Session<C> {
             failure: require_argument(is_valid, message).err(),
             rng,
             latest_receivers: participants.clone(),
+            unresponsive_servers: ServerSet::default(),
             required_holders: Default::default(),
             min_receiver_count: 0,
             convicted: ServerSet::default(),

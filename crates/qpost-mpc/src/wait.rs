@@ -90,6 +90,11 @@ impl Wait {
         self.get_idle_time().min(self.elapsed - self.congestion_end)
     }
 
+    /// Returns whether the latest tick has taken [`Self::get_stalled_time`] to `duration`.
+    pub fn has_just_stalled_for(&self, duration: Duration) -> bool {
+        (duration..duration + self.tick).contains(&self.get_stalled_time())
+    }
+
     /// Makes the wait overdue only after twice the session's timeout.
     pub fn double_overdue_timeout(&mut self) {
         self.overdue_factor = 2;
@@ -109,6 +114,7 @@ impl Wait {
 impl<C: Channel> Session<C> {
     /// Starts a wait in which each server sends or receives about `transfer_bytes`.
     pub(crate) fn start_wait(&mut self, step: Step, transfer_bytes: usize) -> Wait {
+        self.update_unresponsive_servers();
         let (tick, timeouts) = (self.config.timeouts.tick, &mut self.config.timeouts);
         let seconds = transfer_bytes as f64 / self.config.min_bytes_per_second.max(1) as f64;
         // The bytes of proofs are only a bound, which an accuser that sends none must not use up.
@@ -167,7 +173,11 @@ impl<C: Channel> Session<C> {
         if self.channel.is_congested() {
             wait.congestion_end = wait.elapsed;
         }
-        let is_overdue = wait.get_stalled_time() >= wait.overdue_factor * self.config.timeouts.overdue;
+        self.update_unresponsive_servers();
+        let Timeouts { straggler, overdue, .. } = self.config.timeouts;
+        let has_unresponsive_leader = self.unresponsive_servers.contains(self.config.leader);
+        let timeout = if has_unresponsive_leader { straggler } else { wait.overdue_factor * overdue };
+        let is_overdue = wait.get_stalled_time() >= timeout || self.lacks_required_receivers();
         if is_overdue && !std::mem::replace(&mut wait.has_voted, true) {
             self.broadcast_message(Step::Abort, Kind::Overdue, &[]);
         }
@@ -175,6 +185,19 @@ impl<C: Channel> Session<C> {
         let has_majority = is_overdue && 2 * vote_count > self.config.participants.len();
         let has_expired = wait.elapsed >= wait.transfer_time + self.config.timeouts.step;
         if has_majority || has_expired { Wakeup::Timeout } else { Wakeup::Tick }
+    }
+
+    fn update_unresponsive_servers(&mut self) {
+        if !self.config.is_robust {
+            self.unresponsive_servers = self.channel.get_unresponsive_servers().intersection(&self.config.participants);
+        }
+    }
+
+    /// Returns whether unresponsive servers leave fewer participants than [`Self::require_receivers`] has set.
+    pub(crate) fn lacks_required_receivers(&self) -> bool {
+        !self.unresponsive_servers.is_empty()
+            && self.config.participants.len() - self.unresponsive_servers.union(self.inbox.get_departed()).len()
+                < self.min_receiver_count
     }
 
     /// Returns whether an honest server has finished the current exchange.
@@ -197,6 +220,12 @@ impl<C: Channel> Session<C> {
             wait.next_pull = wait.elapsed + wait.pull_interval;
             wait.pull_interval = (2 * wait.pull_interval).min(self.config.timeouts.overdue / 4);
             senders.iter().filter(|&id| id != self.config.own_id).for_each(|id| self.channel.pull(id));
+            // A few late messages are usual on lossy links.
+            if 10 * senders.len() > self.config.participants.len()
+                || wait.get_stalled_time() >= self.config.timeouts.straggler
+            {
+                self.channel.probe_servers(senders);
+            }
         }
     }
 

@@ -145,6 +145,7 @@ impl FrameReceiver {
         };
         loop {
             if let Some(plaintext) = recovery.received.lock().pop_plaintext() {
+                recovery.liveness.record_arrival(&plaintext);
                 return Ok(plaintext);
             }
             let accept_record = |record: &[u8]| {

@@ -126,6 +126,11 @@ impl Context {
             .await
     }
 
+    /// Returns this server and the connected ones, except those that have failed a probe.
+    pub fn get_responsive_servers(&self) -> ServerSet {
+        self.mesh.get_connected().difference(&self.mesh.get_unresponsive_peers())
+    }
+
     /// Sends `payload`, and counts its bytes under `step`.
     pub fn send_payload(
         &self,

@@ -22,6 +22,8 @@ use crate::{Channel, MpcError, Session, Step};
 
 /// The straggler timeouts without a dealing or a decision after which the reserves deal although they hold a quorum.
 const UNDECIDED_TIMEOUT_COUNT: u32 = 3;
+/// Those after which a server tests whether the leader still runs.
+const LEADER_PROBE_TIMEOUT_COUNT: u32 = 2;
 
 /// One server's state in the exchange.
 pub(super) struct Agreement<'a, 'b> {
@@ -131,7 +133,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
                 return Err(MpcError::LeaderUnavailable(leader));
             }
             // The dealing of a departed server may not have reached everybody, so a reserve replaces it.
-            let unavailable = departed.union(&self.refused);
+            let unavailable = departed.union(&self.refused).union(&session.unresponsive_servers);
             // Byzantine dealers can refuse one server alone, which must still follow the decision.
             plan.quorum
                 .require_available(plan.step, &plan.holders.difference(&departed.difference(&self.received.dealers)))?;
@@ -159,7 +161,8 @@ impl<'a, 'b> Agreement<'a, 'b> {
                     .add_reserves(wait.get_stalled_time() >= reserve_timeout + 2 * session.config.timeouts.straggler);
             }
             self.selected = self.ranking.select_dealers(unavailable).clone();
-            if self.selected.contains(session.config.own_id) && !std::mem::replace(&mut self.has_dealt, true) {
+            let is_due = self.selected.contains(session.config.own_id) && !session.lacks_required_receivers();
+            if is_due && !std::mem::replace(&mut self.has_dealt, true) {
                 self.send_dealings(session);
                 continue;
             }
@@ -253,6 +256,10 @@ impl<'a, 'b> Agreement<'a, 'b> {
     fn pull_messages<C: Channel>(&self, session: &mut Session<C>, wait: &mut Wait) {
         let (selected, arrived) = (&self.selected, self.received.dealers.union(&self.refused));
         let awaited = session.latest_receivers.difference(&self.plan.skipped);
+        let straggler_timeout = session.config.timeouts.straggler;
+        if wait.has_just_stalled_for(LEADER_PROBE_TIMEOUT_COUNT * straggler_timeout) {
+            session.channel.probe_servers(&ServerSet::from_iter([session.config.leader]));
+        }
         match &self.leader {
             None if session.is_behind() => session.channel.pull(session.config.leader),
             Some(leader) if 2 * leader.get_reporters().len() > awaited.len() => {

@@ -202,7 +202,7 @@ fn find_ignored_servers<C: Channel>(session: &Session<C>) -> ServerSet {
 }
 
 fn find_unavailable_servers<C: Channel>(session: &Session<C>) -> ServerSet {
-    session.inbox.get_departed().union(&find_ignored_servers(session))
+    session.inbox.get_departed().union(&session.unresponsive_servers).union(&find_ignored_servers(session))
 }
 
 fn find_unavailable_receivers<C: Channel>(session: &Session<C>, plan: &Plan) -> ServerSet {

@@ -28,6 +28,20 @@ fn apply_delays(order: &mut Vec<ServerId>, delays: &BTreeMap<ServerId, i8>) {
     *order = ranked.into_iter().map(|(_, id)| id).collect();
 }
 
+/// The groups of holders, in the order in which they deal.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum DealerClass {
+    Timely,
+    /// Not light, but lagging or late in the last layer.
+    Late,
+    /// Light only because it is lagging.
+    Lagging,
+    Light,
+    LateLight,
+    /// Late in the last layer, together with more servers than the spare dealers can replace.
+    Silent,
+}
+
 /// The holders of one exchange, in the order in which they deal.
 pub(super) struct Ranking {
     order: Vec<ServerId>,
@@ -42,7 +56,7 @@ pub(super) struct Ranking {
 }
 
 impl Ranking {
-    /// Ranks light servers last, and before them those that are lagging or were late in the last layer. If `needs_surplus`, all but the
+    /// Ranks the holders by [`DealerClass`]. If `needs_surplus`, all but the
     /// light holders deal, and at least `threshold` beyond the quorum.
     pub fn new<C: Channel>(session: &Session<C>, quorum: &Quorum, needs_surplus: bool) -> Self {
         let (config, mut order) = (&session.config, Vec::from_iter(session.config.participants.iter()));
@@ -51,8 +65,20 @@ impl Ranking {
         let offset = ((u64::from(turn_count.wrapping_mul(0x9E37_79B9)) * order.len() as u64) >> u32::BITS) as usize;
         order.rotate_left(offset);
         apply_delays(&mut order, &config.dealer_delays);
-        let timely = session.latest_receivers.difference(&config.lagging_servers);
-        order.sort_by_key(|&id| (config.light_servers.contains(id), !timely.contains(id)));
+        let is_mass_failure = config.participants.len() - session.latest_receivers.len()
+            > 2 * config.spare_dealer_count
+            && !needs_surplus;
+        order.sort_by_key(|&id| {
+            let (is_late, is_lagging) = (!session.latest_receivers.contains(id), config.lagging_servers.contains(id));
+            match config.light_servers.contains(id) {
+                _ if is_late && is_mass_failure => DealerClass::Silent,
+                false if is_late || is_lagging => DealerClass::Late,
+                false => DealerClass::Timely,
+                true if is_lagging && !config.slow_link_servers.contains(id) => DealerClass::Lagging,
+                true if is_late || is_lagging => DealerClass::LateLight,
+                true => DealerClass::Light,
+            }
+        });
         let (spare_count, light_spare_count) = if needs_surplus {
             (order.len(), config.threshold)
         } else {

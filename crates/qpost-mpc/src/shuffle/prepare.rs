@@ -150,10 +150,11 @@ pub fn choose_batch_size(cell_count: usize) -> u64 {
     ((MAX_BATCH_CELLS / cell_count.max(1)) as u64).clamp(2, MAX_BATCH_SIZE)
 }
 
-/// Returns the lanes for which each grid of a batch is chosen. The last suits `narrow_lanes`, and is used last. The retry of
-/// a shuffle with wide lanes thus always has a preparation.
+/// Returns the lanes for which each grid of a batch is chosen. The last ones suit `narrow_lanes`, and are used last. The retry of
+/// a shuffle with wide lanes and the next round thus have a preparation. With batches of under 4, a server keeps those of two batches.
 pub(crate) fn list_grid_lanes(batch_size: usize, lanes: usize, narrow_lanes: usize) -> Vec<usize> {
-    [vec![lanes; batch_size.saturating_sub(1)], vec![narrow_lanes.min(lanes)]].concat()
+    let narrow_count = if batch_size < 4 { 1 } else { 2 };
+    [vec![lanes; batch_size.saturating_sub(narrow_count)], vec![narrow_lanes.min(lanes); narrow_count]].concat()
 }
 
 /// Concatenates the rows of one or more `parts`.

@@ -11,6 +11,7 @@ use tokio::task::{JoinError, JoinSet};
 
 use super::Shared;
 use super::overload::get_max_queue_delay;
+use super::probe::get_check_interval;
 use super::queue::SendQueue;
 use super::relay::{MAX_RELAYED_BYTES, RELAY_TOPIC};
 use crate::frame::Priority;
@@ -57,7 +58,8 @@ pub(super) async fn run_link(
     }
 }
 
-/// Each priority waits for the pacer on its own, so that a bulk record that is held back delays no normal one.
+/// Each priority waits for the pacer on its own, so that a bulk record that is held back delays no normal one. Pings and
+/// their answers do not wait.
 async fn write_frames(
     shared: &Shared,
     peer: ServerId,
@@ -66,26 +68,36 @@ async fn write_frames(
     writer: RecordWriter,
 ) -> Result<Infallible, NetError> {
     let writer = &Mutex::new(writer);
+    let write_record = |plaintext: Vec<u8>| async move {
+        shared.relaying.lock().add_written_bytes(plaintext.len());
+        let (record, Route { relay, uses_socket, follows_bypass }) = recovery.add_record(plaintext)?;
+        if uses_socket {
+            if follows_bypass {
+                writer.lock().push_record(&record.nonce.to_be_bytes())?;
+            }
+            writer.lock().push_record(&record.bytes)?;
+        }
+        if let Some(relay) = relay {
+            shared.send_detoured_record(relay, peer, record);
+        }
+        tokio::select! {
+            biased;
+            result = poll_fn(|context| writer.lock().poll_flush(context)) => result,
+            () = recovery.wait_for_detour() => Ok(()),
+        }
+    };
     let write_records = |priority| async move {
         loop {
             let (plaintext, later_bytes) = queue.wait_for_plaintext(priority).await;
+            recovery.liveness.wait_until_responsive().await;
             shared.pacer.wait_for_turn(peer, priority, plaintext.len(), later_bytes).await;
-            shared.relaying.lock().add_written_bytes(plaintext.len());
-            let (record, Route { relay, uses_socket, follows_bypass }) = recovery.add_record(plaintext)?;
-            if uses_socket {
-                if follows_bypass {
-                    writer.lock().push_record(&record.nonce.to_be_bytes())?;
-                }
-                writer.lock().push_record(&record.bytes)?;
-            }
-            if let Some(relay) = relay {
-                shared.send_detoured_record(relay, peer, record);
-            }
-            tokio::select! {
-                biased;
-                result = poll_fn(|context| writer.lock().poll_flush(context)) => result?,
-                () = recovery.wait_for_detour() => {}
-            }
+            write_record(plaintext).await?;
+        }
+    };
+    let write_probes = async {
+        loop {
+            write_record(recovery.liveness.wait_for_plaintext().await).await?;
+            tokio::time::sleep(get_check_interval(shared.get_idle_timeout())).await;
         }
     };
     // The arrival of what a stalled socket has not accepted yet ends the detour.
@@ -95,6 +107,7 @@ async fn write_frames(
     });
     tokio::select! {
         biased;
+        result = write_probes => result,
         result = write_records(Priority::Normal) => result,
         result = write_records(Priority::Background) => result,
         result = write_records(Priority::Bulk) => result,
@@ -193,7 +206,9 @@ async fn monitor_progress(
         if checks_without_read >= CHECKS_BEFORE_PULL || received.1.is_none() || has_detour {
             shared.pull_records(peer);
         }
-        if sent == previously_sent {
+        if recovery.liveness.is_unresponsive() {
+            recovery.liveness.request_ping();
+        } else if sent == previously_sent {
             queue.request_keep_alive();
         }
     }

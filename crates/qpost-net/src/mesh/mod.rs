@@ -6,6 +6,7 @@ mod listener;
 mod overload;
 mod pacer;
 mod peer;
+mod probe;
 mod queue;
 mod relay;
 mod throttle;
@@ -31,6 +32,7 @@ pub use self::limits::{Limits, MAX_LARGE_FRAMES};
 use self::pacer::Pacer;
 pub use self::pacer::Pacing;
 use self::peer::{Path, Peer};
+use self::probe::Probes;
 pub use self::relay::RELAY_TOPIC;
 use self::relay::Relaying;
 use self::tunnel::Tunnels;
@@ -60,7 +62,7 @@ pub struct Mesh(Arc<MeshOwner>);
 struct MeshOwner {
     shared: Arc<Shared>,
     local_address: String,
-    _tasks: [AbortOnDrop; 3],
+    _tasks: [AbortOnDrop; 4],
 }
 
 impl Drop for MeshOwner {
@@ -94,6 +96,7 @@ struct Shared {
     /// The connected peers whose connection is no tunnel.
     direct_peers: Mutex<ServerSet>,
     relaying: Mutex<Relaying>,
+    probes: Probes,
     tunnels: Mutex<Tunnels>,
     pacer: Arc<Pacer>,
     dial_permits: Semaphore,
@@ -194,6 +197,7 @@ impl Mesh {
             peers: RwLock::default(),
             direct_peers: Mutex::default(),
             relaying: Mutex::new(Relaying::new(environment.entropy.create_rng())),
+            probes: Probes::default(),
             tunnels: Mutex::default(),
             pacer: Arc::default(),
             dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
@@ -209,6 +213,7 @@ impl Mesh {
             tokio::spawn(listener::run_listener(shared.clone(), listener, inbound_sender)).abort_handle(),
             tokio::spawn(shared.pacer.clone().release_waiters(own_id)).abort_handle(),
             tokio::spawn(overload::run_overload_extension(shared.clone())).abort_handle(),
+            tokio::spawn(probe::run_probes(shared.clone())).abort_handle(),
         ];
         let owner = MeshOwner { shared, local_address, _tasks: tasks.map(AbortOnDrop) };
         Ok((Self(Arc::new(owner)), inbound_queue))
@@ -336,6 +341,19 @@ impl Mesh {
         if !self.is_overloaded() {
             self.0.shared.pull_records(peer);
         }
+    }
+
+    /// Pings `peers`, unless the mesh is overloaded. If over a twentieth of all peers are late to answer, it pings the others too.
+    pub fn probe_peers(&self, peers: &ServerSet) {
+        if !peers.is_empty() && !self.is_overloaded() {
+            self.0.shared.probes.request_probes(peers);
+        }
+    }
+
+    /// Returns the connected peers that have sent nothing since a ping of [`Self::probe_peers`] timed out. Frames for them stay
+    /// queued until they do. [`Self::watch_connected`] is notified of each addition.
+    pub fn get_unresponsive_peers(&self) -> ServerSet {
+        self.0.shared.probes.get_unresponsive_peers()
     }
 
     /// Returns whether pulls and timestamps show that the frames of over a third of the peers are late because of queues.

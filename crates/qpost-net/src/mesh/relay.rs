@@ -88,7 +88,9 @@ impl Relaying {
 impl Shared {
     /// Returns up to `count` random peers other than `destination` to which this server has a direct connection.
     pub(super) fn select_relays(&self, destination: ServerId, count: usize) -> Vec<ServerId> {
-        let mut peers = Vec::from_iter(self.direct_peers.lock().iter().filter(|&id| id != destination));
+        let unresponsive_peers = self.probes.get_unresponsive_peers();
+        let candidates = self.direct_peers.lock().difference(&unresponsive_peers);
+        let mut peers = Vec::from_iter(candidates.iter().filter(|&id| id != destination));
         let draw_peer = || {
             let index = (0..peers.len()).choose(&mut self.relaying.lock().rng)?;
             Some(peers.swap_remove(index))
@@ -96,7 +98,7 @@ impl Shared {
         std::iter::from_fn(draw_peer).filter(|&id| !self.has_detour(id)).take(count).collect()
     }
 
-    fn get_recovery(&self, peer: ServerId) -> Option<Arc<Recovery>> {
+    pub(super) fn get_recovery(&self, peer: ServerId) -> Option<Arc<Recovery>> {
         self.peers.read().get(&peer)?.queue.get_recovery()
     }
 

@@ -6,6 +6,7 @@
 //! their index, so no path needs trust, and each record is accepted once, in order.
 
 mod delays;
+mod liveness;
 mod received;
 mod sent;
 
@@ -20,6 +21,7 @@ use snow::StatelessTransportState;
 use tokio::sync::Notify;
 
 use self::delays::{QueueDelays, Timestamp};
+use self::liveness::Liveness;
 use self::received::ReceivedRecords;
 pub(crate) use self::sent::Route;
 use self::sent::SentRecords;
@@ -58,6 +60,7 @@ pub(crate) struct Recovery {
     sent: Mutex<SentRecords>,
     pub(crate) received: Mutex<ReceivedRecords>,
     pub(crate) delays: Mutex<QueueDelays>,
+    pub(crate) liveness: Liveness,
     has_relayed_record: Notify,
     has_started_detour: Notify,
 }
@@ -70,6 +73,7 @@ impl Recovery {
             sent: Mutex::new(SentRecords::new(sent_count)),
             received: Mutex::new(ReceivedRecords::new(received_count)),
             delays: Mutex::new(QueueDelays::new()),
+            liveness: Liveness::default(),
             has_relayed_record: Notify::new(),
             has_started_detour: Notify::new(),
         }
@@ -152,6 +156,7 @@ impl Recovery {
             return Ok(Vec::new());
         }
         let pull = codec::decode(&plaintext).map_err(PeerFault::MalformedPull)?;
+        self.liveness.record_arrival(&[]);
         let mut sent = self.sent.lock();
         let records = sent.answer_pull(relay, ciphertext.nonce, pull, max_bytes, is_overloaded);
         if sent.has_detour() {

@@ -62,6 +62,14 @@ impl Channel for AttemptChannel<'_> {
         self.attempt.context.mesh.pull_frames(from);
     }
 
+    fn probe_servers(&self, servers: &ServerSet) {
+        self.attempt.context.mesh.probe_peers(servers);
+    }
+
+    fn get_unresponsive_servers(&self) -> ServerSet {
+        self.attempt.context.mesh.get_unresponsive_peers()
+    }
+
     #[cfg(feature = "lab")]
     fn get_interceptor(&self) -> &dyn qpost_mpc::lab::Interceptor {
         self.attempt.context.observer.get_session_interceptor()

@@ -54,14 +54,15 @@ impl Links {
         self.0.iter().filter(|(_, status)| status.is_lagging).map(|(&id, _)| id).collect()
     }
 
+    /// Returns the servers whose rate is far below the median.
+    pub fn find_slow_links(&self) -> ServerSet {
+        let min_rate = self.get_median_rate() / MAX_FAST_SLOWDOWN;
+        self.0.iter().filter(|(_, status)| status.bytes_per_second < min_rate).map(|(&id, _)| id).collect()
+    }
+
     /// Returns the servers that would be slow leaders and dealers.
     pub fn find_slow_servers(&self) -> ServerSet {
-        let min_rate = self.get_median_rate() / MAX_FAST_SLOWDOWN;
-        self.0
-            .iter()
-            .filter(|(_, status)| status.is_lagging || status.bytes_per_second < min_rate)
-            .map(|(&id, _)| id)
-            .collect()
+        self.find_slow_links().union(&self.find_lagging_servers())
     }
 
     /// Returns the [delay](qpost_mpc::SessionConfig::dealer_delays) of each of `participants`, which evens out the uploads

@@ -21,6 +21,8 @@ use crate::transport::Topic;
 
 /// The leaders that may leave or time out before a server gives up the attempt.
 const MAX_FAILED_LEADERS: usize = 4;
+/// The ticks without a manifest after which a server tests whether the leader still runs.
+const LEADER_PROBE_TICKS: u32 = 12;
 /// The consecutive failures after which attempts are robust. A single one is usually a crash, and must not add work.
 const ROBUST_FAILURE_COUNT: u32 = 2;
 /// One in this many consecutive attempts is ordinary. Robust ones send far more, and can fail for that reason alone.
@@ -159,6 +161,9 @@ impl Attempt<'_> {
             tick_count = if std::mem::replace(&mut leader, best) == best { tick_count + 1 } else { 0 };
             if let Some(leader) = leader.filter(|&id| reported.insert(id)) {
                 self.send_message(leader, "manifest", MessageKind::Report, report);
+            }
+            if tick_count == LEADER_PROBE_TICKS {
+                self.context.mesh.probe_peers(&leader.into_iter().collect());
             }
             if is_behind {
                 reported.iter().for_each(|id| self.context.mesh.pull_frames(id));

@@ -186,9 +186,8 @@ impl<'a> Attempt<'a> {
                 () = self.wait_for_deadline(factor * self.timeouts.attempt) => Err(AttemptError::Timeout("the attempt")),
             }
         };
-        // Servers that a manifest of the polls omits enter the retry without knowing whether this attempt has failed.
-        let is_counted =
-            |id| self.driver.topic != Topic::Poll || self.participants.get().is_none_or(|servers| servers.contains(id));
+        // Servers that a manifest omits enter the retry without knowing whether this attempt has failed.
+        let is_counted = |id| self.participants.get().is_none_or(|servers| servers.contains(id));
         let result = tokio::select! {
             biased;
             never = self.announce_attempt() => match never {},

@@ -54,6 +54,7 @@ impl Attempt<'_> {
             quorum: self.quorum,
             light_servers: manifest.light_servers.clone(),
             lagging_servers: links.find_lagging_servers(),
+            slow_link_servers: links.find_slow_links(),
             spare_dealer_count: get_spare_count(manifest.participants.len()),
             dealer_rotation: (self.id.round as u32).wrapping_add(self.id.index.into()),
             dealer_delays: manifest.participants.iter().zip(manifest.dealer_delays.iter().copied()).collect(),

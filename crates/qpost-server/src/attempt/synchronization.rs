@@ -16,16 +16,21 @@ use crate::transport::Topic;
 const MAX_STRAGGLER_TIMEOUTS: u32 = 2;
 /// The factor on the straggler timeout in a robust attempt, whose quorums may need every honest server.
 const ROBUST_TIMEOUT_FACTOR: u32 = 4;
+/// The ticks without an arrival after which a wait tests whether the missing servers still run.
+const PROBE_IDLE_TICKS: u32 = 2;
 
 impl Attempt<'_> {
-    /// Returns the connected servers that the ledger's latest state does not exclude.
+    /// Returns the responsive servers that the ledger's latest state does not exclude.
     pub fn get_candidates(&self) -> ServerSet {
-        self.context.mesh.get_connected().difference(&self.context.get_view().state.exclusions.get_excluded())
+        self.context.get_responsive_servers().difference(&self.context.get_view().state.exclusions.get_excluded())
     }
 
-    /// Returns the candidates that have entered this attempt or a later one.
+    /// Returns the connected servers that are not excluded, and have entered this attempt or a later one. Unresponsive ones
+    /// count, since a failed probe must not lower any margin.
     pub fn list_entered_servers(&self) -> ServerSet {
-        self.driver.inbox.state.lock().find_peers(|peer| peer.attempt >= self.id).intersection(&self.get_candidates())
+        let entered = self.driver.inbox.state.lock().find_peers(|peer| peer.attempt >= self.id);
+        let excluded = self.context.get_view().state.exclusions.get_excluded();
+        entered.intersection(&self.context.mesh.get_connected()).difference(&excluded)
     }
 
     pub(super) fn find_ready_servers(&self, state: &InboxState) -> ServerSet {
@@ -74,6 +79,9 @@ impl Attempt<'_> {
             // After one tick, a message is too young to be sent again.
             if tick_count > 1 && tick_count.is_power_of_two() {
                 missing.iter().for_each(|id: ServerId| self.context.mesh.pull_frames(id));
+            }
+            if idle_tick_count == PROBE_IDLE_TICKS {
+                self.context.mesh.probe_peers(&missing);
             }
         }
         missing

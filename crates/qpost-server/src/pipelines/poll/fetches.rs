@@ -135,7 +135,7 @@ async fn forward_at_deadlines(polls: &Polls) -> Infallible {
         polls.release_second_parts(round);
         polls.context.sleep_until_round_time(round + 1, BATCH_PULL_TIME).await;
         let state = &polls.context.get_view().state;
-        let expected = polls.context.mesh.get_connected().intersection(&state.get_member_set());
+        let expected = polls.context.get_responsive_servers().intersection(&state.get_member_set());
         let missing = expected.difference(&polls.forwarded_fetches.get_senders(round));
         // More missing batches are a sign of congestion, which pulls would increase.
         if missing.len() <= state.threshold / 4 {

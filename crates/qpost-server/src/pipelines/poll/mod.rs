@@ -141,7 +141,7 @@ impl Polls {
     }
 
     fn list_live_servers(&self) -> ServerSet {
-        self.context.mesh.get_connected().difference(&self.context.get_view().state.exclusions.get_excluded())
+        self.context.get_responsive_servers().difference(&self.context.get_view().state.exclusions.get_excluded())
     }
 
     /// Records what this gateway's replies to the fetches of `round` state of `plan`, and requests the syndromes of `format`.

@@ -114,13 +114,17 @@ fn is_valid(state: &LedgerState, id: &PreparationId) -> bool {
         && id.get_degree() >= get_degree(state.threshold, min_lanes)
 }
 
+fn has_allowed_grid(state: &LedgerState, id: &PreparationId) -> bool {
+    !id.has_wide_grid || state.commits.narrow_commit_count == 0
+}
+
 /// Returns the number of this server's unused preparations that have half of a new one's margin, are not oversized, and suit the
 /// lanes of the next shuffle.
 fn count_suitable_preparations(preparations: &Preparations, state: &LedgerState) -> u64 {
     let (last_count, client_count) = count_clients(state);
     let slot_count = last_count.midpoint(add_slot_margin(last_count)).min(client_count);
     let ids = preparations.pool.list_unused(state).into_iter().map(|preparation| preparation.get_id());
-    let ids = ids.filter(|id| !id.has_wide_grid || state.commits.narrow_commit_count == 0);
+    let ids = ids.filter(|id| has_allowed_grid(state, id));
     ids.filter(|id| is_valid(state, id) && id.get_slot_count() >= slot_count && !id.is_oversized(last_count)).count()
         as u64
 }

@@ -3,6 +3,7 @@
 use qpost_mpc::Preparation;
 use tokio::sync::watch;
 
+use super::has_allowed_grid;
 use crate::ledger::LedgerState;
 
 /// The most preparations that a server keeps.
@@ -53,9 +54,9 @@ impl PreparationPool {
         _ = self.0.subscribe().wait_for(|pool| pool.is_batch_requested).await;
     }
 
-    /// Waits for a running batch if the pool is empty.
+    /// Waits for a running batch if no preparation suits the lanes that `state` allows.
     pub async fn wait_if_empty(&self, state: &LedgerState) {
-        if self.list_unused(state).is_empty() {
+        if !self.list_unused(state).iter().any(|preparation| has_allowed_grid(state, &preparation.get_id())) {
             _ = self.0.subscribe().wait_for(|pool| !pool.is_batch_running).await;
         }
     }

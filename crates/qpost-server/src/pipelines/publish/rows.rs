@@ -260,7 +260,7 @@ async fn receive_rows(
             if traffic_sample.has_exceeded_rate(&context.traffic, saturated_rate) || are_shares_under_way {
                 continue;
             }
-            let candidates = participants.intersection(&context.mesh.get_connected());
+            let candidates = participants.intersection(&context.get_responsive_servers());
             // With `threshold` shares beyond the quorum, as many wrong ones are corrected.
             let request_count = quorum.saturating_sub(share_senders.len()) + threshold;
             for holder in candidates.difference(&share_senders).iter().sample(&mut rng, request_count) {
