@@ -6,4 +6,5 @@ mod flooding;
 mod inbound;
 mod listener;
 mod mesh;
+mod probe;
 mod relay;

@@ -40,6 +40,7 @@ mod replies;
 mod resize;
 mod restart;
 mod second_attempt;
+mod silent_servers;
 mod sleep;
 mod stalls;
 mod statements;
