@@ -27,8 +27,20 @@ The cost is that the loss of 40% within a day needs a restart instead of an orde
 | The longest absence is removed first. | Churn during one night filled the floor with dead servers, in place of A. | The shortest is removed first. |
 | Any silent member above the floor is removed. | A successor that started before its predecessor stopped displaced a member of A, and the dead predecessor stayed. | A kept group stays for a day. |
 
-Joins beyond the peak still replace silent members (H231). Keeping those is no fix, since they may be dead: after 6 of 20 servers are lost and replaced,
-24 members would survive only 3 further failures, which is under a fifth.
+### Growth during a turn
+
+Joins beyond the peak still replace silent members. Let the peak be 1, let 0.3 stop, and let J newcomers join. The ledger is the same whether the 0.3 sleep or are
+lost, so any rule keeps the same k of them in both cases, and has 0.7 + J + k members.
+
+| case | what must include two thirds of the members | condition |
+|---|---|---|
+| They sleep, and return as 30% of all 1 + J stop. | 0.4 + 0.7 J + k | k > 0.2 - 0.1 J |
+| They are lost, and further failures leave 70% of the peak. | 0.7 | k < 0.35 - J |
+
+From J = 1/6 on, no k meets both, so that is a limit. Today's rule has k = 0.3 - J from J = 0.1 on, and meets the first up to J = 1/9. Groups of 20% never stop the rounds in this way.
+
+Between those values a rule exists, so H231 stays open there: let the members exceed the peak by 5%. It was not built, because every replacement of a lost 30% would pass through that
+range, and raise t by up to 5% for good. With 500 servers, a round would then need 347 of the 350 survivors of the next outage, and wide lanes would need nearly every server.
 
 ## 2. The chain
 

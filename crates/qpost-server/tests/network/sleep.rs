@@ -149,6 +149,28 @@ fn query_health(cluster: &mut Cluster) -> NetworkHealth {
     crate::restart::query_health(cluster, credential, None).unwrap()
 }
 
+/// The newcomers replace sleeping members, so 17 of the 24 servers include only 13 of the 20 members.
+#[test]
+fn change_of_turn_after_growth_by_a_fifth_is_reported_and_loses_no_mail() {
+    let mut cluster = Cluster::start_network(5, 20, ParameterChanges::default());
+    change_turn(&mut cluster, 0..0, 0..6);
+    cluster.run_rounds(5);
+    for newcomer in [(); 4].map(|()| cluster.add_server()) {
+        cluster.wait_until_serving(newcomer, 8);
+    }
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.crash_servers(6..13);
+    (0..6).for_each(|server| cluster.restart_server(server));
+    cluster.send_text(1, 0);
+    cluster.run_rounds(RESUMPTION_ROUNDS + 1);
+    let health = query_health(&mut cluster);
+    assert_eq!((health.is_delivering, health.ledger_spare_count), (Some(false), None));
+    assert!(cluster.get_status(23).waiting_reason.is_some());
+    change_turn(&mut cluster, 6..13, 0..0);
+    cluster.assert_all_read(RESEND_COMMITS as u32);
+}
+
 /// Returns a stalled network of 20 servers, after each of `lost_counts` in turn, `interval_rounds` apart. Before the last
 /// loss, the monitor warns, and a sender that never returns has a text delivered to the absent client 1.
 fn lose_servers(lost_counts: &[usize], interval_rounds: u32, retention_rounds: Option<u64>) -> Cluster {

@@ -1,6 +1,6 @@
 //! How far absences shrink the membership, and which remedy each kind of loss then needs.
 
-use qpost_protocol::parameters::get_threshold;
+use qpost_protocol::parameters::{get_ledger_quorum, get_threshold};
 
 use super::outages::iter_genesis_states;
 use super::*;
@@ -205,8 +205,27 @@ fn replacements_of_30_percent_leave_no_absent_member() {
 }
 
 #[test]
+fn any_70_percent_include_a_ledger_quorum_after_growth_by_under_a_tenth_during_a_turn() {
+    let running = create_set(0..54).difference(&create_set(15..31));
+    assert!(grow_during_a_turn(4).has_ledger_quorum(&running));
+}
+
+#[test]
 #[should_panic(expected = "H231")]
-fn any_70_percent_include_a_ledger_quorum_after_growth_by_a_fifth_during_a_turn() {
-    let running = create_set(0..60).difference(&create_set(15..33));
-    assert!(grow_during_a_turn(10).has_ledger_quorum(&running), "H231: 42 of 60 servers cannot decide a block");
+fn any_70_percent_include_a_ledger_quorum_after_growth_by_a_seventh_during_a_turn() {
+    let running = create_set(0..57).difference(&create_set(15..32));
+    assert!(grow_during_a_turn(7).has_ledger_quorum(&running), "H231: 40 of 57 servers cannot decide a block");
+}
+
+/// The ledger cannot tell whether servers 0 to 14 sleep, or are lost and have replacements.
+#[test]
+fn newcomers_count_as_replacements_since_no_membership_also_suits_growth_by_a_fifth_during_a_turn() {
+    let (after_change_of_turn, after_further_losses) =
+        (create_set(0..60).difference(&create_set(15..33)), create_set(25..60));
+    assert!(grow_during_a_turn(10).has_ledger_quorum(&after_further_losses));
+    for kept_count in 0..=15 {
+        let members = create_set(15 - kept_count..60);
+        let has_quorum = |running| members.intersection(running).len() >= get_ledger_quorum(members.len());
+        assert!(!has_quorum(&after_change_of_turn) || !has_quorum(&after_further_losses), "kept_count is {kept_count}");
+    }
 }
