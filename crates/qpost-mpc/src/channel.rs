@@ -105,7 +105,7 @@ define_steps! {
     ProductCheck = "product_check",
     /// Opens the error of those products, and after a failure that of each dealer.
     ProductErrors = "product_errors",
-    /// Deals the keys of a commit's tags, and reshares the tags.
+    /// Reshares the tags of a commit, unless they share the layer of the product check.
     Tags = "tags",
     /// Reshares the results of a commit and their tags from fewer holders than a dealer quorum.
     Recovery = "recovery",

@@ -84,6 +84,17 @@ pub(super) async fn test_equation<C: Channel>(
     lane_masks: Shared,
     lanes: usize,
 ) -> Result<bool, MpcError> {
+    Ok(test_equation_with_requests(session, [equation, precondition], lane_masks, lanes, Vec::new()).await?.is_some())
+}
+
+/// Like [`test_equation`], whose layer also runs `other_requests`. Returns their results if the test passes.
+pub(super) async fn test_equation_with_requests<C: Channel>(
+    session: &mut Session<C>,
+    [equation, precondition]: [&Equation; 2],
+    lane_masks: Shared,
+    lanes: usize,
+    other_requests: Vec<Request>,
+) -> Result<Option<Vec<Shared>>, MpcError> {
     let (threshold, own_point) = (session.config.threshold, session.get_own_point());
     // The cyclic differences of random values are uniform among the vectors whose sum is zero.
     let lane_masks = lane_masks.map(|random| {
@@ -96,24 +107,28 @@ pub(super) async fn test_equation<C: Channel>(
         request_zero_mask([CHALLENGE_COUNT, 1, lanes], lanes, threshold),
         Request::randomize([CHALLENGE_COUNT, CHALLENGE_COUNT, 1], 1),
     ];
-    let requests = precondition.request_terms(lanes).chain(equation.request_terms(lanes)).chain(masks).collect();
-    let values =
-        Shared::zip_all(run_requests(session, Step::ProductCheck, requests).await?.results).map(|mut terms| {
-            let ([lane_masks, randomness, multipliers], selectors) =
-                (take_array(&mut terms), compute_lane_weights(lanes, own_point));
-            let (precondition_terms, terms) = terms.split_at(precondition.sums.len());
-            // A multiplier has degree `threshold`, so it is secret and uniform at any one lane point.
-            let violations: [Fp; CHALLENGE_COUNT] = std::array::from_fn(|challenge| {
-                selectors[challenge % lanes] * precondition.evaluate_sums(precondition_terms, challenge)
-            });
-            let mut values = build_zero_mask(&randomness, threshold, own_point);
-            values.add_tensor(&lane_masks);
-            for (challenge, value) in values.get_shares_mut().iter_mut().enumerate() {
-                *value += selectors[challenge % lanes] * equation.evaluate_sums(terms, challenge)
-                    + equation.evaluate_products(terms, challenge)
-                    + dot_product(multipliers.get_plane(0, challenge), &violations);
-            }
-            values
+    let (terms, other_count) =
+        (precondition.request_terms(lanes).chain(equation.request_terms(lanes)), other_requests.len());
+    let requests = terms.chain(masks).chain(other_requests).collect();
+    let mut results = run_requests(session, Step::ProductCheck, requests).await?.results;
+    let other_results = results.split_off(results.len() - other_count);
+    let values = Shared::zip_all(results).map(|mut terms| {
+        let ([lane_masks, randomness, multipliers], selectors) =
+            (take_array(&mut terms), compute_lane_weights(lanes, own_point));
+        let (precondition_terms, terms) = terms.split_at(precondition.sums.len());
+        // A multiplier has degree `threshold`, so it is secret and uniform at any one lane point.
+        let violations: [Fp; CHALLENGE_COUNT] = std::array::from_fn(|challenge| {
+            selectors[challenge % lanes] * precondition.evaluate_sums(precondition_terms, challenge)
         });
-    Ok(open_sums(session, Step::ProductErrors, values).await?.into_iter().all(|sum| sum == Fp::ZERO))
+        let mut values = build_zero_mask(&randomness, threshold, own_point);
+        values.add_tensor(&lane_masks);
+        for (challenge, value) in values.get_shares_mut().iter_mut().enumerate() {
+            *value += selectors[challenge % lanes] * equation.evaluate_sums(terms, challenge)
+                + equation.evaluate_products(terms, challenge)
+                + dot_product(multipliers.get_plane(0, challenge), &violations);
+        }
+        values
+    });
+    let sums = open_sums(session, Step::ProductErrors, values).await?;
+    Ok(sums.into_iter().all(|sum| sum == Fp::ZERO).then_some(other_results))
 }

@@ -13,7 +13,7 @@ pub(crate) mod weights;
 use qpost_field::Prf;
 
 pub(crate) use self::equation::Equation;
-use self::equation::{request_lane_masks, test_equation};
+use self::equation::{request_lane_masks, test_equation, test_equation_with_requests};
 pub(crate) use self::factors::{Factors, LeftFactor, PowerFamily, evaluate_polynomials};
 use self::location::{Claim, find_wrong_dealers};
 use crate::coin::draw_challenges;
@@ -106,7 +106,7 @@ impl ProductChecks {
                 self.deal_products(session, step, products, requests.clone()).await?;
             self.lane_masks = results.pop();
             self.equation.add_equation(build_equation(&results, &mut coin.create_stream("equation")));
-            if !session.config.is_robust || self.test_equations(session).await? {
+            if !session.config.is_robust || self.test_equations(session, Vec::new()).await?.is_some() {
                 return Ok(results);
             }
             let wrong_dealers = find_wrong_dealers(session, std::mem::take(&mut self.claims), self.lanes).await?;
@@ -175,23 +175,37 @@ impl ProductChecks {
         Ok((layer, source_layouts))
     }
 
-    /// Returns whether all results so far are right. It keeps the claims only if they are not.
-    async fn test_equations<C: Channel>(&mut self, session: &mut Session<C>) -> Result<bool, MpcError> {
-        let Some(lane_masks) = self.lane_masks.take() else { return Ok(self.claims.is_empty()) };
+    /// Returns the results of `requests` if all results so far are right. It keeps the claims only if they are not.
+    async fn test_equations<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        requests: Vec<Request>,
+    ) -> Result<Option<Vec<Shared>>, MpcError> {
+        let Some(lane_masks) = self.lane_masks.take() else { return Ok(self.claims.is_empty().then(Vec::new)) };
         let [equation, precondition] = [&mut self.equation, &mut self.precondition].map(std::mem::take);
         #[cfg(test)]
         let precondition = if tests::HAS_SECRET_FACTORS.get() { precondition } else { Equation::default() };
-        let is_right = test_equation(session, &equation, &precondition, lane_masks, self.lanes).await?;
-        if is_right {
+        let results =
+            test_equation_with_requests(session, [&equation, &precondition], lane_masks, self.lanes, requests).await?;
+        if results.is_some() {
             self.claims.clear();
         }
-        Ok(is_right)
+        Ok(results)
     }
 
     /// Fails if any result is wrong, and then accuses the dealers that have dealt other values than their shares.
-    pub async fn verify_all<C: Channel>(mut self, session: &mut Session<C>) -> Result<(), MpcError> {
-        if self.test_equations(session).await? {
-            return Ok(());
+    pub async fn verify_all<C: Channel>(self, session: &mut Session<C>) -> Result<(), MpcError> {
+        self.verify_with_requests(session, Vec::new()).await.map(drop)
+    }
+
+    /// Like [`Self::verify_all`], whose layer also runs `requests`. They must be empty in a robust session, which has no such layer.
+    pub async fn verify_with_requests<C: Channel>(
+        mut self,
+        session: &mut Session<C>,
+        requests: Vec<Request>,
+    ) -> Result<Vec<Shared>, MpcError> {
+        if let Some(results) = self.test_equations(session, requests).await? {
+            return Ok(results);
         }
         find_wrong_dealers(session, self.claims, self.lanes).await?;
         Err(MpcError::NonzeroSyndrome)

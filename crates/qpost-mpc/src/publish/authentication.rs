@@ -10,10 +10,11 @@ mod tests;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::ServerSet;
 use qpost_protocol::code::Code;
+use qpost_protocol::parameters::{get_crash_tolerance, get_dealer_quorum};
 use serde::{Deserialize, Serialize};
 
 use super::rows::open_rows;
-use super::{BodyLayout, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
+use super::{BodyLayout, MailboxLayout, MailboxShares, PreviousMailboxes, RoundShares};
 use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{Request, Shared, run_layer};
 use crate::products::is_product_zero;
@@ -67,26 +68,45 @@ fn request_unchecked(source: Shared) -> Request {
     Request::transpose(source, lanes).defer_value_check()
 }
 
-/// Computes the tags of each of the verified `values`, `[1, sharing; lane]`. An error in a tag only fails a recovery.
-async fn authenticate_values<C: Channel, const N: usize>(
-    session: &mut Session<C>,
-    values: [Shared; N],
-) -> Result<[Option<TagShares>; N], MpcError> {
-    let request_keys = |values: &Shared| {
-        let Layout { plane_count, row_count, lanes, .. } = get_key_layout(values.get_layout());
-        Request::randomize([plane_count, row_count, lanes], lanes)
-    };
-    let keys = run_layer(session, Step::Tags, values.each_ref().map(request_keys)).await?;
-    let request_tags = |index: usize| {
-        let planes =
-            keys[index].as_ref().zip(values[index].as_ref()).map(|(keys, values)| arrange_planes(keys, values));
-        request_unchecked(planes.map(|planes| multiply_keys(&planes)))
-    };
-    let tags: [Shared; N] = run_layer(session, Step::Tags, std::array::from_fn(request_tags)).await?;
-    Ok(std::array::from_fn(|index| {
-        let (keys, tags) = keys[index].clone().zip(tags[index].clone()).into_held()?;
+/// Returns whether sharings of `degree` can lose their dealer quorum if 30% of the largest network with `threshold` fail,
+/// and 5% of `participant_count` servers, rounded to the nearest, were late.
+pub fn are_tags_needed(participant_count: usize, threshold: usize, degree: usize) -> bool {
+    participant_count - (participant_count + 9) / 20
+        < get_dealer_quorum(threshold, degree) + get_crash_tolerance(5 * threshold + 4)
+}
+
+/// Requests the keys of up to `sharing_count` sharings with `lanes`.
+pub(super) fn request_keys(sharing_count: usize, lanes: usize) -> Request {
+    let Layout { plane_count, row_count, .. } = get_key_layout(Layout::new([1, sharing_count, lanes], lanes, 0));
+    Request::randomize([plane_count, row_count, lanes], lanes)
+}
+
+/// The keys of one result, whose tags are being dealt.
+pub(super) struct TagKeys(Shared);
+
+impl TagKeys {
+    /// Requests the tags of `values`, `[1, sharing; lane]`, with the result `keys` of [`request_keys`]. An error in a tag only
+    /// fails a recovery.
+    pub fn request_tags(keys: Shared, values: Shared) -> (Self, Request) {
+        let side = get_side_length(values.get_layout());
+        assert!(side <= keys.get_layout().row_count, "values has more sharings than its keys were requested for");
+        let keys = keys.map(|keys| keys.slice_rows(0..side));
+        let tags = keys.as_ref().zip(values).map(|(keys, values)| multiply_keys(&arrange_planes(keys, &values)));
+        (Self(keys), request_unchecked(tags))
+    }
+
+    fn add_tags(self, tags: Shared) -> Option<TagShares> {
+        let (keys, tags) = self.0.zip(tags).into_held()?;
         Some(TagShares { keys: keys.into_elements(), tags: tags.into_elements() })
-    }))
+    }
+}
+
+impl RoundTags {
+    /// `keys` and `tags` are those of the bodies, and then of the mailboxes. Returns `None` if this server lacks a share of any.
+    pub(super) fn from_results(keys: Vec<TagKeys>, tags: Vec<Shared>) -> Option<Self> {
+        let mut shares = keys.into_iter().zip(tags).map(|(keys, tags)| keys.add_tags(tags));
+        Some(Self { bodies: shares.next()??, mailboxes: shares.next()?? })
+    }
 }
 
 /// Reshares the values of `layout`, `[1, sharing; lane]`, from `holders` to all participants, and verifies their tags.
@@ -118,23 +138,6 @@ async fn recover_values<C: Channel>(
     }
     let start = CHALLENGE_COUNT * side;
     Ok(planes.map(|planes| planes.slice_rows(start..start + layout.row_count)))
-}
-
-/// Computes the tags of `output` in two small layers. Returns `None` if this server lacks a share of either.
-pub async fn authenticate_round<C: Channel>(
-    session: &mut Session<C>,
-    output: &RoundOutput,
-) -> Result<Option<RoundTags>, MpcError> {
-    let wrap_shares = |layout, get_shares: fn(&RoundShares) -> &[Fp]| {
-        let shares = output.shares.as_ref().and_then(|shares| Tensor::from_shares(layout, get_shares(shares).to_vec()));
-        Shared::new(layout, output.holders.clone(), shares)
-    };
-    let values = [
-        wrap_shares(output.body_layout.get_flat_layout(), |shares| &shares.bodies),
-        wrap_shares(output.mailbox_layout.get_flat_layout(), |shares| shares.mailboxes.get_elements()),
-    ];
-    let [bodies, mailboxes] = authenticate_values(session, values).await?;
-    Ok(bodies.zip(mailboxes).map(|(bodies, mailboxes)| RoundTags { bodies, mailboxes }))
 }
 
 /// Moves the mailboxes of the latest commit from `holders`, which have its tags, to all participants.

@@ -9,24 +9,26 @@ mod rows;
 
 use std::ops::Range;
 
-use qpost_field::{Elements, Prf};
-use qpost_protocol::mailbox::SumSet;
-use qpost_protocol::parameters::get_degree;
+use qpost_field::{Elements, Fp, Prf};
+use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
+use qpost_protocol::parameters::{BODY_ELEMENTS, get_degree};
 use qpost_protocol::table::CommitLines;
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
-pub use self::authentication::{RoundTags, authenticate_round, recover_mailboxes, recover_rows};
+pub use self::authentication::{RoundTags, are_tags_needed, recover_mailboxes, recover_rows};
+use self::authentication::{TagKeys, request_keys};
 pub use self::deliver::PreviousMailboxes;
 pub(crate) use self::deliver::{Addresses, Delivery, DeliveryInputs};
+use self::entries::ENTRY_PLANES;
 pub(crate) use self::entries::{assemble_bodies, replace_tags};
 pub use self::mailbox::{MailboxLayout, MailboxShares};
 pub(crate) use self::merging::get_merged_layout;
 pub use self::rows::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use crate::error::require_argument;
-use crate::layer::{Request, Shared, take_array};
+use crate::layer::{Request, Shared, run_requests, take_array};
 use crate::products::{Factors, LeftFactor, ProductChecks, build_product_equation};
-use crate::{Channel, Lanes, MpcError, Session, Step, balance_lanes, get_commit_quorum};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes, get_commit_quorum};
 
 /// Where the cells of a round go. Everything but the shares is the same on all participants.
 pub struct Destination {
@@ -101,7 +103,7 @@ pub struct RoundShares {
     pub bodies: Elements,
     /// The updated mailboxes.
     pub mailboxes: MailboxShares,
-    /// The result of [`authenticate_round`], if the commit has few holders.
+    /// Their tags, if [`are_tags_needed`].
     pub tags: Option<RoundTags>,
 }
 
@@ -174,7 +176,15 @@ pub(crate) async fn deliver_cells<C: Channel>(
     // Both results are products with the same dealers, so they share a layer.
     let (elements, body_lanes) = (0..element_count, balance_lanes(stage.cells.get_layout().row_count, lanes.body));
     let products = [(stage.factor_elements(&elements), body_lanes), (factors, lanes.mailbox)];
-    let requests = others.into_iter().map(|source| Request::transpose(source, body_lanes)).collect();
+    let mut requests = Vec::from_iter(others.into_iter().map(|source| Request::transpose(source, body_lanes)));
+    let (threshold, max_lanes, other_count) = (session.config.threshold, body_lanes.max(lanes.mailbox), requests.len());
+    if are_tags_needed(session.config.participants.len(), threshold, get_degree(threshold, max_lanes)) {
+        let Layout { row_count, column_count, .. } = stage.cells.get_layout();
+        let body_count =
+            (BODY_ELEMENTS + ENTRY_PLANES) * (column_count / stage.stripe_count) * row_count.div_ceil(body_lanes);
+        let mailbox_count = destination.client_capacity * MAILBOX_ELEMENTS.div_ceil(lanes.mailbox);
+        requests.extend([request_keys(body_count, body_lanes), request_keys(mailbox_count, lanes.mailbox)]);
+    }
     let own_point = session.get_own_point();
     let build_equation = |results: &[Shared], stream: &mut Prf| {
         let mut equation = build_product_equation(&products[..1], results, stream);
@@ -186,8 +196,8 @@ pub(crate) async fn deliver_cells<C: Channel>(
         checks.run_layer_with_equation(session, Step::Results, &products, requests, build_equation).await?;
     session.require_holders(ServerSet::default(), 0);
     drop(products);
-    checks.verify_all(session).await?;
 
+    let keys = results.split_off(2 + other_count);
     let (others, [bodies, mailboxes]) = (results.split_off(2), take_array(&mut results));
     let (bodies, lines) = assemble_bodies(stage.extract_elements(bodies, &elements), others);
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
@@ -204,6 +214,31 @@ pub(crate) async fn deliver_cells<C: Channel>(
             sums
         });
     }
+    let flatten_shares =
+        |layout, shares: &[Fp]| Tensor::from_shares(layout, shares.to_vec()).expect("the shares have the layout");
+    let values = (!keys.is_empty()).then(|| {
+        [
+            bodies.as_ref().map(|bodies| flatten_shares(body_layout.get_flat_layout(), bodies.get_shares())),
+            mailboxes.as_ref().map(|sums| flatten_shares(mailbox_layout.get_flat_layout(), sums.get_elements())),
+        ]
+    });
+    let (keys, requests): (Vec<_>, Vec<_>) = keys
+        .into_iter()
+        .zip(values.into_iter().flatten())
+        .map(|(keys, values)| TagKeys::request_tags(keys, values))
+        .unzip();
+    // The tags share the layer of the test only if they need no more dealers than the attempt's other products.
+    let is_separate = session.config.is_robust || max_lanes > lanes.product;
+    let (separate_requests, requests) = if is_separate { (requests, Vec::new()) } else { (Vec::new(), requests) };
+    let mut tags = checks.verify_with_requests(session, requests).await?;
+    let transcript = session.get_transcript();
+    if !separate_requests.is_empty() {
+        // The round commits without tags if this fails.
+        tags = run_requests(session, Step::Tags, separate_requests)
+            .await
+            .map_or_else(|_| Vec::new(), |layer| layer.results);
+    }
+
     let holders = bodies.get_holders().intersection(mailboxes.get_holders());
     let mut row_senders = holders.difference(&session.config.light_servers);
     if row_senders.len() < body_layout.count_first_senders(holders.len(), session.config.threshold) {
@@ -212,15 +247,7 @@ pub(crate) async fn deliver_cells<C: Channel>(
     let shares = bodies.zip(mailboxes).into_held().map(|(bodies, mailboxes)| RoundShares {
         bodies: bodies.into_elements(),
         mailboxes,
-        tags: None,
+        tags: RoundTags::from_results(keys, tags),
     });
-    Ok(RoundOutput {
-        body_layout,
-        mailbox_layout,
-        holders,
-        non_holders,
-        row_senders,
-        shares,
-        transcript: session.get_transcript(),
-    })
+    Ok(RoundOutput { body_layout, mailbox_layout, holders, non_holders, row_senders, shares, transcript })
 }

@@ -27,8 +27,10 @@ async fn run_recovery(values: &[Fp], alter_shares: impl Fn(&mut [Fp], &mut TagSh
     let shares = share_tensor(layout, &first, &mut rng, |_, sharing, lane| values[sharing * LANES + lane]);
     let authenticate = async |session: &mut Session<_>| {
         let own = shares[&session.config.own_id].clone();
-        let [tags] = authenticate_values(session, [Shared::new(layout, first.clone(), Some(own.clone()))]).await?;
-        Ok((own.get_shares().to_vec(), tags.unwrap()))
+        let [keys] = run_layer(session, Step::Results, [request_keys(2 * SHARING_COUNT, LANES)]).await?;
+        let (keys, request) = TagKeys::request_tags(keys, Shared::new(layout, first.clone(), Some(own.clone())));
+        let [tags] = run_layer(session, Step::Tags, [request]).await?;
+        Ok((own.get_shares().to_vec(), keys.add_tags(tags).unwrap()))
     };
     let results = network.run_attempt(&first, ServerId(8), THRESHOLD, authenticate).await;
     let mut stored = BTreeMap::from_iter(results.into_iter().map(|(id, result)| (id, result.unwrap())));

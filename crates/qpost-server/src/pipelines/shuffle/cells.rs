@@ -13,7 +13,7 @@ use super::manifest::{
     Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions, describe_holdings,
     remove_duplicates, select_submissions,
 };
-use super::recovery::{Recovery, RecoveryReport, add_tags, load_tagged_shares};
+use super::recovery::{Recovery, RecoveryReport, load_tagged_shares};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
 use crate::entry::reconstruct_forwarded_pieces;
@@ -130,8 +130,7 @@ pub async fn run_shuffle(
         }
         Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?)
     };
-    let (mut output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
-    Box::pin(add_tags(&mut session, &mut output)).await;
+    let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
     // A leader can send its manifest before the omitted servers have entered the attempt.
     check_participants(attempt, participants).map_err(|reason| manifest.describe_refusal(reason))?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);

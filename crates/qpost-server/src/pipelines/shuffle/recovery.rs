@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use qpost_mpc::{Destination, Lanes, RoundOutput, RoundShares, authenticate_round, recover_mailboxes, recover_rows};
-use qpost_protocol::parameters::{get_crash_tolerance, get_dealer_quorum};
+use qpost_mpc::{Destination, Lanes, RoundShares, are_tags_needed, recover_mailboxes, recover_rows};
+use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -27,24 +27,6 @@ pub struct Recovery {
     holders: ServerSet,
     pub has_mailboxes: bool,
     has_rows: bool,
-}
-
-/// Returns whether sharings of `degree` can lose their dealer quorum if 30% of the largest network with `threshold` fail,
-/// and 5% of `participant_count` servers, rounded to the nearest, were late.
-fn are_tags_needed(participant_count: usize, threshold: usize, degree: usize) -> bool {
-    participant_count - (participant_count + 9) / 20
-        < get_dealer_quorum(threshold, degree) + get_crash_tolerance(5 * threshold + 4)
-}
-
-/// Adds tags to the shares of `output` if they are needed. The round commits without them if that fails.
-pub async fn add_tags(session: &mut AttemptSession<'_>, output: &mut RoundOutput) {
-    let (config, degree) = (session.get_config(), output.body_layout.degree.max(output.mailbox_layout.degree));
-    if are_tags_needed(config.participants.len(), config.threshold, degree) {
-        match authenticate_round(session, output).await {
-            Ok(tags) => output.shares = output.shares.take().map(|shares| RoundShares { tags, ..shares }),
-            Err(error) => tracing::debug!(%error, "the result of the attempt has no tags"),
-        }
-    }
 }
 
 /// Returns this server's shares of the latest commit, if they have tags.
