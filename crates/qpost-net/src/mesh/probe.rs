@@ -78,7 +78,10 @@ pub(super) async fn run_probes(shared: Arc<Shared>) {
         let requested_peers = std::mem::take(&mut *probes.requested_peers.lock());
         send_pings(&shared, &requested_peers, &mut pending);
         sleep(get_check_interval(shared.get_idle_timeout())).await;
-        pending.retain(|_, ping| ping.recovery.liveness.awaits_answer());
+        let is_current = |peer, ping: &PendingPing| {
+            shared.get_recovery(peer).is_some_and(|current| Arc::ptr_eq(&current, &ping.recovery))
+        };
+        pending.retain(|&peer, ping| ping.recovery.liveness.awaits_answer() && is_current(peer, ping));
         pending.values_mut().for_each(|ping| ping.check_count += 1);
 
         let connected = shared.connected.borrow().clone();
@@ -87,10 +90,12 @@ pub(super) async fn run_probes(shared: Arc<Shared>) {
             next_full_probe_time = Instant::now() + Timeouts::from_round_duration(shared.get_idle_timeout()).step;
             send_pings(&shared, &connected, &mut pending);
         }
-        // Otherwise the cause is probably this server's own link or processor.
-        let has_majority_answered = 2 * (pending.len() + probes.get_unresponsive_peers().len()) < connected.len();
+        // The cause is then probably this server's own link or processor, so the timeouts start again.
+        if 2 * (pending.len() + probes.get_unresponsive_peers().len()) >= connected.len() {
+            pending.values_mut().for_each(|ping| ping.check_count %= TIMEOUT_CHECKS);
+        }
         let timed_out = Vec::from_iter(pending.extract_if(.., |_, ping| ping.check_count >= TIMEOUT_CHECKS));
-        if has_majority_answered && !timed_out.is_empty() {
+        if !timed_out.is_empty() {
             tracing::debug!(peers = ?ServerSet::from_iter(timed_out.iter().map(|&(peer, _)| peer)), "peers are unresponsive");
             for (peer, PendingPing { recovery, .. }) in timed_out {
                 recovery.liveness.expire_ping();
