@@ -259,6 +259,8 @@ impl<'a, 'b> Agreement<'a, 'b> {
         let straggler_timeout = session.config.timeouts.straggler;
         if wait.has_just_stalled_for(LEADER_PROBE_TIMEOUT_COUNT * straggler_timeout) {
             session.channel.probe_servers(&ServerSet::from_iter([session.config.leader]));
+        } else if wait.has_just_stalled_for(UNDECIDED_TIMEOUT_COUNT * straggler_timeout) {
+            session.channel.probe_servers(&session.config.participants);
         }
         match &self.leader {
             None if session.is_behind() => session.channel.pull(session.config.leader),

@@ -92,7 +92,7 @@ pub(super) async fn run_probes(shared: Arc<Shared>) {
         }
         // The cause is then probably this server's own link or processor, so the timeouts start again.
         if 2 * (pending.len() + probes.get_unresponsive_peers().len()) >= connected.len() {
-            pending.values_mut().for_each(|ping| ping.check_count %= TIMEOUT_CHECKS);
+            pending.values_mut().for_each(|ping| ping.check_count = ping.check_count.min(LATE_CHECKS));
         }
         let timed_out = Vec::from_iter(pending.extract_if(.., |_, ping| ping.check_count >= TIMEOUT_CHECKS));
         if !timed_out.is_empty() {

@@ -211,6 +211,8 @@ impl<'a> Attempt<'a> {
         }
         if let Err(AttemptError::Computation(error)) = &result {
             self.driver.history.record_failure(self.context.get_round(), error);
+            // Only the leader may have found the silent servers, for which the retry would wait.
+            self.participants.get().inspect(|participants| self.context.mesh.probe_peers(participants));
             // The leader may have timed out first, and its abort does not state the cause.
             if self.driver.topic == Topic::Poll && matches!(error, qpost_mpc::MpcError::LeaderUnavailable(_)) {
                 self.driver.history.extend_allowance(self.context.get_round());
