@@ -29,6 +29,7 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 - [500 servers and 5,000 clients on one machine](five-hundred-servers-on-one-machine.md)
 - [1,000 servers and 50,000 clients](thousand-servers.md)
 - [From the deadline to the commit](round-latency.md)
+- [Rounds during a power loss](power-loss.md)
 - [Where a server's CPU time goes](cpu-profile.md)
 - [A server's CPU time and memory](cpu-and-memory.md)
 - [Replacing the allocator: no gain](allocator.md)

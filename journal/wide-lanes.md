@@ -48,11 +48,23 @@ plan for wide lanes had 860. Whether 500 servers on real links keep their spares
 | question | chosen | rejected |
 |---|---|---|
 | How many lanes | One tier, 90 | A count that follows the fast servers. With a tenth light it would be 98, which saves another 0.08 MB, and nothing at 200 servers. 100 would save 0.14 and 0.33, but need 449 fast servers. |
-| The retry's permutations | The last preparation of each batch has the narrow grid. It is used in its turn, so none is wasted, and that round costs 0.5 MB more. | A wide grid under narrow lanes needs two tiles, about 2 MB more. Computing them in the retry adds 13 layers. |
+| The retry's permutations | The last preparation of each batch has the narrow grid, and [now](power-loss.md) the last two. It is used in its turn, so none is wasted, and that round costs 0.5 MB more. | A wide grid under narrow lanes needs two tiles, about 2 MB more. Computing them in the retry adds 13 layers. |
 | The preparation's own lanes | Wide | With narrow ones, the second stage's matrices need twice the sharings, which cancels the first stage's gain. |
 | The evidence | One flag in the commit, and a countdown on the ledger | Counting the receivers of the layers. A leader omits up to 23 timely servers by choice, so a narrow network would never qualify. |
 | A doomed attempt | It fails in the first layer with too few receivers. | Otherwise it runs to its end, and then waits for announcements. |
 | When to keep the mailboxes | While their holders alone leave the 50 spares | Restoring single holders costs 0.1 MB each, so five cost a reshare. |
+
+## Whether they hold
+
+The [reference run](large-runs.md) lost them to lagging servers, of which 21 may be light beside the 50 slow ones. Both rules for a lag were replayed on the late servers in
+its leaders' traces, without the attempts that had 100 or more late.
+
+| rule | lagging servers with fast links, at most | rounds of 39 with over 21 |
+|---|---|---|
+| Late for two steps, counted for 8 rounds | 51 | 27 |
+| Late for three steps, counted for 2 rounds unless it repeats | 13 | 0 |
+
+The first row matches a server's log of that run, so pauses, which the traces omit, added little. The rounds had narrow lanes, whose leaders leave out more servers.
 
 ## The fallback causes no other
 
