@@ -71,6 +71,8 @@ pub(crate) struct Wait {
     paused_duration: Duration,
     overdue_factor: u32,
     has_voted: bool,
+    /// Whether only a message of the leader can end the wait.
+    pub needs_leader: bool,
 }
 
 impl Wait {
@@ -88,11 +90,6 @@ impl Wait {
     /// they would worsen a congestion.
     pub fn get_stalled_time(&self) -> Duration {
         self.get_idle_time().min(self.elapsed - self.congestion_end)
-    }
-
-    /// Returns whether the latest tick has taken [`Self::get_stalled_time`] to `duration`.
-    pub fn has_just_stalled_for(&self, duration: Duration) -> bool {
-        (duration..duration + self.tick).contains(&self.get_stalled_time())
     }
 
     /// Makes the wait overdue only after twice the session's timeout.
@@ -144,6 +141,7 @@ impl<C: Channel> Session<C> {
             paused_duration: Duration::ZERO,
             overdue_factor: 1,
             has_voted: false,
+            needs_leader: false,
         }
     }
 
@@ -174,10 +172,9 @@ impl<C: Channel> Session<C> {
             wait.congestion_end = wait.elapsed;
         }
         self.update_unresponsive_servers();
-        let Timeouts { straggler, overdue, .. } = self.config.timeouts;
-        let has_unresponsive_leader = self.unresponsive_servers.contains(self.config.leader);
-        let timeout = if has_unresponsive_leader { straggler } else { wait.overdue_factor * overdue };
-        let is_overdue = wait.get_stalled_time() >= timeout || self.lacks_required_receivers();
+        let is_overdue = wait.get_stalled_time() >= wait.overdue_factor * self.config.timeouts.overdue
+            || (wait.needs_leader && self.unresponsive_servers.contains(self.config.leader))
+            || self.lacks_required_receivers();
         if is_overdue && !std::mem::replace(&mut wait.has_voted, true) {
             self.broadcast_message(Step::Abort, Kind::Overdue, &[]);
         }

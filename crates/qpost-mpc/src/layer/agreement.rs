@@ -1,6 +1,7 @@
 //! The first exchange of a layer: deal, pull, report, and receive the leader's decision.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{Digest, ServerSet};
@@ -18,7 +19,7 @@ use super::{Plan, Shared};
 use crate::inbox::Kind;
 use crate::quorum::Quorum;
 use crate::wait::{Wait, Wakeup};
-use crate::{Channel, MpcError, Session, Step};
+use crate::{Channel, MpcError, Session, Step, Timeouts};
 
 /// The straggler timeouts without a dealing or a decision after which the reserves deal although they hold a quorum.
 const UNDECIDED_TIMEOUT_COUNT: u32 = 3;
@@ -40,6 +41,8 @@ pub(super) struct Agreement<'a, 'b> {
     refused: ServerSet,
     /// The reports that this server has sent.
     reports: Vec<Report>,
+    /// The time of the wait at which this server probed the leader.
+    leader_probe_time: Option<Duration>,
 }
 
 /// The leader's dealers, and their dealings of each part, whose holders are the leader's receivers. This server holds
@@ -62,6 +65,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
             has_dealt: false,
             refused: ServerSet::default(),
             reports: Vec::new(),
+            leader_probe_time: None,
             accepts_dealings: true,
         }
     }
@@ -91,6 +95,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
         let (own_id, participants) = (session.config.own_id, session.config.participants.clone());
         let candidates = participants.difference(&self.plan.skipped);
         let mut wait = session.start_wait(self.plan.step, count_dealt_bytes(&self.plan.parts, candidates.len()));
+        wait.needs_leader = true;
         let result = self.wait_for_decision(session, &mut wait).await;
         let late_servers = match &result {
             Ok(Some((decision, _))) => candidates.difference(&decision.receivers),
@@ -177,6 +182,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
             }
             if is_tick {
                 self.pull_messages(session, wait);
+                self.probe_servers(session, wait);
             }
             wakeup = session.wait_for_wakeup(wait).await;
         }
@@ -253,15 +259,24 @@ impl<'a, 'b> Agreement<'a, 'b> {
         }
     }
 
+    /// Probes the leader after a stall, and one straggler timeout later all participants, since it may not have failed alone.
+    fn probe_servers<C: Channel>(&mut self, session: &Session<C>, wait: &Wait) {
+        let Timeouts { tick, straggler, .. } = session.config.timeouts;
+        match self.leader_probe_time.map(|time| wait.get_elapsed() - time) {
+            None if wait.get_stalled_time() >= LEADER_PROBE_TIMEOUT_COUNT * straggler => {
+                self.leader_probe_time = Some(wait.get_elapsed());
+                session.channel.probe_servers(&ServerSet::from_iter([session.config.leader]));
+            }
+            Some(delay) if (straggler..straggler + tick).contains(&delay) => {
+                session.channel.probe_servers(&session.config.participants);
+            }
+            _ => {}
+        }
+    }
+
     fn pull_messages<C: Channel>(&self, session: &mut Session<C>, wait: &mut Wait) {
         let (selected, arrived) = (&self.selected, self.received.dealers.union(&self.refused));
         let awaited = session.latest_receivers.difference(&self.plan.skipped);
-        let straggler_timeout = session.config.timeouts.straggler;
-        if wait.has_just_stalled_for(LEADER_PROBE_TIMEOUT_COUNT * straggler_timeout) {
-            session.channel.probe_servers(&ServerSet::from_iter([session.config.leader]));
-        } else if wait.has_just_stalled_for(UNDECIDED_TIMEOUT_COUNT * straggler_timeout) {
-            session.channel.probe_servers(&session.config.participants);
-        }
         match &self.leader {
             None if session.is_behind() => session.channel.pull(session.config.leader),
             Some(leader) if 2 * leader.get_reporters().len() > awaited.len() => {

@@ -24,14 +24,15 @@ fn measure_commit_millis(server_count: usize, stop_host: fn(&mut Simulation, Hos
     })
 }
 
-/// A probe of these rounds takes up to 0.8 s. The larger network has wide lanes, so its first attempt fails.
+/// The larger network has wide lanes, and loses its leader. With these rounds, its dealings take 0.15 s, the stall before the probe
+/// of all servers 0.48 s, that probe up to 0.58 s, and the votes 0.09 s. Without probes, the votes alone would follow after 2 s.
 #[test]
 fn power_loss_of_a_fifth_delays_one_commit_by_a_probe_more_than_their_crash() {
     for server_count in [20, 55] {
         let [crash_millis, silent_millis] =
             [Simulation::crash_host, Simulation::power_off_host].map(|stop| measure_commit_millis(server_count, stop));
         assert!(
-            silent_millis[0] <= crash_millis[0] + 1000 && silent_millis[1] <= crash_millis[1] + 200,
+            silent_millis[0] <= crash_millis[0] + 1300 && silent_millis[1] <= crash_millis[1] + 200,
             "server_count is {server_count}: {silent_millis:?} ms after a power loss, and {crash_millis:?} after a crash"
         );
     }
@@ -62,4 +63,24 @@ fn servers_that_the_manifest_omits_do_not_end_the_attempt() {
         cluster.servers[19].log.lock().abort_reasons.iter().any(|reason| reason.contains("leaves this server out"))
     );
     assert_eq!(Vec::from_iter(log.lock().commits[commit_count..].iter().map(|commit| commit.1)), [1; 3]);
+}
+
+#[test]
+fn fifth_that_is_unresponsive_in_every_shuffle_causes_no_robust_attempt_and_no_removal() {
+    let mut cluster = Cluster::start_network(2, 20, ParameterChanges::default());
+    let (log, hosts) = (cluster.servers[0].log.clone(), [16, 17, 18, 19].map(|server| cluster.servers[server].host));
+    cluster.send_text(0, 1);
+    for _ in 0..8 {
+        cluster.simulation.run_until(2 * ROUND, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
+        hosts.iter().for_each(|&host| cluster.simulation.pause_host(host));
+        cluster.simulation.run_until(ROUND / 2, || log.lock().phase == Some(Phase::Publish)).unwrap();
+        hosts.iter().for_each(|&host| cluster.simulation.resume_host(host));
+    }
+    cluster.assert_all_read(1);
+    let commits = log.lock().commits.clone();
+    assert!(
+        commits.iter().zip(commits[0].0..).all(|(commit, round)| commit.0 == round && commit.1 <= 2),
+        "{commits:?}"
+    );
+    assert_eq!(cluster.get_status(0).member_count, 20);
 }
