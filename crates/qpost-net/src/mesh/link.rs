@@ -24,7 +24,8 @@ use crate::{FrameReceiver, NetError, Topic};
 const CHECKS_PER_TIMEOUT: u32 = 6;
 /// The checks without a record after which a keep-alive is late.
 const CHECKS_BEFORE_PULL: u32 = 3;
-/// A link is busy if it sends or receives over its pacing rate divided by this.
+/// A link is busy if it sends or receives over its pacing rate divided by this, or if the mesh is overloaded. A link can be
+/// far slower than that rate, and each closed connection would then fail an attempt that was only late.
 const BUSY_RATE_DIVISOR: u32 = 4;
 /// Only one in this many checks counts while the link is busy, since the peer's records may be queued behind others.
 const BUSY_CHECK_PERIOD: u32 = 4;
@@ -190,8 +191,9 @@ async fn monitor_progress(
         let totals = shared.traffic.get_totals();
         let link_bytes = (totals.bytes_sent - previous_totals.bytes_sent)
             .max(totals.bytes_received - previous_totals.bytes_received);
-        let is_busy =
-            BUSY_RATE_DIVISOR * shared.pacer.estimate_duration(link_bytes as usize) > timeout / CHECKS_PER_TIMEOUT;
+        let is_busy = BUSY_RATE_DIVISOR * shared.pacer.estimate_duration(link_bytes as usize)
+            > timeout / CHECKS_PER_TIMEOUT
+            || shared.relaying.lock().overload.is_overloaded();
         busy_check_index = if is_busy { (busy_check_index + 1) % BUSY_CHECK_PERIOD } else { 0 };
         let increment = u32::from(busy_check_index == 0);
         checks_without_read = if received == previously_received { checks_without_read + increment } else { 0 };

@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -125,4 +126,42 @@ fn links_below_their_declared_rate_cause_few_further_shares_of_rows() {
         fast_bytes > 0 && 10 * slow_bytes <= 11 * fast_bytes,
         "slow_bytes is {slow_bytes}, fast_bytes is {fast_bytes}"
     );
+}
+
+/// Delays the short scans while it is installed.
+struct SlowScanner;
+
+impl Observer for SlowScanner {
+    fn get_scan_delay(&self, _: u32) -> Option<Duration> {
+        Some(100 * ROUND)
+    }
+}
+
+#[test]
+fn scan_that_no_client_awaits_delays_no_further_polls() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(SlowScanner)));
+    cluster.send_text(0, 1);
+    cluster.run_rounds(2);
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+    cluster.assert_all_read(6);
+}
+
+/// The bytes of a round fill these links, so each shuffle has the backlog of three rounds.
+#[test]
+fn rounds_keep_committing_while_links_are_full_and_recover_afterwards() {
+    let options = ClusterOptions { client_count: 12, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(2, 10, ParameterChanges::default(), options);
+    let set_bandwidth = |cluster: &mut Cluster, bits_per_second| {
+        cluster.servers.iter().for_each(|server| cluster.simulation.set_host_bandwidth(server.host, bits_per_second));
+    };
+    set_bandwidth(&mut cluster, NonZeroU64::new(1_200_000));
+    let log = cluster.servers[0].log.clone();
+    for _ in 0..5 {
+        let commit_count = log.lock().commits.len();
+        cluster.simulation.run_until(15 * ROUND, || log.lock().commits.len() > commit_count).unwrap();
+    }
+    set_bandwidth(&mut cluster, None);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(12);
 }

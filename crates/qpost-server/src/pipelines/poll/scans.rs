@@ -77,8 +77,14 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
 /// Answers the short windows of `scan`, and passes the long ones to [`run_long_scans`].
 pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
     let scan = Arc::new(scan);
-    answer_tier(polls, &scan, 0).await;
-    polls.next_long_scan.send_replace(Some(scan));
+    tokio::select! {
+        biased;
+        () = answer_tier(polls, &scan, 0) => drop(polls.next_long_scan.send_replace(Some(scan.clone()))),
+        // No client waits any longer, and the scan would delay the polls of a further round.
+        () = polls.context.sleep_until_round_time(scan.opened.round + REPLY_ROUNDS, 1.0) => {
+            tracing::warn!(round = scan.opened.round, "abandoning a scan: the processor or the disk is too slow");
+        }
+    }
 }
 
 /// Answers the long windows of one round at a time. The scan of a second attempt replaces that of the first.
