@@ -7,6 +7,7 @@ mod discovery;
 mod error;
 mod frame;
 mod handshake;
+mod held_bytes;
 mod mesh;
 mod record;
 mod recovery;
@@ -17,5 +18,6 @@ pub use discovery::{connect_anonymously, discover_endpoint, sample_host_addresse
 pub use error::{NetError, PeerFault};
 pub use frame::{MAX_FRAME_BYTES, Priority, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};
+pub use held_bytes::HeldBytes;
 pub use mesh::{Handler, Interceptor, Limits, MAX_LARGE_FRAMES, Mesh, Pacing, RELAY_TOPIC};
 pub use traffic::{Traffic, TrafficTotals};

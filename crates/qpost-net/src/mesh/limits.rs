@@ -3,7 +3,7 @@
 //! Each peer has an allowance that no other peer can reduce. What exceeds it comes from a pool for all peers, and when
 //! a pool is exhausted, the peer that has used it for longest is disconnected.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qpost_protocol::{ServerId, ServerSet};
 
@@ -25,6 +25,11 @@ pub struct Limits {
     pub queue_bytes: usize,
     /// The bytes beyond `queue_bytes` that may be queued for all peers together.
     pub queue_pool_bytes: usize,
+    /// The bytes of `held_topics` that this server may hold of one peer, beyond those of some honest peer. Further frames
+    /// of those topics are discarded.
+    pub held_bytes: usize,
+    /// The topics whose payloads count as held, from their first byte until they are dropped.
+    pub held_topics: BTreeSet<Topic>,
 }
 
 impl Default for Limits {
@@ -35,6 +40,8 @@ impl Default for Limits {
             large_frame_bytes: MAX_FRAME_BYTES,
             queue_bytes: MAX_FRAME_BYTES,
             queue_pool_bytes: 64 << 20,
+            held_bytes: 3 * MAX_FRAME_BYTES,
+            held_topics: BTreeSet::new(),
         }
     }
 }

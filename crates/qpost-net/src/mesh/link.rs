@@ -10,6 +10,7 @@ use qpost_protocol::ServerId;
 use tokio::task::{JoinError, JoinSet};
 
 use super::Shared;
+use super::budget::ReceiveBudget;
 use super::overload::get_max_queue_delay;
 use super::probe::get_check_interval;
 use super::queue::SendQueue;
@@ -119,6 +120,7 @@ async fn write_frames(
 async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
     // The topic and length of the peer's incomplete large frame.
     let (mut large_header, mut has_warned) = (None, false);
+    let mut budget = ReceiveBudget::new(&shared, peer);
     loop {
         let check_header = |topic: Topic, length| {
             if topic == RELAY_TOPIC {
@@ -128,15 +130,16 @@ async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameRec
                 let limits = shared.limits.read();
                 (limits.frame_bytes.get(&topic).copied(), limits.large_frame_bytes)
             };
-            if max_bytes.is_some_and(|max_bytes| length <= max_bytes) {
+            let is_large = max_bytes.is_none_or(|max_bytes| length > max_bytes);
+            if !is_large && budget.start_frame(&shared, topic, length) {
                 return Ok(true);
             }
-            if length <= large_frame_bytes && shared.start_large_frame(peer, topic) {
+            if is_large && length <= large_frame_bytes && shared.start_large_frame(peer, topic) {
                 large_header = Some((topic, length));
                 return Ok(true);
             }
             if !std::mem::replace(&mut has_warned, true) {
-                tracing::warn!(%peer, topic, length, ?max_bytes, "discarded a frame above its topic's limit");
+                tracing::warn!(%peer, topic, length, ?max_bytes, "discarded a frame above its topic's limit or its sender's budget");
             }
             Ok(false)
         };
@@ -148,7 +151,7 @@ async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameRec
                 shared.traffic.get_topic_counters(topic).add_received(payload.len());
                 match topic {
                     RELAY_TOPIC => shared.handle_relay_frame(peer, &payload),
-                    _ => (shared.handler)(peer, topic, payload),
+                    _ => (shared.handler)(peer, topic, budget.finish_frame(topic, payload)),
                 }
             }
             Err(error) => return error,

@@ -1,5 +1,6 @@
 //! One connection to every other server.
 
+mod budget;
 mod limits;
 mod link;
 mod listener;

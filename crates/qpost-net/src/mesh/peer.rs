@@ -25,7 +25,7 @@ use super::queue::{Established, SendQueue};
 use super::tunnel::{TUNNEL_DELAY, TUNNEL_TIMEOUT, open_tunnel};
 use super::{AbortOnDrop, Shared};
 use crate::handshake::{Hello, Initiator, limit_duration};
-use crate::{Connection, NetError, PeerFault};
+use crate::{Connection, HeldBytes, NetError, PeerFault};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(20);
@@ -60,6 +60,7 @@ pub(super) struct InboundDial {
 pub(super) struct Peer {
     pub(super) endpoint: Endpoint,
     pub(super) queue: Arc<SendQueue>,
+    pub(super) held_bytes: HeldBytes,
     pub(super) inbound_dials: mpsc::Sender<Box<InboundDial>>,
     /// When this server learned of the peer.
     pub(super) start: Instant,
@@ -81,7 +82,14 @@ impl Peer {
             next_path: Path::Direct,
         };
         let task = shared.runtime.spawn(task.run_connections(queue.clone()));
-        Self { endpoint, queue, inbound_dials: sender, start: Instant::now(), _task: AbortOnDrop(task.abort_handle()) }
+        Self {
+            endpoint,
+            queue,
+            held_bytes: HeldBytes::default(),
+            inbound_dials: sender,
+            start: Instant::now(),
+            _task: AbortOnDrop(task.abort_handle()),
+        }
     }
 }
 

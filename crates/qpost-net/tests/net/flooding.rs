@@ -19,6 +19,7 @@ fn start_limited_cluster(count: u16) -> Cluster {
         large_frame_bytes: LARGE_BYTES,
         queue_bytes: 1 << 20,
         queue_pool_bytes: 2 * LARGE_BYTES,
+        ..Limits::default()
     });
     cluster
 }
@@ -68,6 +69,29 @@ fn peers_that_never_read_share_one_pool_and_do_not_displace_a_reader() {
     }
     cluster.run_for(10 * SECOND);
     assert_eq!(take_headers(&cluster), [(0, 1, LARGE_BYTES)]);
+}
+
+#[test]
+fn fifth_of_the_peers_is_held_to_one_allowance_until_a_further_peer_sends_as_much() {
+    // Each payload counts with 1,000 bytes, and the cluster holds it until the deliveries are taken.
+    for (sender_count, expected_count) in [(2, 3), (3, 10)] {
+        let mut cluster = Cluster::start_connected(1, 10);
+        cluster.get_mesh(0).set_limits(Limits { held_bytes: 3000, held_topics: [0, 1].into(), ..Limits::default() });
+        for _ in 0..2 {
+            for index in 0..10 {
+                (1..=sender_count)
+                    .for_each(|peer| cluster.get_mesh(peer).send(ServerId(0), index % 2, vec![0; 744].into()));
+                cluster.run_for(SECOND);
+            }
+            cluster.get_mesh(1).send(ServerId(0), 2, Bytes::new());
+            cluster.run_for(SECOND);
+            let headers = take_headers(&cluster);
+            assert_eq!(
+                (headers.len() - 1, headers.last()),
+                (usize::from(sender_count) * expected_count, Some(&(1, 2, 0)))
+            );
+        }
+    }
 }
 
 /// Opens `count` connections to server 0 with the key of `index`, and returns the milliseconds until the last is open.

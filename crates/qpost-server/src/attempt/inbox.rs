@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use qpost_net::HeldBytes;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::links::{LinkStatus, Links};
-use crate::transport::{DropCounter, HeldBytes};
+use crate::transport::DropCounter;
 
 /// The frame limits that a sender's held messages may fill, and exceed by one message. That covers the signed dealing of a
 /// robust layer, and the dealings of the next two. All other messages are decoded into copies, and then no longer count.

@@ -31,6 +31,8 @@ const LAYER_BUDGET_BYTES: usize = 1 << 30;
 const MAX_SERVER_SET_BYTES: usize = (1 << u16::BITS) / 8;
 /// Holds a few snapshots, or the shares that several servers repair.
 const QUEUE_POOL_BYTES: usize = 256 << 20;
+/// The topics whose payloads wait in a queue or an inbox, besides those of the pipelines.
+const QUEUED_TOPICS: [Topic; 5] = [Topic::Forward, Topic::Pieces, Topic::Fetch, Topic::PieceRequest, Topic::Reply];
 
 /// Returns a bound on the elements that one server deals to another in a layer of the polls.
 fn get_max_dealing_elements(parameters: &Parameters, fetch_lanes: usize) -> usize {
@@ -163,11 +165,15 @@ impl<'a> NetworkSizes<'a> {
             Topic::Repair => MAX_REPAIR_PAYLOAD_BYTES,
         };
         let get_limit = |topic| (get_payload_bytes(topic) + MARGIN_BYTES).min(MAX_FRAME_BYTES);
+        let pipelines = [Topic::Round, Topic::Preparation, Topic::Poll];
         Limits {
             frame_bytes: Topic::ALL.into_iter().map(|topic| (topic as u8, get_limit(topic))).collect(),
             large_frame_bytes: MAX_SNAPSHOT_BYTES,
             queue_bytes: get_limit(Topic::Round).max(get_limit(Topic::Rows)) + get_limit(Topic::Poll),
             queue_pool_bytes: QUEUE_POOL_BYTES,
+            // An honest server can be two layers ahead of the others, and have a much larger batch.
+            held_bytes: 2 * pipelines.map(get_limit).into_iter().fold(0, usize::max) + get_limit(Topic::Forward),
+            held_topics: pipelines.iter().chain(&QUEUED_TOPICS).map(|&topic| topic as u8).collect(),
         }
     }
 }
@@ -180,6 +186,7 @@ pub struct LimitHistory(BTreeMap<u64, Limits>);
 fn raise_limits(limits: &mut Limits, other: &Limits) {
     limits.frame_bytes.iter_mut().for_each(|(topic, max_bytes)| *max_bytes = other.frame_bytes[topic].max(*max_bytes));
     limits.queue_bytes = limits.queue_bytes.max(other.queue_bytes);
+    limits.held_bytes = limits.held_bytes.max(other.held_bytes);
 }
 
 impl LimitHistory {

@@ -1,13 +1,11 @@
 //! The topics of the mesh, and the limits on peers' frames and requests.
 
-mod budget;
 mod limits;
 mod quota;
 mod topic;
 mod utilization;
 mod wakeups;
 
-pub use self::budget::HeldBytes;
 pub use self::limits::{LimitHistory, get_batch_budget, get_max_cell_count};
 pub use self::quota::{DropCounter, RoundQuota};
 pub use self::topic::Topic;

@@ -12,9 +12,21 @@ const MESSAGE_OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Default)]
 pub struct HeldBytes(Arc<AtomicUsize>);
 
+/// The part of one payload in its sender's [`HeldBytes`], until it is dropped.
+pub(crate) struct Charge {
+    payload_bytes: usize,
+    held_bytes: HeldBytes,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.held_bytes.0.fetch_sub(self.payload_bytes + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
+    }
+}
+
 struct ChargedPayload {
     payload: Bytes,
-    held_bytes: HeldBytes,
+    _charge: Charge,
 }
 
 impl AsRef<[u8]> for ChargedPayload {
@@ -23,19 +35,26 @@ impl AsRef<[u8]> for ChargedPayload {
     }
 }
 
-impl Drop for ChargedPayload {
-    fn drop(&mut self) {
-        self.held_bytes.0.fetch_sub(self.payload.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
+impl Charge {
+    /// Returns `payload`, which keeps the charge until its last slice is dropped.
+    pub fn attach_payload(self, payload: Bytes) -> Bytes {
+        Bytes::from_owner(ChargedPayload { payload, _charge: self })
     }
 }
 
 impl HeldBytes {
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn add_charge(&self, payload_bytes: usize) -> Charge {
+        self.0.fetch_add(payload_bytes + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
+        Charge { payload_bytes, held_bytes: self.clone() }
+    }
+
     /// Returns `payload`, which counts until its last slice is dropped, or `None` if `max_bytes` are already held.
     pub fn charge_payload(&self, payload: Bytes, max_bytes: usize) -> Option<Bytes> {
-        (self.0.load(Ordering::Relaxed) < max_bytes).then(|| {
-            self.0.fetch_add(payload.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
-            Bytes::from_owner(ChargedPayload { payload, held_bytes: self.clone() })
-        })
+        (self.get_byte_count() < max_bytes).then(|| self.add_charge(payload.len()).attach_payload(payload))
     }
 }
 
