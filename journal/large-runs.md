@@ -43,3 +43,25 @@ three later steps 3 to 7 s each. In the next round every layer took 2 to 3 times
 the first attempt failed after 54 s, and the clients' machines were 90% busy at times. The causes are not isolated.
 
 **The drain has a long tail.** 97% of the messages were read two rounds after the last send. The last ones were delivered around the power loss, and had left the densely scanned rows.
+
+## Large: 50,000 clients overload the servers
+
+After [both smaller runs](thousand-servers.md#the-two-runs-on-one-machine) had passed, a build near db833bd8 ran on 200 machines of 4 cores with five servers each, and 32 client
+machines. It had 60 s rounds, 100 ms, 1% loss and an MTU of 9,000, and took about 245 core-hours. **It collapsed before any server was killed**, and has no checker verdict.
+
+| clients online | deadline to commit | deadline to answered polls | memory per server |
+|---|---|---|---|
+| 10,000 | 21 to 29 s | 42 to 53 s | 283 MB |
+| 39,218 | 32.5 s | 77 s | 503 MB |
+| 50,000 | 97 s, 102 s, and then none | None were answered | 929 MB |
+
+A server used 15 to 27 s of CPU per round, and its machine's tunnel about 10 s more. The hosts took up to half of a machine's processor time.
+
+| cause | change |
+|---|---|
+| The scan takes about 1 ms per fetch over 75,810 rows, on one thread. That is 25 s per round, and 50 s while every client polls. | It now yields to the shuffle. Its cost remains, so this size needs about two cores per server, where the run had 0.8. |
+| The growing load exhausted the preparations. A shuffle then computed its own, beside a batch that took 105 s. | A shuffle waits for a running batch that it needs, and no batch starts beside its own. |
+| 149 servers derived another size for a batch, from a later state, and dropped out. | The manifest names the leader's stage. A server whose state is later than that can still differ. |
+| A late round's backlog enlarges the next shuffle. | None |
+
+Letting the leader name the batch's size was dropped on paper: a Byzantine one could choose many small preparations, which mix less.

@@ -50,10 +50,19 @@ Computed from the limits, for 100 flooding members of 500, with 5,000 clients. N
 | Queues of unread messages: both pipelines, and consensus | 1.0 GB |
 
 That is 3.5 GB, so a small server can still be exhausted by a coalition of the full size. One flooder holds at most 31 MB,
-and can fill the shared pools of 0.42 GB. The next gain is to give the last three rows one budget per peer.
+and can fill the shared pools of 0.42 GB.
 
 In `flooding_members_neither_occupy_memory_nor_stop_delivery`, 2 of 10 members send 431 MB to each of three servers. The
 heap of all hosts together grows by 11 MB, and a message is delivered meanwhile.
+
+## One budget per peer
+
+A model did this work. The limits allow for the worst attempt, and a flooder could fill them all at once. A smaller fixed budget would discard the honest frames of that
+attempt. In it, however, all honest peers send about as much. So the budget follows the bytes that more peers hold than can be Byzantine, and adds two pipeline frames and one
+batch, because an honest server can be two layers ahead. It covers the pipelines' and the batches' frames, from their first byte until they are dropped.
+
+With 500 servers, a flooder holds about 5.6 MB of those instead of 17 MB, which lowers the total by about 1.2 GB. That is calculated, and no run has that size. Rows, consensus,
+snapshots and send queues keep their own limits.
 
 ## Handshakes
 

@@ -177,5 +177,43 @@ During the stall, the machine's TCP sockets grew from 450,000 to 1,100,000. Clie
 That was not traced, and **recovery from this state was not observed.**
 
 Runs of this size and of 1,000 servers with 2,000 clients on a few virtual machines were invalid: 36 servers saturated the tunnel of their machine. The former preceded the fix of H260.
-It showed that a link slower than its configured rate still multiplies the rows, from 12 to 46 MB, since a receiver requests them from further holders. That is not fixed.
-No valid run of this version has 1,000 servers.
+It showed that a link slower than its configured rate still multiplies the rows, from 12 to 46 MB, since a receiver requests them from further holders.
+
+## The two runs on one machine
+
+A model did this work, and that of the next section. Both runs used a release build of e3cc622f on loopback, with 32 cores and 125 GB. **Both pass the checker**,
+and every round took one attempt with all servers. Their rounds are longer than 60 s, because one machine computes for all hosts.
+
+| | 1,000 servers, 2,000 clients | 100 servers, 12,000 clients |
+|---|---|---|
+| Rounds | 210 s | 90 s, paced at 50 Mbit/s, with 28,800 prefilled rows |
+| Messages read | 139 of 139 | 1,227 of 1,227 |
+| Deadline to commit, on the median server | 25 to 31 s | 19 to 26 s |
+| Deadline to answered polls | 39 to 47 s | 41 to 44 s, and up to 72 s while every client polls |
+| Bytes per server and round | 7 to 13 MB | 125 MB, and 149 to 217 MB with a preparation or while every client polls |
+| CPU per server and round | 1.5 to 2.6 s | 5 to 11 s |
+| Memory per server | 81 MB | 303 MB |
+| Sockets of the machine | 1,070,000 | 443,000 |
+
+With 1,000 servers, a client took 34 ms in a round with a poll, 80% of it to build the fetch. It generated the same pads for both gateways, and now does so once.
+The clients of one lab process now share the checked signatures and the curve tables of public keys, since each would repeat the same work at a change of epoch.
+That took 70 to 95 ms per client, against 15 ms in other rounds, with 500 servers. A real client still pays it.
+
+## Work that grew during a stall
+
+| growth | cause | change | test |
+|---|---|---|---|
+| Sockets | A client without answers kept up to four committees open. Each query also returned the epoch with its certificate, 121 KB with 1,000 servers. | It closes former committees, and names the epoch that it has. | With 40 silent servers: at most 18 sockets, and 1,399 bytes per round |
+| Rows | A receiver took a full link for failed holders, and asked further ones. | If more first senders are late than can be Byzantine, it waits while their shares keep arriving. The wait is bounded. | 6,297,960 bytes, both on fast links and at an undeclared 1 Mbit/s |
+| Connections between servers | Keep-alives waited behind the data, so idle timeouts closed busy connections, and each failed a shuffle. | The timeout is four times as long under overload. A dead peer then stays connected that long, too. | See below |
+| Scans | A scan continued after its clients had stopped waiting, and delayed later polls. | It stops then. | See below |
+
+The last two were simulated together with 10 servers, 12 clients and an undeclared 1.2 Mbit/s, for 60 rounds and three seeds. Closed connections fell from 43 to 143
+to none, commits rose from 6 to 8 to 11 or 12, and the longest gap fell from 30 to 10 rounds. Each retry still takes the whole backlog.
+
+- Stopping the scans alone made things worse: one test had no commit in 70 rounds. That exposed the idle timeouts.
+- Longer timeouts after two failed attempts had no effect.
+- A backoff for the rotation of committees was dropped on paper, since handshakes are under 1% of the work.
+
+`submissions.redb` was not changed or measured again. By calculation its 137 MB are near its bound: three pending rounds of 1,800 clients, who send the largest shares,
+of 20 KB, because they take missing answers for a slow link. [memory-limits.md](memory-limits.md#one-budget-per-peer) covers flooding servers.
