@@ -24,9 +24,9 @@ const DECODING_RATE_FRACTION: f64 = 1.0 / 32.0;
 const FILL_RATE_FRACTION: f64 = 0.75;
 /// The part of the download rate that all those members together may cost the mean server.
 const TOTAL_FILL_RATE_FRACTION: f64 = 1.0 / 40.0;
-/// The part of the download rate that the link of a slot's owner must allow. At 10% churn an hour, its slots then take at
-/// most a fifth of its uplink.
-const MIN_OWNER_RATE_FRACTION: f64 = 0.25;
+/// The part of the download rate that the link of a slot's owner must allow. At 10% churn an hour, its slots then take
+/// under a quarter of its uplink.
+const MIN_OWNER_RATE_FRACTION: f64 = 0.2;
 const MIN_DECODING_CHUNKS_PER_ROUND: f64 = 40.0;
 /// The part of its link that a requester may use.
 const LINK_FRACTION: f64 = 0.5;
@@ -108,6 +108,7 @@ mod tests {
     use std::sync::Arc;
 
     use qpost_protocol::code::DropboxCodes;
+    use qpost_protocol::parameters::Parameters;
 
     use super::*;
 
@@ -127,5 +128,17 @@ mod tests {
         assert_eq!(rates[0], MIN_DECODING_CHUNKS_PER_ROUND);
         // The survivors of an outage all receive slots, and none decodes faster for it.
         assert!(replace_members(101..501).into_iter().all(|rate| rate == MIN_DECODING_CHUNKS_PER_ROUND));
+    }
+
+    #[test]
+    fn link_of_5_mbit_serves_its_slots_of_a_full_reference_dropbox_also_with_a_tenth_fewer_members() {
+        let (round_duration, code) = (Duration::from_secs(60), Code::from_lanes(72));
+        let budget_bytes = Parameters::derive_defaults(500, 5000, round_duration, 0).storage_budget_bytes;
+        let (rows, members) = (0..budget_bytes / code.get_row_bytes(), (0..450).map(ServerId).collect());
+        let view = RepairView::new(rows, members, 100, DropboxCodes::from_lanes(72));
+        // A server paces to nine tenths of its link.
+        let is_sufficient =
+            |mbit: u64| is_link_sufficient(&view, get_link_download_rate(mbit * 112_500, round_duration));
+        assert_eq!([4, 5].map(is_sufficient), [false, true]);
     }
 }
