@@ -27,7 +27,8 @@ requests the syndromes once it has the attempt's plan, or once over t servers ha
 | Processes, 12 rounds | 71.2 | 66.9 |
 | Simulation of the reference links, 14 rounds | 63.9 | 60.1 |
 
-[Dealing by upload](dealer-turns.md#measurements) describes those runs. The two changes were measured together.
+[Dealing by upload](dealer-turns.md#measurements) describes those runs. The two changes were measured together. In the next reference run, the median client moved 67.4 KB
+in eight rounds with wide lanes and without canaries, which add a planned 0.7.
 
 ## Not built
 

@@ -56,6 +56,10 @@ A server computes about 17,000 fingerprints and 105 shares per round, so repair 
 Founders now get the ages of steady churn, and each machine derives its newcomers from its link rate and the warm-up. With 100 server processes, a day of rows of 600 clients and 9 rounds of warm-up,
 repair took 0.61 MB instead of 0.55, in one run each. The plan's formula gives 0.58 for that store.
 
+**The next reference run found a threshold that only a full dropbox crosses.** An owner served its slots only if its link carried a quarter of the download rate. That is 303 chunks per round
+with 7 days of rows, and 325 with 7.5, while 5 Mbit/s carry 313. The slow servers therefore refused their slots, and a tenth of the chunks was in no spare decoder's cache. Prefilled newcomers got
+about 35 MB per round instead of 68, and almost none finished. The mean server sent 5.3 MB of repair, of which about 1.7 went to decoders. The threshold is now a fifth. **No run at that size has followed.**
+
 ## Not built
 
 | option | calculated gain | why not |
