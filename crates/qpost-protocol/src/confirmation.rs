@@ -88,6 +88,11 @@ impl Confirmation {
         ages.map_while(move |age| commit_round.checked_sub(age))
     }
 
+    /// Returns the oldest round that this confirmation at the commit of `commit_round`, or a later one, can list.
+    pub fn find_first_listable_round(&self, commit_round: Round) -> Round {
+        self.iter_committed_rounds(commit_round).nth(CONFIRMED_SUBMISSION_COUNT - 1).unwrap_or(0)
+    }
+
     /// Returns the outcome of any submission of `round`, if this is the confirmation at the commit of `commit_round`.
     pub fn get_outcome(&self, commit_round: Round, round: Round) -> Outcome {
         self.get_cell_outcome(commit_round, round, None)

@@ -24,6 +24,7 @@ use super::pin_check::PinCheck;
 use super::reader::Reader;
 use crate::creation::derive_message_secret;
 use crate::error::Result;
+use crate::groups::is_group_id;
 use crate::polling::{MailboxReading, Poll, has_block_tail};
 use crate::store::{
     ADDED_MAILBOXES, ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE,
@@ -386,11 +387,53 @@ impl Worker {
     /// discarded.
     fn fail_unresolved_submissions(&mut self, records: &mut Transaction) -> Result<()> {
         let mut ids = Vec::new();
-        for (&client, Submissions { pending, taken_round, .. }) in &self.mailboxes {
+        for (&client, Submissions { pending, taken_round, is_stored, .. }) in &mut self.mailboxes {
+            *is_stored &= std::mem::take(&mut pending.lost).is_empty();
             let rounds = pending.unresolved.keys().copied().filter(|&round| *taken_round != Some(round));
             ids.extend(rounds.map(|round| SubmissionId { round, client }));
         }
-        ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellOutcome::Failed))
+        ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellOutcome::Failed))?;
+        self.store_submissions(records)
+    }
+
+    /// Resends the cell of `id`, and keeps it for [`Self::apply_late_deliveries`] if it has parts for one contact. A message to
+    /// a group has no receipt, which would reveal that a member has missed a late cell.
+    fn record_lost_submission(&mut self, records: &mut Transaction, id: SubmissionId) -> Result<()> {
+        let pending = &mut self.get_mailbox(id).pending;
+        if let (Some(Some(payload)), Some(&cell_id)) =
+            (pending.unresolved.get(&id.round), pending.cell_ids.get(&id.round))
+            && !payload.part_keys.is_empty()
+            && !is_group_id(payload.peer)
+        {
+            pending.lost.insert(id.round, (payload.clone(), cell_id));
+            if pending.lost.len() > CONFIRMED_SUBMISSION_COUNT {
+                pending.lost.pop_first();
+            }
+        }
+        self.resolve_submission(records, id, CellOutcome::Failed)
+    }
+
+    /// Reports the lost submissions of the mailbox of `fetch_id` that `format` confirms after all, and forgets those that no
+    /// later confirmation can list.
+    fn apply_late_deliveries(
+        &mut self,
+        records: &mut Transaction,
+        fetch_id: SubmissionId,
+        &MailboxFormat { confirmation, commit_round, version, .. }: &MailboxFormat,
+    ) -> Result<()> {
+        let lost = &mut self.get_mailbox(fetch_id).pending.lost;
+        let first_round = confirmation.find_first_listable_round(commit_round);
+        lost.retain(|&round, _| round >= first_round);
+        let is_delivered = |&round: &Round, &mut (_, cell_id): &mut (_, Fp)| {
+            confirmation.get_cell_outcome(commit_round, round, Some(cell_id)) == Outcome::Delivered
+        };
+        for (round, (payload, _)) in Vec::from_iter(lost.extract_if(.., is_delivered)) {
+            // A later restart is recognized as a rollback of this delivery by the stored row count.
+            self.reader.store_state(records)?;
+            let (submission, outcome) = (SubmissionId { round, ..fetch_id }, CellOutcome::Delivered { row_count: version });
+            self.handle_event(records, MessageEvent::CellResolved { submission, payload: &payload, outcome })?;
+        }
+        Ok(())
     }
 
     /// Resolves submissions by the verified reply to a fetch, which more than t servers authenticate. The entry
@@ -404,6 +447,7 @@ impl Worker {
         let line_count = format.table.line_count;
         let first_line = std::mem::replace(&mut self.get_mailbox(fetch_id).line_count, line_count).min(line_count);
         let needs_repetition = has_block_tail(view.epoch.get_code(), &(first_line..line_count));
+        self.apply_late_deliveries(records, fetch_id, &format)?;
         for round in Vec::from_iter(self.get_mailbox(fetch_id).pending.unresolved.keys().copied()) {
             let id = SubmissionId { round, ..fetch_id };
             if self.get_mailbox(id).pending.unresolved[&round].is_some() {
@@ -423,7 +467,7 @@ impl Worker {
                 Outcome::Delivered => {
                     self.resolve_submission(records, id, CellOutcome::Delivered { row_count: format.version })?
                 }
-                Outcome::Lost => self.resolve_submission(records, id, CellOutcome::Failed)?,
+                Outcome::Lost => self.record_lost_submission(records, id)?,
             }
         }
         Ok(())

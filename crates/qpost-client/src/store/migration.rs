@@ -6,6 +6,7 @@ use qpost_field::Fp;
 use qpost_protocol::parameters::{COLUMN_COUNT, MAX_CLIENT_CAPACITY};
 use qpost_protocol::{ClientId, Round};
 
+use super::submissions::LOST_SUBMISSIONS;
 use super::{
     ALL_KEYS, BACKLOG, DEFERRED_CELLS, PEERS, PENDING_SUBMISSIONS, PendingSubmissions, Readable, Records, SINGLE_KEY,
     Table, Transaction, WAITING_CELLS,
@@ -24,6 +25,7 @@ impl<Raw: Readable> Records<Raw> {
         match self.get(PENDING_SUBMISSIONS, (mailbox_index, 0, 0))? {
             Some(mut state) => {
                 state.cell_ids = self.get(CELL_IDS, (mailbox_index, 0, 0))?.unwrap_or_default();
+                state.lost = self.get(LOST_SUBMISSIONS, (mailbox_index, 0, 0))?.unwrap_or_default();
                 Ok(state)
             }
             None if mailbox_index > 0 => Ok(PendingSubmissions::default()),
@@ -43,6 +45,7 @@ impl<Raw: Readable> Records<Raw> {
 impl Transaction<'_> {
     pub fn store_pending_submissions(&mut self, mailbox_index: u64, state: &PendingSubmissions) -> Result<()> {
         self.insert(PENDING_SUBMISSIONS, (mailbox_index, 0, 0), state)?;
+        self.insert(LOST_SUBMISSIONS, (mailbox_index, 0, 0), &state.lost)?;
         self.insert(CELL_IDS, (mailbox_index, 0, 0), &state.cell_ids)
     }
 

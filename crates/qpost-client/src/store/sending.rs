@@ -230,7 +230,9 @@ impl Transaction<'_> {
             self.handle_group_event(|group| group.handle_outcome(submission, outcome))?;
         }
         self.record_withdrawal_outcome(payload.peer, submission, outcome)?;
-        self.update_peer_in_scope(payload.peer, IdleScope::Neighbors(Vec::new()), |records, peer| {
+        // A message that is queued again can be idle when its earlier submission is delivered.
+        let named_ids = Vec::from_iter(payload.part_keys.iter().map(|&(id, _)| MessageId(id)));
+        self.update_peer_in_scope(payload.peer, IdleScope::Neighbors(named_ids), |records, peer| {
             records.apply_transitions(peer.conversation.handle_outcome(submission, outcome))
         })?;
         Ok(())

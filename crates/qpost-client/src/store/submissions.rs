@@ -16,6 +16,12 @@ use crate::error::Result;
 /// The mailboxes that the organizer has added. Their order gives the indices of their [`PendingSubmissions`].
 pub const ADDED_MAILBOXES: Table<Vec<ClientAdmission>> = Table::with_version(230, 1);
 
+/// By round, the payload and the cell identifier of submissions that a later commit can still deliver.
+pub type LostSubmissions = BTreeMap<Round, (SubmittedPayload, Fp)>;
+
+/// By the index of the mailbox.
+pub(super) const LOST_SUBMISSIONS: Table<LostSubmissions> = Table::with_version(240, 1);
+
 /// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
 #[derive(Default, Serialize, Deserialize)]
 pub struct PendingSubmissions {
@@ -27,6 +33,9 @@ pub struct PendingSubmissions {
     /// The cell identifier of each of those with a payload, unless a release up to 0.2.0 has made it. It has its own record.
     #[serde(skip)]
     pub cell_ids: BTreeMap<Round, Fp>,
+    /// The latest submissions with parts that a confirmation has reported as lost. It has its own record.
+    #[serde(skip)]
+    pub lost: LostSubmissions,
 }
 
 impl Store {

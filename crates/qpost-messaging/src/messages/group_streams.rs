@@ -44,7 +44,7 @@ impl Outgoing {
         }
         let mut sequence = self.chain_end.next_sequence;
         for message in self.messages.values_mut().filter(|message| message.reported_stage < Stage::Delivered) {
-            message.parts.fill(Transmission::Queued);
+            message.reset_parts();
             if let HeaderState::Sent(header) = &message.header {
                 sequence = sequence.min(header.sequence);
             }

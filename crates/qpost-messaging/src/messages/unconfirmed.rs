@@ -1,5 +1,6 @@
 //! One message that has no receipt yet.
 
+use qpost_protocol::confirmation::CONFIRMED_SUBMISSION_COUNT;
 use qpost_protocol::{Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +8,7 @@ use super::payload::Header;
 use super::resend_timeouts::ResendTimeouts;
 use super::sealing::Layout;
 use super::transmission::{Stage, Transmission};
+use crate::CellOutcome;
 
 /// The resends for lack of a receipt for which a silent recipient waits. Further ones back off exponentially.
 pub(super) const MAX_AWAITED_RESENDS: u8 = 2;
@@ -59,6 +61,8 @@ pub(super) struct UnconfirmedMessage {
     pub header: HeaderState,
     pub layout: Layout,
     pub parts: Vec<Transmission>,
+    /// The latest saved submissions that have failed, each with the index of its part. The network can still deliver them.
+    pub lost_parts: Vec<(SubmissionId, usize)>,
     /// The stage of the latest [`Transition`].
     pub reported_stage: Stage,
     /// Whether it has ever been reported as saved.
@@ -116,8 +120,33 @@ impl UnconfirmedMessage {
         self.create_transition(TransitionKind::Resending)
     }
 
-    pub fn requeue_parts(&mut self) -> Option<Transition> {
+    /// Applies `outcome` to the parts of `submission`, and reports each that is queued again.
+    pub fn apply_outcome(&mut self, submission: SubmissionId, outcome: CellOutcome, transitions: &mut Vec<Transition>) {
+        if let CellOutcome::Delivered { row_count } = outcome {
+            for (_, index) in self.lost_parts.extract_if(.., |&mut (lost, _)| lost == submission) {
+                self.parts[index] = Transmission::Delivered { submission, row_count };
+            }
+        }
+        for index in 0..self.parts.len() {
+            let old = self.parts[index];
+            self.parts[index] = old.apply_outcome(submission, outcome);
+            if old != Transmission::Queued && self.parts[index] == Transmission::Queued {
+                self.lost_parts.extend((old == Transmission::Saved(submission)).then_some((submission, index)));
+                transitions.extend(self.report_resend());
+            }
+        }
+        self.lost_parts.retain(|&(_, index)| self.parts[index].get_stage() < Stage::Delivered);
+        self.lost_parts.drain(..self.lost_parts.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT));
+    }
+
+    /// Queues every part. No outcome of an earlier submission counts afterwards.
+    pub fn reset_parts(&mut self) {
         self.parts.fill(Transmission::Queued);
+        self.lost_parts.clear();
+    }
+
+    pub fn requeue_parts(&mut self) -> Option<Transition> {
+        self.reset_parts();
         self.report_resend()
     }
 

@@ -101,7 +101,6 @@ fn returning_servers_complete_a_handover_that_lists_their_keys_again() {
 
 /// The second change delivers the first submission, and strands its resend. The absent recipient sends no receipt.
 #[test]
-#[should_panic(expected = "H230")]
 fn message_is_not_resent_after_the_late_delivery_of_its_first_submission() {
     let mut cluster = Cluster::start_network(9, 10, ParameterChanges::default());
     cluster.stop_client(1);
@@ -113,7 +112,7 @@ fn message_is_not_resent_after_the_late_delivery_of_its_first_submission() {
         change_turn(&mut cluster, sleeping, next);
     }
     cluster.run_rounds(4);
-    assert_eq!(cluster.clients[0].1.lock().resend_count, 1, "H230: a delivered message was resent");
+    assert_eq!(cluster.clients[0].1.lock().resend_count, 1, "a delivered message was resent");
 }
 
 struct RowSuppressor;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Outgoing;
 use crate::messages::id::MessageId;
-use crate::messages::transmission::{Stage, Transmission};
+use crate::messages::transmission::Stage;
 use crate::messages::unconfirmed::HeaderState;
 use crate::rules::is_rule_enabled;
 
@@ -122,7 +122,7 @@ impl Outgoing {
             }
             // A recipient drops the parts that it has of a cancelled message.
             if message.reported_stage < Stage::Saved {
-                message.parts.fill(Transmission::Queued);
+                message.reset_parts();
             }
         }
     }

@@ -97,6 +97,7 @@ impl Outgoing {
             header: HeaderState::Unsent { sent_unix_millis },
             layout,
             parts: vec![Transmission::Queued; layout.count_parts()],
+            lost_parts: Vec::new(),
             reported_stage: Stage::Queued,
             was_saved: false,
             timeout_count: 0,
@@ -152,13 +153,7 @@ impl Outgoing {
             return transitions;
         }
         for message in self.messages.values_mut() {
-            for index in 0..message.parts.len() {
-                let old = message.parts[index];
-                message.parts[index] = old.apply_outcome(submission, outcome);
-                if old != Transmission::Queued && message.parts[index] == Transmission::Queued {
-                    transitions.extend(message.report_resend());
-                }
-            }
+            message.apply_outcome(submission, outcome, &mut transitions);
         }
         transitions
     }

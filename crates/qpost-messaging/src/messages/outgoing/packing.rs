@@ -73,6 +73,7 @@ impl Outgoing {
         let layout = sealed.get_layout();
         if let Some(message) = self.messages.get_mut(&id).filter(|message| message.layout != layout) {
             (message.layout, message.parts) = (layout, vec![Transmission::Queued; layout.count_parts()]);
+            message.lost_parts.clear();
         }
     }
 

@@ -30,6 +30,8 @@ impl Outgoing {
     }
 
     pub(in crate::messages) fn handle_session_request(&mut self) -> Vec<Transition> {
+        // The peer cannot decrypt a late cell of the earlier session either.
+        self.messages.values_mut().for_each(|message| message.lost_parts.clear());
         self.requeue_messages(|_, message| {
             message.iter_rounds().next().is_some() && is_rule_enabled!(ResendAfterSessionRequest)
         })

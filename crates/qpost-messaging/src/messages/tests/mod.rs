@@ -400,3 +400,41 @@ fn count_saved_texts(cell_count: u64, delay_rounds: u64) -> usize {
 fn every_cell_saves_a_text_although_confirmations_are_late_or_rounds_stall() {
     assert_eq!((count_saved_texts(10, 2), count_saved_texts(3, 1000)), (10, 3));
 }
+
+/// Returns a sender whose cell of round 0 has failed after `first_outcome`, and whose resend in round 1 is saved.
+fn create_resending_sender(first_outcome: CellOutcome) -> Party {
+    let mut sender = Party::default();
+    sender.send_message("text", 0);
+    sender.record_outcome(0, first_outcome);
+    sender.record_outcome(0, CellOutcome::Failed);
+    sender.take_payload(1);
+    sender.record_outcome(1, CellOutcome::Saved);
+    sender
+}
+
+#[test]
+fn late_delivery_of_a_saved_submission_counts_before_and_after_the_failure_of_its_resend() {
+    for outcomes in [[(0, DELIVERED), (1, CellOutcome::Failed)], [(1, CellOutcome::Failed), (0, DELIVERED)]] {
+        let mut sender = create_resending_sender(CellOutcome::Saved);
+        outcomes.into_iter().for_each(|(round, outcome)| sender.record_outcome(round, outcome));
+        assert_eq!(sender.list_states(), [MessageState::Delivered]);
+        assert!(!sender.conversation.outgoing.has_queued_part());
+    }
+}
+
+#[test]
+fn late_delivery_is_ignored_for_an_unsaved_submission_and_after_a_session_request_or_a_restore() {
+    let cases: [(_, fn(&mut Conversation)); 3] = [
+        (CellOutcome::Closed, |_| {}),
+        (CellOutcome::Saved, |conversation| drop(conversation.handle_session_request(2))),
+        (CellOutcome::Saved, |conversation| conversation.outgoing.handle_restore()),
+    ];
+    for (first_outcome, apply_event) in cases {
+        let mut sender = create_resending_sender(first_outcome);
+        sender.record_outcome(1, CellOutcome::Failed);
+        apply_event(&mut sender.conversation);
+        sender.record_outcome(0, DELIVERED);
+        assert_eq!(sender.list_states(), [MessageState::Resending]);
+        assert!(sender.conversation.outgoing.has_queued_part());
+    }
+}

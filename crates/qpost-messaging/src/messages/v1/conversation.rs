@@ -211,6 +211,7 @@ fn convert_message(message: &V1Message, header: Header, tables: &V1Tables) -> Un
         header: HeaderState::Sent(header),
         layout: Layout { sealing: Sealing::V1Text, byte_count: entry.map_or(0, |entry| entry.byte_count) },
         parts: convert_parts(message, tables),
+        lost_parts: Vec::new(),
         reported_stage: Stage::Queued,
         was_saved: !state.is_some_and(MessageState::is_unsent)
             || entry.is_some_and(|entry| entry.was_requeued)
