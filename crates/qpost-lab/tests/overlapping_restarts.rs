@@ -80,13 +80,11 @@ fn waiting_revocations_spare_the_mailbox_holders_after_two_groups_are_wiped() {
 }
 
 #[test]
-#[should_panic(expected = "no lineage delivers")]
 fn one_server_with_the_genesis_and_four_wiped_ones_restart() {
     assert_invariants("wiped_survivors");
 }
 
 #[test]
-#[should_panic(expected = "no lineage delivers")]
 fn five_founders_restart_again_after_one_is_wiped() {
     assert_invariants("wiped_fifth_founder");
 }

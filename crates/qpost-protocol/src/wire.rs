@@ -168,6 +168,9 @@ pub enum Request {
         #[serde(with = "qpost_field::dense")]
         values: qpost_field::Elements,
     },
+    /// For joining servers only, while no epoch has been certified. The answer is a [`Response::Snapshot`] that encodes the
+    /// signed genesis and a snapshot of the blocks after it.
+    GetGenesis,
 }
 
 /// A server's response.

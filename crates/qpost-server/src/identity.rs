@@ -6,7 +6,7 @@ use qpost_protocol::chain::Checkpoint;
 use qpost_protocol::codec::{DecodeError, decode_record};
 use qpost_protocol::delegation::{Delegation, ServerCredential, SlotInvitation};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Signed};
-use qpost_runtime::Environment;
+use qpost_runtime::{Disk, Environment};
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
@@ -92,9 +92,14 @@ pub fn install_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> 
     write_record(&*environment.disk, GENESIS_FILE, GENESIS_VERSION, genesis)
 }
 
+/// Returns the stored genesis without verifying it.
+pub fn read_signed_genesis(disk: &dyn Disk) -> Result<Option<Signed<Genesis>>, ServerError> {
+    read_record(disk, GENESIS_FILE, GENESIS_VERSION)
+}
+
 /// Returns the stored genesis, and the ledger's state at height 0.
 pub fn read_genesis(environment: &Environment) -> Result<Option<(Genesis, ReplicatedState)>, ServerError> {
-    let Some(genesis) = read_record(&*environment.disk, GENESIS_FILE, GENESIS_VERSION)? else { return Ok(None) };
+    let Some(genesis) = read_signed_genesis(&*environment.disk)? else { return Ok(None) };
     verify_genesis(environment, &genesis).map(|state| Some((genesis.value, state)))
 }
 

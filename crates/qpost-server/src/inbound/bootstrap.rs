@@ -1,6 +1,7 @@
 //! Gives joining servers the ledger's state, and proposes them for the membership.
 
 use qpost_net::Connection;
+use qpost_protocol::codec::encode;
 use qpost_protocol::delegation::ServerCredential;
 use qpost_protocol::wire::{Refusal, Request, Response};
 
@@ -9,6 +10,7 @@ use super::client::build_epoch_response;
 use super::fence::{accept_fence, build_fence_response};
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
+use crate::identity::read_signed_genesis;
 use crate::ledger::{SNAPSHOT_CHUNK_BYTES, Transaction};
 
 /// The limits per joining server and round.
@@ -31,7 +33,9 @@ async fn handle_request(
         _ => {}
     }
     let view = inbound.context.get_view();
-    if view.state.chain.certified.is_none() && view.state.restarts.ancestry.permit.is_none() {
+    let has_proof = view.state.chain.certified.is_some() || view.state.restarts.ancestry.permit.is_some();
+    let is_available = if matches!(request, Request::GetGenesis) { view.is_based_on_genesis() } else { has_proof };
+    if !is_available {
         return Err(Refusal::Unavailable);
     }
     // A server that has not caught up serves its state too: the initiator may be needed for the quorum
@@ -55,14 +59,17 @@ async fn handle_request(
             })?;
             Err(Refusal::NotAdmitted)
         }
-        Request::GetSnapshot => {
-            let has_quota = quotas.use_resource(
-                inbound.context.get_round(),
-                Resource::Snapshot(admission.get_id()),
-                1,
-                MAX_SNAPSHOTS,
-            );
-            has_quota.then(|| Response::Snapshot(view.encode_snapshot())).ok_or(Refusal::OverQuota)
+        Request::GetSnapshot | Request::GetGenesis
+            if !quotas.use_resource(inbound.context.get_round(), Resource::Snapshot(admission.get_id()), 1, MAX_SNAPSHOTS) =>
+        {
+            Err(Refusal::OverQuota)
+        }
+        Request::GetSnapshot => Ok(Response::Snapshot(view.encode_snapshot())),
+        Request::GetGenesis => {
+            let disk = inbound.context.environment.disk.clone();
+            let genesis = inbound.context.environment.run_blocking(move || read_signed_genesis(&*disk)).await;
+            let genesis = genesis.ok().flatten().ok_or(Refusal::Unavailable)?;
+            Ok(Response::Snapshot(encode(&(genesis, view.encode_snapshot()))))
         }
         Request::GetEpoch { next_position, .. } => {
             build_epoch_response(

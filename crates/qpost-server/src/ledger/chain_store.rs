@@ -137,6 +137,13 @@ impl ChainStore {
         self.index.lock().find_checkpoint(element.get_signers().position) == Some(element.compute_checkpoint())
     }
 
+    /// Returns whether a stored element, or the checkpoint of this server's invitation, follows `element`.
+    pub fn knows_successor_of(&self, element: &ChainElement) -> bool {
+        let position = element.get_signers().position;
+        self.get_next_position() > position.get_successor()
+            || self.checkpoint.is_some_and(|checkpoint| checkpoint.position > position)
+    }
+
     /// Returns whether elements were found missing since the last call.
     pub fn take_download_request(&self) -> bool {
         self.is_download_needed.swap(false, Ordering::Relaxed)

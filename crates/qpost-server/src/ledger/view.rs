@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use qpost_protocol::admission::Genesis;
 use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
-use qpost_protocol::keys::NetworkId;
+use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::lineage::StartCertificate;
 use qpost_protocol::restart::{RestartOrder, StateProof};
 
@@ -71,6 +72,11 @@ impl LedgerView {
     /// Returns whether the ledger still has the rules of an earlier release, under which no round runs.
     pub fn is_checkpoint_due(&self) -> bool {
         self.replicated.is_checkpoint_due()
+    }
+
+    /// Returns whether the snapshot has every block since the genesis.
+    pub fn is_based_on_genesis(&self) -> bool {
+        matches!(self.history.proof, BaseProof::None) && self.history.base.get_height() == 0
     }
 
     /// Returns the committees of `epoch`, which must be an open epoch of `state`.
@@ -148,6 +154,21 @@ impl LedgerView {
         }
         bound.verify_epoch(chain_store.get_network(), &view.state.epoch)?;
         Ok(view)
+    }
+
+    /// Verifies the `snapshot` of a ledger that has certified no epoch, by replaying it on `genesis`.
+    pub fn verify_genesis_snapshot(
+        genesis: &Signed<Genesis>,
+        snapshot: &[u8],
+        chain_store: &ChainStore,
+        bound: ThresholdBound,
+    ) -> Result<Self, SnapshotError> {
+        let state = ReplicatedState::from_genesis(chain_store.get_network(), genesis).ok_or(SnapshotError::Unproven)?;
+        let view = Self::from_unproven_state(state);
+        if chain_store.knows_successor_of(&view.state.chain.element) {
+            return Err(SnapshotError::Outdated);
+        }
+        Self::verify_snapshot(snapshot, chain_store, Some(&view), bound)
     }
 
     /// Returns whether `state`, which has a greater height, is of the same lineage and undoes no part of this view.

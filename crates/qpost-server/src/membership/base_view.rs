@@ -17,7 +17,7 @@ use super::Presence;
 use super::epoch_keys::is_epoch_key_stored;
 use super::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use crate::ServerError;
-use crate::identity::{GENESIS_FILE, Identity, read_genesis};
+use crate::identity::{GENESIS_FILE, Identity, install_genesis, read_genesis};
 use crate::ledger::{ChainStore, LedgerView, SnapshotError};
 use crate::storage::quarantine_file;
 
@@ -76,19 +76,19 @@ pub async fn download_base_view(
         remaining.extend(discovered.take());
         let fetch_view = |endpoint| async move {
             let mut bootstrap_peer = BootstrapPeer::connect_to(environment, identity, &endpoint, traffic).await?;
-            bootstrap_peer
-                .fetch_view(
-                    environment,
-                    chain_store,
-                    None,
-                    ThresholdBound { threshold: identity.min_threshold, serial: 0 },
-                    downloads,
-                )
-                .await
+            let bound = ThresholdBound { threshold: identity.min_threshold, serial: 0 };
+            match bootstrap_peer.fetch_view(environment, chain_store, None, bound, downloads).await {
+                Err(JoinError::Refused(Refusal::Unavailable)) => {
+                    let (genesis, view) = bootstrap_peer.fetch_genesis(chain_store, bound, downloads).await?;
+                    Ok((Some(genesis), view))
+                }
+                result => Ok((None, result?)),
+            }
         };
         let failures =
             match contact_servers(|| presence.take_introduction().or_else(|| remaining.pop()), fetch_view).await {
-                Ok(view) => {
+                Ok((genesis, view)) => {
+                    genesis.iter().try_for_each(|genesis| install_genesis(environment, genesis))?;
                     environment.disk.replace_file(BASE_SNAPSHOT_FILE, &view.encode_snapshot())?;
                     return Ok(view);
                 }

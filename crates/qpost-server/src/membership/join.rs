@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use qpost_consensus::DownloadPacer;
 use qpost_net::{Connection, FrameReceiver, FrameSender, NetError, Traffic, connect};
-use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
+use qpost_protocol::admission::{Endpoint, Genesis, KeyAnnouncement};
 use qpost_protocol::chain::{ChainError, ChainPosition, EpochProof};
 use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
@@ -181,8 +181,8 @@ impl BootstrapPeer {
         }
     }
 
-    async fn download_snapshot(&mut self) -> Result<Vec<u8>, JoinError> {
-        self.0.send_frame(&encode(&Request::GetSnapshot)).await?;
+    async fn download_snapshot(&mut self, request: &Request) -> Result<Vec<u8>, JoinError> {
+        self.0.send_frame(&encode(request)).await?;
         let mut snapshot = Vec::new();
         while snapshot.len() <= MAX_SNAPSHOT_BYTES {
             let Response::Snapshot(chunk) = self.receive_response().await? else {
@@ -212,12 +212,25 @@ impl BootstrapPeer {
             result => result?,
         }
         let next_position = chain_store.get_next_position();
-        let snapshot = self.download_snapshot().await?;
+        let snapshot = self.download_snapshot(&Request::GetSnapshot).await?;
         let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound)?;
         match view.state.chain.get_position().get_successor() < next_position {
             true => Err(SnapshotError::Outdated.into()),
             false => Ok(view),
         }
+    }
+
+    /// Downloads and verifies the genesis and the state of a member whose ledger has certified no epoch.
+    pub async fn fetch_genesis(
+        &mut self,
+        chain_store: &ChainStore,
+        bound: ThresholdBound,
+        downloads: &Downloads,
+    ) -> Result<(Signed<Genesis>, LedgerView), JoinError> {
+        let _download = downloads.start_download().await;
+        let (genesis, snapshot): (_, Vec<u8>) = decode(&self.download_snapshot(&Request::GetGenesis).await?)?;
+        let view = LedgerView::verify_genesis_snapshot(&genesis, &snapshot, chain_store, bound)?;
+        Ok((genesis, view))
     }
 }
 
