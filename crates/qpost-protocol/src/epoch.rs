@@ -13,7 +13,7 @@ use crate::code::Code;
 use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
 use crate::lineage::Ancestry;
-use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
+use crate::parameters::{CommitteeSizes, EffectiveParameters, get_dealer_quorum, get_degree};
 use crate::rendezvous::Rendezvous;
 use crate::submission::SaveRule;
 use crate::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet};
@@ -57,7 +57,7 @@ pub struct Epoch {
     /// The round in which the ledger started the epoch.
     pub first_round: Round,
     /// The organizer's parameters.
-    pub parameters: Signed<Parameters>,
+    pub parameters: EffectiveParameters,
     /// t, the privacy threshold.
     pub threshold: usize,
     /// l_in, the lanes of a client's sharing.

@@ -39,7 +39,7 @@ impl Fixture {
         let epoch = Epoch {
             number: 2,
             first_round: 0,
-            parameters: organizer.sign_value(organizer.get_verifying_key(), parameters),
+            parameters: organizer.sign_value(organizer.get_verifying_key(), parameters).into(),
             threshold,
             input_lanes: get_input_lanes(holder_count, threshold),
             code_lanes: Code::from_membership(holder_count, threshold).get_lanes(),

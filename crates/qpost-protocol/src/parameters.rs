@@ -1,11 +1,13 @@
 //! The sizes of a network, and the rules that derive them.
 
+mod effective;
 mod quorums;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::effective::EffectiveParameters;
 pub use self::quorums::*;
 use crate::Round;
 use crate::code::Code;

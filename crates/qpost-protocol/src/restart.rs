@@ -11,7 +11,7 @@ use crate::codec::hash_value;
 use crate::incarnation::Incarnation;
 use crate::keys::{Signable, Signature, Signed, VerifyingKey};
 use crate::lineage::{Lineage, RestartPermit, Start, StartCertificate};
-use crate::parameters::Parameters;
+use crate::parameters::{EffectiveParameters, Parameters};
 use crate::row_writers::RowWriters;
 use crate::{Digest, Round, ServerId, ServerSet};
 
@@ -64,7 +64,9 @@ pub struct LedgerSummary {
     /// The round of the last block.
     pub round: Round,
     /// The parameters that are in effect.
-    pub parameters: Signed<Parameters>,
+    pub parameters: EffectiveParameters,
+    /// The serial of the latest order for parameters that the ledger has applied, or that a restart has superseded.
+    pub order_serial: u32,
     /// t, the privacy threshold.
     pub threshold: usize,
     /// The most lanes of a stored dropbox code.
@@ -133,6 +135,8 @@ pub struct ServerReport {
 pub struct RestartOrder {
     /// The new parameters, with the restrictions of [`Order::SetParameters`]. `min_threshold` becomes the threshold.
     pub parameters: Signed<Parameters>,
+    /// The serial of the latest order for parameters that the organizer's directory or the survey shows.
+    pub order_serial: u32,
     /// The state that the survey has selected. The base is that one, or a later one of its lineage.
     pub surveyed_state: StateId,
     /// The stage of `surveyed_state`.

@@ -86,7 +86,7 @@ impl Cluster {
         Epoch {
             number,
             first_round: 0,
-            parameters: self.organizer.read_genesis().unwrap().value.parameters,
+            parameters: self.organizer.read_genesis().unwrap().value.parameters.into(),
             threshold: get_threshold(holders.len()),
             input_lanes: 1,
             code_lanes: 1,

@@ -335,6 +335,7 @@ impl Organizer {
                     parameters.client_capacity
                 )));
             }
+            registry.order_serial = parameters.serial;
             Ok(registry.parameters.insert(parameters).clone())
         })?;
         Ok(self.sign_orders(vec![Order::SetParameters(self.signing_key.sign_value(self.get_network(), parameters))]))

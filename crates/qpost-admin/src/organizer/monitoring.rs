@@ -63,7 +63,11 @@ impl Organizer {
             if let Some(signed) = &mut registry.parameters {
                 signed.start_unix_millis = signed.start_unix_millis.min(epoch.parameters.value.start_unix_millis);
             }
-            if epoch.parameters.value.serial >= registry.get_parameters()?.serial {
+            let serial = epoch.parameters.value.serial;
+            if epoch.ancestry.permit.is_none_or(|permit| permit.value.serial != serial) {
+                registry.order_serial = registry.order_serial.max(serial);
+            }
+            if serial >= registry.get_parameters()?.serial {
                 registry.parameters = Some(epoch.parameters.value);
             }
             registry

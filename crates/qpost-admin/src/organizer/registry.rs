@@ -129,6 +129,9 @@ pub struct Registry {
     /// The latest rendezvous names that were signed or imported. The file has them after the other fields.
     #[serde(skip)]
     pub rendezvous: Rendezvous,
+    /// The serial of the latest order for parameters that was signed or imported, without restarts. It follows `rendezvous`.
+    #[serde(skip)]
+    pub order_serial: u32,
 }
 
 impl Registry {

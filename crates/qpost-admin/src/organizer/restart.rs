@@ -222,6 +222,8 @@ impl Organizer {
         });
         let order = RestartOrder {
             parameters: self.signing_key.sign_value(network, parameters),
+            order_serial: (survey.abandoned_lineages.iter())
+                .fold(self.registry.order_serial, |serial, abandoned| serial.max(abandoned.order_serial)),
             surveyed_state: ledger.id,
             stage: ledger.stage,
             founders: plan.survivors.clone(),

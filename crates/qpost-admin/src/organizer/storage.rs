@@ -45,7 +45,7 @@ fn migrate_registry((parameters, servers, clients, membership): ReleasedRegistry
 /// Returns a registry that has only the `parameters` of 0.1.0 or 0.2.0.
 fn migrate_parameters(parameters: Option<Parameters>) -> Registry {
     let released_serial = parameters.as_ref().map_or(0, |parameters| parameters.serial);
-    Registry { parameters, released_serial, ..Registry::default() }
+    Registry { parameters, released_serial, order_serial: released_serial, ..Registry::default() }
 }
 
 fn write_record<T: Serialize>(environment: &Environment, name: &str, version: u8, value: &T) -> Result<(), AdminError> {
@@ -152,7 +152,7 @@ pub(super) fn read_key(
 }
 
 pub(super) fn write_registry(environment: &Environment, registry: &Registry) -> Result<(), AdminError> {
-    write_record(environment, REGISTRY_FILE, REGISTRY_VERSION, &(registry, &registry.rendezvous))
+    write_record(environment, REGISTRY_FILE, REGISTRY_VERSION, &(registry, &registry.rendezvous, registry.order_serial))
 }
 
 pub(super) fn read_registry(environment: &Environment) -> Result<Registry, AdminError> {
@@ -163,13 +163,18 @@ pub(super) fn read_registry(environment: &Environment) -> Result<Registry, Admin
         return Ok(Registry { servers, clients, membership, online_keys, ..migrate_parameters(parameters) });
     }
     if let Some(record) = read_file(environment, REGISTRY_FILE)?
-        && let Ok(registry) = decode_record(V3_REGISTRY_VERSION, &record)
+        && let Ok(registry) = decode_record::<Registry>(V3_REGISTRY_VERSION, &record)
     {
-        return Ok(registry);
+        let order_serial = registry.parameters.as_ref().map_or(0, |parameters| parameters.serial);
+        return Ok(Registry { order_serial, ..registry });
     }
-    let migrate_record = |released| (migrate_registry(released), Default::default());
-    let (registry, rendezvous) = read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_record)?;
-    Ok(Registry { rendezvous, ..registry })
+    let migrate_record = |released| {
+        let registry @ Registry { order_serial, .. } = migrate_registry(released);
+        (registry, Default::default(), order_serial)
+    };
+    let (registry, rendezvous, order_serial) =
+        read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_record)?;
+    Ok(Registry { rendezvous, order_serial, ..registry })
 }
 
 pub(super) fn write_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), AdminError> {

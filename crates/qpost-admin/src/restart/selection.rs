@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_protocol::admission::{Endpoint, ServerAdmission};
-use qpost_protocol::keys::Signed;
 use qpost_protocol::lineage::Lineage;
-use qpost_protocol::parameters::{Parameters, get_threshold};
+use qpost_protocol::parameters::{EffectiveParameters, get_threshold};
 use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, StateId};
 use qpost_protocol::{Round, ServerId};
 use qpost_server::ProvenState;
@@ -24,7 +23,9 @@ pub struct AbandonedLineage {
     /// The round of that state.
     pub round: Round,
     /// Its parameters.
-    pub parameters: Signed<Parameters>,
+    pub parameters: EffectiveParameters,
+    /// Its [`LedgerSummary::order_serial`].
+    pub order_serial: u32,
     /// Its privacy threshold.
     pub threshold: usize,
     /// The number of its retained rows that the base lacks.
@@ -147,6 +148,7 @@ impl Findings<'_> {
                 id,
                 round,
                 parameters: parameters.clone(),
+                order_serial: summary.order_serial,
                 threshold,
                 lost_row_count,
             })

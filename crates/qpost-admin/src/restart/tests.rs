@@ -24,10 +24,11 @@ fn create_survey(answer_count: u16, holder_count: u16) -> Survey {
     let key = SigningKey::from_seed(&decode(&[1; 32]).unwrap());
     let network = key.get_verifying_key();
     let ledger = LedgerSummary {
+        order_serial: 0,
         id: StateId { lineage: 0, height: 9, digest: [0; 32] },
         stage: 5,
         round: 5,
-        parameters: key.sign_value(network, Parameters::derive_defaults(500, 100, Duration::from_secs(60), 0)),
+        parameters: key.sign_value(network, Parameters::derive_defaults(500, 100, Duration::from_secs(60), 0)).into(),
         threshold: 100,
         code_lanes: 72,
         reencoding_lanes: Vec::new(),

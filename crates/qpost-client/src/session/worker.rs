@@ -430,7 +430,8 @@ impl Worker {
         for (round, (payload, _)) in Vec::from_iter(lost.extract_if(.., is_delivered)) {
             // A later restart is recognized as a rollback of this delivery by the stored row count.
             self.reader.store_state(records)?;
-            let (submission, outcome) = (SubmissionId { round, ..fetch_id }, CellOutcome::Delivered { row_count: version });
+            let (submission, outcome) =
+                (SubmissionId { round, ..fetch_id }, CellOutcome::Delivered { row_count: version });
             self.handle_event(records, MessageEvent::CellResolved { submission, payload: &payload, outcome })?;
         }
         Ok(())

@@ -83,10 +83,12 @@ impl Network {
             input_lanes: get_input_lanes(count, threshold),
             code_lanes: Code::from_membership(count, threshold).get_lanes(),
             holders: servers.iter().map(create_holder).collect(),
-            parameters: organizer.sign_value(
-                organizer.get_verifying_key(),
-                Parameters::derive_defaults(count, client_count, Duration::from_secs(60), 0),
-            ),
+            parameters: organizer
+                .sign_value(
+                    organizer.get_verifying_key(),
+                    Parameters::derive_defaults(count, client_count, Duration::from_secs(60), 0),
+                )
+                .into(),
         };
         Self {
             scheme: FetchScheme::from_epoch(&epoch),

@@ -32,7 +32,7 @@ fn create_root(position: ChainPosition, server_count: usize) -> ChainElement {
 fn create_epoch(holder_count: usize) -> Epoch {
     let mut epoch = Fixture::new(holder_count).epoch;
     epoch.parameters =
-        get_organizer_key().sign_value(get_network(), Parameters { min_threshold: 2, ..epoch.parameters.value });
+        get_organizer_key().sign_value(get_network(), Parameters { min_threshold: 2, ..epoch.parameters.value }).into();
     epoch
 }
 

@@ -32,7 +32,15 @@ impl V3Fields {
         let Epoch { first_round, parameters, threshold, input_lanes, code_lanes, holders, committee_coin, .. } =
             epoch.clone();
         let holders = holders.into_iter().map(|holder| (holder.id, holder.endpoint, holder.epoch_key)).collect();
-        Self { first_round, parameters, threshold, input_lanes, code_lanes, holders, committee_coin }
+        Self {
+            first_round,
+            parameters: parameters.to_signed(),
+            threshold,
+            input_lanes,
+            code_lanes,
+            holders,
+            committee_coin,
+        }
     }
 
     fn into_epoch(self, number: u64) -> Epoch {
@@ -42,7 +50,7 @@ impl V3Fields {
         Epoch {
             number,
             first_round,
-            parameters,
+            parameters: parameters.into(),
             threshold,
             input_lanes,
             code_lanes,

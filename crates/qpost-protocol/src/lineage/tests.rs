@@ -103,7 +103,7 @@ fn permit_lowers_the_threshold_only_in_its_lineages_and_before_later_parameters(
     let parameters = get_key(ORGANIZER).sign_value(get_network(), parameters);
     for (lineage, serial, is_accepted) in [(FIRST_LINEAGE, 8, true), (0, 8, false), (FIRST_LINEAGE, 9, false)] {
         let ancestry = Ancestry { lineage, permit: Some(Box::new(permit.clone())), ..Ancestry::default() };
-        let epoch = Epoch { ancestry, threshold: 1, parameters: parameters.clone(), ..epoch.clone() };
+        let epoch = Epoch { ancestry, threshold: 1, parameters: parameters.clone().into(), ..epoch.clone() };
         assert_eq!(ThresholdBound { threshold: 2, serial }.verify_epoch(get_network(), &epoch).is_ok(), is_accepted);
     }
 }

@@ -60,7 +60,12 @@ async fn handle_request(
             Err(Refusal::NotAdmitted)
         }
         Request::GetSnapshot | Request::GetGenesis
-            if !quotas.use_resource(inbound.context.get_round(), Resource::Snapshot(admission.get_id()), 1, MAX_SNAPSHOTS) =>
+            if !quotas.use_resource(
+                inbound.context.get_round(),
+                Resource::Snapshot(admission.get_id()),
+                1,
+                MAX_SNAPSHOTS,
+            ) =>
         {
             Err(Refusal::OverQuota)
         }

@@ -236,7 +236,9 @@ async fn handle_request(
             )
             .map(Response::Revocations)
         }
-        (Request::GetSnapshot | Request::GetGenesis | Request::Join(_) | Request::GetFence { .. }, _) => Err(Refusal::Malformed),
+        (Request::GetSnapshot | Request::GetGenesis | Request::Join(_) | Request::GetFence { .. }, _) => {
+            Err(Refusal::Malformed)
+        }
     };
     Some(result.unwrap_or_else(Response::Refused))
 }

@@ -77,7 +77,7 @@ async fn build_signer_proof(inbound: &Inbound, next_position: ChainPosition) -> 
     let key = context.environment.run_blocking(move || read_chain_key(&environment, position)).await.ok()??;
     let transport_key = SignerTransportKey(context.identity.admission.keys.value.endpoint.transport_key);
     Some(SignerProof {
-        parameters: view.state.parameters.clone(),
+        parameters: view.state.parameters.to_signed(),
         transport_key: key.sign_value(view.state.network, transport_key),
         page: EpochProof { epoch: None, ..read_proof(&inbound.chain, view, next_position).await.ok()? },
     })

@@ -61,6 +61,8 @@ pub enum Transaction {
     ApplyCertifiedOrder(Box<OrderCertificate>),
     /// Records the assignment of a slot without adding its server, and removes the slot's earlier server or address.
     RecordSlot(Box<(ServerAdmission, Delegation)>),
+    /// Raises the limits of a restart's parameters to those of an earlier order for parameters that the restart lacked.
+    RecoverParameters(Box<Signed<Order>>),
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_protocol::epoch::{Epoch, KeyHolder};
-use qpost_protocol::keys::Signed;
-use qpost_protocol::parameters::{Parameters, get_input_lanes, get_product_quorum};
+use qpost_protocol::parameters::{EffectiveParameters, get_input_lanes, get_product_quorum};
 use qpost_protocol::{Digest, Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +25,7 @@ const MAX_HOLDERS_PER_LANE: usize = 40;
 pub fn build_epoch<'a>(
     number: u64,
     first_round: Round,
-    parameters: &Signed<Parameters>,
+    parameters: &EffectiveParameters,
     (threshold, code_lanes): (usize, usize),
     members: impl Iterator<Item = &'a Member>,
     committee_coin: Digest,

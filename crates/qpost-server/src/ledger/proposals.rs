@@ -52,7 +52,7 @@ impl TransactionKey {
             Transaction::ReportEncoding(report) => Self::ReportEncoding(report.value.server),
             Transaction::RecordSlot(slot) => Self::RecordSlot(slot.0.get_id()),
             Transaction::ApplyCertifiedOrder(certificate) => Self::Revoke(certificate.order.value.compute_digest()),
-            Transaction::ApplyOrder(order) => match &order.value {
+            Transaction::ApplyOrder(order) | Transaction::RecoverParameters(order) => match &order.value {
                 Order::RevokeOnlineKey(key) => Self::RevokeOnlineKey(*key),
                 Order::SetParameters(parameters) => Self::SetParameters(parameters.value.serial),
                 revocation => Self::Revoke(revocation.compute_digest()),

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_dropbox::Encoding;
-use qpost_protocol::admission::{Endpoint, ServerAdmission};
+use qpost_protocol::admission::{Endpoint, Order, ServerAdmission};
 use qpost_protocol::chain::ChainElement;
+use qpost_protocol::keys::Signed;
 use qpost_protocol::lineage::{Ancestry, Lineage, StartCertificate};
-use qpost_protocol::parameters::{Parameters, get_threshold};
+use qpost_protocol::parameters::{MAX_CLIENT_CAPACITY, Parameters, derive_order_capacity_limit, get_threshold};
 use qpost_protocol::restart::{
     InvitationExtension, LedgerSummary, MAX_FORMER_MEMBERS, RestartOrder, StateId, StateOutline,
 };
@@ -20,6 +21,7 @@ use super::chain::ChainState;
 use super::confirmations::MailboxReset;
 use super::members::Member;
 use super::state::LedgerState;
+use super::transactions::require_condition;
 
 /// What restarts have changed.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,11 +39,17 @@ pub struct Restarts {
     pub mailbox_reset: MailboxReset,
     /// The extensions of the invitations that discarded blocks may have admitted, oldest first.
     pub invitation_extensions: Vec<InvitationExtension>,
+    /// While a restart's parameters are in effect, the serial of the latest order for parameters that they reflect or supersede.
+    pub order_serial: Option<u32>,
 }
 
 impl LedgerState {
     pub fn get_lineage(&self) -> Lineage {
         self.chain.get_position().generation
+    }
+
+    fn get_order_serial(&self) -> u32 {
+        self.restarts.order_serial.unwrap_or(self.get_parameters().serial)
     }
 
     /// Returns the voided ranges that have a stored row. Servers store zeros in them.
@@ -78,6 +86,7 @@ impl LedgerState {
             stage: self.stage,
             round: self.round,
             parameters: self.parameters.clone(),
+            order_serial: self.get_order_serial(),
             threshold: self.threshold,
             code_lanes: v1_lanes.chain(self.codes.stored_lanes.iter().copied()).fold(1, usize::max),
             reencoding_lanes: self.list_reencoding_codes().into_iter().map(Encoding::get_lanes).collect(),
@@ -148,6 +157,7 @@ impl LedgerState {
 
         state.remove_omitted_members(&order.founders);
         state.record_founder_incarnations(order);
+        state.restarts.order_serial = Some(self.get_order_serial().max(order.order_serial));
         state.apply_parameters(&order.parameters);
         state.threshold = order.parameters.value.min_threshold.max(get_threshold(state.members.len()));
         state.commits.threshold = state.threshold;
@@ -169,6 +179,26 @@ impl LedgerState {
             (state.epochs, state.restarts.rejected_end_round) = (Default::default(), Round::MAX);
         }
         Some(state)
+    }
+
+    /// Checks that the restarts have lacked `order`, and that the members can serve its capacity.
+    pub(super) fn check_parameter_recovery(&self, order: &Order) -> Result<(), Refusal> {
+        let Order::SetParameters(parameters) = order else { return Err(Refusal::Rejected) };
+        let (serial, old) = (parameters.value.serial, self.get_parameters());
+        require_condition(self.get_order_serial() < serial && serial < old.serial, Refusal::Rejected)?;
+        let old_values = (self.threshold, old.client_capacity);
+        let max_capacity = derive_order_capacity_limit(self.members.len(), old_values, self.threshold);
+        let capacities = old.client_capacity..=max_capacity.min(MAX_CLIENT_CAPACITY);
+        let new = self.parameters.recover_order(parameters).value;
+        require_condition(capacities.contains(&new.client_capacity), Refusal::Rejected)
+    }
+
+    pub(super) fn recover_parameters(&mut self, order: &Signed<Order>) {
+        let Order::SetParameters(parameters) = &order.value else { return };
+        let recovered = self.parameters.recover_order(parameters);
+        self.record_expired_rows(&recovered.value);
+        (self.parameters, self.parameter_order) = (recovered, Some(Arc::new(order.clone())));
+        self.restarts.order_serial = Some(parameters.value.serial);
     }
 
     fn remove_omitted_members(&mut self, founders: &ServerSet) {

@@ -14,7 +14,7 @@ use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
-use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{EffectiveParameters, Parameters, get_dealer_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::rendezvous::Rendezvous;
 use qpost_protocol::table::LineIndex;
 use qpost_protocol::wire::Refusal;
@@ -48,7 +48,7 @@ pub struct LedgerState {
     pub round: Round,
     /// The lineage, plus the number of its actions.
     pub stage: u64,
-    pub parameters: Signed<Parameters>,
+    pub parameters: EffectiveParameters,
     /// The latest order for parameters.
     pub parameter_order: Option<Arc<Signed<Order>>>,
     pub rendezvous: Option<Box<Signed<Rendezvous>>>,
@@ -104,13 +104,14 @@ impl LedgerState {
             genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
         let (coin, code_lanes) = (hash_value("genesis", genesis), genesis.parameters.value.founding_code_lanes);
-        let epoch = build_epoch(0, 0, &genesis.parameters, (threshold, code_lanes), members.values(), coin);
+        let parameters = EffectiveParameters::from(genesis.parameters.clone());
+        let epoch = build_epoch(0, 0, &parameters, (threshold, code_lanes), members.values(), coin);
         Self {
             network,
             height: 0,
             round: 0,
             stage: 0,
-            parameters: genesis.parameters.clone(),
+            parameters,
             parameter_order: None,
             rendezvous: None,
             announcers: Default::default(),

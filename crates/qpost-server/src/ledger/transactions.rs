@@ -70,7 +70,7 @@ impl LedgerState {
             Transaction::CertifyStatement(certificate) => {
                 self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
             }
-            Transaction::ApplyOrder(order) => order.is_authentic(self.network),
+            Transaction::ApplyOrder(order) | Transaction::RecoverParameters(order) => order.is_authentic(self.network),
             Transaction::ApplyCertifiedOrder(certificate) => certificate.is_authentic(self.network),
             Transaction::RecordSlot(slot) => {
                 slot.0.is_authentic(self.network) && slot.1.is_authentic(self.network, &slot.0)
@@ -139,6 +139,7 @@ impl LedgerState {
             }
             Transaction::ApplyCertifiedOrder(certificate) => self.check_order_certificate(certificate),
             Transaction::RecordSlot(slot) => self.check_slot_record(&slot.0, &slot.1, round),
+            Transaction::RecoverParameters(order) => self.check_parameter_recovery(&order.value),
         }
     }
 
@@ -339,7 +340,7 @@ impl LedgerState {
     pub(super) fn apply_parameters(&mut self, parameters: &Signed<Parameters>) {
         self.record_expired_rows(&parameters.value);
         self.threshold = self.get_next_threshold(&parameters.value, self.members.len());
-        self.parameters = parameters.clone();
+        self.parameters = parameters.clone().into();
     }
 
     /// Applies a transaction that passed both checks.
@@ -369,6 +370,7 @@ impl LedgerState {
             Transaction::ApplyOrder(order) => self.apply_order(order),
             Transaction::ApplyCertifiedOrder(certificate) => self.apply_order(&certificate.order),
             Transaction::RecordSlot(slot) => self.record_slot(&slot.0, &slot.1),
+            Transaction::RecoverParameters(order) => self.recover_parameters(order),
         }
     }
 
@@ -401,7 +403,8 @@ impl LedgerState {
                 self.record_expired_rows(&parameters.value);
                 self.remove_vanished_members(&parameters.value);
                 (self.threshold, self.parameters) =
-                    (self.derive_order_threshold(&parameters.value), parameters.clone());
+                    (self.derive_order_threshold(&parameters.value), parameters.clone().into());
+                self.restarts.order_serial = None;
             }
             Order::V2Restart(retired) | Order::V3Restart(retired) => match *retired {},
             Order::RevokeOnlineKeysBefore(unix_millis) => self.revocations.online_key_cutoff_unix_millis = *unix_millis,

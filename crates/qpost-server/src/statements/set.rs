@@ -18,8 +18,9 @@ pub fn build_transaction(state: &LedgerState, statement: &Statement, round: Roun
     match statement {
         Statement::Order(order) => {
             let is_permanent = order.value.is_access_order() || matches!(order.value, Order::SetParameters(_));
-            (is_permanent && !state.is_order_applied(&order.value))
-                .then(|| filter_allowed(Transaction::ApplyOrder(order.clone())))?
+            (is_permanent && !state.is_order_applied(&order.value)).then_some(())?;
+            filter_allowed(Transaction::ApplyOrder(order.clone()))
+                .or_else(|| filter_allowed(Transaction::RecoverParameters(order.clone())))
         }
         Statement::OnlineOrder(certificate) if state.is_order_applied(&certificate.order.value) => None,
         Statement::OnlineOrder(certificate) => {

@@ -186,3 +186,17 @@ fn running_server_repairs_chain_elements_that_a_request_finds_damaged() {
     cluster.send_text(1, 0);
     cluster.assert_all_read(10);
 }
+
+/// The files are those that a Byzantine member leaves by answering `GetGenesis` with no block.
+#[test]
+fn wiped_server_that_is_given_the_genesis_of_a_running_network_reaches_its_latest_state() {
+    let mut cluster = start_short_epochs(8, 10);
+    let disk = cluster.simulation.get_disk(cluster.servers[9].host);
+    let genesis = disk.read_file(qpost_server::GENESIS_FILE).unwrap().unwrap();
+    cluster.crash_servers(0..1);
+    cluster.run_rounds(6);
+    assert!(cluster.list_files(9, "chain/").len() > 1, "no handover has happened");
+    cluster.wipe_server(9);
+    disk.replace_file(qpost_server::GENESIS_FILE, &genesis).unwrap();
+    cluster.wait_until_serving(9, 10);
+}

@@ -302,7 +302,6 @@ fn refusal_names_all_missing_options() {
 }
 
 #[test]
-#[should_panic(expected = "the client is beyond the capacity")]
 fn capacity_of_an_abandoned_lineage_returns_after_a_restart_by_an_old_directory() {
     let cluster = &mut Cluster::start_network(12, 10, ParameterChanges::default());
     let old_registry = cluster.network.organizer.get_registry().clone();

@@ -190,7 +190,7 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
     Epoch {
         number,
         first_round: 0,
-        parameters: get_organizer_key().sign_value(get_network(), parameters),
+        parameters: get_organizer_key().sign_value(get_network(), parameters).into(),
         threshold: 2,
         input_lanes: get_input_lanes(SERVER_COUNT.into(), 2),
         code_lanes: 1,

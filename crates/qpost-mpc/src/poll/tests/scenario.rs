@@ -133,7 +133,7 @@ impl Scenario {
                 .iter()
                 .map(|id| KeyHolder { id, endpoint: endpoint.clone(), epoch_key: key })
                 .collect(),
-            parameters: organizer.sign_value(organizer.get_verifying_key(), parameters),
+            parameters: organizer.sign_value(organizer.get_verifying_key(), parameters).into(),
             code_lanes: Code::from_membership(server_count, threshold).get_lanes(),
             input_lanes: get_input_lanes(server_count, threshold),
             threshold,

@@ -12,8 +12,10 @@ use qpost_protocol::ServerId;
 use qpost_protocol::chain::ChainElement;
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::keys::Signed;
 use qpost_protocol::lineage::Ancestry;
 use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::row_writers::{RowWriters, V3RestartRecord};
 use qpost_protocol::table::{CommitLines, LineIndex};
 use serde::Serialize;
@@ -74,7 +76,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         height: old.height,
         round: old.round,
         stage: old.stage,
-        parameters: convert_value(&old.parameters),
+        parameters: convert_value::<Signed<Parameters>>(&old.parameters).into(),
         parameter_order: convert_value(&activation.parameter_order),
         rendezvous: None,
         announcers: Default::default(),

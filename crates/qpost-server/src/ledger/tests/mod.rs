@@ -164,6 +164,7 @@ impl LedgerState {
         let position = ChainPosition { generation: self.get_lineage() + LINEAGE_STEP, index: 0 };
         RestartOrder {
             parameters: self.sign_next_parameters(Some(min_threshold)),
+            order_serial: 0,
             surveyed_state: self.compute_id(),
             stage: self.stage,
             founder_keys: sign_root(position, min_threshold, &founders).value.keys,

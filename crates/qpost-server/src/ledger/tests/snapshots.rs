@@ -274,3 +274,29 @@ async fn snapshot_from_the_mesh_never_changes_the_lineage() {
     let replica = Replica::new(10);
     assert!(replica.start_application().await.install_snapshot(&replica.encode_start_snapshot()).is_err());
 }
+
+#[test]
+fn signed_genesis_proves_decided_blocks_unless_the_verifier_knows_a_later_signer_set() {
+    let genesis = create_genesis(10, create_parameters(10));
+    let verify_snapshot = |signer, snapshot: &[u8], chain_store: &ChainStore| {
+        let (genesis, bound) = (sign_value(signer, genesis.clone()), ThresholdBound::default());
+        LedgerView::verify_genesis_snapshot(&genesis, snapshot, chain_store, bound).map(|view| view.state.height)
+    };
+    let mut replica = Replica::from_state(create_genesis_state(10).into());
+    replica.run_transactions(Vec::new());
+    let (snapshot, empty_store) = (replica.view.encode_snapshot(), open_chain_store(None));
+    assert!(replica.view.is_based_on_genesis());
+    assert_eq!(verify_snapshot(ORGANIZER, &snapshot, &empty_store).unwrap(), 1);
+    assert!(matches!(verify_snapshot(0, &snapshot, &empty_store), Err(SnapshotError::Unproven)));
+    let undecided = replica.encode_next_state(0..6);
+    assert!(matches!(verify_snapshot(ORGANIZER, &undecided, &empty_store), Err(SnapshotError::Undecided { .. })));
+
+    replica.certify_statements();
+    replica.run_rounds(3, &create_set(1..10));
+    replica.hand_over_chain();
+    assert!(!replica.view.is_based_on_genesis());
+    let invited_store = open_chain_store(Some(replica.view.state.chain.element.compute_checkpoint()));
+    for chain_store in [&invited_store, &replica.chain_store] {
+        assert!(matches!(verify_snapshot(ORGANIZER, &snapshot, chain_store), Err(SnapshotError::Outdated)));
+    }
+}

@@ -191,3 +191,55 @@ fn fuzz_offered_statement_has_an_effect_only_with_its_signatures() {
         assert!(is_authentic || !offer_statement(&mut state.clone(), &statement), "{statement:?}");
     });
 }
+
+/// Returns the restart of `state` with serial `serial` and t = 2, by a directory whose latest order has `order_serial`.
+fn restart_with_serial(state: &LedgerState, serial: u32, order_serial: u32) -> LedgerState {
+    let parameters = sign_value(ORGANIZER, Parameters { serial, ..state.get_parameters().clone() });
+    let order = RestartOrder { parameters, order_serial, ..state.create_restart(state.get_member_set(), 2) };
+    state.force_restart(&order).unwrap()
+}
+
+/// Returns an order that lets t fall to 1, and adds `increase` to the capacity of `state`, and `retention_rounds` to its retention.
+fn create_parameter_order(state: &LedgerState, serial: u32, increase: usize, retention_rounds: u64) -> Order {
+    let old = state.get_parameters();
+    let parameters = Parameters {
+        serial,
+        min_threshold: 1,
+        threshold_serial: serial,
+        client_capacity: old.client_capacity + increase,
+        retention_rounds: old.retention_rounds + retention_rounds,
+        ..old.clone()
+    };
+    Order::SetParameters(sign_value(ORGANIZER, parameters))
+}
+
+#[test]
+fn order_that_two_restarts_have_lacked_raises_only_their_limits_until_a_later_one_replaces_it() {
+    let genesis = create_genesis_state(10);
+    let mut state = restart_with_serial(&restart_with_serial(&genesis, 100, 3), 200, 0);
+    let restart = state.get_parameters().clone();
+    // Order 3 is known to the first restart, order 5 is superseded, and order 7 would lower the capacity.
+    for (serial, increase, retention_rounds, is_accepted) in
+        [(3, 1, 9, false), (4, 1, 9, true), (6, 1, 2, true), (5, 2, 9, false), (7, 0, 9, false)]
+    {
+        let order = create_parameter_order(&genesis, serial, increase, retention_rounds);
+        assert!(state.try_transaction(create_order(order.clone())).is_err());
+        assert_eq!(offer_statement(&mut state, &create_order_statement(order)), is_accepted, "serial is {serial}");
+    }
+    let (client_capacity, retention_rounds) = (restart.client_capacity + 1, restart.retention_rounds + 2);
+    assert_eq!(*state.get_parameters(), Parameters { client_capacity, retention_rounds, ..restart });
+    state.run_rounds(3, &state.get_member_set());
+    assert_eq!((&state.epoch.parameters, state.epoch.threshold), (&state.parameters, 2));
+    assert!(state.epoch.parameters.is_signed_by(state.network, &state.network));
+}
+
+#[test]
+fn no_order_is_recovered_without_a_restart_or_after_a_later_order() {
+    let genesis = create_genesis_state(10);
+    for mut state in [genesis.clone(), restart_with_serial(&genesis, 100, 0)] {
+        state.try_transaction(create_order(create_parameter_order(&genesis, 101, 0, 0))).unwrap();
+        let statement = create_order_statement(create_parameter_order(&genesis, 50, 1, 1));
+        assert!(!offer_statement(&mut state, &statement));
+        assert!(!offer_statement(&mut restart_with_serial(&state, 200, 0), &statement));
+    }
+}
