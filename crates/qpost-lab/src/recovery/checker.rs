@@ -62,6 +62,12 @@ pub(super) struct LineageRecord {
     pub client_commit_times: [Option<f64>; CLIENT_COUNT],
     /// By height, the hash of the state and the first server that has reported it.
     states: BTreeMap<u64, (Digest, usize)>,
+    /// By height, the members and the threshold.
+    memberships: BTreeMap<u64, (ServerSet, usize)>,
+    /// The lineage of its base.
+    base_lineage: Option<LineageId>,
+    /// Whether the base's members that have not signed the start are a consensus quorum with t others.
+    may_have_abandoned_block: bool,
     /// The commits that the disks of its first members had held by its start.
     known_commits: BTreeSet<Digest>,
     /// The members of the latest reported state.
@@ -167,11 +173,28 @@ impl Checker {
         }
     }
 
-    fn check_state(&mut self, server: usize, &LedgerFacts { lineage, height, digest, ref members, .. }: &LedgerFacts) {
-        let record = self.lineages.entry(lineage).or_insert_with(|| {
-            let commits = members.iter().flat_map(|member| &self.disks[usize::from(member.0)].commits);
-            LineageRecord { known_commits: commits.copied().collect(), ..LineageRecord::default() }
+    /// Returns the record of the lineage whose first state is `facts`.
+    fn create_lineage_record(&self, facts: &LedgerFacts) -> LineageRecord {
+        let commits = facts.members.iter().flat_map(|member| &self.disks[usize::from(member.0)].commits);
+        let may_have_abandoned_block = facts.start.as_ref().and_then(|(base, signers)| {
+            let (members, threshold) = self.lineages.get(&base.lineage)?.memberships.get(&base.height)?;
+            Some(3 * (members.difference(signers).len() + threshold) > 2 * members.len())
         });
+        LineageRecord {
+            known_commits: commits.copied().collect(),
+            base_lineage: facts.start.as_ref().map(|(base, _)| base.lineage),
+            may_have_abandoned_block: may_have_abandoned_block == Some(true),
+            ..LineageRecord::default()
+        }
+    }
+
+    fn check_state(&mut self, server: usize, facts: &LedgerFacts) {
+        let &LedgerFacts { lineage, height, digest, threshold, .. } = facts;
+        if !self.lineages.contains_key(&lineage) {
+            self.lineages.insert(lineage, self.create_lineage_record(facts));
+        }
+        let record = self.lineages.entry(lineage).or_default();
+        record.memberships.entry(height).or_insert_with(|| (facts.members.clone(), threshold));
         let (first_digest, first_server) = *record.states.entry(height).or_insert((digest, server));
         if first_digest != digest {
             let detail =
@@ -180,21 +203,31 @@ impl Checker {
         }
     }
 
+    /// Returns whether `second` may publish a submission again that the commit `digest` of `first` has published. That is the
+    /// limit of two restarts of which neither could know of the other, or of any later block.
+    fn is_second_publication_allowed(&self, (digest, first): (&Digest, LineageId), second: LineageId) -> bool {
+        let is_uninformed = |(lineage, other)| {
+            let record: &LineageRecord = &self.lineages[&lineage];
+            lineage != other && record.base_lineage != Some(other) && !record.may_have_abandoned_block
+        };
+        [(first, second), (second, first)].into_iter().all(is_uninformed)
+            && !self.lineages[&second].known_commits.contains(digest)
+    }
+
     fn check_commit(&mut self, lineage: LineageId, commit: &CommitFacts) {
         for id in commit.delivered.iter() {
-            let (record, commits) =
-                (self.lineages.entry(lineage).or_default(), self.publications.entry(id).or_default());
+            let commits = self.publications.entry(id).or_default();
             if commits.contains_key(&commit.digest) {
                 continue;
             }
-            record.client_commit_times[id.client.0 as usize] = Some(self.time);
-            let known_commit =
-                commits.iter().find(|&(digest, &other)| other == lineage || record.known_commits.contains(digest));
-            let detail =
-                known_commit.map(|(_, other)| format!("lineage {lineage:?} publishes {id:?} after lineage {other:?}"));
+            let earlier_commits = commits.clone();
             commits.insert(commit.digest, lineage);
-            if let Some(detail) = detail {
-                self.report_violation(Invariant::NoSecondPublication, detail);
+            self.lineages.entry(lineage).or_default().client_commit_times[id.client.0 as usize] = Some(self.time);
+            for (digest, other) in earlier_commits {
+                if !self.is_second_publication_allowed((&digest, other), lineage) {
+                    let detail = format!("lineage {lineage:?} publishes {id:?} after lineage {other:?}");
+                    self.report_violation(Invariant::NoSecondPublication, detail);
+                }
             }
         }
     }

@@ -2,7 +2,8 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use qpost_field::Fp;
 use qpost_protocol::code::Code;
-use qpost_protocol::{ClientId, ServerId, SubmissionId};
+use qpost_protocol::restart::StateId;
+use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use qpost_server::lab::{CommitFacts, LedgerFacts};
 
 use super::checker::Checker;
@@ -80,5 +81,26 @@ fn checker_reports_a_repeated_or_skipped_message() {
         let mut checker = Checker::new(0);
         texts.into_iter().for_each(|text| checker.check_read_text(0, text));
         assert_eq!(checker.outcome.violations.contains_key(&Invariant::MailIsOrdered), is_violation, "{texts:?}");
+    }
+}
+
+#[test]
+fn checker_allows_a_second_publication_only_in_two_restarts_that_exclude_a_later_block() {
+    let list_violations = |threshold, lineages: [u64; 2]| {
+        let mut checker = Checker::new(14);
+        let base = LedgerFacts { members: (0..14).map(ServerId).collect(), threshold, commit: None, ..build_facts(1) };
+        checker.check_ledger(0, base.clone(), |_| None);
+        for (lineage, servers) in lineages.into_iter().zip([0..7, 7..14]) {
+            let members = ServerSet::from_iter(servers.clone().map(ServerId));
+            let start = Some((StateId { lineage: 0, height: 1, digest: base.digest }, members.clone()));
+            let commit = build_facts(2).commit.map(|commit| CommitFacts { digest: [lineage as u8; 32], ..commit });
+            let facts = LedgerFacts { lineage, height: lineage + 2, start, members, commit, ..base.clone() };
+            checker.check_ledger(servers.start.into(), facts, |_| None);
+        }
+        Vec::from_iter(checker.outcome.violations.into_keys())
+    };
+    assert_eq!(list_violations(2, [10, 20]), []);
+    for (threshold, lineages) in [(3, [10, 20]), (2, [0, 20]), (2, [10, 0])] {
+        assert_eq!(list_violations(threshold, lineages), [Invariant::NoSecondPublication]);
     }
 }
