@@ -25,7 +25,7 @@ const SCANS_PER_RETENTION: u64 = 16;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ResendRecord {
     pub resend_count: u64,
-    /// Whether a timeout has ended while the message was delivered.
+    /// Whether a timeout has ended while the message was delivered, or a restart has lost its row while its peer was held.
     pub has_timed_out: bool,
 }
 
@@ -98,7 +98,15 @@ impl Transaction<'_> {
         }
         self.resend_lost_withdrawals(first_lost_row)?;
         self.handle_group_rollback(first_lost_row)?;
-        self.apply_pending_rollbacks(files)
+        self.apply_pending_rollbacks(files)?;
+        // A held peer's messages stay delivered until their resend, which may never be allowed.
+        for (id, _) in self.list_values(PENDING_ROLLBACKS, ALL_KEYS, usize::MAX)? {
+            self.update_peer(id, |records, peer| {
+                let mut outbox_ids = peer.conversation.outgoing.list_lost_messages(first_lost_row).into_iter();
+                outbox_ids.try_for_each(|id| records.update_resend_record(id, |record| record.has_timed_out = true))
+            })?;
+        }
+        Ok(())
     }
 
     fn apply_pending_rollbacks(&mut self, files: &PublicFiles) -> Result<()> {

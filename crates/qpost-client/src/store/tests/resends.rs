@@ -96,6 +96,17 @@ fn resend_after_a_restart_follows_the_unblocking_of_its_recipient() {
 }
 
 #[test]
+fn message_to_a_held_recipient_is_unconfirmed_once_a_restart_has_lost_its_row() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "text", 0);
+    run_call(alice.client.set_blocked(bob.contact.id, true));
+    for (first_lost_row, expected) in [(u64::MAX, false), (0, true)] {
+        alice.update(|records| records.resend_lost_messages(&alice.client.rounds.files, first_lost_row));
+        assert_eq!(run_call(alice.client.get_outbox_message(0)).delivery.is_unconfirmed, expected);
+    }
+}
+
+#[test]
 fn deleted_message_is_resent_after_a_restart_discards_its_row() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "text", 0);

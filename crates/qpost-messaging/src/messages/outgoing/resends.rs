@@ -51,6 +51,12 @@ impl Outgoing {
         self.requeue_messages(|_, message| message.parts.iter().any(is_lost) && is_rule_enabled!(ResendAfterRollback))
     }
 
+    /// Returns the outbox identifiers of the messages that can have a delivered part in a row from `first_lost_row` on.
+    pub fn list_lost_messages(&self, first_lost_row: u64) -> Vec<u64> {
+        let is_lost = |message: &&UnconfirmedMessage| message.parts.iter().any(|part| part.may_be_lost(first_lost_row));
+        self.messages.values().filter(is_lost).filter_map(|message| message.outbox_id).collect()
+    }
+
     /// Resends each message whose timeout has ended in `round`. It waits while a part is queued, because repeating a long
     /// message could otherwise keep the next one from ever being sent.
     ///
