@@ -35,7 +35,7 @@ impl Organizer {
         let permit = self.signing_key.sign_value(network, SurveyPermit { expiry_unix_millis });
         let (_, threshold) = self.read_confirmed_size()?;
         let [bootstrap, revoked] = [false, true].map(|is_revoked| self.list_survey_endpoints(is_revoked));
-        Ok(SurveyRequest { network, permit, bootstrap, revoked, threshold })
+        Ok(SurveyRequest { network, permit, bootstrap: self.append_rendezvous_names(bootstrap), revoked, threshold })
     }
 
     /// The founders of earlier restarts may be in no imported membership.

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
-use qpost_net::{Credentials, Traffic, connect};
+use qpost_net::{Credentials, Traffic, connect, discover_endpoint};
 use qpost_protocol::admission::{Endpoint, Order, ServerAdmission};
+use qpost_protocol::chain::ChainVerifier;
 use qpost_protocol::codec::{decode, decode_record, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
 use qpost_protocol::lineage::{Lineage, RestartPermit, get_start_quorum};
@@ -27,6 +28,7 @@ use crate::token::{RELEASED_VERSION, Token};
 pub(super) const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The passes over the servers that have answered, while members report different stages.
 const MAX_REPEATED_PASSES: usize = 2;
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const CONCURRENT_PROOFS: usize = 4;
 pub(super) const CONCURRENT_SERVERS: usize = 128;
 
@@ -40,7 +42,7 @@ pub struct SurveyRequest {
     pub network: NetworkId,
     /// The permit.
     pub permit: Signed<SurveyPermit>,
-    /// The confirmed servers and the survivors of earlier restarts, unless they are revoked.
+    /// The confirmed servers and the survivors of earlier restarts, unless they are revoked, and then the rendezvous names.
     pub bootstrap: Vec<Endpoint>,
     /// The revoked ones, which the survey does not ask.
     pub revoked: Vec<Endpoint>,
@@ -114,6 +116,17 @@ async fn request_reports(environment: &Environment, request: &SurveyRequest, end
         .map(|endpoint| tokio::time::timeout(SERVER_TIMEOUT, request_report(endpoint)))
         .buffer_unordered(CONCURRENT_SERVERS);
     results.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
+}
+
+/// Returns a current and unrevoked server behind each of the rendezvous `names` that has one.
+async fn discover_servers(environment: &Environment, request: &SurveyRequest, names: Vec<Endpoint>) -> Vec<Endpoint> {
+    let discover_server = |name: Endpoint| async move {
+        let (verifier, traffic) = (&mut ChainVerifier::default(), &Traffic::default());
+        let discovery = discover_endpoint(environment, request.network, name.address, verifier, traffic);
+        tokio::time::timeout(DISCOVERY_TIMEOUT, discovery).await.ok()?
+    };
+    let discovered = futures::future::join_all(names.into_iter().map(discover_server)).await;
+    discovered.into_iter().flatten().filter(|endpoint| !request.is_revoked(endpoint)).collect()
 }
 
 /// Returns the state that more than half of `reports`, and more than `threshold`, name.
@@ -212,12 +225,18 @@ pub async fn survey_lineage(
     lineage: Option<Lineage>,
 ) -> Result<Survey, AdminError> {
     let mut findings = Findings { request, reports: Reports::new(), candidates: BTreeMap::new() };
-    let (mut asked, mut endpoints, mut repeated_pass_count) = (BTreeSet::new(), request.bootstrap.clone(), 0);
+    let (mut asked, mut repeated_pass_count) = (BTreeSet::new(), 0);
+    let (mut names, mut endpoints): (Vec<_>, Vec<_>) =
+        request.bootstrap.iter().cloned().partition(Endpoint::is_rendezvous_name);
     let get_key = |endpoint: &Endpoint| (endpoint.address.clone(), endpoint.transport_key);
     let online_orders = read_logged_orders(environment, request.network)?;
     asked.extend(endpoints.iter().map(get_key));
     loop {
         findings.reports.extend(request_reports(environment, request, endpoints).await);
+        if findings.reports.len() < MIN_SURVIVORS {
+            let discovered = discover_servers(environment, request, std::mem::take(&mut names)).await;
+            findings.reports.extend(request_reports(environment, request, discovered).await);
+        }
         update_candidates(environment, &mut findings).await?;
         let ledgers = Vec::from_iter(findings.candidates.values().map(|candidate| &candidate.summary));
         endpoints = Vec::from_iter(ledgers.iter().flat_map(|ledger| {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use qpost_admin::monitor::Monitor;
+use qpost_admin::restart::survey_network;
 use qpost_admin::{OrderFile, ParameterChanges, decode_token, encode_token};
 use qpost_protocol::ClientId;
 use qpost_runtime::{Clock, Disk, Environment, Listener, Sockets, Stream};
@@ -79,6 +80,18 @@ fn client_finds_the_network_although_no_known_address_has_a_server() {
     assert!(delivered.iter().any(|id| id.client == ClientId(2)), "the client is stranded");
     let server = cluster.add_slot_server(&grant.select_slot(None).unwrap());
     cluster.wait_until_serving(server, 5);
+}
+
+#[test]
+fn survey_finds_the_network_although_no_known_address_has_a_server() {
+    let cluster = &mut Cluster::start_network(20, 10, ParameterChanges::default());
+    sign_names(cluster, &["abandoned", "meet"]);
+    point_alias(cluster, "meet", 0..1);
+    let mut request = cluster.network.organizer.request_survey().unwrap();
+    request.bootstrap.retain(|endpoint| endpoint.is_rendezvous_name());
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    assert_eq!(survey.holdings.len(), 10);
 }
 
 #[test]
