@@ -11,7 +11,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - Joins raise t whatever the client capacity. By calculation, a server then deals up to 512 MiB per round instead of 256 (65,536 mailboxes,
   14 servers that grow to 16), or 1,408 MiB (8 that grow to 11). Refusing the join would end growth for good, since the capacity cannot fall.
 - A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
-- In a stall of 32 rounds with epochs of 12, `revoke-online` and `submit` failed with `has expired`, and a retry worked (one run).
 - A network whose polls take over a quarter of a round without load keeps the whole pause of 4 rounds after an overload.
 - If an outdated mirror can be neither truncated nor removed, its database stays writable without it.
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
@@ -23,22 +22,28 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A block that ends before a restored client has been online takes its inbox indices from an uncorrected clock (W139).
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
 - After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
-- After a rollback across an upgrade from 0.1.0, `expired_cell_count` was 1 to 4 although all mail arrived (two runs).
 - On a full disk, a follower of the inbox may skip a message of a contact that is blocked and later unblocked.
 - For a few rounds after a direct upgrade, 0.1.0 still starts in a server's directory. When all servers did that unsupported downgrade, nothing committed after
   the next upgrade for the 30 observed rounds (two runs).
-- After a restart from old copies with `--discard-shares`, one or two clients counted an expired cell although all mail was read (6 of 9 runs). A known cell in a
-  rolled-back row counts by design, but nobody confirmed that cause.
 - A block may leave `undelivered_message_count` stuck behind a held predecessor, and `--block --cancel-held` may skip messages in flight.
 - `forget-backups` after the store's removal may tell no contact.
-- `expired_cell_count` counts cells that a later lineage restores.
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
-- After a stale organizer directory gave a client's identifier to another in the winning lineage, an unread message to the first still showed `delivered`
-  (two runs, without a control).
 - With 7 of 10 servers wiped and 3 down, clients say that their admission is not on the ledger yet, and the monitor counts the wiped servers as live (seen in a run).
+  Those that kept the genesis agree with each other, and so regard themselves as caught up. They decide and acknowledge nothing.
 - `reading_spare_count` includes newcomers whose repair the monitor has not queried.
-- `restart survey` found no server from a stale directory whose rendezvous name pointed to a running one (seen in a run).
-- After an unused restart order, `set-parameters` inherits its `--min-threshold`. t stayed, but nobody checked the bound in later invitations.
-- A client whose join a restart had discarded took about 50 rounds to join again (one run).
-- After a restart of the network, a client without a connection to its committee sent six polls and no cell in one round (one simulated seed). It does not depend on mail.
 - While 100 servers with 12,000 clients stalled on a saturated machine, its sockets grew from 450,000 to 1,100,000, and no recovery was seen (one run).
+
+## Settled leads on restarts
+
+A model settled these.
+
+| lead | finding |
+|---|---|
+| After a stale directory had given a client's identifier to another, a lost message to the first stayed `delivered`. | Real. Its resend waits while the contact is held. It is now marked as unconfirmed at once (`message_to_a_held_recipient_is_unconfirmed_once_a_restart_has_lost_its_row`). |
+| `restart survey` ignored the rendezvous names. | Real, and fixed (`survey_finds_the_network_although_no_known_address_has_a_server`). A name still needs an unexpired certificate, because its server gets the survey's permit. |
+| A client sent six polls and no cell after a restart. | Real: [H300](bugs/h300-no-cell-after-a-restart.md). |
+| `expired_cell_count` counts cells that a later lineage restores. | Already fixed (`cells_of_replaced_or_voided_rows_count_as_expired_only_until_a_restart_restores_them`). |
+| After a rollback, it was 1 to 4 although all mail arrived. | By the code, it counts the known, unread cells of discarded rows. Their resends are other cells. The runs were not repeated. |
+| `set-parameters` inherits the `--min-threshold` of an unused restart. | By the code, later invitations carry that bound too. The directory cannot know that the order stays unused, and a higher bound would strand them if it is used. t does not fall, and clients still require 20%. |
+| A client whose join was discarded took 50 rounds to join again. | Not reproduced. `client_of_a_discarded_block_joins_again_after_its_invitation_has_expired` allows it 13. |
+| `submit` failed with `has expired` during a stall. | Intended, and reported as a failure: the members of an expired certificate cannot confirm an order. |

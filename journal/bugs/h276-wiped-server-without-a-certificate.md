@@ -13,4 +13,4 @@ refuses a genesis if it knows a later signer set, since long-term keys could oth
 | Founders without a ledger | It needs a second implementation of the survey and the start, and the organizer would have to trust one server's state. |
 | Sending any old proven state | After 512 blocks without a certificate, its receivers would become founders that cannot verify the base, and could block a restart that works without them. |
 
-That second case remains a [limit](../../docs/protocol/chain.md). It needs the loss of 40% of the chain keys, and days without a restart.
+That second case remains a [limit](../../docs/threat-model.md). It needs the loss of 40% of the chain keys, and days without a restart.

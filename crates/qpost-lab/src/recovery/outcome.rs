@@ -14,7 +14,7 @@ pub enum Invariant {
     NoFork,
     /// The shares of a row in one lineage belong to one codeword.
     NoStaleRow,
-    /// A submission is published again only by a lineage whose founders did not know of its first commit.
+    /// A submission is published again only by two restarts of which neither could know of the other, or of a later block.
     NoSecondPublication,
     /// No server or client accepts a lower threshold without a submitted order that allows it.
     NoUnsignedThreshold,
