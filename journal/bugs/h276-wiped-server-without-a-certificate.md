@@ -2,11 +2,17 @@
 
 Found by seeds 105165 and 107815 of `overlapping-restarts`. A model fixed it, and another reviewed the design.
 
-**Cause.** The first guess was that a wiped server needs a quorum. It needs only one member, but also a proof, and in both seeds the remaining ledger
+**Cause.** The first guess was that a wiped server needs a quorum. It needs only one member, but also a proof, and in the first seed the remaining ledger
 had never certified an epoch. The wiped servers therefore had no ledger, answered no survey, and fewer than 5 founders remained.
 
 **Fix.** Such a member sends the signed genesis and its blocks. The receiver is then in the same state as a wiped server that has kept its genesis. It
 refuses a genesis if it knows a later signer set, since long-term keys could otherwise bypass the checkpoint of its invitation.
+
+That fixed neither test, since reading had missed two further causes:
+
+- In the second seed, all members were destroyed, and only members dialed absent servers. A former member with a stalled ledger now does too.
+- The clients of the first seed had never had an epoch, and refused the restart's lower threshold. An invitation has no serial number, but its
+  checkpoint shows which restarts may be later, so their permits now lower its bound.
 
 | rejected | reason |
 |---|---|

@@ -169,3 +169,11 @@ pub struct Ancestry {
     /// The lineages that have written its rows.
     pub row_writers: RowWriters,
 }
+
+impl Ancestry {
+    /// Returns the permit, if the organizer of `network` has signed it for this lineage.
+    pub fn verify_permit(&self, network: NetworkId) -> Option<&RestartPermit> {
+        let permit = self.permit.as_deref()?;
+        (permit.value.contains_lineage(self.lineage) && permit.is_signed_by(network, &network)).then_some(&permit.value)
+    }
+}

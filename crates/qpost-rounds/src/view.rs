@@ -73,6 +73,17 @@ impl View {
     }
 }
 
+/// Returns the bound for the client's first epoch, which is in the unverified `proof`. An invitation names no serial number, so no
+/// parameters lower its bound. It names a lineage, so a later restart does.
+fn derive_invitation_bound(identity: &Identity, proof: &EpochProof) -> ThresholdBound {
+    let known_lineage = identity.checkpoint.map_or(0, |checkpoint| checkpoint.position.generation);
+    let ancestry =
+        proof.epoch.as_ref().map(|epoch| &epoch.ancestry).filter(|ancestry| ancestry.lineage > known_lineage);
+    let permit = ancestry.and_then(|ancestry| ancestry.verify_permit(identity.network));
+    let threshold = permit.map_or(usize::MAX, |permit| permit.threshold).min(identity.min_threshold);
+    ThresholdBound { threshold, serial: u32::MAX }
+}
+
 /// Returns `verifier` after `proof`, whose epoch, if it has one, must be fit to replace `current`.
 pub fn verify_proof(
     identity: &Identity,
@@ -80,16 +91,14 @@ pub fn verify_proof(
     current: Option<&Epoch>,
     proof: &EpochProof,
 ) -> Result<ChainVerifier, EpochError> {
-    // An invitation names no serial number, so no parameters lift its bound.
-    let invitation_bound = ThresholdBound { threshold: identity.min_threshold, serial: u32::MAX };
     let is_new = |element: &&ChainElement| element.get_signers().position.generation > verifier.get_lineage();
     if current.is_some_and(|epoch| !epoch.is_v3)
         && proof.elements.iter().filter(is_new).any(ChainElement::is_v2_restart)
     {
         return Err(EpochError::Outdated);
     }
-    let verifier =
-        verifier.follow_proof(identity.network, proof, current.map_or(invitation_bound, ThresholdBound::from_epoch))?;
+    let bound = current.map_or_else(|| derive_invitation_bound(identity, proof), ThresholdBound::from_epoch);
+    let verifier = verifier.follow_proof(identity.network, proof, bound)?;
     let Some(epoch) = &proof.epoch else { return Ok(verifier) };
     let parameters = &epoch.parameters.value;
     // An epoch of 0.3.0 names no lineage, but every restart has new parameters.

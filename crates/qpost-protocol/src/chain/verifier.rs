@@ -192,13 +192,8 @@ impl ThresholdBound {
             return Err(ChainError::UnsignedParameters);
         }
         let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);
-        let permit = epoch.ancestry.permit.as_ref().filter(|permit| {
-            permit.value.serial > self.serial
-                && permit.value.contains_lineage(epoch.ancestry.lineage)
-                && permit.is_signed_by(network, &network)
-        });
-        let bound =
-            permit.map_or(self, |permit| Self { threshold: permit.value.threshold, serial: permit.value.serial });
+        let permit = epoch.ancestry.verify_permit(network).filter(|permit| permit.serial > self.serial);
+        let bound = permit.map_or(self, |permit| Self { threshold: permit.threshold, serial: permit.serial });
         let known_bound = if parameters.threshold_serial > bound.serial { 0 } else { bound.threshold };
         let required = known_bound.max(parameters.min_threshold).max(get_threshold(epoch.holders.len()));
         if threshold < required { Err(ChainError::ThresholdTooLow { threshold, required }) } else { Ok(()) }

@@ -18,9 +18,9 @@ use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::Membership;
 use super::join::JoinError;
 use super::later_lineage::{connect_to_current_peer, fetch_later_view};
+use super::{MAX_STALLED_ROUNDS, Membership};
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{LedgerState, LedgerView};
@@ -114,10 +114,13 @@ fn select_absent_endpoint<'a>(membership: &Membership, state: &'a LedgerState, r
     let disconnected = state.members.iter().filter(|&(&id, _)| !connected.contains(id));
     let absent: Vec<_> =
         disconnected.map(|(_, member)| member.get_endpoint()).chain(state.iter_departed_endpoints()).collect();
-    let member_index = connected
-        .iter()
-        .position(|id| id == membership.context.id)
-        .filter(|_| state.members.contains_key(&membership.context.id))?;
+    let own_id = membership.context.id;
+    if !state.members.contains_key(&own_id) {
+        // The members may be lost, and a restart then needs the former ones that have no ledger.
+        let index = (round + u64::from(own_id.0)).checked_rem(absent.len() as u64)?;
+        return (round.abs_diff(state.round) > MAX_STALLED_ROUNDS).then(|| absent[index as usize]);
+    }
+    let member_index = connected.iter().position(|id| id == own_id)?;
     Some(absent[select_absent_index(member_index, connected.len(), absent.len(), round)?])
 }
 
