@@ -1,6 +1,7 @@
 //! A connection to one member of an entry committee, which reconnects by itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,7 +40,7 @@ impl Backoff {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConnectionState {
-    /// The first attempt has not ended.
+    /// The first attempt has not ended, or the first one after the end of a connection.
     Connecting,
     Connected,
     Failed,
@@ -52,9 +53,12 @@ pub struct Delivery {
     pub received_unix_millis: u64,
 }
 
+/// A queued frame, and a flag that is set when an established connection takes it.
+type QueuedFrame = (Vec<u8>, Option<Arc<AtomicBool>>);
+
 /// The handle of a connection's task. Dropping it closes the connection.
 pub struct MemberConnection {
-    frames: mpsc::Sender<Vec<u8>>,
+    frames: mpsc::Sender<QueuedFrame>,
     state: Arc<Mutex<ConnectionState>>,
     task: JoinHandle<()>,
 }
@@ -71,21 +75,27 @@ impl MemberConnection {
         let state = Arc::new(Mutex::new(ConnectionState::Connecting));
         let task_state = state.clone();
         let task = tokio::spawn(async move {
-            let mut backoff = Backoff::new(&session);
+            let (mut backoff, mut is_first_end) = (Backoff::new(&session), true);
             loop {
-                match session.connect(&endpoint).await {
+                let is_retried = match session.connect(&endpoint).await {
                     Ok(connection) => {
                         *task_state.lock() = ConnectionState::Connected;
                         let start = tokio::time::Instant::now();
                         exchange_frames(&session, server, connection, &mut frame_receiver, &deliveries).await;
-                        if start.elapsed() > max_retry_delay {
-                            backoff = Backoff::new(&session);
-                        }
+                        std::mem::take(&mut is_first_end) || start.elapsed() > max_retry_delay
                     }
-                    Err(error) => tracing::debug!(%server, %error, "cannot connect"),
+                    Err(error) => {
+                        tracing::debug!(%server, %error, "cannot connect");
+                        false
+                    }
+                };
+                // A server that restarts its tasks accepts the next connection.
+                if is_retried {
+                    (*task_state.lock(), backoff) = (ConnectionState::Connecting, Backoff::new(&session));
+                } else {
+                    *task_state.lock() = ConnectionState::Failed;
+                    while frame_receiver.try_recv().is_ok() {}
                 }
-                *task_state.lock() = ConnectionState::Failed;
-                while frame_receiver.try_recv().is_ok() {}
                 backoff.sleep(max_retry_delay).await;
             }
         });
@@ -98,7 +108,12 @@ impl MemberConnection {
 
     /// Queues `frame`, and returns whether the connection accepted it. A frame is never sent twice.
     pub fn send_frame(&self, frame: Vec<u8>) -> bool {
-        self.get_state() != ConnectionState::Failed && self.frames.try_send(frame).is_ok()
+        self.send_tracked_frame(frame, None)
+    }
+
+    /// Like [`Self::send_frame`], but sets `is_sent` when an established connection takes `frame`.
+    pub fn send_tracked_frame(&self, frame: Vec<u8>, is_sent: Option<Arc<AtomicBool>>) -> bool {
+        self.get_state() != ConnectionState::Failed && self.frames.try_send((frame, is_sent)).is_ok()
     }
 }
 
@@ -113,14 +128,17 @@ async fn exchange_frames(
     session: &Session,
     server: ServerId,
     connection: Connection,
-    frames: &mut mpsc::Receiver<Vec<u8>>,
+    frames: &mut mpsc::Receiver<QueuedFrame>,
     deliveries: &mpsc::Sender<Box<Delivery>>,
 ) {
     let (mut sender, mut receiver) = connection.split();
     let send_frames = async {
-        while let Some(frame) = frames.recv().await
-            && sender.send_frame(&frame).await.is_ok()
-        {}
+        while let Some((frame, is_sent)) = frames.recv().await {
+            is_sent.inspect(|is_sent| is_sent.store(true, Ordering::Relaxed));
+            if sender.send_frame(&frame).await.is_err() {
+                break;
+            }
+        }
     };
     let receive_frames = async {
         while let Ok(frame) = receiver.receive_frame(MAX_RESPONSE_BYTES).await

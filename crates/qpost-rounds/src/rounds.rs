@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use qpost_field::Fp;
@@ -55,7 +55,8 @@ struct Member {
 struct TrafficMeter {
     round: Round,
     start_totals: TrafficTotals,
-    cells_sent: usize,
+    /// For each queued submission, whether it has left for a member.
+    submission_flags: Vec<Arc<AtomicBool>>,
     polls_sent: usize,
 }
 
@@ -604,10 +605,13 @@ impl RoundLoop {
             true => Vec::from_iter(frames.iter_relayed_submits(grade)),
             false => Vec::from_iter(frames.iter_attached_submits()),
         };
-        let recipients =
-            submits.into_iter().filter_map(|(member, frame)| self.send_frame(member, frame).then_some(member));
+        let is_sent = Arc::new(AtomicBool::default());
+        let recipients = Vec::from_iter(submits.into_iter().filter_map(|(server, frame)| {
+            self.members.get(&server)?.connection.send_tracked_frame(frame, Some(is_sent.clone())).then_some(server)
+        }));
+        self.meter.submission_flags.extend((self.meter.round == round && !recipients.is_empty()).then_some(is_sent));
         (
-            recipients.collect(),
+            recipients,
             is_relayed.then_some(PendingRelay {
                 frames,
                 gateways: Vec::from_iter(gateway),
@@ -638,7 +642,6 @@ impl RoundLoop {
         self.acknowledgements =
             Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, &recipients).with_save_rule(rule));
         if self.meter.round == round {
-            self.meter.cells_sent += SEND_CELLS * usize::from(!recipients.is_empty());
             self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent && self.polled_rounds.contains(&round));
         }
         let connected_count = self.count_members(ConnectionState::Connected);
@@ -757,11 +760,12 @@ impl RoundLoop {
     fn report_traffic(&mut self, current_round: Round) {
         let totals = self.session.traffic.get_totals();
         // The clock may have stepped back since the requests of the meter's round.
-        let has_requests = self.meter.cells_sent + self.meter.polls_sent > 0;
+        let has_requests = self.meter.submission_flags.len() + self.meter.polls_sent > 0;
         let end_round =
             if has_requests && self.meter.round > current_round + 1 { self.meter.round + 1 } else { current_round };
         for round in (self.meter.round..end_round).take(MAX_TRAFFIC_REPORTS) {
-            let TrafficMeter { start_totals, cells_sent, polls_sent, .. } = self.meter;
+            let TrafficMeter { start_totals, ref submission_flags, polls_sent, .. } = self.meter;
+            let cells_sent = SEND_CELLS * submission_flags.iter().filter(|flag| flag.load(Ordering::Relaxed)).count();
             let bytes_sent = totals.bytes_sent - start_totals.bytes_sent;
             let bytes_received = totals.bytes_received - start_totals.bytes_received;
             self.events.send_event(RoundEvent::Traffic {

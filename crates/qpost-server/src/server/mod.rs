@@ -18,6 +18,7 @@ use qpost_net::{Mesh, Traffic};
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::Environment;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use self::outage::{Outage, report_outage};
 use self::routing::Router;
@@ -33,6 +34,8 @@ use crate::{Observer, ServerError};
 
 /// The wait for the aborted task of a listener to release its port.
 const LISTENER_CLOSE_DELAY: Duration = Duration::from_secs(1);
+/// The time for which inbound connections wait for a planned restart of the tasks.
+const MAX_QUEUEING_DURATION: Duration = Duration::from_secs(10);
 
 /// The settings of one run of a server.
 #[derive(Clone)]
@@ -247,7 +250,12 @@ impl Process {
                     () = report_outage(outage.as_ref(), &*self.observer, &self.environment) => Ok(()),
                 }
             };
-            self.run_in_standby(outage.as_ref().map(Outage::get_view), recover).await?;
+            let mut recover = std::pin::pin!(recover);
+            // All founders restart their tasks at once, so refusing connections would cost each client its round.
+            let is_refusing = error.is_disk_failure() || matches!(error, ServerError::AddressChanged(_));
+            if is_refusing || timeout(MAX_QUEUEING_DURATION, &mut recover).await.is_err() {
+                self.run_in_standby(outage.as_ref().map(Outage::get_view), recover).await?;
+            }
             if error.is_disk_failure() {
                 tracing::info!("the disk accepts writes again");
             } else if let ServerError::AddressChanged(_) = error {
