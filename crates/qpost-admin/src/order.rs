@@ -15,7 +15,9 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
-use crate::monitor::{Answer, MonitorCredential, STOP_DETECTION_ROUNDS, query_admissions, run_health_query};
+use crate::monitor::{
+    Answer, MonitorCredential, STOP_DETECTION_ROUNDS, query_admissions, run_health_query, wait_for_certified_epoch,
+};
 use crate::restart::{RestartFile, submit_restart};
 
 /// The time that one server has to get the order decided.
@@ -24,6 +26,8 @@ const SERVER_TIMEOUT: Duration = Duration::from_secs(30);
 const CONCURRENT_SERVERS: usize = 4;
 /// The time for which a server is asked again while it is unavailable. The ledger postpones some orders until a commit.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(200);
+/// The wait for the first certificate of a lineage.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The revocations that fit in one hello.
 const BATCH_ORDERS: usize = 48;
@@ -69,7 +73,7 @@ pub enum Confirmers {
 async fn find_confirmers(environment: &Environment, file: &OrderFile) -> Result<(Vec<Endpoint>, usize), AdminError> {
     let query = match file.confirmers.clone() {
         Confirmers::Membership(mut credential) => {
-            let query = run_health_query(environment, &mut credential).await?;
+            let query = wait_for_certified_epoch(environment, &mut credential, CERTIFICATE_TIMEOUT).await?;
             if credential.membership.is_expired(environment.clock.get_unix_millis()) {
                 let cause = "the latest membership that a server proved has expired: check this machine's clock and \
                              `qpost network status`, or pass a recent members file with --members";

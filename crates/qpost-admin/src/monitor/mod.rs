@@ -30,7 +30,7 @@ use self::history::History;
 pub use self::history::QueryRecord;
 pub use self::membership::Membership;
 pub use self::page::StatusPage;
-pub(crate) use self::query::{Answer, run_health_query};
+pub(crate) use self::query::{Answer, run_health_query, wait_for_certified_epoch};
 pub use self::servers::{ServerHealth, ServerState};
 use crate::error::AdminError;
 use crate::files::OutputFile;

@@ -14,11 +14,13 @@ use qpost_protocol::keys::ExchangeKey;
 use qpost_protocol::query::{AdmissionList, HealthReport, MonitorAnswer, Query};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal};
 use qpost_runtime::Environment;
+use tokio::time::{Instant, sleep};
 
 use super::credential::MonitorCredential;
 use crate::error::AdminError;
 
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_SERVERS: usize = 128;
 /// Bounds a query, whatever memberships the servers return.
 const MAX_DIALS: usize = 1 << 16;
@@ -158,6 +160,26 @@ impl Answers {
             > threshold.max(report_count)
     }
 
+    fn into_health_query(
+        self,
+        environment: &Environment,
+        credential: &MonitorCredential,
+    ) -> Result<HealthQuery, AdminError> {
+        let epoch = credential
+            .membership
+            .get_epoch()
+            .cloned()
+            .ok_or_else(|| AdminError::Unavailable(self.describe_failure()))?;
+        let get_answer =
+            |endpoint| self.find_answer(endpoint).cloned().unwrap_or(Answer::Failure("it was not asked".into()));
+        let is_certificate_expired = credential.membership.is_expired(environment.clock.get_unix_millis());
+        Ok(HealthQuery {
+            is_certificate_expired,
+            answers: epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(),
+            epoch,
+        })
+    }
+
     fn describe_failure(&self) -> String {
         let describe_answer = |((address, _), answer): (&(String, _), &Option<Answer>)| {
             let cause = match answer.as_ref()? {
@@ -212,6 +234,31 @@ pub(crate) async fn run_health_query(
     environment: &Environment,
     credential: &mut MonitorCredential,
 ) -> Result<HealthQuery, AdminError> {
+    query_known_servers(environment, credential).await?.into_health_query(environment, credential)
+}
+
+/// Like [`run_health_query`], but repeats it for up to `timeout` while the servers that answer have certified no epoch, as
+/// after a founding or a restart.
+pub(crate) async fn wait_for_certified_epoch(
+    environment: &Environment,
+    credential: &mut MonitorCredential,
+    timeout: Duration,
+) -> Result<HealthQuery, AdminError> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let answers = query_known_servers(environment, credential).await?;
+        let has_report = answers.0.values().flatten().any(|answer| matches!(answer, Answer::Report { .. }));
+        if !has_report || credential.membership.get_epoch().is_some() || Instant::now() >= deadline {
+            return answers.into_health_query(environment, credential);
+        }
+        sleep(CERTIFICATE_POLL_INTERVAL).await;
+    }
+}
+
+async fn query_known_servers(
+    environment: &Environment,
+    credential: &mut MonitorCredential,
+) -> Result<Answers, AdminError> {
     if environment.clock.get_unix_millis() > credential.permit.value.expiry_unix_millis {
         return Err(AdminError::InvalidInput("the token has expired: ask the organizer to sign a new one".into()));
     }
@@ -243,17 +290,5 @@ pub(crate) async fn run_health_query(
     if answers.is_revoked(credential.membership.get_epoch().map_or(0, |epoch| epoch.threshold)) {
         return Err(AdminError::InvalidInput("the token is revoked, like all that precede `qpost network revoke --online-keys`: ask the organizer to sign a new one, with a clock that is not behind the one that signed that order".into()));
     }
-    let epoch = credential
-        .membership
-        .get_epoch()
-        .cloned()
-        .ok_or_else(|| AdminError::Unavailable(answers.describe_failure()))?;
-    let get_answer =
-        |endpoint| answers.find_answer(endpoint).cloned().unwrap_or(Answer::Failure("it was not asked".into()));
-    let is_certificate_expired = credential.membership.is_expired(environment.clock.get_unix_millis());
-    Ok(HealthQuery {
-        is_certificate_expired,
-        answers: epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(),
-        epoch,
-    })
+    Ok(answers)
 }
