@@ -59,8 +59,8 @@ About 8,800 seeds ran, on three successive commits, and 11 failed. They ran with
 | H221 | 1 of the trial | A founder had missed its start, and the new lineage forgot it after a retention period. | Founders stay among the servers that are dialed. |
 | H222 | 101674, 102520, 103709 | A new epoch erased the record of lost disks. A waiting revocation then removed an essential mailbox holder right after the restart. | The record lasts until the next commit. |
 | H222 | 105520, 105546, 108495 | The same, if half of the members are wiped, so that no block has recorded that. | The start records the founders that have a new incarnation. |
-| H276, open | 105165 | Five servers are destroyed, and the other five are wiped. Only one has the genesis, which it cannot prove to the others, so too few answer the survey. | None. The checker expects a recovery whenever one server has a ledger. |
-| H276, open | 107815 | One of the five founders of a restart is wiped, and the other servers are destroyed. Only four answer the survey. | None |
+| H276 | 105165 | Five servers are destroyed, and the other five are wiped. Only one has the genesis, which it cannot prove to the others, so too few answer the survey. | [Members send the genesis](bugs/h276-wiped-server-without-a-certificate.md). |
+| H276 | 107815 | The founders of a restart are destroyed, and one of the five others is wiped. Only four answer the survey. | Former members dial it too. |
 | A limit | 100659, 101051 | A wiped founder and the ledger had forgotten each other's addresses. | The healing now includes the operator's `bootstrap` setting for exactly such a server. |
 
 ## Removing each rule
@@ -72,7 +72,7 @@ One temporary build had all changes, and an environment variable selected one. T
 | 1 | The fence's effect on a server | Seed 100024, `NoSplit` |
 | 1 | The order of lineages | Seed 100008, `OneRestartSuffices` |
 | 1 | The mesh's scope | None in 80 seeds, since a server that can connect also gets the fence. `mesh_excludes_a_founder_that_cannot_leave_the_lower_lineage` fails. |
-| 1 | The rejection of pending submissions | None in 50 seeds. The checker counts a second publication only if a founder had the first. |
+| 1 | The rejection of pending submissions | Seed 200032, `NoSecondPublication`: 11 of 164 seeds. None of 50 had failed while the checker counted a second publication only if a founder had the first. It now excuses only two restarts whose signers each exclude a later block. |
 | 2 | The servers' removal of replaced rows | Seed 100004, `NoStaleRow` |
 | 2 | The same on clients | Seed 100001, `MailIsRead` |
 | 1 | Dials of omitted servers | Seed 100961, `NoSplit` |

@@ -88,3 +88,8 @@ fn one_server_with_the_genesis_and_four_wiped_ones_restart() {
 fn five_founders_restart_again_after_one_is_wiped() {
     assert_invariants("wiped_fifth_founder");
 }
+
+#[test]
+fn submission_that_is_pending_in_two_restarted_halves_is_not_published_twice() {
+    assert_invariants("pending_in_two_halves");
+}
