@@ -11,8 +11,9 @@ refuses a genesis if it knows a later signer set, since long-term keys could oth
 That fixed neither test, since reading had missed two further causes:
 
 - In the second seed, all members were destroyed, and only members dialed absent servers. A former member with a stalled ledger now does too.
-- The clients of the first seed had never had an epoch, and refused the restart's lower threshold. An invitation has no serial number, but its
-  checkpoint shows which restarts may be later, so their permits now lower its bound.
+- The clients of the first seed had never had an epoch, and refused the restart's lower threshold. An invitation now bounds the lineages that
+  precede it, and the permit of a higher one lowers its threshold. The first version used its checkpoint, which a review showed to be too old
+  without an import: the founders of an earlier restart could have lowered a later bound.
 
 | rejected | reason |
 |---|---|

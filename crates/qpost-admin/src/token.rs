@@ -53,14 +53,20 @@ pub trait Token: Serialize + DeserializeOwned {
 
 impl Token for Invitation<ClientId> {
     const KIND: &'static str = "client-invitation";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
     fn encode_current(&self) -> Vec<u8> {
-        encode_record(Self::VERSION, &(self, &self.extra_grants))
+        encode_record(Self::VERSION, &(self, &self.extra_grants, self.max_earlier_lineage))
     }
 
+    /// Also decodes version 3, of 0.2.0 and 0.3.0.
     fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
-        decode_record(Self::VERSION, record).map(|(invitation, extra_grants)| Self { extra_grants, ..invitation })
+        if let Some(&version @ 3) = record.first() {
+            return decode_record(version, record)
+                .map(|(invitation, extra_grants)| Self { extra_grants, ..invitation });
+        }
+        let (invitation, extra_grants, max_earlier_lineage) = decode_record(Self::VERSION, record)?;
+        Ok(Self { extra_grants, max_earlier_lineage, ..invitation })
     }
 }
 

@@ -50,6 +50,7 @@ fn fuzz_token_content_causes_no_panic_or_large_allocation() {
         min_threshold: 2,
         checkpoint: None,
         extra_grants: Vec::new(),
+        max_earlier_lineage: None,
         bootstrap: vec![endpoint.clone()],
     };
     let seeds =

@@ -39,6 +39,7 @@ where
     let grant = get_organizer_key().sign_value(get_network(), grant);
     Invitation {
         extra_grants: Vec::new(),
+        max_earlier_lineage: None,
         network: get_network(),
         grant,
         invitation_seed,

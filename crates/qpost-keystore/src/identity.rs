@@ -8,6 +8,7 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Invitation};
 use qpost_protocol::chain::Checkpoint;
 use qpost_protocol::codec::{decode_record, encode, encode_record, hash_value};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::ownership::is_mailbox_of;
 use qpost_protocol::{ClientId, Digest};
 use qpost_runtime::{Environment, File};
@@ -34,7 +35,7 @@ pub struct Identity {
     pub network: NetworkId,
     /// The root of its transport, link and message keys.
     pub seed: IdentitySeed,
-    /// The root of the keys of the store and of backups. The added keys are encoded last.
+    /// The root of the keys of the store and of backups. The added keys are encoded after the further mailboxes.
     pub storage_key: KeyRing,
     /// The admission of its first mailbox.
     pub admission: ClientAdmission,
@@ -44,6 +45,9 @@ pub struct Identity {
     pub checkpoint: Option<Checkpoint>,
     /// The invitation's servers.
     pub bootstrap: Vec<Endpoint>,
+    /// The invitation's [`Invitation::max_earlier_lineage`]. It is encoded after the added keys.
+    #[serde(skip)]
+    pub max_earlier_lineage: Option<Lineage>,
     /// The further mailboxes. They are encoded after the other fields.
     #[serde(skip)]
     extra_admissions: Vec<ClientAdmission>,
@@ -72,6 +76,7 @@ impl Identity {
             min_threshold: invitation.min_threshold,
             checkpoint: invitation.checkpoint,
             bootstrap: invitation.bootstrap.clone(),
+            max_earlier_lineage: invitation.max_earlier_lineage,
             extra_admissions,
             added_admissions: boxcar::Vec::new(),
             file_digest: Mutex::default(),
@@ -163,8 +168,11 @@ impl Identity {
             let (identity, rest) = postcard::take_from_bytes::<Self>(plaintext)?;
             // Releases up to 0.2.0 omit an empty list, and have no added keys. Padding may follow the lists.
             let (extra_admissions, rest) = take_optional_list(rest)?;
-            identity.storage_key.add_keys(take_optional_list(rest)?.0);
-            postcard::Result::Ok(Self { extra_admissions, ..identity })
+            let (added_keys, rest) = take_optional_list(rest)?;
+            identity.storage_key.add_keys(added_keys);
+            // An `Option` has the encoding of a list of at most one.
+            let max_earlier_lineage = take_optional_list(rest)?.0.pop();
+            postcard::Result::Ok(Self { extra_admissions, max_earlier_lineage, ..identity })
         };
         decode_identity().map_err(|error| KeystoreError::Damaged(error.into()))
     }
@@ -207,7 +215,8 @@ impl Identity {
         replace_file: impl FnOnce(&[u8]) -> io::Result<()>,
     ) -> Result<()> {
         let added_keys = Vec::from_iter(self.storage_key.list_added_keys().into_iter().chain(new_key));
-        let mut plaintext = Zeroizing::new(encode(&(self, &self.extra_admissions, &added_keys)));
+        let mut plaintext =
+            Zeroizing::new(encode(&(self, &self.extra_admissions, &added_keys, self.max_earlier_lineage)));
         if passphrase.is_some() {
             // The length would identify the client, because names and mailbox counts are public.
             let padded_length = plaintext.len().next_multiple_of(PADDED_IDENTITY_BYTES);

@@ -67,6 +67,10 @@ pub struct Invitation<Id> {
     /// A token carries them after the other fields.
     #[serde(skip, default = "Vec::new")]
     pub extra_grants: Vec<Signed<Grant<Id>>>,
+    /// Only a restart with a higher first lineage can follow this invitation, and so lower `min_threshold`. It follows
+    /// `extra_grants` in a client's token, unless a release up to 0.3.0 has signed that.
+    #[serde(skip)]
+    pub max_earlier_lineage: Option<crate::lineage::Lineage>,
 }
 
 impl<Id: Clone> Invitation<Id> {

@@ -27,10 +27,15 @@ pub const MAX_STARTS: u64 = 16;
 /// The range of the random part of a lineage that does not follow from the clock.
 const TIE_BREAK_RANGE: u64 = 1 << 31;
 
+/// Returns the lowest first lineage of an order whose survey ends at `unix_millis`.
+pub fn get_clock_lineage(unix_millis: u64) -> Lineage {
+    (unix_millis / 1000).min(u32::MAX.into()) * LINEAGE_STRIDE
+}
+
 /// Draws the first lineage of an order that is signed at `unix_millis`. It exceeds all starts of the order whose first
 /// lineage is `known_lineage`. The random part separates the orders of two copies of the organizer's directory.
 pub fn draw_first_lineage(known_lineage: Lineage, unix_millis: u64, rng: &mut impl rand::Rng) -> Lineage {
-    let clock_lineage = (unix_millis / 1000).min(u32::MAX.into()) * LINEAGE_STRIDE;
+    let clock_lineage = get_clock_lineage(unix_millis);
     match known_lineage.saturating_add(MAX_STARTS * LINEAGE_STRIDE) {
         min_lineage if min_lineage > clock_lineage => min_lineage.saturating_add(rng.random_range(0..TIE_BREAK_RANGE)),
         _ => clock_lineage + rng.random_range(0..LINEAGE_STRIDE),

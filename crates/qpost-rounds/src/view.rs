@@ -7,6 +7,7 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::{ChainElement, ChainError, ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Committees, Epoch, KeyHolder, ThresholdBound};
 use qpost_protocol::keys::LinkKey;
+use qpost_protocol::lineage::RestartPermit;
 use qpost_protocol::parameters::{Parameters, get_product_quorum};
 use qpost_protocol::{ClientId, Round, ServerId};
 
@@ -74,12 +75,10 @@ impl View {
 }
 
 /// Returns the bound for the client's first epoch, which is in the unverified `proof`. An invitation names no serial number, so no
-/// parameters lower its bound. It names a lineage, so a later restart does.
+/// parameters lower its bound. Only a restart that follows the invitation does.
 fn derive_invitation_bound(identity: &Identity, proof: &EpochProof) -> ThresholdBound {
-    let known_lineage = identity.checkpoint.map_or(0, |checkpoint| checkpoint.position.generation);
-    let ancestry =
-        proof.epoch.as_ref().map(|epoch| &epoch.ancestry).filter(|ancestry| ancestry.lineage > known_lineage);
-    let permit = ancestry.and_then(|ancestry| ancestry.verify_permit(identity.network));
+    let is_later = |permit: &&RestartPermit| identity.max_earlier_lineage.is_some_and(|max| permit.first_lineage > max);
+    let permit = proof.epoch.as_ref().and_then(|epoch| epoch.ancestry.verify_permit(identity.network)).filter(is_later);
     let threshold = permit.map_or(usize::MAX, |permit| permit.threshold).min(identity.min_threshold);
     ThresholdBound { threshold, serial: u32::MAX }
 }

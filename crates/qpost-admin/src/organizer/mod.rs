@@ -25,6 +25,7 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invit
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
+use qpost_protocol::lineage::get_clock_lineage;
 use qpost_protocol::parameters::{
     MIN_SERVERS, Parameters, derive_order_capacity_limit, get_healthy_quorum, get_max_client_capacity, get_threshold,
 };
@@ -388,6 +389,9 @@ impl Organizer {
     {
         let (network, endpoints) = (self.get_network(), self.registry.list_endpoints());
         let (mut rng, min_threshold) = (self.environment.entropy.create_rng(), self.get_min_threshold());
+        // An old copy of the directory lacks restarts, and a slow clock precedes them.
+        let next_second_millis = self.environment.clock.get_unix_millis().saturating_add(1000);
+        let max_earlier_lineage = self.registry.get_highest_lineage().max(get_clock_lineage(next_second_millis));
         let sign_invitation = |&id: &Id| {
             let invitation_seed = derive_invitation_seed(&self.seed, id, &invitees[id.to_index()]);
             let Invitee { name, expiry_unix_millis, .. } = invitees[id.to_index()].clone();
@@ -400,6 +404,7 @@ impl Organizer {
                 checkpoint: self.registry.membership.get_checkpoint(),
                 bootstrap: self.append_rendezvous_names(sample_bootstrap(&endpoints, &mut rng)),
                 extra_grants: Vec::new(),
+                max_earlier_lineage: Some(max_earlier_lineage),
             }
         };
         ids.iter().map(sign_invitation).collect()

@@ -56,6 +56,7 @@ impl OperatorGrant {
             checkpoint,
             bootstrap,
             extra_grants: Vec::new(),
+            max_earlier_lineage: None,
         };
         Ok(SlotInvitation { invitation, permit })
     }

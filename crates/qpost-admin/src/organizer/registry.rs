@@ -135,6 +135,11 @@ pub struct Registry {
 }
 
 impl Registry {
+    /// Returns the highest lineage that was signed or imported.
+    pub(super) fn get_highest_lineage(&self) -> u64 {
+        self.restart_generation.max(self.membership.get_verifier().get_lineage())
+    }
+
     /// Returns the parameters of a founded network.
     pub fn get_parameters(&self) -> Result<&Parameters, AdminError> {
         let message = "the network is not founded yet: run `qpost network found` first";

@@ -209,8 +209,7 @@ impl Organizer {
 
         let mut rng = self.environment.entropy.create_rng();
         let surveyed_lineage = survey.fence.as_ref().map_or(0, |permit| permit.value.first_lineage);
-        let imported_lineage = self.registry.membership.get_verifier().get_lineage();
-        let known_lineage = self.registry.restart_generation.max(surveyed_lineage).max(imported_lineage);
+        let known_lineage = self.registry.get_highest_lineage().max(surveyed_lineage);
         // The offline machine's clock has no influence.
         let first_lineage = draw_first_lineage(known_lineage, survey.unix_millis, &mut rng);
         let extended_expiry = self.compute_expiry(REJOIN_LIFETIME);

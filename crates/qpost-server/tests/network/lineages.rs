@@ -326,3 +326,34 @@ fn capacity_of_an_abandoned_lineage_returns_after_a_restart_by_an_old_directory(
     let delivered = cluster.servers[FOUNDER].log.lock().delivered.clone();
     assert!(delivered.iter().any(|id| id.client.0 == 2), "the client is beyond the capacity");
 }
+
+/// The old copy of the directory has neither the restart nor a checkpoint.
+#[test]
+fn restart_lowers_the_threshold_bound_only_of_an_earlier_invitation() {
+    let cluster =
+        &mut Cluster::start_network(13, 10, ParameterChanges { client_capacity: Some(4), ..Default::default() });
+    let invite_client = |cluster: &mut Cluster, name: &str| {
+        let invitation = cluster.network.organizer.invite_clients(&[name.into()], 1000 * ROUND).unwrap().remove(0);
+        assert_eq!(invitation.min_threshold, 2);
+        let (host, token) = (cluster.simulation.add_host(name), qpost_admin::encode_token(&invitation));
+        let invitation = qpost_admin::decode_token(&token).unwrap();
+        qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+        host
+    };
+    let earlier_host = invite_client(cluster, "client2");
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    cluster.crash_servers(0..5);
+    cluster.run_rounds(1);
+    let (order, _) = sign_restart(cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    let later_host = invite_client(cluster, "client3");
+    [earlier_host, later_host].into_iter().for_each(|host| cluster.install_client(host));
+    cluster.run_rounds(6);
+    let [earlier, later] = [2, 3].map(|client| {
+        let handle = cluster.clients[client].1.lock().handle.clone().unwrap();
+        futures::executor::block_on(handle.get_status()).unwrap().network.unwrap()
+    });
+    assert_eq!((earlier.privacy_threshold, later.privacy_threshold), (Some(1), None));
+    assert!(later.problem.unwrap().contains("below the required 2"));
+}
