@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::support::{KillOnDrop, create_command, list_strings, query_json, run_qpost, run_successfully, wait_until};
 
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
 pub fn copy_stored_directories(release: &str) -> TempDir {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release).join(".");
@@ -32,6 +32,19 @@ fn assert_stored_client(release: &str) {
     assert_eq!(list_strings(&inbox, "from"), ["client0"]);
     assert_eq!(list_strings(&inbox, "text"), [format!("Stored by release {release}: ✓")]);
     assert_eq!(list_strings(&query_client("outbox"), "state"), ["delivered", "queued"]);
+}
+
+#[test]
+fn client_of_0_4_0_has_its_group_file_and_lifetime() {
+    let directory = copy_stored_directories("0.4.0");
+    let run_client = |command: &str| run_qpost(directory.path(), &format!("{command} --dir owner"));
+    let inbox = query_json(directory.path(), "inbox --dir owner");
+    assert_eq!(list_strings(&inbox, "text"), ["to the group", "caption"]);
+    assert_eq!(inbox[0]["group"], "desk");
+    run_client(&format!("file save {} saved.txt", inbox[1]["file"]["id"].to_string().trim_matches('"')));
+    assert_eq!(std::fs::read_to_string(directory.path().join("saved.txt")).expect("the saved file"), "file content");
+    assert!(run_client("group show desk").contains("client0"));
+    assert!(run_client("disappear client0").contains("4 weeks"));
 }
 
 #[test]

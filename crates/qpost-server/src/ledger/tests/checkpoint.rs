@@ -182,6 +182,7 @@ fn server_does_not_return_to_the_old_rules() {
 fn every_stored_state_of_0_3_0_is_imported_with_valid_signatures_and_epoch_hashes() {
     let mut steps = &include_bytes!("../../../../qpost/tests/stored/0.3.0-ledger/steps.bin")[..];
     let (mut replicated, network, mut order_count) = (None::<ReplicatedState>, get_network(), 0);
+    let mut state_digests = Vec::new();
     while !steps.is_empty() {
         let ((kind, bytes, _), rest) = postcard::take_from_bytes::<(u8, &[u8], Option<[u8; 4]>)>(steps).unwrap();
         let next_state = match kind {
@@ -196,6 +197,7 @@ fn every_stored_state_of_0_3_0_is_imported_with_valid_signatures_and_epoch_hashe
         (steps, replicated) = (rest, next_state.or(replicated));
         let Some(current @ ReplicatedState::V3(old)) = &replicated else { unreachable!("no step is a checkpoint") };
         let state = apply_checkpoint(current);
+        state_digests.push(state.compute_digest());
         assert!(state.parameters.is_signed_by(network, &network));
         assert!(state.members.values().next().unwrap().admission.is_authentic(network));
         assert!(state.directory.iter_admissions().all(|client| client.is_authentic(network)));
@@ -208,6 +210,8 @@ fn every_stored_state_of_0_3_0_is_imported_with_valid_signatures_and_epoch_hashe
         }
     }
     assert!(order_count > 0);
+    // Stored blocks of 0.4.0 follow these states, so a later release must import the same ones.
+    assert_eq!(&blake3::hash(&encode(&state_digests)).to_hex()[..16], "PIN");
 }
 
 fn create_v1_state(server_count: u16) -> ReplicatedState {
