@@ -211,7 +211,7 @@ fn every_stored_state_of_0_3_0_is_imported_with_valid_signatures_and_epoch_hashe
     }
     assert!(order_count > 0);
     // Stored blocks of 0.4.0 follow these states, so a later release must import the same ones.
-    assert_eq!(&blake3::hash(&encode(&state_digests)).to_hex()[..16], "PIN");
+    assert_eq!(&blake3::hash(&encode(&state_digests)).to_hex()[..16], "ecde5895be9f0b67");
 }
 
 fn create_v1_state(server_count: u16) -> ReplicatedState {
