@@ -49,6 +49,12 @@ impl LedgerState {
         report.complete_lanes.filter(|_| report.generation == self.chain.get_position().generation)
     }
 
+    /// Returns the members that have reported all rows in the polled code.
+    pub fn list_polled_row_holders(&self) -> ServerSet {
+        let has_rows = |&id: &ServerId| self.find_complete_lanes(id) == Some(self.codes.polled_lanes);
+        self.members.keys().copied().filter(has_rows).collect()
+    }
+
     /// Returns whether `report` is a member's first in its round, and changes the state or answers a probe.
     pub fn is_row_report_new(&self, report: &RowReport) -> bool {
         let previous_round = self.row_holders.reports.get(&report.server).map(|previous| previous.round);

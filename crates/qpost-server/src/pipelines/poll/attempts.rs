@@ -9,7 +9,6 @@ use qpost_mpc::poll::{
     share_selectors,
 };
 use qpost_mpc::{Channel, Session};
-use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::get_replier_count;
 use qpost_protocol::poll::{FetchScheme, FetchWidth, get_batch_budget, get_long_budget};
@@ -17,6 +16,7 @@ use qpost_protocol::reply::{PadSet, PollFormat};
 use qpost_protocol::schedule::{
     LATEST_FIRST_POLL_RETRY_TIME, LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME, SLOW_POLL_ABORT_TIME,
 };
+use qpost_protocol::{Round, ServerSet};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -139,8 +139,17 @@ async fn prepare_scan<'a>(
     };
     let count_repliers = |holder_count| get_replier_count(holder_count, attempt.state.threshold, quorums.reply_count);
     let awaited_holder_count = count_repliers(attempt.get_candidates().len()).max(quorums.holder_count);
-    let are_sufficient = |reports: &_| {
-        !lacks_holders(reports, awaited_holder_count, attempt.state.threshold)
+    // Most windows have old rows, which newcomers lack. If the others are too few, only windows without those are answered.
+    let repaired_servers = attempt.state.list_polled_row_holders();
+    let find_repliers = |servers: &ServerSet| {
+        Some(servers.intersection(&repaired_servers)).filter(|repliers| repliers.len() >= quorums.reply_count)
+    };
+    let are_sufficient = |reports: &BTreeMap<_, _>| {
+        let has_repliers = find_repliers(&attempt.get_candidates()).is_none_or(|repliers| {
+            repliers.iter().filter(|id| reports.contains_key(id)).count() >= count_repliers(repliers.len())
+        });
+        has_repliers
+            && !lacks_holders(reports, awaited_holder_count, attempt.state.threshold)
             && whole_holder_count
                 .is_none_or(|count| !awaits_row_holders(reports, count, attempt.get_candidates().len()))
     };
@@ -159,7 +168,10 @@ async fn prepare_scan<'a>(
     *is_whole = manifest.inputs.details.row_holders.is_some();
     match manifest.inputs.details.row_holders.clone().zip(whole_holder_count) {
         Some((row_holders, count)) => session.require_holders(row_holders, count),
-        None => session.require_holders(selection.holders.clone(), count_repliers(selection.holders.len())),
+        None => {
+            let repliers = find_repliers(&selection.holders).unwrap_or_else(|| selection.holders.clone());
+            session.require_holders(repliers.clone(), count_repliers(repliers.len()));
+        }
     }
     let selectors = async {
         if fetches.is_empty() {
