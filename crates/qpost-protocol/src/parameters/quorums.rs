@@ -316,8 +316,13 @@ pub fn get_reply_quorum(threshold: usize, code_lanes: usize, fetch_lanes: usize)
 }
 
 /// Returns the highest reply quorum of a wide fetch among `holder_count` key holders, a tenth of which still repair old rows.
-pub fn get_max_reply_quorum(holder_count: usize) -> usize {
-    holder_count - holder_count / 10 - get_sampling_margin(holder_count)
+///
+/// Any fifth may fail, so the key holders can include the newcomers of the whole nominal size. The crash of 30% counts as random.
+pub fn get_max_reply_quorum(holder_count: usize, threshold: usize) -> usize {
+    let count_repaired = |count: usize| count - count / 10 - get_sampling_margin(count);
+    let size = 5 * threshold;
+    let min_count = holder_count.saturating_sub(size / 10 + size.isqrt() / 2);
+    count_repaired(holder_count).min(min_count.max(count_repaired(size - get_crash_tolerance(size))))
 }
 
 /// Returns those of the `holder_count` holders of a round's fetches for which each layer waits: `reply_quorum`, and spares

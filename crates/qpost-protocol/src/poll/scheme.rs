@@ -228,7 +228,7 @@ impl FetchScheme {
     fn get_batch_columns(&self, width: FetchWidth) -> usize {
         let max_quorum = match width.min(self.get_max_width()) {
             FetchWidth::Narrow => self.holder_count.saturating_sub(2 * self.threshold),
-            FetchWidth::Half => get_max_reply_quorum(self.holder_count),
+            FetchWidth::Half => get_max_reply_quorum(self.holder_count, self.threshold),
             FetchWidth::Whole => return COLUMN_COUNT,
         };
         let is_suitable = |&count: &usize| {

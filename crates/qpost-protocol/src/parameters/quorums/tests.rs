@@ -45,10 +45,19 @@ fn reference_network_has_the_documented_lanes_and_quorums() {
         )
     };
     assert_eq!(describe_round(500), ([75, 25, 75, 57, 108, 150], [349, 385, 342]));
-    assert_eq!(describe_round(400), ([75, 25, 75, 57, 71, 97], [349, 385, 342]));
+    assert_eq!(describe_round(400), ([75, 25, 75, 57, 71, 97], [349, 385, 306]));
     assert_eq!(describe_round(350), ([63, 13, 34, 33, 59, 74], [325, 335, 306]));
     assert_eq!(describe_round(334), ([55, 5, 33, 33, 55, 74], [309, 333, 294]));
     assert_eq!([get_ledger_quorum(500), get_round_quorum(500, 100), get_healthy_quorum(500, 100)], [334, 334, 374]);
+}
+
+/// The reference run had 60 newcomers, none of which failed.
+#[test]
+fn survivors_of_any_fifth_answer_half_rows_while_12_percent_of_500_servers_repair() {
+    for live_count in 400..=500 {
+        let quorum = create_scheme(500, live_count).get_reply_quorum(crate::poll::FetchWidth::Half);
+        assert!(quorum + 60 <= live_count, "live_count is {live_count}, and quorum is {quorum}");
+    }
 }
 
 /// The expected values are the formulas of 0.3.0.
