@@ -8,8 +8,12 @@ use qpost_simulation::{HostId, Simulation};
 use crate::cluster::{Cluster, ROUND};
 
 /// Returns the milliseconds from the deadline to each of two commits, if `stop_host` stops the last fifth of `server_count`
-/// servers at the start of the first shuffle.
-fn measure_commit_millis(server_count: usize, stop_host: fn(&mut Simulation, HostId)) -> [u64; 2] {
+/// servers at the start of the first shuffle. `has_lost_leader` states whether they include its leader.
+fn measure_commit_millis(
+    server_count: usize,
+    has_lost_leader: bool,
+    stop_host: fn(&mut Simulation, HostId),
+) -> [u64; 2] {
     let mut cluster = Cluster::start_network(1, server_count, ParameterChanges::default());
     cluster.run_rounds(1);
     let log = cluster.servers[0].log.clone();
@@ -19,6 +23,8 @@ fn measure_commit_millis(server_count: usize, stop_host: fn(&mut Simulation, Hos
         let commit_count = log.lock().commits.len();
         cluster.simulation.run_until(3 * ROUND, || log.lock().commits.len() > commit_count).unwrap();
         let log = log.lock();
+        let is_lost = |id| log.abort_reasons.iter().any(|reason| reason.starts_with(&format!("leader {id} ")));
+        assert!(!has_lost_leader || (4 * server_count / 5..server_count).any(is_lost), "{:?}", log.abort_reasons);
         let deadline_millis = (log.commits[commit_count].0 + 1) * ROUND.as_millis() as u64;
         log.last_commit_unix_millis - cluster.start_unix_millis - deadline_millis
     })
@@ -28,11 +34,11 @@ fn measure_commit_millis(server_count: usize, stop_host: fn(&mut Simulation, Hos
 /// of all servers 0.48 s, that probe up to 0.58 s, and the votes 0.09 s. Without probes, the votes alone would follow after 2 s.
 #[test]
 fn power_loss_of_a_fifth_delays_one_commit_by_a_probe_more_than_their_crash() {
-    for server_count in [20, 55] {
-        let [crash_millis, silent_millis] =
-            [Simulation::crash_host, Simulation::power_off_host].map(|stop| measure_commit_millis(server_count, stop));
+    for (server_count, has_lost_leader, max_delay_millis) in [(20, false, 1000), (55, true, 1300)] {
+        let crash_millis = measure_commit_millis(server_count, false, Simulation::crash_host);
+        let silent_millis = measure_commit_millis(server_count, has_lost_leader, Simulation::power_off_host);
         assert!(
-            silent_millis[0] <= crash_millis[0] + 1300 && silent_millis[1] <= crash_millis[1] + 200,
+            silent_millis[0] <= crash_millis[0] + max_delay_millis && silent_millis[1] <= crash_millis[1] + 200,
             "server_count is {server_count}: {silent_millis:?} ms after a power loss, and {crash_millis:?} after a crash"
         );
     }
