@@ -51,7 +51,49 @@ Each column is one run of the same seed. The changes were not measured apart, bu
 | The commit of the round in which they return | 12.1 | 10.1 |
 | Polls of those three rounds are answered after | 44, 30, 22 | 29, 22, 20 |
 
-No server that ran was marked as unresponsive.
+No server that ran was marked as unresponsive. The load was 5% of the cells, and saturated load was not run. With 200 servers and 400 clients, and the loss after 4 s, the
+three commits took 24.4, 13.8 and 13.9 s, against 11.1 before it.
+
+The reference run was then repeated at 8d4a0855, which also has other changes. It lacks the later probes of all participants.
+
+| round | seconds to the commit before | after |
+|---|---|---|
+| Healthy | 16.4 | 13.2, with wide lanes |
+| That of the power loss | 32 | 27, with a retry |
+| The next | 45 | 27.5 |
+| That of the return | 81 | 32 |
+| The next two | 48 and 21 | 21 and 27 |
+
+That meets the limit of 35 s, but not the goal of 18. The retry took 17 s, of which slow dealers cost about 3.
+
+## Polls without a quorum
+
+In that run **every fetch of the rounds of the outage was deferred**, and most of the next two. By their repair traffic, all 60 newcomers were among the survivors. So 340 servers had the old rows
+that each window includes, and half rows need 342. The survivors' epoch kept that quorum, because its formula expected 12% of 400 to be newcomers.
+
+| change | price |
+|---|---|
+| The formula counts the newcomers of the whole network, so up to 402 key holders of 500 have batches of 3 columns and a quorum of 306. | Twice the bytes of the polls during such an outage, also if the newcomers have failed too |
+| The leader of the polls waits for servers that have reported all rows, instead of any key holders. | None |
+
+The fetches of the previous epoch are still deferred, for about two rounds. **No run has tested these two changes at that size**, nor whether commits stay within 35 s beside the larger polls.
+
+## What remains
+
+- Four of the ten machines with slow links missed polls for over ten rounds after the return. Their servers learned of commits up to 6 minutes late, and closed connections whose
+  records were no longer retained. That fits pulls and detours that fill a slow link, but the cause is not isolated. The other servers committed every round.
+- Late polls and a batch of preparations overlapped the shuffles, and the batches took 40 to 70 s instead of 20.
+- While the returned servers refill their pools, each round computes a single preparation, for five rounds in the simulation.
+
+## The fallback causes no other
+
+| case | test |
+|---|---|
+| A fifth is unresponsive in every shuffle. Every round commits, with at most one retry. | `fifth_that_is_unresponsive_in_every_shuffle_causes_no_robust_attempt_and_no_removal` |
+| A fifth answers pings, and withholds everything else. | `byzantine_fifth_fails_only_the_first_of_the_attempts_that_it_attacks` |
+
+The test of a power loss against a crash first allowed 1 s more. It measured 1.46 s when the leader was lost, because two probes ran in turn, and because the bound omitted the stall before
+the first. The second probe now starts earlier, and that case allows 1.3 s.
 
 ## Not built
 
