@@ -43,7 +43,7 @@ Each is one run of e3cc622f and one of all changes, including [those for clients
 The relay had no such peak in the first pair, 0.49 MB before and 0.61 after, so that gain belongs to the turns. The simulation mixes both changes.
 
 The next reference run had all changes, and wide lanes in its eight healthy rounds. Its mean server sent 18.5 MB, its median established one 20.2 and the busiest 21.3. That is 5.6% above the median, and the
-earlier run had 4.4% over seven rounds, so **the turns showed no gain at that size**. Its [repair was uneven](steady-repair.md#the-labs-steady-state), and under 60 servers sent less than 15 MB.
+earlier run had 4.4% over seven rounds, so **the turns showed no gain at that size**. Its [repair was uneven](steady-repair.md#the-labs-steady-state).
 
 A model of 450 fast servers chose the gain of the control. It has the plan's layers, a noise of 0.4 MB per round, and 1.2 MB more for a twentieth of the servers. It runs no qpost code.
 

@@ -53,6 +53,9 @@ Half of the clients poll in a round, and get [whole rows](whole-rows.md) from th
 | Ledger, checks of layers, framing, pulls | 0 | 1.5, 3.6 | |
 | **Total, with the write path** | **13.1, 106** | **19.6, 149** | |
 
+A run of the reference network measured 13.2 MB on the mean server without repair, where the plan has 13.3. Its [repair](steady-repair.md#the-labs-steady-state) was 5.3 MB.
+The busiest server sent 21.3 MB, and the median client moved 67.4 KB.
+
 The mean server is thus at 1.5 and 1.4 times this design's bound. No single gap exceeds 1 MB at the reference size, apart from the last row, which has five kinds.
 
 ## The busiest server
@@ -98,5 +101,5 @@ The goal of 50 KB is below that bound. An epoch adds about 90 KB once an hour.
 | Encryption and decryption, at the measured 1 GB/s | 0.05 s | 0.4 s |
 | One copy of the dealings of the largest layer of the write path | 2.6 MB | 13 MB |
 
-These times are of loopback. On links with an MTU of 1,500 and losses, the median server of the reference run took 3.6 s for 57,000 packets.
-At the reference size, the number of messages and packets limits the CPU time. At the large size, the scans do.
+These times are of loopback. On links with an MTU of 1,500 and losses, the median server of that run took 2.5 s, and the busiest 3.4.
+At the reference size, the number of messages limits the CPU time. At the large size, the scans do.
