@@ -26,7 +26,7 @@ Bytes per server grow as the clients divided by n. Messages grow as n, because e
 | Rows | 0.64, 3.2 | 0.92, 5.3 | Spares; every server gets all entries | 0.6 | 1,000, 4,400 | 0.06, 0.5 | |
 | **Total from the preparation on** | **4.2, 29** | **6.4, 47** | | **15, 21** | **11,500, 53,000** | **0.9, 25** | **3.8, 9.8** |
 
-With narrow lanes that total is 8.9 or 66 MB. Three factors make up the least bytes of a stage, which are 19 times a server's part of the bodies.
+The last two preparations of a batch now have the narrow grid, which adds 0.1 MB to these rows at the reference size. With narrow lanes that total is 8.9 or 66 MB. Three factors make up the least bytes of a stage, which are 19 times a server's part of the bodies.
 Each result goes to the n - t servers without a seed, which is 4.4 shares per value at 90 lanes. Each has 379 dealers per 90 values, or 4.2.
 Both fall only with more lanes, and so with fewer spare servers. [wide-lanes.md](wide-lanes.md) has that trade, and
 [write-path-prototypes.md](write-path-prototypes.md) the designs that avoid a reshare.
@@ -51,9 +51,9 @@ Half of the clients poll in a round, and get [whole rows](whole-rows.md) from th
 | To clients | 0.29, 1.4 | 0.32, 1.6 | A mailbox is a whole polynomial. |
 | Repair at 10% churn an hour | 5.3, 27 | 6.3, 32 | The least is the newcomers' own shares. A departure also costs the [decoding](decoder-slots.md) of its slots. |
 | Ledger, checks of layers, framing, pulls | 0 | 1.5, 3.6 | |
-| **Total, with the write path** | **13.1, 106** | **19.6, 149** | |
+| **Total, with the write path** | **13.1, 106** | **19.7, 149** | |
 
-A run of the reference network measured 13.2 MB on the mean server without repair, where the plan has 13.3. Its [repair](steady-repair.md#the-labs-steady-state) was 5.3 MB.
+A run of the reference network measured 13.2 MB on the mean server without repair, where the plan has 13.4. Its [repair](steady-repair.md#the-labs-steady-state) was 5.3 MB.
 The busiest server sent 21.3 MB, and the median client moved 67.4 KB.
 
 The mean server is thus at 1.5 and 1.4 times this design's bound. No single gap exceeds 1 MB at the reference size, apart from the last row, which has five kinds.
