@@ -94,12 +94,26 @@ Four changes lie between the last two rows, and were not measured apart. A clien
 of returning servers start no epoch before the next commit. A stranded epoch can end after one round. A kept chain key signs after a quarter of a
 round instead of two.
 
-The cause of H232 is not settled. In simulations, late readers waited for the resend of a stranded predecessor. Two of the three
+In the last run, tags took 26 KB of a server's 2.3 MB per round.
+
+### H232
+
+In simulations, late readers waited for the resend of a stranded predecessor. Two of the three
 in the last run had none: each waited 5 or 8 rounds after the delivery of a sender's first message to it, and that sender had a stranded
 submission for somebody else. After [whole rows](whole-rows.md), three simulations with 30 servers and 60 clients took at most 5 rounds, but they
-had only about 150 messages each. The saturated run was not repeated.
+had only about 150 messages each.
 
-In the last run, tags took 26 KB of a server's 2.3 MB per round.
+Three saturated simulations of that size then ran at 8d4a0855, with about 3,200 messages each. Two passed, and the third had one late recipient, whose first new mail was stranded.
+
+| round | event |
+|---|---|
+| 35.86 | The turn changes, just after the messages were saved. |
+| 36 and 37 | Rounds commit, but the fetches of rounds 35 and 36 name the stranded epoch, and get no mailbox. |
+| 38 | The first mailbox reply tells the senders to resend. |
+| 39 and 40 | The messages are saved again, and delivered. |
+| 42 | They are read. |
+
+A test with 10 servers now reproduces the delay. A fix would have senders resend as soon as they see an epoch that strands their submission, which could save a round. It was not built.
 
 ## The rules in detail
 

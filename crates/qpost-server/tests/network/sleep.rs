@@ -115,6 +115,27 @@ fn message_is_not_resent_after_the_late_delivery_of_its_first_submission() {
     assert_eq!(cluster.clients[0].1.lock().resend_count, 1, "a delivered message was resent");
 }
 
+/// The change strands both texts. Recipients of different parities poll in different rounds.
+#[test]
+#[should_panic(expected = "H232")]
+fn texts_that_a_late_change_of_turn_strands_are_read_within_six_rounds() {
+    let mut cluster = Cluster::start_network(9, 10, ParameterChanges::default());
+    change_turn(&mut cluster, 0..0, 0..3);
+    cluster.run_rounds(6);
+    cluster.send_text(0, 1);
+    cluster.send_text(1, 0);
+    cluster.wait_until_saved(1);
+    let elapsed = Duration::from_millis(cluster.simulation.get_unix_millis() - cluster.start_unix_millis);
+    let round_end = ROUND * elapsed.div_duration_f64(ROUND).ceil() as u32;
+    cluster.simulation.run_for(round_end - elapsed - ROUND / 10).unwrap();
+    cluster.crash_servers(3..6);
+    (0..3).for_each(|server| cluster.restart_server(server));
+    cluster.simulation.run_for(ROUND / 10 + RESUMPTION_ROUNDS * ROUND).unwrap();
+    let read_counts = [0, 1].map(|client| cluster.clients[client].1.lock().read_texts.len());
+    cluster.assert_all_read(2);
+    assert_eq!(read_counts, [1, 1], "H232: a text was unread 6 rounds after the change");
+}
+
 struct RowSuppressor;
 
 impl Observer for RowSuppressor {
