@@ -63,3 +63,16 @@ The model loses fetches independently. A real client uses two gateways after a l
 
 With 950 of 1,000 key holders, a selector has only five strided levels, and its extended span is under 10 rounds. A cell that misses those scans and stride 11 waits for stride 103.
 A third tile would remove that, for half as many selector bytes again. Outages of two rounds trigger no extension, and cost a row one scan.
+
+## Reading on real processes afterwards
+
+Commit 1d130e6d ran once on a shared machine with 32 cores, whose load average was 200 to 500.
+
+| rounds, by `measure_floods.py` with rounds of 5 s | 4 flooders | 60 flooders |
+|---|---|---|
+| One cell while they flood, the slowest of 6 | 2.1 | 2.0 |
+| One cell after an absence with an overflow | 1.7 | 1.8 |
+| Two cells likewise, with the flooders blocked | 5.1 | 3.3 |
+
+**The bursts of 100 gave no valid result.** With 80 servers, 2,000 clients and rounds of 40 s, 15 recipients had read 1,131 of 1,500 cells after 15 rounds. Other work
+on the machine then stalled the commits twice, for 4 and for over 10 rounds, and the run was stopped with 1,441 read. The model's median is 26 rounds.

@@ -97,3 +97,28 @@ cannot be read at a fixed rate, so it needs a sender that returns
 
 The lab's seed 1914 is not this bug. A partition, an absence and outages leave its recipient no pass within a retention of 9 rounds, and
 its sender is restored without the message. Seed 1346 lost no message in 12 runs.
+
+## A further attempt
+
+A model made it. L14 remains open. The figures are from `qpost-lab model-reading --seed 1`.
+
+With 1% of the fetches lost, 327 cells of a burst of 40,000 expired, and without losses 49. One lost reply with all sums overflows the mailbox, and the pages
+of that search ranked below the whole backlog. Its cells were thus found after most of their scans. A search of up to three blocks now precedes the median sender of a
+large backlog, and still follows smaller senders.
+
+| change | expired of 40,000, one burst among 5,000 clients | of five bursts of 10,000 among 50,000 | price |
+|---|---|---|---|
+| None | 327 | 4 | |
+| A pass counts as scanned only after both parts of a reply. Rejected. | 306 | 4 | With 20% lost, a burst of 100 among 50,000 clients takes 289 rounds instead of 144. |
+| **Short searches go first.** | 127 | 2 | 95% of 10,000 cells among 50,000 clients take 2,721 rounds instead of 2,519. |
+
+The first was a wrong guess: a repeated fetch has one part, so it seemed to lose half of the last scans.
+
+Two causes remain. Neither has a proof that no fix exists, so neither is a limit.
+
+| cause | what would remove it |
+|---|---|
+| A row has 12 scans, and only one in the last 60% of its life. Cells of one column can share it. | More entries in every window, for a calculated 3 MB per server and round in the reference network |
+| A search of everybody costs 46 polls per line with 50,000 clients, and a line expires every 6. | [Copies of the mailbox](../sweeps.md#what-remains). Shorter tags do not suffice: by calculation, 15 bits are best, and leave about 27 polls. |
+
+A group's members are told of expired texts, but send no receipts, so no writer resends them.

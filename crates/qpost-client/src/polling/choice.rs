@@ -22,6 +22,8 @@ const MAX_LIKELY_SENDERS: usize = 128;
 const MAX_COMPARED_SENDERS: usize = 12;
 /// The lowest class of a stranger while a search of everybody may have found only the first cells of its flood.
 const MIN_OPEN_STRANGER_CLASS: u32 = 3;
+/// The class of the pages of a search of everybody. They displace only senders of 256 cells.
+const SEARCH_CLASS: u32 = 9;
 /// The pages up to which contacts are searched before everybody, even if they need over a quarter of all pages.
 const MAX_CONTACT_PAGES: u64 = 4096;
 /// The blocks of short pages up to which a search reads no pages of tags, since most short pages have a cell.
@@ -123,7 +125,7 @@ impl Backlog {
             let [contact_class, other_class] = match gap.evidence {
                 Evidence::None => [2, u32::MAX],
                 _ if is_likely => [1, 4],
-                _ => [2, 9],
+                _ => [2, choice.choose_search_class(gap)],
             };
             let senders = gap.get_open_senders().difference(&self.cells.blocked_senders);
             let contacts = senders.intersection(&self.contacts);
@@ -179,6 +181,20 @@ impl PageChoice<'_> {
         let short_count = self.pages.window.count_slices(PageShape::Short) * COLUMN_COUNT as u64;
         [(PageShape::Short, short_count), (PageShape::Long, sender_count as u64)]
             .map(|(shape, count)| count * gap.count_blocks(self.geometries.get_geometry(shape)))
+    }
+
+    /// Returns the class of the pages of everybody in `gap`. A short search precedes the typical sender of a large backlog, or its
+    /// cells would be found only after most of their scans.
+    fn choose_search_class(&self, gap: &Gap) -> u32 {
+        let mut classes = Vec::from_iter(self.classes.values().copied());
+        classes.sort_unstable();
+        let is_short = gap.count_blocks(self.geometries.get_geometry(PageShape::Short)) <= MAX_DENSE_BLOCKS;
+        match classes.get(classes.len() / 2) {
+            Some(&median) if is_short && classes.len() > MAX_LIKELY_SENDERS && median > MIN_OPEN_STRANGER_CLASS => {
+                SEARCH_CLASS.min(median - 1)
+            }
+            _ => SEARCH_CLASS,
+        }
     }
 
     /// Returns whether a search of `contact_count` senders adds little to that of everybody.

@@ -136,6 +136,17 @@ fn new_mail_is_read_within_one_pass_during_a_search() {
 }
 
 #[test]
+fn short_search_of_everybody_precedes_a_backlog_that_fills_every_poll() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 0);
+    (0..30).for_each(|_| _ = model.run_round(100));
+    model.run_round(600);
+    model.run_rounds(4);
+    assert!(model.backlog.has_gaps());
+    model.run_rounds(60);
+    assert!(!model.backlog.has_gaps() && model.unread.len() > 3000);
+}
+
+#[test]
 fn mail_among_junk_is_found_although_pages_are_altered() {
     for mut model in start_models(1, 1, 4) {
         model.network.sender_count = 200;
