@@ -44,6 +44,9 @@ deletion, would erase a restored client's backup key before its waiting mail is 
 
 Every message carries its writer's setting, so in a group any writer could have turned the time off for all. Only the owner's is adopted.
 
+A restore reverted the time, so later messages stayed. Payloads and a group's snapshots now carry their sender's setting. Only a restored client adopts one
+from there, only if it is shorter, and marks the next message. The review rejected taking a group's setting from members' texts, since any writer could forge it.
+
 ## What a wipe removes
 
 Removing the whole directory would destroy a home directory in which somebody has run `client init --dir .`. A wipe removes a list of

@@ -154,15 +154,24 @@ impl Group {
         }
     }
 
-    /// Returns the group of a first `snapshot` from `owner`, unless that names no membership. An owner gets one only from
-    /// its original.
+    /// Returns the group of a first `snapshot` from `owner`. An owner gets one only from its original. A removal gives a group
+    /// that is left, so that an older invitation which is read later has no effect.
     pub fn from_snapshot(own_id: ClientId, owner: ClientId, snapshot: Snapshot) -> Option<Self> {
+        let last_epoch = GroupEpoch { key: None, ..snapshot.epochs.last()?.clone() };
         let mut group = Self::new(snapshot.id, snapshot.name.clone(), own_id, Some(owner));
         if owner == own_id {
             (group.membership, group.ownership) = (Membership::Joined, Some(Ownership::default()));
         }
         group.handle_snapshot(snapshot, 0);
-        (owner == own_id || group.membership == Membership::Invited).then_some(group)
+        if owner != own_id && group.membership == Membership::Left {
+            group.insert_epoch(GroupEpoch { rounds: 0..0, ..last_epoch }, 0);
+        }
+        Some(group)
+    }
+
+    /// Returns whether this client has left, and still knows an epoch from the time of the retained cells.
+    pub fn has_recent_removal(&self) -> bool {
+        self.membership == Membership::Left && self.ownership.is_none() && !self.epochs.is_empty()
     }
 
     /// Returns whether this client is the owner.

@@ -369,7 +369,9 @@ impl Group {
         if let Some(exclusions) = ownership.exclusions.get_mut(&get_ledger_id(sender)) {
             exclusions.drain(..exclusions.partition_point(|exclusion| exclusion.0 <= number).saturating_sub(1));
         }
-        if reply == Reply::Outdated || (reply == Reply::Joined && !ownership.deliveries.contains_key(&sender)) {
+        // A removed client that answers an invitation has not applied the notice of its removal.
+        let is_uninformed = first_epoch.is_none() || !ownership.deliveries.contains_key(&sender);
+        if reply == Reply::Outdated || (reply == Reply::Joined && is_uninformed) {
             let delivery = ownership.deliveries.entry(sender).or_insert(Delivery { removal, ..Delivery::NEW });
             delivery.transmission = Transmission::Queued;
         }

@@ -97,9 +97,11 @@ impl Reader {
             // An announcer of an earlier term can have written since the previous reading.
             let writers = group.list_active_writers(scan.as_ref().and_then(GroupScan::get_end_line).unwrap_or(0));
             self.update_members(records, view, &directory, reading.round, group)?;
+            let had_recent_removal = group.has_recent_removal();
             group.handle_reading(&reading, rng);
             if !matches!(group.membership, Membership::Joined | Membership::Removed) {
-                let is_expired = group.membership == Membership::Invited && group.list_key_numbers().is_empty();
+                let is_expired = (group.membership == Membership::Invited && group.list_key_numbers().is_empty())
+                    || (had_recent_removal && !group.has_recent_removal());
                 expired_ids.extend(is_expired.then_some(id));
                 return Ok(());
             }

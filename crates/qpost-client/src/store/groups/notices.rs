@@ -13,7 +13,7 @@ use super::super::{Readable, Records, Transaction};
 use crate::contacts::list_id_holders;
 use crate::error::{ClientError, Result};
 
-/// The most open invitations of one owner. A further one is ignored until its next snapshot.
+/// The most open or recently withdrawn invitations of one owner. A further one is ignored until its next snapshot.
 const MAX_OWNER_INVITATIONS: usize = 32;
 /// The most open invitations, unless their owner is an accepted contact.
 const MAX_INVITATIONS: usize = 128;
@@ -69,7 +69,7 @@ impl Transaction<'_> {
             let is_withdrawn = (known.membership, membership) == (Membership::Invited, Membership::Left);
             return if is_withdrawn { self.remove_invitation(*id) } else { Ok(()) };
         }
-        let invitations = groups.iter().filter(|(_, group)| group.membership == Membership::Invited);
+        let invitations = groups.iter().filter(|(_, group)| group.membership == Membership::Invited || group.has_recent_removal());
         let is_refused = invitations.clone().filter(|(_, group)| group.owner == Some(owner)).count()
             >= MAX_OWNER_INVITATIONS
             || (invitations.count() >= MAX_INVITATIONS && !self.get_peer(owner)?.is_accepted())

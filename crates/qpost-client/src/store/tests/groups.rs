@@ -39,6 +39,26 @@ fn apply_reading(party: &Party, round: Round) {
 }
 
 #[test]
+fn invitation_that_is_read_after_its_withdrawal_is_not_listed_but_a_new_one_is() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    member.accept_contact(&owner);
+    let (rng, submission) = (&mut Rng::seed_from_u64(0), SubmissionId { round: 0, client: owner.contact.id });
+    let mut group = Group::create_group(owner.contact.id, "desk".into(), rng);
+    let addition = Change::Add { id: member.contact.id, is_writer: true };
+    let [invitation, removal, new_invitation] =
+        [(1, addition), (2, Change::Remove(member.contact.id)), (3, addition)].map(|(round, change)| {
+            group.request_changes(&[change]).unwrap();
+            group.handle_reading(&create_reading(round), rng);
+            group.poll_snapshot(member.contact.id, submission).into_bytes()
+        });
+    let listed_counts = [removal, invitation, new_invitation].map(|bytes| {
+        member.update(|records| records.record_notice(owner.contact.id, &bytes, 0));
+        run_call(member.client.list_groups()).len()
+    });
+    assert_eq!(listed_counts, [0, 0, 1]);
+}
+
+#[test]
 fn restored_owner_recovers_the_lifetime_from_its_own_snapshot() {
     let owner = Party::create(0);
     let group = Group::create_group(owner.contact.id, "desk".into(), &mut Rng::seed_from_u64(0));

@@ -7,7 +7,7 @@ use super::ratchets::{can_decrypt, create_answered_pair, restore_from_backup};
 use super::*;
 
 /// Returns the request that `party` sends in `round` after an undecryptable cell of `peer` in `session_id`.
-fn request_session(party: &Party, peer: &Party, session_id: u32, round: Round) -> Cell {
+pub(super) fn request_session(party: &Party, peer: &Party, session_id: u32, round: Round) -> Cell {
     let message = RatchetMessage { order: SendOrder::default(), session_id, ciphertext: encode(&(0u8, round)) };
     party.receive_cell(peer, &(round, encode(&Frame::Message(message))), None);
     let cell = party.submit_cell(round, DELIVERED).unwrap();

@@ -446,11 +446,20 @@ fn seeds_with_deletions_violate_no_invariant() {
 }
 
 #[test]
-#[ignore = "it searches for its seeds"]
+fn client_that_reads_its_removal_before_its_invitation_writes_nothing() {
+    assert_eq!(list_violations_with_deletions(167, None, DELETION_RATE), BTreeSet::new());
+}
+
+#[test]
 fn removing_a_rule_of_deletions_violates_an_invariant() {
-    for rule in [Rule::SendFloorCell, Rule::AwaitFloorCell] {
-        let is_detected = |&seed: &u64| !list_violations_with_deletions(seed, Some(rule), DELETION_RATE).is_empty();
-        assert!((0..200).find(is_detected).inspect(|seed| println!("{rule:?} {seed}")).is_some(), "{rule:?}");
+    for (rule, known_seed) in [(Rule::SendFloorCell, 167), (Rule::AwaitFloorCell, 0)] {
+        let is_detected = |&seed: &u64| {
+            [Some(rule), None].into_iter().all(|removed_rule| {
+                list_violations_with_deletions(seed, removed_rule, DELETION_RATE).is_empty() == removed_rule.is_none()
+            })
+        };
+        let seed = std::iter::once(known_seed).chain(0..4000).find(is_detected);
+        assert!(seed.inspect(|seed| println!("(Rule::{rule:?}, {seed})")).is_some(), "{rule:?}");
     }
 }
 

@@ -57,6 +57,8 @@ pub enum Invariant {
     NoNeedlessRequest,
     /// A client whose ratchet lacks the key of its peer's newest cell requests a session.
     PromptRequest,
+    /// A request that names a further session starts one.
+    RequestIsAnswered,
     /// No two sessions start from one prekey, unless a disk was rolled back.
     PrekeyIsAnsweredOnce,
     /// A restored client has erased its backup's secret after two retention periods.

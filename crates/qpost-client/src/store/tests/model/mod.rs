@@ -66,26 +66,26 @@ const MUTATIONS: &[Mutation] = &[
 /// Their seeds are those of [`Scenario::generate_with_frequent_restores`].
 const SESSION_MUTATIONS: [Mutation; 14] = [
     (Rule::BindListToKey, Invariant::PlantedKeyIsUnused, 0),
-    (Rule::IgnoreListOfStaticPrekey, Invariant::PlantedKeyIsUnused, 0),
-    (Rule::KeepConfirmedKey, Invariant::BackupReadsMail, 0),
-    (Rule::KeepUndecryptableCell, Invariant::BackupReadsMail, 0),
-    (Rule::RequestSessionDespiteSecret, Invariant::PromptRequest, 0),
-    (Rule::EraseSecretAtResend, Invariant::DeletedTextIsErased, 0),
+    (Rule::IgnoreListOfStaticPrekey, Invariant::PlantedKeyIsUnused, 9),
+    (Rule::KeepConfirmedKey, Invariant::BackupReadsMail, 220),
+    (Rule::KeepUndecryptableCell, Invariant::BackupReadsMail, 121),
+    (Rule::RequestSessionDespiteSecret, Invariant::PromptRequest, 12),
+    (Rule::EraseSecretAtResend, Invariant::DeletedTextIsErased, 336),
     (Rule::EraseSecretAfterTimeout, Invariant::SecretExpires, 0),
-    (Rule::SendWithdrawal, Invariant::AllConfirmed, 0),
-    (Rule::RepeatWithdrawal, Invariant::AllConfirmed, 0),
+    (Rule::SendWithdrawal, Invariant::AllConfirmed, 57),
+    (Rule::RepeatWithdrawal, Invariant::AllConfirmed, 106),
     (Rule::SendInDisplacedSession, Invariant::TrialKeepsAccess, 0),
-    (Rule::StateFirstUseOfKey, Invariant::NoNeedlessRequest, 0),
-    (Rule::KeepReceivingKeys, Invariant::NoNeedlessRequest, 0),
-    (Rule::StateFirstUseOfPrekey, Invariant::PrekeyIsAnsweredOnce, 0),
-    (Rule::RenewPrekey, Invariant::AllConfirmed, 0),
+    (Rule::StateFirstUseOfKey, Invariant::CopyRepeatsNoKey, 0),
+    (Rule::KeepReceivingKeys, Invariant::NoNeedlessRequest, 232),
+    (Rule::StateFirstUseOfPrekey, Invariant::CopyRepeatsNoKey, 3),
+    (Rule::RenewPrekey, Invariant::RequestIsAnswered, 5),
 ];
 
 /// Their seeds are those of [`Scenario::generate_with_files`].
 const FILE_MUTATIONS: [Mutation; 3] = [
-    (Rule::QueryAfterRestore, Invariant::PromptResend, 0),
-    (Rule::EndUnlistedFile, Invariant::TrueFileState, 0),
-    (Rule::ReadRowsBeforeList, Invariant::TrueFileState, 0),
+    (Rule::QueryAfterRestore, Invariant::PromptResend, 5),
+    (Rule::EndUnlistedFile, Invariant::TrueFileState, 3),
+    (Rule::ReadRowsBeforeList, Invariant::TrueFileState, 23),
 ];
 
 fn find_violation(scenario: &Scenario, removed_rule: Option<Rule>) -> Option<Invariant> {
@@ -178,7 +178,6 @@ fn removing_any_rule_violates_an_invariant() {
 }
 
 #[test]
-#[ignore = "it searches for its seeds"]
 fn removing_a_rule_of_sessions_or_transfers_violates_an_invariant() {
     check_mutations(SESSION_MUTATIONS, Scenario::generate_with_frequent_restores);
     check_mutations(FILE_MUTATIONS, Scenario::generate_with_files);

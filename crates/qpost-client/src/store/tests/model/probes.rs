@@ -5,6 +5,8 @@ use qpost_messaging::conversation::{Frame, RatchetMessage};
 use super::invariants::Invariant;
 use super::simulation::Simulation;
 use crate::store::tests::backup_keys::advance_ratchets;
+use crate::store::tests::file_transfers::transfer_cells;
+use crate::store::tests::sessions::request_session;
 use crate::store::tests::ratchets::{can_decrypt, restore_after_minutes};
 use crate::store::tests::*;
 
@@ -45,6 +47,34 @@ impl Simulation<'_> {
         let cell = peer.send_message(&device, "report", round + 6);
         let is_planted = find_message(&cell).is_some() && copy.is_wrapped_for(&planted_backup, &peer, &cell);
         self.check_invariant(Invariant::PlantedKeyIsUnused, !is_planted);
+    }
+
+    /// A plain copy of the idle `side` sees a key of its peer again that its original has answered after `round`.
+    pub fn probe_second_answer(&self, side: usize, round: Round, is_prekey: bool) {
+        let [device, peer] = [(side, 1), (1 - side, 2)].map(|(side, seed)| copy_party(&self.parties[side], seed));
+        peer.receive_cell(&device, &device.send_message(&peer, "greeting", round), None);
+        let copy = Party::open(device.disk.copy_files(), 3);
+        let send_key = |round| match is_prekey {
+            true => request_session(&peer, &device, 2, round),
+            false => peer.send_message(&device, "question", round),
+        };
+        device.receive_cell(&peer, &send_key(round + 1), None);
+        let late_cell = device.send_message(&peer, "first answer", round + 2);
+        copy.submit_cell(round + 3, DELIVERED);
+        copy.receive_cell(&peer, &send_key(round + 20), None);
+        copy.queue_message(&peer, "second answer");
+        transfer_cells(&copy, &peer, round + 21..round + 23);
+        self.check_invariant(Invariant::CopyRepeatsNoKey, can_decrypt(&peer, &device, &late_cell));
+    }
+
+    /// The idle `side` names a further session in a request after `round`, whose first version its peer has answered.
+    pub fn probe_growing_request(&self, side: usize, round: Round) {
+        let [device, peer] = [(side, 1), (1 - side, 2)].map(|(side, seed)| copy_party(&self.parties[side], seed));
+        let session_ids = [(2, round), (4, round + 20)].map(|(session_id, round)| {
+            peer.receive_cell(&device, &request_session(&device, &peer, session_id, round), None);
+            find_message(&peer.send_message(&device, "answer", round + 1)).map(|message| message.session_id)
+        });
+        self.check_invariant(Invariant::RequestIsAnswered, session_ids[0] != session_ids[1]);
     }
 
     /// A new backup of the idle `side` is restored in `round`, and stops after its session request.

@@ -111,8 +111,13 @@ impl<'a> Simulation<'a> {
                 (0..2).for_each(|side| self.recover_mail(side));
                 self.check_access_of_copy();
                 (0..2).for_each(|side| self.check_incomplete_files(side));
-                self.probe_planted_key(probed_side, self.round + 60);
-                self.probe_trial_run(probed_side, self.round + 60);
+                let round = self.round + 60;
+                self.probe_planted_key(probed_side, round);
+                self.probe_trial_run(probed_side, round);
+                match rng.random_range(0..3) {
+                    0 => self.probe_growing_request(probed_side, round),
+                    kind => self.probe_second_answer(probed_side, round, kind == 1),
+                }
                 break;
             }
             self.check_invariant(Invariant::AllConfirmed, self.round < EVENT_ROUNDS + MAX_DRAIN_ROUNDS);
@@ -400,7 +405,8 @@ impl<'a> Simulation<'a> {
         }
         log.pending_rows
             .retain(|&row| !network.rows[row].is_lost && round < network.rows[row].commit_round + retention_rounds);
-        let (mut rows, had_secret) = (Vec::new(), records.has_backup_secret()?);
+        let load_ratchet = || records.load_ratchet(self.get_peer_id(side));
+        let (mut rows, restored_ratchet) = (Vec::new(), records.has_backup_secret()?.then(load_ratchet).transpose()?);
         for _ in 0..rng.random_range(0..=3) {
             let log = &mut self.logs[side];
             let Some(&row) = log.pending_rows.iter().choose(rng) else { break };
@@ -431,7 +437,7 @@ impl<'a> Simulation<'a> {
             Watermark { round, retention_rounds, lowest_pending_row: lowest_row, lowest_scheduled_row: lowest_row };
         records.decrypt_cells(&self.parties[side].secret, watermark)?;
         self.check_decryption(records, side)?;
-        self.check_request(records, side, &rows, had_secret)?;
+        self.check_request(records, side, &rows, restored_ratchet)?;
         records.expire_backup_secret(watermark)?;
         self.check_backup_secret(records, side)?;
         records.read_messages(&self.parties[side].secret, watermark, |_| Ok(false))?;
