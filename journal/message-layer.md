@@ -50,6 +50,19 @@ Brotli, on one core of an AMD EPYC under other load, with 500 of the lab's rando
 - **Faults that hit all mailboxes of a round, and are reported at once.** No seed then noticed a message that was reported as saved
   before its predecessor. The removed rules showed this gap in the model.
 
+## Removed rules
+
+Fourteen rules of backups and sessions had only a directed test, and two of files had none. The model now detects each removal.
+
+| addition | rules |
+|---|---|
+| Scenarios with frequent restores, interrupted backups, and long files | `KeepConfirmedKey`, `KeepReceivingKeys`, `LimitUnconfirmedFiles` |
+| Invariants on the backup secret, kept cells, withdrawals, requests and files | Seven |
+| *Probes*, in which copies of both clients play a thief, a trial run or a second answer from the run's state | Six |
+
+No rule was redundant. 1,000 random seeds each did not find `StateFirstUseOfKey`, `StateFirstUseOfPrekey` or `RenewPrekey`, so those depend on probes.
+The first `PromptRequest` raised a false alarm in seed 100013, whose cell decrypted in its displaced session.
+
 ## Costs
 
 - A message whose successor is saved cannot be cancelled during its resend.

@@ -18,4 +18,4 @@ Two relatives were found on paper. A restart lowered every reader's floor, altho
 floor does. And a member whose predecessor had expired in its absence waited a further period for a resend that groups do not have; the timeout now counts
 from the submission.
 
-The model found no failure without the floor in 200 seeds until its writers also learned their outcomes late.
+The groups' model now deletes texts, but rarely ends a run in this state, so a directed test covers the removal of both rules.

@@ -69,7 +69,8 @@ impl Transaction<'_> {
             let is_withdrawn = (known.membership, membership) == (Membership::Invited, Membership::Left);
             return if is_withdrawn { self.remove_invitation(*id) } else { Ok(()) };
         }
-        let invitations = groups.iter().filter(|(_, group)| group.membership == Membership::Invited || group.has_recent_removal());
+        let invitations =
+            groups.iter().filter(|(_, group)| group.membership == Membership::Invited || group.has_recent_removal());
         let is_refused = invitations.clone().filter(|(_, group)| group.owner == Some(owner)).count()
             >= MAX_OWNER_INVITATIONS
             || (invitations.count() >= MAX_INVITATIONS && !self.get_peer(owner)?.is_accepted())

@@ -45,8 +45,8 @@ fn invitation_that_is_read_after_its_withdrawal_is_not_listed_but_a_new_one_is()
     let (rng, submission) = (&mut Rng::seed_from_u64(0), SubmissionId { round: 0, client: owner.contact.id });
     let mut group = Group::create_group(owner.contact.id, "desk".into(), rng);
     let addition = Change::Add { id: member.contact.id, is_writer: true };
-    let [invitation, removal, new_invitation] =
-        [(1, addition), (2, Change::Remove(member.contact.id)), (3, addition)].map(|(round, change)| {
+    let [invitation, removal, new_invitation] = [(1, addition), (2, Change::Remove(member.contact.id)), (3, addition)]
+        .map(|(round, change)| {
             group.request_changes(&[change]).unwrap();
             group.handle_reading(&create_reading(round), rng);
             group.poll_snapshot(member.contact.id, submission).into_bytes()

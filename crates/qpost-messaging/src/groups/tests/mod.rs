@@ -211,6 +211,25 @@ fn deliver_snapshots(owner: &mut Group) -> Option<Snapshot> {
 }
 
 #[test]
+#[should_panic(expected = "W305")]
+fn new_member_reads_a_text_that_follows_its_addition() {
+    let rng = &mut Rng::seed_from_u64(10);
+    let ((mut owner, mut writer), mut conversation) = (create_lagging_member(rng), Conversation::default());
+    let id = conversation.outgoing.allocate_id(0, 0);
+    let sealed = seal_text(&writer, id, "text", rng);
+    conversation.outgoing.handle_new_message(id, 0, 0, &sealed);
+    let cells = OwnerCells { reading_round: 7, commit_round: 7, row_count: 0, lowest_unread_row: None };
+    writer.poll_permit(&mut conversation.outgoing, 7, Some(cells), &Default::default()).unwrap();
+    conversation.outgoing.poll_group_payload(SUBMISSION, &[(id, sealed)].into());
+    conversation.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 70 });
+    conversation.outgoing.poll_transitions();
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
+    _ = writer.find_exclusion_row().map(|row| conversation.outgoing.handle_rollback(row));
+    writer.poll_permit(&mut conversation.outgoing, 8, Some(cells), &Default::default()).unwrap();
+    assert!(conversation.outgoing.has_queued_part(), "W305: the text is not repeated under the new member's key");
+}
+
+#[test]
 fn closing_waits_until_the_members_have_the_last_key_and_then_erases_it() {
     let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(4));
     owner.leave_group();
@@ -291,6 +310,43 @@ fn successor_of_an_abandoned_text_is_shown_with_a_gap() {
         Watermark { round: 100, retention_rounds: 10_000, lowest_pending_row: None, lowest_scheduled_row: None };
     let messages = incoming.poll_group_messages(Some(watermark)).0;
     assert_eq!(Vec::from_iter(messages.iter().map(|message| message.missing_count)), [0, 1]);
+}
+
+/// Returns the texts that a member shows after a floor cell, and after any cell that may leave before its outcome.
+fn count_texts_after_floor_cell() -> usize {
+    let rng = &mut Rng::seed_from_u64(11);
+    let (group, mut conversation) = (Group::create_group(ClientId(0), "desk".into(), rng), Conversation::default());
+    let (mut incoming, mut sealed_messages) = (Incoming::default(), BTreeMap::new());
+    for round in 0..4 {
+        if round != 2 {
+            let id = conversation.outgoing.allocate_id(0, 0);
+            sealed_messages.insert(id, seal_text(&group, id, "text", rng));
+            conversation.outgoing.handle_new_message(id, round, 0, &sealed_messages[&id]);
+        } else {
+            conversation.outgoing.handle_deletion(|outbox_id| outbox_id == 0);
+            conversation.handle_outcome(SubmissionId { round: 0, ..SUBMISSION }, CellOutcome::Failed);
+        }
+        if conversation.outgoing.find_last_sendable_id().is_some() {
+            let payload =
+                conversation.outgoing.poll_group_payload(SubmissionId { round, ..SUBMISSION }, &sealed_messages);
+            if round > 0 {
+                incoming
+                    .handle_group_payload(payload, None, Arrival { round, row: round }, |_| Ok::<_, ()>(None))
+                    .unwrap();
+            }
+        }
+    }
+    let watermark =
+        Watermark { round: 9, retention_rounds: 1000, lowest_pending_row: None, lowest_scheduled_row: None };
+    incoming.poll_group_messages(Some(watermark)).0.len()
+}
+
+#[test]
+fn no_later_cell_lowers_the_floor_of_a_floor_cell() {
+    for (removed_rule, expected_count) in [(Some(Rule::SendFloorCell), 0), (Some(Rule::AwaitFloorCell), 0), (None, 1)] {
+        REMOVED_RULE.set(removed_rule);
+        assert_eq!(count_texts_after_floor_cell(), expected_count, "{removed_rule:?}");
+    }
 }
 
 #[test]

@@ -450,19 +450,6 @@ fn client_that_reads_its_removal_before_its_invitation_writes_nothing() {
     assert_eq!(list_violations_with_deletions(167, None, DELETION_RATE), BTreeSet::new());
 }
 
-#[test]
-fn removing_a_rule_of_deletions_violates_an_invariant() {
-    for (rule, known_seed) in [(Rule::SendFloorCell, 167), (Rule::AwaitFloorCell, 0)] {
-        let is_detected = |&seed: &u64| {
-            [Some(rule), None].into_iter().all(|removed_rule| {
-                list_violations_with_deletions(seed, removed_rule, DELETION_RATE).is_empty() == removed_rule.is_none()
-            })
-        };
-        let seed = std::iter::once(known_seed).chain(0..4000).find(is_detected);
-        assert!(seed.inspect(|seed| println!("(Rule::{rule:?}, {seed})")).is_some(), "{rule:?}");
-    }
-}
-
 fn check_seeds(default_range: &str, deletion_rate: f64) {
     let range = std::env::var("GROUP_MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("GROUP_MODEL_SEEDS has the form START..END");

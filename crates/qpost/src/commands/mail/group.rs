@@ -20,7 +20,7 @@ pub enum GroupCommand {
     ///
     /// A group has up to 200 members, of which 50 may write. Servers learn neither the members nor that it exists.
     Create(AddArgs),
-    /// Invite members to your group, or change whether they may write; they get no earlier message
+    /// Invite members to your group, or change whether they may write; they may miss messages until their invitation arrives, and get no earlier one
     Add(AddArgs),
     /// Remove members from your group, and replace its key
     Remove {

@@ -6,8 +6,8 @@ use super::invariants::Invariant;
 use super::simulation::Simulation;
 use crate::store::tests::backup_keys::advance_ratchets;
 use crate::store::tests::file_transfers::transfer_cells;
-use crate::store::tests::sessions::request_session;
 use crate::store::tests::ratchets::{can_decrypt, restore_after_minutes};
+use crate::store::tests::sessions::request_session;
 use crate::store::tests::*;
 
 fn copy_party(party: &Party, seed: u64) -> Party {

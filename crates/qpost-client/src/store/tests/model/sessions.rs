@@ -59,7 +59,13 @@ impl Simulation<'_> {
 
     /// Checks the ratchet of `side`, which has just decrypted the cells of `rows`. `restored_ratchet` precedes them, and is
     /// present if the client had a backup secret.
-    pub fn check_request(&self, records: &Transaction, side: usize, rows: &[usize], restored_ratchet: Option<Ratchet>) -> Result<()> {
+    pub fn check_request(
+        &self,
+        records: &Transaction,
+        side: usize,
+        rows: &[usize],
+        restored_ratchet: Option<Ratchet>,
+    ) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
@@ -77,10 +83,7 @@ impl Simulation<'_> {
             && !(is_replay || ratchet.has_request() || ratchet.has_receiving_chain(&message))
         {
             let pair_key = self.parties[side].secret.derive_incoming_key(&self.parties[1 - side].contact);
-            self.check_invariant(
-                Invariant::PromptRequest,
-                old_ratchet.decrypt_message(&message, &pair_key).is_some(),
-            );
+            self.check_invariant(Invariant::PromptRequest, old_ratchet.decrypt_message(&message, &pair_key).is_some());
         }
         Ok(())
     }
