@@ -65,3 +65,8 @@ A server used 15 to 27 s of CPU per round, and its machine's tunnel about 10 s m
 | A late round's backlog enlarges the next shuffle. | None |
 
 Letting the leader name the batch's size was dropped on paper: a Byzantine one could choose many small preparations, which mix less.
+
+## Large: the largest size that passes
+
+The question that remains is whether 1,000 servers hold 60 s rounds, an outage and a complete drain with 20,000 clients, whose scan takes about a fifth of the time.
+One machine lacks both the processors and the lossy links. The run has one core per server, which is what the remaining budget allows.
