@@ -11,8 +11,9 @@ const ELEMENT_BYTES: usize = 4;
 /// The message kind of a manifest.
 const MANIFEST_KIND: u8 = 2;
 
-/// The attempt, the message kind, the leader, the participants, the light servers, the mode, and each epoch's selection.
-type ManifestPrefix = ((u64, Round, u8), u8, ServerId, ServerSet, ServerSet, bool, BTreeMap<u64, Selection>);
+/// The attempt, the message kind, the leader, the participants, the light servers, the dealers' delays, the mode, and each
+/// epoch's selection.
+type ManifestPrefix = ((u64, Round, u8), u8, ServerId, ServerSet, ServerSet, Vec<i8>, bool, BTreeMap<u64, Selection>);
 /// The submissions, the holders, the dealers and their nonce digest.
 type Selection = (SubmissionSet, ServerSet, ServerSet, Digest);
 
@@ -39,7 +40,7 @@ fn flip_bits(bytes: &mut [u8]) {
 /// Replaces each epoch's submissions if `payload` is a shuffle's manifest.
 fn replace_submissions(payload: &mut Vec<u8>, replace: impl Fn(&SubmissionSet) -> SubmissionSet) {
     if let Ok((mut prefix @ (_, MANIFEST_KIND, ..), rest)) = postcard::take_from_bytes::<ManifestPrefix>(payload) {
-        prefix.6.values_mut().for_each(|(submissions, ..)| *submissions = replace(submissions));
+        prefix.7.values_mut().for_each(|(submissions, ..)| *submissions = replace(submissions));
         *payload = [&encode(&prefix), rest].concat();
     }
 }
