@@ -1,6 +1,6 @@
 # 500 servers and 5,000 clients on one machine
 
-The third attempt passed the checker. [performance.md](../docs/performance.md#on-one-machine) has its commands and figures.
+The third attempt passed the checker. [performance.md](#summary-and-commands) has its commands and figures.
 
 **Attempt at a8492d7.** 32 cores and 125 GB, a tmpfs, rounds of 100 s and `--prefill-days 0.02`. The workload was
 `--rounds 14 --seed 1 --kill-fraction 0.2 --fault-round 2`, with a restart of the 100 killed servers in round 10.
@@ -34,3 +34,22 @@ fetch, so those repeated a half.
 
 In a simulation of 60 servers with processors and links of their own, 12 returned after 8 rounds. The next commit took 3.2 s instead of 2.7 s, and the
 polls of every round were answered. Their crash had cost more, with a commit of 4.0 s.
+
+## Summary and commands
+
+Commit 395c817 **passes the checker** with 500 server processes and 5,000 clients on loopback. The run needs 32 cores,
+about 100 GB of memory including a tmpfs, and 52 minutes. Rounds last 90 s, the dropbox starts with 6,005 rows, and 100 servers are down for 8 rounds.
+
+| measure | measured |
+|---|---|
+| Messages read | 3,124 of 3,124 |
+| Rounds from saved to delivered, at most | 1 |
+| Rounds from queued to read, median and p99 | 3 and 4 for single cells, 3 and 13 for all messages |
+| Deadline to commit, with 20% down | 12 to 14 s |
+| The same in the two rounds after their return. Nobody read in the first. | 35 and 43 s |
+
+```sh
+qpost-lab workload --servers 500 --clients 5000 --rounds 14 --seed 1 --kill-fraction 0.2 --fault-round 2 --output W
+# Add a `server_restart` event for each killed server, in round 10 with offset 0.5 and its disk kept
+MALLOC_ARENA_MAX=2 qpost-lab run --workload W --dir D --round-seconds 90 --prefill-days 0.01 --max-drain-rounds 80
+```
