@@ -34,6 +34,16 @@ fn long_stall_with_queued_mail_keeps_every_promise() {
     assert_promises(Scenario::LongStall, 0..3);
 }
 
+/// H311
+#[test]
+#[should_panic(expected = "has no traffic entry in round 19")]
+fn client_that_comes_online_at_the_start_of_a_round_sends_in_that_round() {
+    let options = SimulationOptions { scenario: Some(Scenario::ClockSteps), ..SimulationOptions::default() };
+    let results =
+        simulate_seeds(700_136..700_137, None, &options, |_, _, record| Ok(check_history(&record?.assemble_history())));
+    results.into_iter().for_each(|(seed, verdict)| assert_all_read(seed, &verdict.unwrap()));
+}
+
 #[test]
 fn withdrawals_in_transit_keep_every_promise() {
     for (seed, verdict) in simulate_scenario(Scenario::Withdrawals, 0..3) {
