@@ -61,7 +61,10 @@ Fourteen rules of backups and sessions had only a directed test, and two of file
 | *Probes*, in which copies of both clients play a thief, a trial run or a second answer from the run's state | Six |
 
 No rule was redundant. 1,000 random seeds each did not find `StateFirstUseOfKey`, `StateFirstUseOfPrekey` or `RenewPrekey`, so those depend on probes.
-The first `PromptRequest` raised a false alarm in seed 100013, whose cell decrypted in its displaced session.
+No removed rule violates `PrekeyIsAnsweredOnce`, so nothing shows that it can fail.
+
+Of the seeds 100000..100600 with frequent restores, 100013 violates `PromptRequest`. That is a false alarm: its cell decrypts in the displaced session, which the
+check ignores. Asking whether the ratchet from before the fetch decrypts the cell corrects it. That accepts more runs, so it is not applied.
 
 ## Costs
 

@@ -405,8 +405,7 @@ impl<'a> Simulation<'a> {
         }
         log.pending_rows
             .retain(|&row| !network.rows[row].is_lost && round < network.rows[row].commit_round + retention_rounds);
-        let load_ratchet = || records.load_ratchet(self.get_peer_id(side));
-        let (mut rows, restored_ratchet) = (Vec::new(), records.has_backup_secret()?.then(load_ratchet).transpose()?);
+        let (mut rows, had_secret) = (Vec::new(), records.has_backup_secret()?);
         for _ in 0..rng.random_range(0..=3) {
             let log = &mut self.logs[side];
             let Some(&row) = log.pending_rows.iter().choose(rng) else { break };
@@ -437,7 +436,7 @@ impl<'a> Simulation<'a> {
             Watermark { round, retention_rounds, lowest_pending_row: lowest_row, lowest_scheduled_row: lowest_row };
         records.decrypt_cells(&self.parties[side].secret, watermark)?;
         self.check_decryption(records, side)?;
-        self.check_request(records, side, &rows, restored_ratchet)?;
+        self.check_request(records, side, &rows, had_secret)?;
         records.expire_backup_secret(watermark)?;
         self.check_backup_secret(records, side)?;
         records.read_messages(&self.parties[side].secret, watermark, |_| Ok(false))?;
