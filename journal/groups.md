@@ -45,6 +45,15 @@ read its texts. A member that the owner had blocked was never told. The 65th epo
 A client declines without an answer, so `group add` cannot tell it from one whose answer is late. Starting a new membership for each such client made
 5 of 400 seeds fail, mostly by lost texts. The command therefore only says how to invite it again.
 
+## Revocations and absences on real processes
+
+With 10 servers and rounds of 2 s, one run each passed for a file whose recipient or sender is revoked, and for a group whose member or owner is, also while the
+owner is absent.
+
+A member was absent for 2,896 rounds of 0.5 s, in which 20 announcements and 20 texts were sent. On a saturated machine most fetches got no reply, also those of
+an online member. The absent one had fetched 10 announcements about 2,600 rounds after its return, and had shown none when the run was stopped. The online one
+had all 20. That neither shows a loss nor a catch-up, and must be repeated on an idle machine.
+
 ## Second readings
 
 A gateway can alter a page unnoticed, which would hide a text silently. Reading every page twice in full doubles the polls, and by calculation

@@ -17,7 +17,7 @@ A new client has no preselected connection, because either default is wrong for 
 | difference | decision |
 |---|---|
 | A file's lock blocks other handles' reads, and commands read `api.json` only while it is locked. | qpost locks one byte beyond any content. Wine does not enforce such locks, so this follows from Microsoft's documentation alone. |
-| `MoveFileEx` cannot replace an open file. | The standard library's `rename` can, on NTFS since Windows 10. Wine 8 cannot, so a passphrase change fails there. |
+| `MoveFileEx` cannot replace an open file. | The standard library's `rename` can, on NTFS since Windows 10. Wine 8 cannot, so a passphrase change failed there. It now keeps the old file by a hard link instead of a handle. That code has a test on Linux, but has not been run under Wine. |
 | `File::unlock` failed under Wine with a lock violation. | The command closes the file instead. |
 | `SO_REUSEADDR` lets a second process listen on a port. | It is off. |
 | Wine's creation times change. | Each start there counts as a plain copy. NTFS keeps them. |
