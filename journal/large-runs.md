@@ -66,7 +66,29 @@ A server used 15 to 27 s of CPU per round, and its machine's tunnel about 10 s m
 
 Letting the leader name the batch's size was dropped on paper: a Byzantine one could choose many small preparations, which mix less.
 
-## Large: the largest size that passes
+## Large: 20,000 clients
 
 The question that remains is whether 1,000 servers hold 60 s rounds, an outage and a complete drain with 20,000 clients, whose scan takes about a fifth of the time.
 One machine lacks both the processors and the lossy links. The run has one core per server, which is what the remaining budget allows.
+
+**It holds while all servers run, but reading did not resume after the outage.** Commit bafd138c ran on 200 machines with five servers each and 16 client machines, with 50 Mbit/s, 100 ms, 1% loss
+and an MTU of 9,000. A fifth of the servers were killed during the shuffle of round 4. The run was stopped in the drain, with 5,569 of 8,449 messages read at the last fetch of its records, and has no checker verdict.
+Figures are for the median server.
+
+| round | servers | deadline to commit | fetches answered | deadline to answered polls | MB per round | CPU s per round | memory |
+|---|---|---|---|---|---|---|---|
+| Two of warm-up, and 0 | 999 to 1,000 | 17 to 20 s | 19,846 to 20,000 of 20,000 | 38 to 49 s | 69 to 82 | 9 to 16 | 331 MB |
+| 1 and 2 | 997 to 1,000 | 18 s | About 10,000, every second client | 37 to 38 s | 47 to 52 | 10 to 16 | 331 MB |
+| 3 | 998 | 19 s | 7,974 | 41 s | 49 | 10 | 331 MB |
+| 4 | 799, at the second attempt | 26 s | 9,088, and 2,676 deferred | 92 s | 59 | 15 | 331 MB |
+| 5 | 799 | 28 s | 13,671, and 10,301 deferred | 76 s | 114 | 27 | 365 MB |
+| 6 to 9 | 799 to 800 | 18 to 34 s | 2,420 in round 8, and none in the others | 111 s | 74 to 151 | 22 to 37 | 695 MB |
+| 10, with 4,817 clients | 800 | 17 s | None yet | | 195 | 16 | 779 MB |
+
+Round 3 lacks a fifth of its answers, probably because their gateways were killed before the clients had collected them.
+
+Every round committed, but the polls fell behind. On one server, the selectors took 4 s before the outage and 12 to 35 s after it, and the scan grew from 9 s to 44 and 52 s. Polls that
+late still run when the next ones start, which then found 138 of the 602 servers that they need. Servers' machines were up to 86% busy, and a host took up to 62% of one's processor time.
+
+The growth is not isolated. The likely causes are that clients without an answer poll in every round, that a scan with fewer key holders costs more per fetch, and that missed answers widen the windows.
+All three persist while polls fail. Nothing bounds the fetches of a round by the time that the previous scan took, which is the first thing to try.
