@@ -47,3 +47,4 @@ A model settled these.
 | `set-parameters` inherits the `--min-threshold` of an unused restart. | By the code, later invitations carry that bound too. The directory cannot know that the order stays unused, and a higher bound would strand them if it is used. t does not fall, and clients still require 20%. |
 | A client whose join was discarded took 50 rounds to join again. | Not reproduced. `client_of_a_discarded_block_joins_again_after_its_invitation_has_expired` allows it 13. |
 | `submit` failed with `has expired` during a stall. | Intended, and reported as a failure: the members of an expired certificate cannot confirm an order. |
+- With rounds of 0.5 s on a saturated machine, a member that was absent for 2,896 rounds never showed its 20 announcements (one run, in which most fetches got no reply).
