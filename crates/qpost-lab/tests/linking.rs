@@ -77,7 +77,7 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     assert!(report["group_read_counts"][1].as_u64() > Some(0), "{report:#}");
     let expected_differences = [
         // The committee coin decides whether the coalition gets the first differing request, or an honest server passes it on.
-        ("polls_by_mail", "request.value.Fetch.upload"),
+        ("polls_by_mail", "poll forward"),
         ("dropped_dummies", "relay"),
         ("content_retries", "poll forward"),
         ("no_shuffle", "positions follow from their slots"),

@@ -79,7 +79,15 @@ pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl
         let cell = cell.unwrap_or_else(|| panic!("{entry:?} has no published cell"));
         // The ratchet decrypts a sender's cells in order, including its receipts and resends.
         let sender_cells = trace.cells.iter().filter(|cell| (cell.from, cell.to) == (from, to) && cell.round <= round);
-        let deadline = sender_cells.map(|cell| compute_deadline(trace, cell, &get_fault)).fold(0, u64::max);
+        let deadline = sender_cells.clone().map(|cell| compute_deadline(trace, cell, &get_fault)).fold(0, u64::max);
+        // Without a fault, a message waits only for earlier messages, and not for their resends or for receipts.
+        let is_message = |cell: &&TracedCell| {
+            history.entries.iter().any(|entry| {
+                matches!(*entry, Entry::Queued { round, from, to, .. } if (round, from, to) == (cell.round, cell.from, cell.to))
+            })
+        };
+        let exact_round =
+            sender_cells.filter(is_message).map(|cell| compute_deadline(trace, cell, &get_fault)).fold(0, u64::max);
         let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
         let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
         // Without a fault the model is exact, so a second part costs only the cells that need it.
@@ -89,8 +97,8 @@ pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl
                 affects_mailbox || affects_polls
             });
         assert!(
-            read_round.is_some_and(|round| round == deadline || (round < deadline && has_fault)),
-            "{cell:?}: read_round is {read_round:?}, expected {deadline}, with the cells {:?} and the fetches {:?}",
+            read_round.is_some_and(|round| if has_fault { round <= deadline } else { round == exact_round }),
+            "{cell:?}: read_round is {read_round:?}, expected {exact_round}, or after a fault at most {deadline}, with the cells {:?} and the fetches {:?}",
             Vec::from_iter(trace.cells.iter().filter(|cell| cell.to == to)),
             Vec::from_iter(trace.fetches.iter().filter(|fetch| fetch.client == to))
         );
