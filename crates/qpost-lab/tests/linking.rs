@@ -79,7 +79,7 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
         // The committee coin decides whether the coalition gets the first differing request, or an honest server passes it on.
         ("polls_by_mail", "poll forward"),
         ("dropped_dummies", "relay"),
-        ("content_retries", "poll forward"),
+        ("content_retries", "request.value.Fetch.upload"),
         ("no_shuffle", "positions follow from their slots"),
         ("pair_tag", "tags occur in several entries"),
         ("early_entries", "tags are opened before their commit"),
