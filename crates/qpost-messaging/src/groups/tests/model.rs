@@ -484,7 +484,7 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::RejectRemovedWriter, Invariant::RemovedWriterIsSilent, 7),
         (Rule::RepeatAtEpochChange, Invariant::NoFalseGap, 103),
         (Rule::OmitGapOfNewcomer, Invariant::NoFalseGap, 18),
-        (Rule::LowerFloorAfterRollback, Invariant::Order, 116),
+        (Rule::LowerFloorAfterRollback, Invariant::Order, 640),
     ];
     let is_undetected = |&(rule, invariant, known_seed): &(Rule, Invariant, u64)| {
         let is_detected = |&seed: &u64| list_violations(seed, Some(rule)).contains(&invariant);
