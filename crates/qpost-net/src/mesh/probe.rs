@@ -90,8 +90,9 @@ pub(super) async fn run_probes(shared: Arc<Shared>) {
             next_full_probe_time = Instant::now() + Timeouts::from_round_duration(shared.get_idle_timeout()).step;
             send_pings(&shared, &connected, &mut pending);
         }
-        // The cause is then probably this server's own link or processor, so the timeouts start again.
-        if 2 * (pending.len() + probes.get_unresponsive_peers().len()) >= connected.len() {
+        let is_overloaded = shared.relaying.lock().overload.is_overloaded();
+        // The cause is then probably a full link or this server's own processor, so the timeouts start again.
+        if is_overloaded || 2 * (pending.len() + probes.get_unresponsive_peers().len()) >= connected.len() {
             pending.values_mut().for_each(|ping| ping.check_count = ping.check_count.min(LATE_CHECKS));
         }
         let timed_out = Vec::from_iter(pending.extract_if(.., |_, ping| ping.check_count >= TIMEOUT_CHECKS));
