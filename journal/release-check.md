@@ -2,7 +2,14 @@
 
 Models that wrote none of the code made this check. It is no audit.
 
-RUNS
+| check | build | result |
+|---|---|---|
+| Earlier finders' scripts on real processes | bafd138c | 85 of 88 pass. Two fail by design, and have successors: the turnover without a rendezvous name, and a burst beyond the polls. The download of a large snapshot failed at a load of about 300, and passed with priority on the processors. |
+| New seeds of all scenarios | Near 1d130e6d | 209 ran, instead of the planned 2,000. Two fail (H311). |
+| New seeds of the message model | Near b1e9b209 | 800 pass. |
+| View test | Near the release | No difference, and all 15 controls are detected. |
+TESTERS
+Most ignored tests were not run. From the addition of the dealers' delays until 16cec58c, the lab could not parse a manifest, so its Byzantine leaders altered none. A test showed that.
 
 The rest of this file is a review of the protocol code that changed since e2af560 against the invariants. The reviewer only read, and ran no test.
 
@@ -40,7 +47,7 @@ The rest of this file is a review of the protocol code that changed since e2af56
 - qpost-server: ledger/{checkpoint/*, directory, epochs, members, slots, transactions}, pipelines/prepare/mod, statements/{offers, set}
 - qpost-admin: restart/{plan, selection, survey}, organizer/restart
 
-The later commits up to the release were read as diffs.
+Of the later commits, the protocol code and the changes to existing tests were read as diffs, some only after a peer had approved them and they had landed.
 
 ## Not read
 
