@@ -5,10 +5,11 @@ Models that wrote none of the code made this check. It is no audit.
 | check | build | result |
 |---|---|---|
 | Earlier finders' scripts on real processes | bafd138c | 85 of 88 pass. Two fail by design, and have successors: the turnover without a rendezvous name, and a burst beyond the polls. The download of a large snapshot failed at a load of about 300, and passed with priority on the processors. |
-| New seeds of all scenarios | Near 1d130e6d | 209 ran, instead of the planned 2,000. Two fail (H311). |
+| New seeds of all scenarios | Several before the release | 655 ran, instead of the planned 2,000. Three fail (H311). Only 44 ran on nearly final code. |
 | New seeds of the message model | Near b1e9b209 | 800 pass. |
 | View test | Near the release | No difference, and all 15 controls are detected. |
-TESTERS
+| Recorded mail under faults, on real processes | e3cc622f, and one near dc73d3d5 | None of 2,855 texts, 135 files, 329 texts to groups and 60 announcements was lost, repeated or reordered. Checks of timing failed on the saturated machine. A separate case found W305. |
+
 Most ignored tests were not run. From the addition of the dealers' delays until 16cec58c, the lab could not parse a manifest, so its Byzantine leaders altered none. A test showed that.
 
 The rest of this file is a review of the protocol code that changed since e2af560 against the invariants. The reviewer only read, and ran no test.

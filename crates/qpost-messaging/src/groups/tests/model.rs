@@ -450,6 +450,13 @@ fn client_that_reads_its_removal_before_its_invitation_writes_nothing() {
     assert_eq!(list_violations_with_deletions(167, None, DELETION_RATE), BTreeSet::new());
 }
 
+/// S313
+#[test]
+#[should_panic(expected = "Secrecy")]
+fn excluded_client_has_no_later_key_after_three_rollbacks() {
+    assert_eq!(list_violations(1345, None), BTreeSet::new());
+}
+
 fn check_seeds(default_range: &str, deletion_rate: f64) {
     let range = std::env::var("GROUP_MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("GROUP_MODEL_SEEDS has the form START..END");
