@@ -7,6 +7,8 @@ Models that wrote none of the code made this check. It is no audit.
 | Earlier finders' scripts on real processes | bafd138c | 85 of 88 pass. Two fail by design, and have successors: the turnover without a rendezvous name, and a burst beyond the polls. The download of a large snapshot failed at a load of about 300, and passed with priority on the processors. |
 | New seeds of all scenarios | Several before the release | 655 ran, instead of the planned 2,000. Three fail (H311). Only 44 ran on nearly final code. |
 | New seeds of the message model | Near b1e9b209 | 800 pass. |
+| Upgrades on real processes | bafd138c | Healthy and stalled networks of 0.1.0 and 0.3.0 keep read, delivered, saved and queued mail. 0.2.0 ran only as its stored networks, in the simulation. Servers panic on the ledger of an unreleased commit, 156 before that release. |
+| Installation from a git URL, and the demo | 883b4348 | Both pass. |
 | View test | Near the release | No difference, and all 15 controls are detected. |
 | Recorded mail under faults, on real processes | e3cc622f, and one near dc73d3d5 | None of 2,855 texts, 135 files, 329 texts to groups and 60 announcements was lost, repeated or reordered. Checks of timing failed on the saturated machine. A separate case found W305. |
 

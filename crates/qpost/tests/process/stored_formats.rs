@@ -31,7 +31,9 @@ fn assert_stored_client(release: &str) {
     let inbox = query_client("inbox");
     assert_eq!(list_strings(&inbox, "from"), ["client0"]);
     assert_eq!(list_strings(&inbox, "text"), [format!("Stored by release {release}: ✓")]);
-    assert_eq!(list_strings(&query_client("outbox"), "state"), ["delivered", "queued"]);
+    // The client of 0.4.0 ran until it had a receipt.
+    let first_state = if release == "0.4.0" { "read" } else { "delivered" };
+    assert_eq!(list_strings(&query_client("outbox"), "state"), [first_state, "queued"]);
 }
 
 #[test]
@@ -64,7 +66,11 @@ fn assert_stored_server(release: &str) {
     assert_eq!(status["last_committed_round"], 3);
     assert_eq!(status["is_key_holder"], true);
     // The checkpoint cuts the 4 rows of 16 cells of 0.1.0 into rows of 12.
-    let row_count = if release == "0.1.0" { 6 } else { 4 };
+    let row_count = match release {
+        "0.1.0" => 6,
+        "0.4.0" => 8,
+        _ => 4,
+    };
     assert_eq!((&status["retained_row_count"], &status["missing_row_count"]), (&row_count.into(), &0.into()));
 }
 
