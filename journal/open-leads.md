@@ -48,3 +48,5 @@ A model settled these.
 | A client whose join was discarded took 50 rounds to join again. | Not reproduced. `client_of_a_discarded_block_joins_again_after_its_invitation_has_expired` allows it 13. |
 | `submit` failed with `has expired` during a stall. | Intended, and reported as a failure: the members of an expired certificate cannot confirm an order. |
 - With rounds of 0.5 s on a saturated machine, a member that was absent for 2,896 rounds never showed its 20 announcements (one run, in which most fetches got no reply).
+- With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
+- On a saturated machine, two members had not read a group's text 30 rounds after its delivery. Its writer was removed meanwhile, which the checker exempts (one run; five directed ones passed).

@@ -10,7 +10,8 @@ Models that wrote none of the code made this check. It is no audit.
 | Upgrades on real processes | bafd138c | Healthy and stalled networks of 0.1.0 and 0.3.0 keep read, delivered, saved and queued mail. 0.2.0 ran only as its stored networks, in the simulation. Servers panic on the ledger of an unreleased commit, 156 before that release. |
 | Installation from a git URL, and the demo | 883b4348 | Both pass. |
 | View test | Near the release | No difference, and all 15 controls are detected. |
-| Recorded mail under faults, on real processes | e3cc622f, and one near dc73d3d5 | None of 2,855 texts, 135 files, 329 texts to groups and 60 announcements was lost, repeated or reordered. Checks of timing failed on the saturated machine. A separate case found W305. |
+| Recorded mail under faults and Byzantine servers, on real processes | bafd138c | In a short run of four networks, 864 texts, 35 files, 75 texts to groups and 10 announcements were read once and in order. The lab reported two late reads. |
+| Longer runs of the same | e3cc622f, and one near dc73d3d5 | None of 2,855 texts, 135 files, 329 texts to groups and 60 announcements was repeated or reordered. On the saturated machine, three runs failed checks of timing, and two ended with unread mail. A separate case found W305. |
 
 Most ignored tests were not run. From the addition of the dealers' delays until 16cec58c, the lab could not parse a manifest, so its Byzantine leaders altered none. A test showed that.
 
