@@ -35,6 +35,7 @@ pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
 pub use files::{FileStatus, NewFile, check_file_length};
 pub use groups::{ANNOUNCEMENTS_ID, GroupCard, GroupError, GroupMember, GroupSummary, MemberChanges, is_group_id};
+pub use groups::{GroupPurpose, select_group};
 pub use mail::{Draft, ExpectedDraft, Recipients, check_text_length};
 pub use qpost_keystore::{
     IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,

@@ -5,13 +5,15 @@ use std::io;
 use axum::extract::{Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use qpost_client::{ANNOUNCEMENTS_ID, Client, GroupCard, GroupSummary, MemberChanges, check_text_length};
+use qpost_client::{
+    ANNOUNCEMENTS_ID, Client, ClientError, GroupCard, GroupPurpose, GroupSummary, MemberChanges, check_text_length,
+    select_group,
+};
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::LocalClient;
-use crate::access::encode_parameter;
 use crate::command::{Command, Output, SendResponse, encode_json, execute_command};
 use crate::error::Result;
 
@@ -33,7 +35,6 @@ pub enum GroupAction {
 pub enum GroupCommand {
     ListGroups,
     GetGroup(ClientId),
-    ResolveGroup(NameQuery),
     CreateGroup(CreateRequest),
     ChangeMembers(ClientId, MemberChanges),
     ApplyAction(ClientId, GroupAction),
@@ -42,7 +43,7 @@ pub enum GroupCommand {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct NameQuery {
+struct NameQuery {
     name: String,
     #[serde(default)]
     prefers_invitation: bool,
@@ -80,7 +81,6 @@ impl GroupCommand {
                 return encode_json(SendResponse::from_ids(client.forward_message(index, to_id, is_anonymous).await?));
             }
             Self::GetGroup(id) => client.get_group(id).await,
-            Self::ResolveGroup(query) => client.resolve_group(&query.name, query.prefers_invitation).await,
             Self::CreateGroup(CreateRequest { name, add, add_read_only }) => {
                 client.create_group(&name, MemberChanges { add, add_read_only, remove: Vec::new() }).await
             }
@@ -113,7 +113,8 @@ async fn create_group(State(client): State<Client>, Json(request): Json<CreateRe
 }
 
 async fn resolve_group(State(client): State<Client>, Query(query): Query<NameQuery>) -> Result<Output> {
-    GroupCommand::ResolveGroup(query).execute_on(&client).await
+    let purpose = if query.prefers_invitation { GroupPurpose::Accept } else { GroupPurpose::Any };
+    encode_json(client.resolve_group(&query.name, purpose).await?)
 }
 
 async fn get_group(State(client): State<Client>, Path(id): Path<ClientId>) -> Result<Output> {
@@ -162,11 +163,9 @@ impl LocalClient {
         self.call(&format!("groups/{}", id.0), None, Command::Group(GroupCommand::GetGroup(id)))
     }
 
-    /// See [`Client::resolve_group`].
-    pub fn resolve_group(&self, name: &str, prefers_invitation: bool) -> Result<GroupCard> {
-        let route = format!("groups/by-name?name={}&prefers_invitation={prefers_invitation}", encode_parameter(name));
-        let query = NameQuery { name: name.to_owned(), prefers_invitation };
-        self.call(&route, None, Command::Group(GroupCommand::ResolveGroup(query)))
+    /// See [`select_group`].
+    pub fn resolve_group(&self, name: &str, purpose: GroupPurpose) -> Result<GroupSummary> {
+        Ok(select_group(&self.list_groups()?, name, purpose).map_err(ClientError::from)?)
     }
 
     /// See [`Client::create_group`].

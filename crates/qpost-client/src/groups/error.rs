@@ -13,7 +13,7 @@ pub enum GroupError {
     UnknownId(ClientId),
     #[error("there is no group named {0:?}; `qpost group list` shows the groups and invitations")]
     UnknownName(String),
-    #[error("several groups are named {name:?}: use one of {alternatives:?}")]
+    #[error("several groups are named {name:?}: instead of that name, use {}", .alternatives.join(" or "))]
     AmbiguousName { name: String, alternatives: Vec<String> },
     #[error(
         "a group's name must have 1 to {MAX_GROUP_NAME_BYTES} bytes and no control character, and must not be \"Announcements\""

@@ -4,10 +4,10 @@
 mod card;
 mod error;
 mod forwarding;
+mod selection;
 
 use qpost_messaging::groups::{
     ANNOUNCEMENTS_NAME, Change, ChangeError, Group, MAX_GROUP_NAME_BYTES, MAX_MEMBERS, MAX_WRITERS, Membership,
-    Obstacle,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::{Contact, compute_name_key};
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::card::{GroupCard, GroupMember, GroupSummary};
 pub use self::error::GroupError;
+pub use self::selection::{GroupPurpose, select_group};
 use crate::contacts::Contacts;
 use crate::error::{ClientError, ErrorKind, Result};
 use crate::store::Transaction;
@@ -116,37 +117,6 @@ fn request_changes(
     })
 }
 
-/// Returns the one of `groups` that `name` or `NAME@OWNER` denotes. Groups that the user has joined precede the others, unless
-/// `prefers_invitation`.
-fn select_group(
-    mut groups: Vec<GroupSummary>,
-    name: &str,
-    prefers_invitation: bool,
-) -> Result<GroupSummary, GroupError> {
-    let qualify_name = |group: &GroupSummary| format!("{}@{}", group.name, group.owner.as_deref().unwrap_or_default());
-    let get_rank = |group: &GroupSummary| match group.membership {
-        _ if group.obstacle == Some(Obstacle::OwnerUnreachable) => 3,
-        Membership::Invited if prefers_invitation => 0,
-        Membership::Joined => 1,
-        Membership::Invited => 2,
-        Membership::Removed | Membership::Left => 4,
-    };
-    let key = compute_name_key(name);
-    groups.retain(|group| {
-        [&group.name, &qualify_name(group), &group.id.to_string()].iter().any(|other| compute_name_key(other) == key)
-    });
-    let best_rank = groups.iter().map(get_rank).min();
-    groups.retain(|group| Some(get_rank(group)) == best_rank);
-    if groups.len() > 1 && best_rank < Some(4) {
-        let mut alternatives = Vec::from_iter(groups.iter().map(qualify_name));
-        if (1..alternatives.len()).any(|index| alternatives[..index].contains(&alternatives[index])) {
-            alternatives = groups.iter().map(|group| group.id.to_string()).collect();
-        }
-        return Err(GroupError::AmbiguousName { name: name.to_owned(), alternatives });
-    }
-    groups.pop().ok_or_else(|| GroupError::UnknownName(name.to_owned()))
-}
-
 impl Client {
     /// Returns the announcements, the groups and the invitations. It omits the invitations of blocked contacts, and the
     /// groups that the user has left, unless they have a message.
@@ -181,10 +151,9 @@ impl Client {
         .await
     }
 
-    /// Returns the group that has `name`, `NAME@OWNER` or that identifier. A joined group precedes an invitation with its
-    /// name, unless `prefers_invitation`.
-    pub async fn resolve_group(&self, name: &str, prefers_invitation: bool) -> Result<GroupCard> {
-        self.get_group(select_group(self.list_groups().await?, name, prefers_invitation)?.id).await
+    /// Returns the group that `name` denotes for `purpose`. See [`select_group`].
+    pub async fn resolve_group(&self, name: &str, purpose: GroupPurpose) -> Result<GroupCard> {
+        self.get_group(select_group(&self.list_groups().await?, name, purpose)?.id).await
     }
 
     /// Creates a group that this client owns. Its invitations leave once the client runs, in one cell for each member.

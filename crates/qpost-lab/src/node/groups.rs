@@ -61,7 +61,7 @@ impl GroupNode {
         let mut add = Vec::from_iter(names.skip(1));
         let add_read_only = add.split_off(add.len().min(MAX_GROUP_WRITERS));
         let mut changes = MemberChanges { add, add_read_only, remove: Vec::new() };
-        match client.resolve_group(&name, false).await {
+        match client.resolve_group(&name, qpost_client::GroupPurpose::Manage).await {
             Ok(card) => {
                 let removed = card.members.into_iter().filter(|member| !members.contains(&(member.id.0 as usize)));
                 changes.remove.extend(removed.map(|member| member.name));

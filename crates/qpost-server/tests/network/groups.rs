@@ -54,7 +54,9 @@ impl Cluster {
     }
 
     fn find_group(&mut self, index: usize) -> Option<GroupCard> {
-        self.call_client(index, |client| async move { client.resolve_group(GROUP_NAME, true).await.ok() })
+        self.call_client(index, |client| async move {
+            client.resolve_group(GROUP_NAME, qpost_client::GroupPurpose::Accept).await.ok()
+        })
     }
 
     #[track_caller]

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use crate::localnet::NetworkDirectory;
-use crate::support::{assert_failure, list_strings, lock_network, query_json, run_qpost};
+use crate::support::{assert_failure, list_strings, lock_network, query_json, run_qpost, wait_until};
 
 fn wait_for_texts(root: &Path, client: usize, count: usize) -> Vec<String> {
     let inbox = query_json(root, &format!("inbox --dir net/clients/client{client} --wait-count {count} --timeout 90"));
@@ -64,4 +64,40 @@ fn desk_gets_texts_forwarded_mail_and_announcements_and_a_removed_member_only_th
     run_qpost(root, &format!("delete {member} --group desk"));
     assert_eq!(list_strings(&query_json(root, &format!("inbox {member}")), "text"), ["closing"]);
     assert!(run_qpost(root, &format!("group leave {member} desk")).contains("you have left"));
+}
+
+#[test]
+fn name_of_several_groups_is_refused_by_each_command_that_applies_to_more_than_one() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let root = directory.0.path();
+    let [owner, stranger] = [0, 1].map(|index| format!("--dir net/clients/client{index}"));
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 3 --round-seconds 1");
+    run_qpost(root, &format!("group create {owner} desk client2"));
+    run_qpost(root, &format!("group create {stranger} desk client0 --wait --timeout 60"));
+    wait_until("the invitation arrives", || run_qpost(root, &format!("group list {owner}")).contains("INVITATION"));
+    assert_failure(root, &format!("group leave {owner} desk"), "\"desk@client1\" (an invitation)");
+    run_qpost(root, &format!("group accept {owner} desk@client1 --timeout 60"));
+    run_qpost(root, "localnet down --dir net");
+    for command in ["group leave", "group show", "delete --group", "disappear --group", "send text --group"] {
+        assert_failure(
+            root,
+            &format!("{command} desk {owner}"),
+            "\"desk@client0\" (owned by you) or \"desk@client1\" (joined)",
+        );
+    }
+    assert!(run_qpost(root, &format!("group add {owner} desk client1")).contains("owned by you"));
+    assert!(run_qpost(root, &format!("group leave {owner} desk@client1")).contains("you have left"));
+    assert_failure(root, &format!("group accept {owner} desk --timeout 0.1"), "no invitation");
+
+    // Both groups now have the same owner, so only their identifiers differ.
+    run_qpost(root, &format!("send {owner} --group desk first"));
+    let closed_id = query_json(root, &format!("group leave {owner} desk"))["id"].to_string();
+    run_qpost(root, &format!("group create {owner} desk client2"));
+    assert_failure(
+        root,
+        &format!("delete {owner} --group desk"),
+        &format!("{closed_id} (\"desk@client0\", closed by you)"),
+    );
+    run_qpost(root, &format!("delete {owner} --group {closed_id}"));
+    assert!(!run_qpost(root, &format!("outbox {owner}")).contains("first"));
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use qpost_client::{MessageReference, MessageTimer, describe_seconds};
+use qpost_client::{GroupPurpose, MessageReference, MessageTimer, describe_seconds};
 use qpost_daemon::LocalClient;
 use qpost_protocol::ClientId;
 
@@ -56,10 +56,10 @@ pub struct DisappearArgs {
     lifetime: Option<OptionalSeconds>,
 }
 
-/// Returns the identifier and the printable name of a contact or a group.
-fn resolve_peer(client: &LocalClient, name: &str, is_group: bool) -> Result<(ClientId, String)> {
-    Ok(if is_group {
-        let group = client.resolve_group(name, false)?.summary;
+/// Returns the identifier and the printable name of a contact, or of a group if there is a `group_purpose`.
+fn resolve_peer(client: &LocalClient, name: &str, group_purpose: Option<GroupPurpose>) -> Result<(ClientId, String)> {
+    Ok(if let Some(purpose) = group_purpose {
+        let group = client.resolve_group(name, purpose)?;
         (group.id, format!("the group {:?}", group.name))
     } else {
         let card = client.resolve_contact(name)?;
@@ -71,7 +71,7 @@ fn resolve_peer(client: &LocalClient, name: &str, is_group: bool) -> Result<(Cli
 pub fn run_delete(DeleteArgs { directory, target }: DeleteArgs) -> Result<()> {
     let client = open_client(&directory);
     if let Some(name) = target.conversation.as_ref().or(target.group.as_ref()) {
-        let (id, name) = resolve_peer(&client, name, target.group.is_some())?;
+        let (id, name) = resolve_peer(&client, name, target.group.is_some().then_some(GroupPurpose::Any))?;
         client.delete_conversation(id)?;
         return print_line(format!("Deleted the conversation with {name} from this device."));
     }
@@ -85,7 +85,7 @@ pub fn run_delete(DeleteArgs { directory, target }: DeleteArgs) -> Result<()> {
 /// Shows or sets the time after which the new messages of a conversation disappear.
 pub fn run_disappear(DisappearArgs { directory, is_group, name, lifetime }: DisappearArgs) -> Result<()> {
     let client = open_client(&directory);
-    let (id, name) = resolve_peer(&client, &name, is_group)?;
+    let (id, name) = resolve_peer(&client, &name, is_group.then_some(GroupPurpose::Write))?;
     if let Some(OptionalSeconds(seconds)) = lifetime {
         print_line(format!("Queued message {}, which tells {name}.", client.set_lifetime_seconds(id, seconds)?))?;
     }

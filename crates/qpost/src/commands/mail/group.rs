@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use qpost_client::{GroupCard, GroupMember, GroupSummary, MemberChanges, Membership, Obstacle, compute_name_key};
+use qpost_client::{
+    GroupCard, GroupError, GroupMember, GroupPurpose, GroupSummary, MemberChanges, Membership, Obstacle,
+    compute_name_key, select_group,
+};
 use qpost_daemon::{GroupAction, LocalClient};
 
 use super::{describe_queue, format_time, wait_until};
@@ -72,7 +75,7 @@ pub struct GroupArgs {
     /// The client's directory
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: PathBuf,
-    /// The group's name, or NAME@OWNER if several have it
+    /// The group's name, or NAME@OWNER or its id if several have it
     #[arg(value_name = "GROUP")]
     name: String,
     /// Print the group as a JSON object
@@ -119,8 +122,8 @@ pub fn run_group(command: GroupCommand) -> Result<()> {
             finish_change(&client, card, &group, &waiting)
         }
         GroupCommand::Accept { group, timeout } => accept_invitation(&group, timeout),
-        GroupCommand::Leave(group) => apply_action(&group, GroupAction::Leave),
-        GroupCommand::Confirm(group) => apply_action(&group, GroupAction::Confirm),
+        GroupCommand::Leave(group) => apply_action(&group, GroupPurpose::Leave, GroupAction::Leave),
+        GroupCommand::Confirm(group) => apply_action(&group, GroupPurpose::Manage, GroupAction::Confirm),
         GroupCommand::List { directory, json } => {
             let groups = open_client(&directory).list_groups()?;
             match groups.is_empty() {
@@ -131,7 +134,7 @@ pub fn run_group(command: GroupCommand) -> Result<()> {
         }
         GroupCommand::Show { group, reveal, dismiss } => {
             let client = open_client(&group.directory);
-            let id = client.resolve_group(&group.name, false)?.summary.id;
+            let id = client.resolve_group(&group.name, GroupPurpose::Any)?.id;
             if reveal {
                 client.reveal_messages(id)?;
             }
@@ -147,14 +150,7 @@ pub fn run_group(command: GroupCommand) -> Result<()> {
 }
 
 fn change_members(client: &LocalClient, name: &str, changes: MemberChanges) -> Result<GroupCard> {
-    let key = compute_name_key(name);
-    let is_own = |group: &GroupSummary| {
-        group.is_owner && group.membership == Membership::Joined && compute_name_key(&group.name) == key
-    };
-    let id = match client.list_groups()?.into_iter().find(is_own) {
-        Some(group) => group.id,
-        None => client.resolve_group(name, false)?.summary.id,
-    };
+    let id = client.resolve_group(name, GroupPurpose::Manage)?.id;
     // A new membership could make a member that has accepted miss texts, so it is never started implicitly.
     for member in client.get_group(id)?.members.into_iter().filter(|member| member.has_joined == Some(false)) {
         let added_names = if member.is_writer { &changes.add } else { &changes.add_read_only };
@@ -209,11 +205,14 @@ fn accept_invitation(group: &GroupArgs, timeout: Option<Duration>) -> Result<()>
     let (client, mut id) = (open_client(&group.directory), None);
     let spinner = start_spinner("Waiting for the invitation");
     wait_until(&client, timeout, || {
-        id = match client.resolve_group(&group.name, true) {
-            Ok(GroupCard { summary, .. }) => {
-                Some(summary.id).filter(|_| matches!(summary.membership, Membership::Invited | Membership::Joined))
-            }
-            Err(error) if error.is_not_found() => None,
+        // A repeated acceptance succeeds. Any other group with that name is unrelated to the awaited invitation.
+        let mut groups = client.list_groups()?;
+        groups.retain(|other| {
+            GroupPurpose::Accept.applies_to(other) || (GroupPurpose::Write.applies_to(other) && !other.is_owner)
+        });
+        id = match select_group(&groups, &group.name, GroupPurpose::Accept) {
+            Ok(summary) => Some(summary.id),
+            Err(GroupError::UnknownName(_)) => None,
             Err(error) => return Err(error.into()),
         };
         Ok(id.is_none().then(|| format!("no invitation to the group {:?} has arrived", group.name)))
@@ -223,9 +222,9 @@ fn accept_invitation(group: &GroupArgs, timeout: Option<Duration>) -> Result<()>
     if group.json { print_json(&card) } else { print_summary(&card.summary) }
 }
 
-fn apply_action(group: &GroupArgs, action: GroupAction) -> Result<()> {
+fn apply_action(group: &GroupArgs, purpose: GroupPurpose, action: GroupAction) -> Result<()> {
     let client = open_client(&group.directory);
-    let card = client.apply_group_action(client.resolve_group(&group.name, false)?.summary.id, action)?;
+    let card = client.apply_group_action(client.resolve_group(&group.name, purpose)?.id, action)?;
     if group.json { print_json(&card) } else { print_summary(&card.summary) }
 }
 

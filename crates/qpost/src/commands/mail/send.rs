@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use qpost_client::{
-    ANNOUNCEMENTS_ID, ClientError, GroupError, GroupSummary, MessageState, Obstacle, OutboxMessage, is_group_id,
+    ANNOUNCEMENTS_ID, ClientError, GroupError, GroupPurpose, GroupSummary, MessageState, Obstacle, OutboxMessage,
+    is_group_id,
 };
 use qpost_daemon::LocalClient;
 use qpost_protocol::ClientId;
@@ -111,7 +112,7 @@ enum AwaitedState {
 pub fn run_send(args: SendArgs) -> Result<()> {
     let client = open_client(&args.directory);
     if let Some(name) = &args.group {
-        let group = client.resolve_group(name, false)?.summary;
+        let group = client.resolve_group(name, GroupPurpose::Write)?;
         return send_to_group(&client, &group, args.recipient.as_deref(), &args.waiting);
     }
     let recipient = args.recipient.as_deref().unwrap_or_default();
@@ -160,7 +161,7 @@ pub fn run_announce(args: AnnounceArgs) -> Result<()> {
 pub fn run_forward(args: ForwardArgs) -> Result<()> {
     let client = open_client(&args.directory);
     let to_id = match (&args.group, &args.recipient) {
-        (Some(name), _) => client.resolve_group(name, false)?.summary.id,
+        (Some(name), _) => client.resolve_group(name, GroupPurpose::Write)?.id,
         (None, name) => client.resolve_contact(name.as_deref().unwrap_or_default())?.id,
     };
     args.waiting.check_recipient(to_id)?;
