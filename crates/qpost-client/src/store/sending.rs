@@ -115,7 +115,7 @@ impl Transaction<'_> {
             return Ok(Some(frame));
         }
         for task in [Task::SendPart, Task::SendFileItem] {
-            if let Some(id) = self.find_next_peer(task, directory, &[])? {
+            if let Some(id) = self.find_next_peer((task, submission.round), directory, &[])? {
                 self.end_turn(task, id, submission.round)?;
                 return self.take_peer_frame(secret, id, submission);
             }
@@ -178,10 +178,20 @@ impl Transaction<'_> {
         Ok(candidates)
     }
 
-    /// Returns the contact with `task`, or the one of `groups`, whose previous cell is the oldest.
-    fn find_next_peer(&self, task: Task, directory: &Directory, groups: &[ClientId]) -> Result<Option<ClientId>> {
+    /// Returns the contact with `task`, or the one of `groups`, whose previous cell is the oldest, among those that may get one
+    /// in `round`.
+    fn find_next_peer(
+        &self,
+        (task, round): (Task, Round),
+        directory: &Directory,
+        groups: &[ClientId],
+    ) -> Result<Option<ClientId>> {
+        let must_wait = |id| -> Result<bool> {
+            let peer = self.get_peer(id)?;
+            Ok(peer.is_held(directory)? || peer.conversation.outgoing.is_resend_rate_reached(round))
+        };
         for (id, _) in self.list_turns(task)? {
-            if groups.contains(&id) || !(is_group_id(id) || self.get_peer(id)?.is_held(directory)?) {
+            if groups.contains(&id) || !(is_group_id(id) || must_wait(id)?) {
                 return Ok(Some(id));
             }
         }
@@ -202,7 +212,8 @@ impl Transaction<'_> {
         round: Round,
         groups: &[ClientId],
     ) -> Result<Option<ClientId>> {
-        let next = if groups.is_empty() { None } else { self.find_next_peer(Task::SendPart, directory, groups)? };
+        let next =
+            if groups.is_empty() { None } else { self.find_next_peer((Task::SendPart, round), directory, groups)? };
         next.filter(|&id| is_group_id(id)).map(|id| self.end_turn(Task::SendPart, id, round).map(|()| id)).transpose()
     }
 

@@ -26,7 +26,8 @@ fn status_predicts_the_expiry_of_waiting_mail() {
     assert!((7..=30).contains(&retention_days), "retention_days is {retention_days}");
 }
 
-/// The 240 cells arrive within 10 rounds and are kept for 20, in which the recipient has 180 polls.
+/// The 240 cells arrive within 10 rounds and are kept for 20, in which the recipient has 180 polls. It has not accepted their
+/// sender, and so sends no receipts.
 #[test]
 #[ignore = "takes minutes"]
 fn recipient_names_the_sender_of_a_burst_beyond_its_polls_and_resends_deliver_the_rest() {
@@ -48,7 +49,6 @@ fn recipient_names_the_sender_of_a_burst_beyond_its_polls_and_resends_deliver_th
     wait_until("the retention applies", || get_status(recipient)["forecast"]["retention_seconds"] == 40);
     drop(sender);
     wait_until("the recipient knows the sender", || get_status(recipient)["directory_length"] == 25);
-    run_qpost(root, &format!("contacts {recipient} ana --accept"));
 
     let mut texts = Vec::from_iter((0..240).map(|index| qpost_fixtures::create_random_text(index, 4000)));
     texts[..239].iter().for_each(|text| _ = run_qpost(root, &format!("send --dir ana client0 {text}")));

@@ -202,3 +202,29 @@ fn timeouts_of_a_recipient_are_extended_until_the_rows_from_before_an_outage_exp
         assert!(expected_rounds.contains(&timeout_rounds), "timeout_rounds is {timeout_rounds} in round {round}");
     }
 }
+
+#[test]
+fn burst_to_a_silent_recipient_is_resent_at_half_of_its_rate_and_delays_no_other_recipient() {
+    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+    let directory = alice.client.open_directory().unwrap();
+    // Returns the recipients of the cells that 24 mailboxes send in `round`.
+    let run_round = |round| {
+        alice.update(|records| {
+            records.apply_timeouts(&alice.client.identity, &alice.client.rounds.files, round, RETENTION_ROUNDS)?;
+            let mut cells = Vec::new();
+            for submission in (0..24).map(|index| SubmissionId { round, client: ClientId(100 + index) }) {
+                let frame = records.take_frame(&alice.secret, &directory, submission, None)?;
+                cells.extend(frame.map(|(_, _, payload)| (submission, payload)));
+            }
+            cells
+                .iter()
+                .try_for_each(|(submission, payload)| records.record_outcome(*submission, payload, DELIVERED))?;
+            Ok(Vec::from_iter(cells.into_iter().map(|(_, payload)| payload.peer)))
+        })
+    };
+    (0..20).for_each(|seed| alice.queue_message(&bob, &create_random_text(seed, 3600)));
+    assert_eq!(run_round(0), [bob.contact.id; 20]);
+    assert_eq!(run_round(RETENTION_ROUNDS).len(), 3);
+    (0..10).for_each(|seed| alice.queue_message(&carol, &create_random_text(seed, 3600)));
+    assert_eq!(Vec::from_iter((1..8).map(|offset| run_round(RETENTION_ROUNDS + offset).len())), [13, 3, 3, 3, 3, 2, 0]);
+}

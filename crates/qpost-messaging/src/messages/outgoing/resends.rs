@@ -1,6 +1,9 @@
 //! The events after which whole messages are sent again.
 
+use std::collections::BTreeSet;
+
 use qpost_protocol::Round;
+use qpost_protocol::parameters::FETCH_CELLS;
 
 use super::Outgoing;
 use crate::messages::id::MessageId;
@@ -9,7 +12,23 @@ use crate::messages::transmission::{Stage, Transmission};
 use crate::messages::unconfirmed::{Transition, UnconfirmedMessage};
 use crate::rules::is_rule_enabled;
 
+/// The cells of one round that may repeat timed-out messages to one peer. It is half of the peer's polls, because cells fall into
+/// random columns.
+const MAX_RESENT_CELLS_PER_ROUND: usize = FETCH_CELLS / 2;
+
 impl Outgoing {
+    /// Returns whether the next cell must wait for a later round than `round`. A peer that sends no receipts cannot tell the
+    /// copies that it needs from the others, so a burst that has exceeded its polls must not be repeated at the same rate.
+    pub fn is_resend_rate_reached(&self, round: Round) -> bool {
+        let is_resent = |message: &&UnconfirmedMessage| message.timeout_count > 0;
+        if self.messages.values().find(|message| message.is_queued()).filter(is_resent).is_none() {
+            return false;
+        }
+        let parts = self.messages.values().filter(is_resent).flat_map(|message| &message.parts);
+        let submissions = parts.filter_map(|part| part.get_submission()).filter(|submission| submission.round == round);
+        BTreeSet::from_iter(submissions).len() >= MAX_RESENT_CELLS_PER_ROUND
+    }
+
     fn requeue_messages(&mut self, is_selected: impl Fn(MessageId, &UnconfirmedMessage) -> bool) -> Vec<Transition> {
         let messages = self.messages.iter_mut().filter(|(id, message)| is_selected(**id, message));
         messages.filter_map(|(_, message)| message.requeue_parts()).collect()
