@@ -29,7 +29,7 @@ const FAILURES_PER_CLASS: u32 = 3;
 const SENDERS_PER_MIN_COUNT: u32 = 64;
 /// The classes up to this one become class 0 in rows with sparse scans. One matching then sees all of their cells, and newer
 /// mail does not take the poll of a cell's last scan.
-const MAX_PROMOTED_CLASS: u32 = 5;
+pub(super) const MAX_PROMOTED_CLASS: u32 = 5;
 /// The readable cells above which a poll takes the first one without a matching.
 const MAX_MATCHED_CANDIDATES: usize = 64;
 

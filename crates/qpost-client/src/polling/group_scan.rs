@@ -1,4 +1,4 @@
-//! The lines of the sender table that a member of a group has yet to read, and the choice of their pages.
+//! The lines of the sender table that a member of a group has yet to read, and the urgency of their pages.
 //!
 //! A gateway can alter a page unnoticed, but never twice in the same way. A line is therefore finished only by two equal
 //! readings. Those of a growing page overlap, so most lines need no further poll.
@@ -7,17 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
-use qpost_protocol::reply::get_partner_column;
 use qpost_protocol::table::{Entry, Page, PageGeometry, PageShape};
 use qpost_protocol::window::{PASS_ROUNDS, PageRanges, PageWindow, intersect_rows};
 use qpost_protocol::{ClientId, Round};
-use qpost_rounds::schedule::ScanForecast;
 use serde::{Deserialize, Serialize};
 
 use super::gap::list_covered_blocks;
 use super::page_readings::{Geometries, compute_fingerprint};
-use super::{Backlog, CellKey, Poll};
+use super::{Backlog, CellKey};
 
 /// The unconfirmed readings of one writer above which the oldest are forgotten, and so need two more.
 const MAX_READINGS: usize = 64;
@@ -38,10 +35,37 @@ const MIN_LONG_LINES: u64 = 37;
 /// confirmed completely.
 const CONFIRMATION_AGE_DIVISOR: u64 = 4;
 const MAX_CONFIRMATION_URGENCY: u64 = 7;
-/// The factor of the announcers' urgencies.
+/// The factor of the urgencies of the announcers' recent lines.
 const ANNOUNCER_WEIGHT: u64 = 4;
-/// The passes of which one lets an announcer's page displace other polls, so that no flood stops the announcements.
-const DISPLACEMENT_PASSES: u64 = 4;
+/// The urgency that a page from [`CATCH_UP_URGENCY`] on gains in a pass that prefers old lines, unless its lines are recent.
+const CATCH_UP_BONUS: u64 = LONG_URGENCY;
+/// The age of an unread line from which its page precedes a flood.
+const MIN_DUE_AGE: u64 = 8;
+
+/// The highest kind of the backlog's polls that a page may displace.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Precedence {
+    Dummy,
+    /// A cell of a sender that has at least 32 recent ones.
+    Flood,
+    /// A cell of a sender that has several, or a page of a search.
+    Burst,
+    /// A sender's only recent cell.
+    SingleCell,
+}
+
+impl Precedence {
+    pub const COUNT: usize = Self::SingleCell as usize + 1;
+}
+
+/// How much a scan needs one page.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PageDemand {
+    pub urgency: u64,
+    /// The greatest is preferred among pages of one urgency.
+    pub order: u64,
+    pub precedence: Precedence,
+}
 
 /// Consecutive lines of one writer that are not finished.
 #[derive(Clone, Serialize, Deserialize)]
@@ -300,15 +324,35 @@ impl GroupScan {
         new_entries
     }
 
-    /// Returns the urgency of the page of `shape` that has `lines` of `writer`, unless it would be useless, and its order among
-    /// pages of that urgency.
+    /// Returns the demand for each useful one of `pages`, with its column.
+    pub(super) fn list_page_demands(
+        &self,
+        pages: &PageRanges,
+        code: Code,
+        prefers_old_lines: bool,
+    ) -> Vec<((Page, usize), PageDemand)> {
+        let first_line = self.segments.values().filter_map(|segments| Some(segments.first()?.lines.start)).min();
+        let lines = intersect_rows(&(first_line.unwrap_or(u64::MAX)..u64::MAX), &pages.window.get_lines());
+        let (geometries, mut demands) = (Geometries::new(code), Vec::new());
+        let blocks = list_covered_blocks(&lines, pages, &geometries);
+        for (shape, block, lines) in blocks.into_iter().filter(|&(shape, ..)| shape != PageShape::Tags) {
+            for &writer in self.segments.keys() {
+                let (page, column) = geometries.get_geometry(shape).locate_sender(writer, block);
+                let rank_page = |_| self.rank_page(writer, (shape, &lines), &pages.window, prefers_old_lines);
+                demands.extend(pages.find_table_entry(page).and_then(rank_page).map(|demand| ((page, column), demand)));
+            }
+        }
+        demands
+    }
+
+    /// Returns the demand for the page of `shape` that has `lines` of `writer`, unless it would be useless.
     fn rank_page(
         &self,
         writer: ClientId,
-        shape: PageShape,
-        lines: &Range<u64>,
-        has_long_pages: bool,
-    ) -> Option<(u64, u64)> {
+        (shape, lines): (PageShape, &Range<u64>),
+        window: &PageWindow,
+        prefers_old_lines: bool,
+    ) -> Option<PageDemand> {
         let (segments, end_line) = (&self.segments[&writer], self.get_end_line()?);
         let later = &segments[segments.partition_point(|segment| segment.lines.end <= lines.start)..];
         let (mut unread, mut read) = (None, None);
@@ -317,115 +361,58 @@ impl GroupScan {
             let total = match segment.state {
                 SegmentState::Unread => &mut unread,
                 SegmentState::Unconfirmed(_) if overlap == segment.lines => &mut read,
-                SegmentState::Unconfirmed(_) if has_long_pages => continue,
+                SegmentState::Unconfirmed(_) if window.long_line_count > 0 => continue,
                 // The reading that this would start could be forgotten before its confirmation.
                 _ if count_readings(segments) >= MAX_READINGS / 2 => continue,
                 _ => &mut read,
             };
             total.get_or_insert((overlap.start, 0)).1 += overlap.end - overlap.start;
         }
-        let is_suspect = self.awaited_writers.contains(&writer) || end_line < self.alert_end_line;
+        let is_awaited = self.awaited_writers.contains(&writer);
+        let is_suspect = is_awaited || end_line < self.alert_end_line;
         let is_long = |line_count| shape == PageShape::Long && line_count >= MIN_LONG_LINES;
-        let first_rank = unread.map(|(first_line, line_count)| match end_line - first_line {
-            _ if is_long(line_count) => (LONG_URGENCY, !first_line),
-            age @ ..=MAX_RECENT_AGE => (age, !first_line),
-            _ => (CATCH_UP_URGENCY, !first_line),
-        });
-        let second_rank =
-            read.map(|(first_line, line_count)| match (end_line - first_line) / CONFIRMATION_AGE_DIVISOR {
-                _ if is_long(line_count) => (CATCH_UP_URGENCY + u64::from(is_suspect), 0),
-                // An altered entry of a missing predecessor is probably recent.
-                _ if self.awaited_writers.contains(&writer) => (CATCH_UP_URGENCY, first_line),
-                age => (age.min(if is_suspect { CATCH_UP_URGENCY } else { MAX_CONFIRMATION_URGENCY }), first_line),
-            });
-        first_rank.max(second_rank)
-    }
-}
-
-/// The best page of each column for the groups of a client.
-pub struct GroupPageChoice<'a> {
-    scans: &'a ScanForecast,
-    pages: PageRanges,
-    geometries: Geometries,
-    /// The polls of other fetches whose reply may still arrive.
-    unanswered: &'a [&'a Poll],
-    best: [Option<(PageRank, Page)>; COLUMN_COUNT],
-    /// The same among the announcers' pages with unread lines.
-    best_announced: [Option<(PageRank, Page)>; COLUMN_COUNT],
-}
-
-/// The greatest is preferred.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct PageRank {
-    is_not_polled: bool,
-    urgency: u64,
-    order: u64,
-}
-
-impl<'a> GroupPageChoice<'a> {
-    pub fn new(scans: &'a ScanForecast, unanswered: &'a [&'a Poll]) -> Self {
-        Self {
-            scans,
-            pages: scans.get_header().window.list_pages(&scans.inputs.scheme, scans.inputs.round),
-            geometries: Geometries::new(scans.inputs.scheme.code),
-            unanswered,
-            best: Default::default(),
-            best_announced: Default::default(),
-        }
-    }
-
-    /// Offers the pages that `scan` needs, and that the fetch covers.
-    pub fn offer_pages(&mut self, scan: &GroupScan) {
-        let is_announcements = scan.is_announcements;
-        let first_line = scan.segments.values().filter_map(|segments| Some(segments.first()?.lines.start)).min();
-        let lines = intersect_rows(&(first_line.unwrap_or(u64::MAX)..u64::MAX), &self.pages.window.get_lines());
-        let blocks = list_covered_blocks(&lines, &self.pages, &self.geometries);
-        let has_long_pages = self.pages.window.long_line_count > 0;
-        for (shape, block, lines) in blocks.into_iter().filter(|&(shape, ..)| shape != PageShape::Tags) {
-            for &writer in scan.segments.keys() {
-                let (page, column) = self.geometries.get_geometry(shape).locate_sender(writer, block);
-                let rank = self
-                    .pages
-                    .find_table_entry(page)
-                    .and_then(|_| scan.rank_page(writer, shape, &lines, has_long_pages));
-                let Some((urgency, order)) = rank else { continue };
-                let is_not_polled = !self.unanswered.contains(&&Poll::Page { column, page });
-                let weight = if is_announcements { ANNOUNCER_WEIGHT } else { 1 };
-                let candidate = Some((PageRank { is_not_polled, urgency: urgency * weight, order }, page));
-                self.best[column] = self.best[column].max(candidate);
-                if is_announcements && is_not_polled && urgency > MAX_CONFIRMATION_URGENCY {
-                    self.best_announced[column] = self.best_announced[column].max(candidate);
+        let overdue_age = MAX_RECENT_AGE.min((window.end_line - window.first_line) / 2).max(MIN_DUE_AGE);
+        let create_demand = |age, (urgency, order), min_due_age| PageDemand {
+            urgency: match age {
+                ..=MAX_RECENT_AGE if self.is_announcements => urgency * ANNOUNCER_WEIGHT,
+                _ if age > MAX_RECENT_AGE && urgency >= CATCH_UP_URGENCY && prefers_old_lines => {
+                    urgency + CATCH_UP_BONUS
                 }
-            }
-        }
-    }
-
-    /// Replaces the dummies among `polls`, which the backlog has chosen, with the best pages.
-    ///
-    /// A page would delay its partner by a round, so it is no partner of the backlog's polls. Only an overdue page of an
-    /// announcer takes their place or delays them.
-    pub fn fill_polls(self, polls: &mut [Option<Poll>; COLUMN_COUNT]) {
-        if self.scans.get_header().is_mailbox_only {
-            return;
-        }
-        let is_displacing = (self.scans.inputs.round / PASS_ROUNDS).is_multiple_of(DISPLACEMENT_PASSES);
-        let sparse_end = self.scans.find_sparse_end();
-        // A long window may not offer such a row again soon.
-        let is_sparse = |poll: &Option<Poll>| matches!(poll, Some(Poll::Cell(key)) if key.position.row < sparse_end);
-        for pair in (0..FETCH_CELLS).map(|column| [column, get_partner_column(column)]) {
-            let candidates = match pair.map(|column| &polls[column]) {
-                [None, None] => &self.best,
-                pair_polls if is_displacing && !pair_polls.into_iter().any(is_sparse) => &self.best_announced,
-                _ => continue,
+                _ => urgency,
+            },
+            order,
+            precedence: match age {
+                _ if self.is_announcements && urgency >= MIN_DUE_AGE => Precedence::SingleCell,
+                _ if age > overdue_age => Precedence::Burst,
+                _ if age >= min_due_age => Precedence::Flood,
+                _ => Precedence::Dummy,
+            },
+        };
+        let first_demand = unread.map(|(first_line, line_count)| {
+            let age = end_line - first_line;
+            let urgency = match age {
+                _ if is_long(line_count) => LONG_URGENCY,
+                ..=MAX_RECENT_AGE => age,
+                _ => CATCH_UP_URGENCY,
             };
-            let mut columns = Vec::from_iter(pair.into_iter().filter(|&column| candidates[column].is_some()));
-            if !columns.is_empty() && !self.scans.has_second_part {
-                columns = Vec::from_iter(columns.into_iter().max_by_key(|&column| candidates[column]));
-                pair.into_iter().for_each(|column| polls[column] = None);
-            }
-            for column in columns {
-                polls[column] = candidates[column].map(|(_, page)| Poll::Page { column, page });
-            }
-        }
+            create_demand(age, (urgency, !first_line), MIN_DUE_AGE)
+        });
+        let second_demand = read.map(|(first_line, line_count)| {
+            let age = end_line - first_line;
+            let rank = match age / CONFIRMATION_AGE_DIVISOR {
+                // The oldest is first, but it follows the first readings of that urgency.
+                _ if is_long(line_count) => (CATCH_UP_URGENCY + u64::from(is_suspect), !first_line / 2),
+                // An altered entry of a missing predecessor is probably recent, but the newest page never stays confirmed.
+                _ if is_awaited => {
+                    (CATCH_UP_URGENCY, if prefers_old_lines && unread.is_some() { 0 } else { first_line })
+                }
+                urgency => {
+                    (urgency.min(if is_suspect { CATCH_UP_URGENCY } else { MAX_CONFIRMATION_URGENCY }), first_line)
+                }
+            };
+            create_demand(age, rank, u64::MAX)
+        });
+        let precedence = first_demand.iter().chain(&second_demand).map(|demand| demand.precedence).max()?;
+        first_demand.max(second_demand).map(|demand| PageDemand { precedence, ..demand })
     }
 }

@@ -13,7 +13,7 @@ use qpost_rounds::schedule::ScanForecast;
 use rand::seq::IndexedRandom;
 
 use super::Model;
-use crate::polling::{CellKey, GroupPageChoice, GroupScan, Poll};
+use crate::polling::{Backlog, CellKey, GroupPageChoice, GroupScan, Poll};
 
 /// A group of which the client is a member.
 pub struct ModelGroup {
@@ -88,7 +88,7 @@ impl Model {
 }
 
 pub(super) fn add_group_polls(
-    groups: &[ModelGroup],
+    (groups, backlog): (&[ModelGroup], &Backlog),
     scans: &ScanForecast,
     unanswered: &[&Poll],
     polls: &mut [Option<Poll>; COLUMN_COUNT],
@@ -96,6 +96,6 @@ pub(super) fn add_group_polls(
     if !groups.is_empty() {
         let mut choice = GroupPageChoice::new(scans, unanswered);
         groups.iter().for_each(|group| choice.offer_pages(&group.scan));
-        choice.fill_polls(polls);
+        choice.fill_polls(backlog, polls);
     }
 }

@@ -202,7 +202,7 @@ impl Model {
             let unanswered = Vec::from_iter(fetches.iter().flat_map(|fetch| &fetch.2).chain(waiting));
             let scans = schedule.forecast_scans(&inputs, header);
             let mut polls = self.backlog.choose_polls(&scans, &unanswered);
-            add_group_polls(&self.groups, &scans, &unanswered, &mut polls);
+            add_group_polls((&self.groups, &self.backlog), &scans, &unanswered, &mut polls);
             if has_routine_canary {
                 let column = self.fault_rng.random_range(0..FETCH_CELLS);
                 let displaced = [column, get_partner_column(column)].map(|column| polls[column].take());

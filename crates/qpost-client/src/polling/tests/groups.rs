@@ -1,9 +1,11 @@
 //! The scans of groups and announcements in the reading model.
 
 use qpost_protocol::ClientId;
+use qpost_protocol::position::Position;
 use rand::SeedableRng;
 
 use super::model::*;
+use crate::polling::{CellKey, has_block_tail};
 
 /// Returns a client that has read the pages of `writer_count` random writers for 40 rounds.
 fn start_member(writer_count: usize, is_announcements: bool, seed: u64) -> Model {
@@ -91,4 +93,78 @@ fn pages_of_a_group_delay_no_mail() {
         model.read_rounds
     });
     assert_eq!(without_group, with_group);
+}
+
+fn list_flooders(count: u32) -> Vec<ClientId> {
+    (0..count).map(|index| ClientId(7 * index)).collect()
+}
+
+#[test]
+fn flood_of_any_size_does_not_stop_the_texts_of_a_group() {
+    for (flooder_count, mail_count) in [(12, 0), (3, 0), (0, 8)] {
+        let mut model = start_member(3, false, 1);
+        model.flooders = list_flooders(flooder_count);
+        (0..80).for_each(|_| _ = model.run_round(mail_count));
+        let round_count = measure_text(&mut model, mail_count);
+        assert!(
+            round_count <= if mail_count == 0 { 40 } else { 100 },
+            "{round_count} rounds, {flooder_count} flooders"
+        );
+    }
+}
+
+#[test]
+fn flood_that_has_reached_the_sparse_rows_stops_neither_announcements_nor_texts() {
+    for is_announcements in [true, false] {
+        let mut model = start_member(1, is_announcements, 1);
+        // Every fetch covers one of these rows, with a stride of 1,223.
+        let first_index = (model.row_count - 1_000_000) * 12;
+        let positions = (first_index..first_index + 1223 * 12).map(Position::from_linear_index);
+        model.backlog.add_cells(positions.map(|position| CellKey { position, sender: Some(ClientId(7)) }));
+        measure_text(&mut model, 0);
+    }
+}
+
+#[test]
+fn pages_of_a_group_delay_no_single_message_during_a_flood() {
+    let mut model = start_member(50, false, 3);
+    (model.flooders, model.network.has_canaries) = (list_flooders(12), false);
+    model.run_rounds(100);
+    for sender in 4000..4016 {
+        model.deliver_cells(model.inputs.round, &[sender], true);
+        assert!(model.read_mail(&[]) <= 3, "sender is {sender}");
+    }
+}
+
+/// The writers have one column, and their newest lines alone need all of its polls.
+#[test]
+fn new_lines_do_not_take_all_polls_from_old_ones() {
+    let mut model = Model::start_online(1, 6, 1);
+    model.join_group((0..12).map(|index| ClientId(336 * index)).collect(), false);
+    model.run_rounds(20);
+    model.outage_rounds = model.inputs.round..model.inputs.round + 80;
+    model.run_rounds(20);
+    model.add_group_cells(0, 5, 20);
+    model.run_rounds(240);
+    assert!(!model.has_unread_group_cells());
+}
+
+#[test]
+fn altered_page_of_an_awaited_writer_is_read_again_although_its_newest_page_grows() {
+    for seed in 0..6 {
+        let mut model = Model::start_online(1, 6, seed);
+        model.join_group(vec![ClientId(5)], false);
+        model.run_rounds(20);
+        while !has_block_tail(model.inputs.scheme.code, &(model.inputs.round..model.inputs.round + 1)) {
+            model.run_round(0);
+        }
+        model.alteration_probability = 1.0;
+        model.run_round(0);
+        model.add_group_cells(0, 1, 1);
+        model.run_rounds(6);
+        model.alteration_probability = 0.0;
+        model.groups[0].scan.awaited_writers.insert(ClientId(5));
+        model.run_rounds(12);
+        assert!(!model.has_unread_group_cells(), "seed is {seed}");
+    }
 }

@@ -182,7 +182,7 @@ impl Reader {
         }))
     }
 
-    /// Spends the dummies among `polls` on the pages of the groups' writers.
+    /// Spends some of `polls` on the pages of the groups' writers.
     pub(super) fn add_group_polls(
         &self,
         records: &Transaction,
@@ -192,7 +192,7 @@ impl Reader {
     ) -> Result<()> {
         let mut choice = GroupPageChoice::new(scans, unanswered);
         records.list_group_scans()?.iter().for_each(|(_, scan)| choice.offer_pages(scan));
-        choice.fill_polls(polls);
+        choice.fill_polls(&self.backlog, polls);
         Ok(())
     }
 
