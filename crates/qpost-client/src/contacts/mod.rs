@@ -18,7 +18,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_rounds::Directory;
 pub use search::SearchQuery;
-pub(crate) use senders::{BlockedMailboxes, name_senders};
+pub(crate) use senders::{BlockedMailboxes, find_owner, name_senders};
 
 use crate::error::{ClientError, ErrorKind, Result};
 use crate::groups::{create_group_contact, is_group_id};

@@ -22,7 +22,7 @@ pub(crate) struct BlockedMailboxes {
 }
 
 /// Returns the client that has `mailbox`, with its local identifier.
-fn find_owner<Raw: Readable>(
+pub(crate) fn find_owner<Raw: Readable>(
     records: &Records<Raw>,
     directory: &Directory,
     mailbox: ClientId,

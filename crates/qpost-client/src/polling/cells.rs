@@ -1,7 +1,7 @@
 //! The cells whose positions a client knows, and the choice of one for each poll.
 //!
-//! A sender's *class* is the bit length of its count of unread and recently read cells. A poll goes to the lowest class
-//! that it can read, so a flood delays only the senders of about as many cells.
+//! A sender's *class* is the bit length of the count of unread and recently read cells from all mailboxes of its client. A poll
+//! goes to the lowest class that it can read, so a flood delays only the senders of about as many cells.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -79,6 +79,9 @@ pub struct UnreadCells {
     /// The mailboxes whose cells get no poll.
     #[serde(skip)]
     pub blocked_senders: ClientSet,
+    /// The client of each mailbox with recent cells, as far as it is known.
+    #[serde(skip)]
+    pub(super) owners: BTreeMap<ClientId, ClientId>,
 }
 
 fn get_keys(rows: Range<u64>) -> Range<CellKey> {
@@ -140,22 +143,48 @@ impl UnreadCells {
         }
     }
 
+    /// Iterates over the sender of each cell that was finished shortly before `round`.
+    fn iter_finished_senders(&self, round: Round) -> impl Iterator<Item = Option<ClientId>> {
+        let finished = self.finished_cells.iter().filter(move |(other, _)| other.abs_diff(round) < RECENT_ROUNDS);
+        finished.map(|&(_, sender)| sender)
+    }
+
     /// Returns each unblocked sender's cells that are unread, or were finished shortly before `round`.
     pub fn count_recent_cells(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
-        let finished = self.finished_cells.iter().filter(|(other, _)| other.abs_diff(round) < RECENT_ROUNDS);
         let mut counts = BTreeMap::new();
-        let senders = self.cells.keys().map(|key| key.sender).chain(finished.map(|&(_, sender)| sender));
+        let senders = self.cells.keys().map(|key| key.sender).chain(self.iter_finished_senders(round));
         for sender in senders.filter(|&sender| !self.is_blocked(sender)) {
             *counts.entry(sender).or_default() += 1;
         }
         counts
     }
 
+    /// Returns the client of `sender`. A mailbox without a known one counts as a client.
+    pub(super) fn get_owner(&self, sender: Option<ClientId>) -> Option<ClientId> {
+        sender.map(|mailbox| self.owners.get(&mailbox).copied().unwrap_or(mailbox))
+    }
+
+    /// Adds up `counts` by the client of each mailbox.
+    pub(super) fn sum_by_owner(
+        &self,
+        counts: impl IntoIterator<Item = (Option<ClientId>, u32)>,
+    ) -> BTreeMap<Option<ClientId>, u32> {
+        let mut totals = BTreeMap::new();
+        counts.into_iter().for_each(|(sender, count)| *totals.entry(self.get_owner(sender)).or_default() += count);
+        totals
+    }
+
+    /// Returns each client's cells that were finished shortly before `round`.
+    pub(super) fn count_finished_cells(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
+        self.sum_by_owner(self.iter_finished_senders(round).map(|sender| (sender, 1)))
+    }
+
     /// Returns the class of each sender in `round`, unless it is 0.
     pub fn list_classes(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
         let counts = self.count_recent_cells(round);
-        let min_count = counts.len() as u32 / SENDERS_PER_MIN_COUNT;
-        counts.into_iter().map(|(sender, count)| (sender, count.max(min_count).ilog2() + 1)).collect()
+        let totals = self.sum_by_owner(counts.iter().map(|(&sender, &count)| (sender, count)));
+        let min_count = totals.len() as u32 / SENDERS_PER_MIN_COUNT;
+        counts.into_keys().map(|sender| (sender, totals[&self.get_owner(sender)].max(min_count).ilog2() + 1)).collect()
     }
 
     /// Removes the cells of the sender that has the most, blocked ones first. Returns that sender, and the lowest of their rows.

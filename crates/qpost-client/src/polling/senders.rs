@@ -3,14 +3,22 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use qpost_messaging::messages::files::MAX_CHUNK_COUNT;
 use qpost_protocol::{ClientId, ClientSet, Round};
 use serde::{Deserialize, Serialize};
 
 use super::Backlog;
+use crate::error::Result;
 
-/// The unread and recent cells from which a mailbox floods. The longest message has fewer.
+/// The unread and recent cells from which a client floods, apart from those of its files. The longest text has fewer.
 const MIN_FLOOD_CELLS: u32 = 20;
-/// If at least [`MIN_GROUP_SIZE`] mailboxes reach this count, it suffices for those with half of their median.
+/// The most cells of one client that count as those of files.
+const MAX_FILE_CELLS: u32 = MAX_CHUNK_COUNT as u32;
+/// The finished cells of a client after which the caption of its file has probably been read.
+const MIN_FINISHED_CELLS: u32 = 12;
+/// The mailboxes whose clients one fetch looks up. Each lookup verifies signatures.
+const MAX_OWNER_LOOKUPS: usize = 256;
+/// If at least [`MIN_GROUP_SIZE`] clients reach this count, it suffices for those with half of their median.
 const MIN_GROUP_FLOOD_CELLS: u32 = 8;
 const MIN_GROUP_SIZE: usize = 20;
 
@@ -21,6 +29,9 @@ pub(super) struct SenderRecords {
     flood_counts: BTreeMap<ClientId, u32>,
     /// The highest row that has expired with a cell of each, and the fewest of its cells that have.
     expiries: BTreeMap<ClientId, (u64, u64)>,
+    /// By client with many recent cells, the most chunks that its latest captions have announced. It outlasts their deletion.
+    #[serde(skip)]
+    file_cell_counts: BTreeMap<ClientId, u32>,
 }
 
 impl SenderRecords {
@@ -42,16 +53,47 @@ impl Backlog {
         self.cells.blocked_senders = senders;
     }
 
+    /// Records the client of each mailbox with recent cells in `round`, and the chunks of the latest files of those with many.
+    pub fn update_senders(
+        &mut self,
+        round: Round,
+        find_owner: impl Fn(ClientId) -> Result<Option<ClientId>>,
+        count_file_cells: impl Fn(ClientId) -> Result<u32>,
+    ) -> Result<()> {
+        let (counts, owners) = (self.cells.count_recent_cells(round), &mut self.cells.owners);
+        owners.retain(|&mailbox, _| counts.contains_key(&Some(mailbox)));
+        let new_mailboxes = counts.keys().flatten().filter(|mailbox| !owners.contains_key(mailbox));
+        for &mailbox in Vec::from_iter(new_mailboxes.take(MAX_OWNER_LOOKUPS)) {
+            owners.extend(find_owner(mailbox)?.map(|owner| (mailbox, owner)));
+        }
+        let (totals, file_counts) = (self.cells.sum_by_owner(counts), &mut self.senders.file_cell_counts);
+        file_counts.retain(|&owner, _| totals.contains_key(&Some(owner)));
+        for owner in self.cells.count_finished_cells(round).into_keys() {
+            if let Some(id) = owner.filter(|_| totals.get(&owner) >= Some(&MIN_GROUP_FLOOD_CELLS)) {
+                let file_count = file_counts.entry(id).or_default();
+                *file_count = count_file_cells(id)?.clamp(*file_count, MAX_FILE_CELLS);
+            }
+        }
+        Ok(())
+    }
+
     /// Determines the mailboxes that flood in `round`.
     pub fn record_floods(&mut self, round: Round) {
         let counts = self.cells.count_recent_cells(round);
-        let mut group_counts = Vec::from_iter(counts.values().filter(|&&count| count >= MIN_GROUP_FLOOD_CELLS));
+        let mut totals = self.cells.sum_by_owner(counts.clone());
+        for (&owner, &file_count) in &self.senders.file_cell_counts {
+            totals.entry(Some(owner)).and_modify(|total| *total = total.saturating_sub(file_count));
+        }
+        let mut group_counts = Vec::from_iter(totals.values().copied().filter(|&count| count >= MIN_GROUP_FLOOD_CELLS));
         group_counts.sort_unstable();
-        let min_count = match group_counts.len() {
+        let finished_counts = self.cells.count_finished_cells(round);
+        let get_min_count = |owner| match group_counts.len() {
             size @ MIN_GROUP_SIZE.. => (group_counts[size / 2] / 2).clamp(MIN_GROUP_FLOOD_CELLS, MIN_FLOOD_CELLS),
-            _ => MIN_FLOOD_CELLS,
+            _ if finished_counts.get(&owner) >= Some(&MIN_FINISHED_CELLS) => MIN_FLOOD_CELLS,
+            _ => MIN_FLOOD_CELLS + MAX_FILE_CELLS,
         };
-        let counts = counts.into_iter().filter(|&(_, count)| count >= min_count);
+        let is_flooder = |owner| totals[&owner] >= get_min_count(owner);
+        let counts = counts.into_iter().filter(|&(sender, _)| is_flooder(self.cells.get_owner(sender)));
         self.senders.flood_counts = counts.filter_map(|(sender, count)| Some((sender?, count))).collect();
     }
 

@@ -23,7 +23,7 @@ use qpost_rounds::{Fetch, FetchPlan, PublicFiles, View, count_ledger_admissions}
 
 use super::entry_keys::EntryKeys;
 use super::senders::{SenderWatermarks, list_other_mailboxes};
-use crate::contacts::{BlockedMailboxes, list_id_holders};
+use crate::contacts::{BlockedMailboxes, find_owner, list_id_holders};
 use crate::creation::derive_message_secret;
 use crate::error::Result;
 use crate::polling::{Backlog, CellKey, Extent, MailboxReading, Poll, PolledPage, REPLY_ROUNDS, get_page_rows};
@@ -139,8 +139,9 @@ impl Reader {
         self.migrate_rows(records, view)?;
         self.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
         self.remove_refused_mailboxes()?;
-        if !self.backlog.is_empty() {
-            self.update_blocked_senders(records);
+        // A damaged directory must stop no poll, so the backlog keeps its old values then.
+        if let Err(error) = self.update_senders(records, round) {
+            tracing::debug!(%error, "cannot determine the clients of the sending mailboxes");
         }
         self.expire_cells(view, round, &plan);
         self.backlog.record_floods(round);
@@ -162,13 +163,18 @@ impl Reader {
         Ok(polls)
     }
 
-    /// Gives both backlogs the blocked mailboxes. A damaged directory must stop no poll, so they keep the old ones then.
-    fn update_blocked_senders(&mut self, records: &Transaction) {
-        let directory = self.files.open_directory().map_err(Into::into);
-        match directory.and_then(|directory| self.blocked_mailboxes.load_mailboxes(records, &directory)) {
-            Ok(mailboxes) => self.backlog.set_blocked_senders(mailboxes),
-            Err(error) => tracing::debug!(%error, "cannot determine the blocked mailboxes"),
+    /// Gives the backlog the blocked mailboxes, and once per round the clients of those with recent cells.
+    fn update_senders(&mut self, records: &Transaction, round: Round) -> Result<()> {
+        if !self.backlog.is_empty() {
+            let mailboxes = self.blocked_mailboxes.load_mailboxes(records, &self.files.open_directory()?)?;
+            self.backlog.set_blocked_senders(mailboxes);
         }
+        if self.unanswered.keys().any(|id| id.round == round) {
+            return Ok(());
+        }
+        let find_owner_id =
+            |mailbox| Ok(find_owner(records, &self.files.open_directory()?, mailbox)?.map(|owner| owner.id));
+        self.backlog.update_senders(round, find_owner_id, |owner| records.count_file_cells(owner))
     }
 
     /// Stops waiting for the mailboxes that the complete directory lacks. Nobody can address them.

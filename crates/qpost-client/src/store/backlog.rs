@@ -13,6 +13,9 @@ use crate::polling::Backlog;
 /// By mailbox. Without a record, [`BACKLOG`] has the sums, as after a migration.
 const MAILBOX_SUMS: Table<Elements> = Table::with_version(161, 1);
 
+/// The latest messages of a conversation whose files may still be arriving.
+const RECENT_MESSAGE_COUNT: usize = 40;
+
 /// The records of [`MAILBOX_SUMS`] that are known to be stored. It must be dropped after a failed transaction.
 pub type StoredSums = BTreeMap<ClientId, Elements>;
 
@@ -23,6 +26,15 @@ impl<Raw: Readable> Records<Raw> {
             *sums = self.get(MAILBOX_SUMS, (mailbox.0.into(), 0, 0))?.unwrap_or_else(|| take(sums));
         }
         Ok(backlog)
+    }
+
+    /// Returns the chunks of the files among the latest messages from `peer`.
+    pub fn count_file_cells(&self, peer: ClientId) -> Result<u32> {
+        let entries = self.list_last_entries(peer, 0..u64::MAX, RECENT_MESSAGE_COUNT)?;
+        let received = entries.into_iter().filter(|entry| entry.get_outbox_id().is_none());
+        received
+            .map(|entry| Ok(self.find_manifest(entry.reference)?.map_or(0, |file| u32::from(file.chunk_count))))
+            .sum()
     }
 }
 

@@ -177,3 +177,30 @@ fn lines_that_expire_unsearched_after_a_reset_of_the_mailboxes_cause_an_expiry_n
     model.run_rounds(5);
     assert!(model.unread.len() == 1 && model.backlog.count_expired_cells()[1] >= 1);
 }
+
+#[test]
+fn client_with_140_mailboxes_delays_no_single_message_and_is_named() {
+    let mut model = return_after_flood(2, &list_flooders(140), 0, 9);
+    model.deliver_cells(model.inputs.round, &[SENDER], true);
+    model.run_round(0);
+    let find_owner = |mailbox| Ok(Some(if mailbox == ClientId(SENDER) { mailbox } else { ClientId(0) }));
+    model.backlog.update_senders(model.inputs.round, find_owner, |_| Ok(0)).unwrap();
+    model.backlog.record_floods(model.inputs.round);
+    assert_eq!(model.backlog.list_flooders().into_iter().map(|(_, count)| count).sum::<u64>(), 280);
+    assert!(model.read_mail(&[]) <= 3);
+}
+
+#[test]
+fn sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion() {
+    for (cell_count, file_count, expected) in [(25, 24, false), (147, 146, false), (25, 0, true), (200, 199, true)] {
+        let (mut model, mut is_named) = (return_after_flood(cell_count, &[], cell_count, 10), false);
+        for round_count in 0..10 {
+            model.run_round(0);
+            let count_file_cells = |_| Ok(if round_count < 5 { file_count } else { 0 });
+            model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), count_file_cells).unwrap();
+            model.backlog.record_floods(model.inputs.round);
+            is_named |= !model.backlog.list_flooders().is_empty();
+        }
+        assert_eq!(is_named, expected, "cell_count is {cell_count}, and file_count is {file_count}");
+    }
+}

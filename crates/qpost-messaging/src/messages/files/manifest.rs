@@ -14,7 +14,8 @@ use crate::messages::sealing::AEAD_TAG_BYTES;
 
 /// The length of the longest file.
 pub const MAX_FILE_BYTES: usize = 512 << 10;
-pub(super) const MAX_CHUNK_COUNT: u8 = (MAX_FILE_BYTES + AEAD_TAG_BYTES).div_ceil(CHUNK_BYTES) as u8;
+/// The chunks of the longest file.
+pub const MAX_CHUNK_COUNT: u8 = (MAX_FILE_BYTES + AEAD_TAG_BYTES).div_ceil(CHUNK_BYTES) as u8;
 /// The highest quality takes a second for the longest file.
 const BROTLI_QUALITY: u32 = 9;
 

@@ -29,7 +29,7 @@ use super::payload::CHUNK_BYTES;
 use super::transmission::Transmission;
 use super::unconfirmed::Transition;
 use crate::{Arrival, CellOutcome, MessageState};
-use manifest::MAX_CHUNK_COUNT;
+pub use manifest::MAX_CHUNK_COUNT;
 
 /// A piece of an encrypted file.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,13 @@
+# W435: one photo named its sender as a flooder
+
+**Found** by two models that tested release 0.4.0. The guide says to have such a sender revoked.
+
+**Cause.** A sender flooded from 20 recent cells on, but a photo has up to 28, and a file 146.
+
+**Fix.** The chunks that a sender's latest captions announce do not count, up to those of the longest file. Until 12 of its cells are finished, its
+caption may be unread, so it gets that allowance in advance. A higher limit for everybody would have hidden a steady flood of texts, which has
+only 64 recent cells. The rule for 20 or more similar senders gives no advance, because such a flood leaves each few polls.
+
+**Test.** `sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion`.
+
+**Cost.** After an absence, a flooder with fewer than 166 cells is named only once 12 are finished. A flooder that sends a file gets its allowance.
