@@ -153,12 +153,13 @@ impl Client {
     /// as shown, which starts their timers.
     pub async fn filter_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
         let InboxFilter { start_index, is_peek, .. } = filter;
-        let messages = match filter == (InboxFilter { start_index, is_peek, ..InboxFilter::default() }) {
+        let mut messages = match filter == (InboxFilter { start_index, is_peek, ..InboxFilter::default() }) {
             true => self.follow_inbox(start_index).await?,
             false => {
                 self.run_blocking(move |client| client.store.read(|records| records.filter_inbox(&filter))).await?
             }
         };
+        self.mark_inbox_authors(&mut messages).await?;
         let indices =
             Vec::from_iter(messages.iter().filter(|message| message.timer.is_some()).map(|message| message.index));
         if !is_peek && !indices.is_empty() {
@@ -222,7 +223,9 @@ impl Client {
             Contacts::open(client)?.get_contact(peer)?;
             client.store.read(|records| records.list_messages(&client.open_directory()?, peer, end_position, limit))
         };
-        self.run_blocking(list_messages).await
+        let mut messages = self.run_blocking(list_messages).await?;
+        self.mark_authors(messages.iter_mut().collect()).await?;
+        Ok(messages)
     }
 
     /// Returns the latest `limit` messages that contain each word of `query`, ignoring case and diacritics, the
@@ -232,7 +235,9 @@ impl Client {
         let search_messages = move |client: &Client| {
             client.store.read(|records| records.search_messages(&client.open_directory()?, &query, limit))
         };
-        self.run_blocking(search_messages).await
+        let mut results = self.run_blocking(search_messages).await?;
+        self.mark_authors(results.iter_mut().map(|result| &mut result.message).collect()).await?;
+        Ok(results)
     }
 
     /// Marks the messages from `peer` before `end_position` as read. The peer does not learn of it, and no timer starts.

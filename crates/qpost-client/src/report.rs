@@ -94,7 +94,7 @@ pub struct InboxMessage {
     pub text: String,
     /// The number of unavailable messages from this sender directly before this one.
     pub missing_count: u64,
-    /// Whether the sender was revoked when the message was read.
+    /// Whether the sender was revoked when the message was read. For a text to a group, also whether it is now.
     pub is_sender_revoked: bool,
     /// The time at which the message was queued, as the sender states it.
     pub sent_unix_millis: u64,
@@ -183,6 +183,8 @@ pub struct Author {
     pub id: ClientId,
     /// Its name.
     pub name: String,
+    /// Whether it now has [`crate::Trust::Changed`].
+    pub is_key_changed: bool,
 }
 
 /// The direction of a [`ConversationMessage`].

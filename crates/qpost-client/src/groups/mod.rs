@@ -1,6 +1,7 @@
 //! The methods of [`Client`] that create, change, join and leave groups. A text is queued for a group's identifier as for a
 //! contact's.
 
+mod authors;
 mod card;
 mod error;
 mod forwarding;

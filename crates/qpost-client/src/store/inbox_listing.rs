@@ -68,7 +68,7 @@ impl<Raw: Readable> Records<Raw> {
         self.get_erasable(INBOX, (index, 0, 0))?.map(|record| self.load_inbox_message(record)).transpose()
     }
 
-    /// Returns the messages that `filter` selects, except those of blocked contacts, in reading order.
+    /// Returns the messages that `filter` selects, except the direct ones of blocked contacts, in reading order.
     pub fn filter_inbox(&self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
         let erasables: Box<dyn Iterator<Item = Result<_>>> = if filter.is_unread {
             let unread_indices = BTreeSet::from_iter(self.list_unread_entries()?.into_iter().map(|entry| entry.index));

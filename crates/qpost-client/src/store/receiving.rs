@@ -1,6 +1,6 @@
 //! The inbox: the payloads that arrive, and the messages that they complete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use qpost_field::Elements;
 use qpost_messaging::envelope::MessageSecret;
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::error::Result;
 use crate::polling::Backlog;
-use crate::{Event, InboxMessage};
+use crate::{Event, InboxFilter, InboxMessage};
 
 /// The inbox index after the highest that has been listed. The messages of release 0.2.0 count as listed.
 const LISTED_END_INDEX: Table<u64> = Table::new(102);
@@ -45,15 +45,9 @@ impl DeferredCell {
 }
 
 impl<Raw: Readable> Records<Raw> {
-    /// Returns the messages from `start_index` on, except those of blocked contacts.
+    /// Returns the messages from `start_index` on, except the direct ones of blocked contacts.
     pub fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        let mut messages = self.list_erasable(INBOX, (start_index, 0, 0)..=*ALL_KEYS.end())?;
-        let mut blocked_ids = BTreeSet::new();
-        for id in BTreeSet::from_iter(messages.iter().map(|message| message.from_id)) {
-            blocked_ids.extend(self.get_peer_state(id)?.is_blocked.then_some(id));
-        }
-        messages.retain(|message| !blocked_ids.contains(&message.from_id));
-        messages.into_iter().map(|record| self.load_inbox_message(record)).collect()
+        self.filter_inbox(&InboxFilter { start_index, ..InboxFilter::default() })
     }
 
     /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for `messages`, the list from `start_index`.

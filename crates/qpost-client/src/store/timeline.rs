@@ -228,7 +228,7 @@ impl<Raw: Readable> Records<Raw> {
         let content = match reference {
             MessageReference::Inbox(index) => self.get_erasable(INBOX, (index, 0, 0))?.map(|message| {
                 let InboxRecord { missing_count, is_sender_revoked, sent_unix_millis, .. } = message;
-                author = Some(Author { id: message.from_id, name: message.from });
+                author = Some(Author { id: message.from_id, name: message.from, is_key_changed: false });
                 (message.text, Direction::Incoming { index, missing_count, is_sender_revoked, sent_unix_millis })
             }),
             MessageReference::Outbox(id) => {

@@ -283,7 +283,8 @@ pub fn run_search(args: SearchArgs) -> Result<()> {
     }
     let mut output = io::BufWriter::new(io::stdout().lock());
     for result in results {
-        let is_key_changed = cards.get(&result.peer_id).is_some_and(|card| card.trust == Trust::Changed);
+        let is_key_changed = cards.get(&result.peer_id).is_some_and(|card| card.trust == Trust::Changed)
+            || result.message.author.as_ref().is_some_and(|author| author.is_key_changed);
         write_search_result(&mut output, result, is_key_changed)?;
     }
     Ok(output.flush()?)
