@@ -65,6 +65,8 @@ pub struct BackupStatus {
     pub pending_withdrawal_count: usize,
     /// Whether the client still has the secret of the backup from which it was restored.
     pub has_restored_secret: bool,
+    /// Whether that secret may decrypt an erased message. It is then erased once no cell is unread.
+    pub is_secret_erasure_due: bool,
     /// For one to two retention periods: the time at which the client found that its directory was copied or moved.
     pub copy_unix_millis: Option<u64>,
 }
@@ -180,15 +182,22 @@ fn encrypt_snapshot(client: &Client, identity: Protected, key_pair: Option<&KeyP
     Ok(encode_record(BACKUP_VERSION, &Backup { identity, ciphertext, key }))
 }
 
+/// What the user must know of a restored backup.
+#[derive(Debug)]
+pub struct Restoration {
+    /// The names of the contacts whose texts a backup of release 0.2.0 or earlier lacks.
+    pub incomplete_contacts: Vec<String>,
+    /// The messages that wait for [`Client::release_message`].
+    pub held_message_count: u64,
+}
+
 /// Creates a client from the output of [`crate::Client::create_backup`], under the same passphrase and
 /// a new storage key. Refuses a directory that holds a client or a store. Blocks.
-///
-/// Returns the names of the contacts whose texts a backup of release 0.2.0 or earlier lacks.
 pub fn restore_backup(
     environment: &Environment,
     bytes: &[u8],
     get_passphrase: impl FnOnce() -> Result<Passphrase, KeystoreError>,
-) -> Result<Vec<String>> {
+) -> Result<Restoration> {
     refuse_existing_client(environment)?;
     let mut passphrase = None;
     let (mut identity, Content { public_files, records }, key_pair) =
@@ -206,13 +215,14 @@ pub fn restore_backup(
     let identity = Arc::new(identity);
     let rounds = Rounds::open(environment.clone(), identity.clone(), create_dummy_body)?;
     let store = Store::open(environment, &identity, &rounds, Arc::new(()))?;
-    let incomplete_contacts = store.update(|store| {
+    let restoration = store.update(|store| {
         // The import sets this marker of the new store again if the backup has no proxy.
         store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
         store.import_records(records)?;
         key_pair.iter().try_for_each(|(_, secret)| store.store_backup_secret(secret))?;
         store.erase_expired_messages()?;
-        store.delete_conversations_without_texts()
+        let incomplete_contacts = store.delete_conversations_without_texts()?;
+        Ok(Restoration { incomplete_contacts, held_message_count: store.count_releasable_messages()? })
     })?;
     // The user may have withdrawn the key of any other file since the backup.
     if let Some((key, _)) = key_pair {
@@ -225,7 +235,7 @@ pub fn restore_backup(
     // The identity is last, so that an interrupted restore leaves no client.
     identity.write(environment, passphrase.as_ref())?;
     environment.disk.remove_file(RESTORE_MARKER_FILE)?;
-    Ok(incomplete_contacts)
+    Ok(restoration)
 }
 
 /// Returns the keys of the backup `bytes`, which must be one of `client`.
@@ -285,6 +295,11 @@ impl Client {
         self.run_blocking(|client| client.store.forget_backup_keys()).await
     }
 
+    /// Erases the secret of the restored backup now if it may decrypt an erased message, although waiting mail may need it.
+    pub async fn erase_backup_secret(&self) -> Result<()> {
+        self.run_blocking(|client| client.store.update(|records| records.erase_exposing_secret())).await
+    }
+
     /// Decrypts the kept undecryptable cells with the keys of `backup`, which `passphrase` protects. It stores none of them.
     pub async fn recover_mail(&self, backup: Vec<u8>, passphrase: Option<Passphrase>) -> Result<Recovery> {
         self.run_blocking(move |client| recover_mail(client, &backup, passphrase)).await
@@ -313,6 +328,7 @@ impl Client {
             keys: keys.into_iter().flatten().map(describe_key).collect(),
             pending_withdrawal_count,
             has_restored_secret,
+            is_secret_erasure_due: self.store.read(|records| records.is_secret_erasure_due())?,
             copy_unix_millis: self.store.read(|records| records.find_copy_time())?,
         })
     }

@@ -234,6 +234,7 @@ impl Client {
             unsent_message_count,
             undelivered_message_count: unsent_message_count + queue.saved_message_count,
             held_message_count: queue.held_message_count,
+            releasable_message_count: queue.releasable_message_count,
             withheld_message_count: self.store.read(|records| records.count_withheld_messages())?,
             queued_cell_count: queue.cell_count,
             stalled_file_count: queue.stalled_file_count,

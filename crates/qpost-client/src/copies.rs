@@ -16,6 +16,8 @@ pub struct MessageCopy {
     pub to_id: ClientId,
     pub state: MessageState,
     pub is_held: bool,
+    pub needs_release: bool,
+    pub is_caption_saved: bool,
     pub is_receipt_overdue: bool,
     pub resend_count: u64,
     pub cancel_scope: CancelScope,
@@ -24,12 +26,16 @@ pub struct MessageCopy {
 /// What the cancellation of a text did for one recipient.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CopyCancellation {
+    /// The outbox identifier of the copy.
+    pub id: u64,
     /// The recipient's name.
     pub to: String,
     /// The erased messages: the copy, and any successors.
     pub outbox_ids: Vec<u64>,
     /// Whether the recipient may get the text nevertheless.
     pub may_arrive: bool,
+    /// Whether only its file was stopped. The saved caption and name arrive.
+    pub is_caption_saved: bool,
     /// The reason that the copy is not cancelled.
     pub error: Option<String>,
 }
@@ -48,6 +54,15 @@ impl Client {
             client.update_with_withdrawals(|records, peers| records.cancel_copies(id, includes_successors, peers))
         };
         self.run_blocking(cancel_copies).await
+    }
+
+    /// Applies [`Client::cancel_message`] to each message to `peer` that is `queued` or `resending`, in one transaction.
+    pub async fn cancel_unsent_messages(&self, peer: ClientId) -> Result<Vec<CopyCancellation>> {
+        let cancel_messages = move |client: &Client| {
+            Contacts::open(client)?.get_contact(peer)?;
+            client.update_with_withdrawals(|records, peers| records.cancel_unsent_messages(peer, peers))
+        };
+        self.run_blocking(cancel_messages).await
     }
 
     /// Returns the messages to `peer` that are `queued` or `resending`, or have such a copy, the oldest first.

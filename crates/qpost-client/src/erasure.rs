@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contacts::Contacts;
 use crate::error::{ClientError, Result};
-use crate::{Client, MessageReference, Recipients};
+use crate::{Client, MessageReference, MessageState, Recipients};
 
 /// The units of [`describe_seconds`], each with its seconds.
 const UNITS: [(&str, u32); 5] = [("week", 604_800), ("day", 86_400), ("hour", 3600), ("minute", 60), ("second", 1)];
@@ -22,6 +22,48 @@ pub struct MessageTimer {
     pub is_change: bool,
 }
 
+/// What the recipient of a deleted message gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeletionOutcome {
+    /// Nothing.
+    Cancelled,
+    /// It is not sent again, but an earlier attempt may arrive.
+    MayArrive,
+    /// The caption and the name of its file, but no further part of that.
+    FileStopped,
+    /// All of it.
+    Sent,
+}
+
+/// What a deletion has done to one sent message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MessageOutcome {
+    /// Its outbox identifier.
+    pub id: u64,
+    /// The recipient's name.
+    pub to: String,
+    /// The recipient's identifier.
+    pub to_id: ClientId,
+    /// Its state at the deletion.
+    pub state: MessageState,
+    /// What the recipient gets.
+    pub outcome: DeletionOutcome,
+    /// False for a copy that stays in another conversation.
+    pub is_erased: bool,
+}
+
+/// The result of a deletion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The number of erased messages of both directions.
+    pub message_count: u64,
+    /// The sent messages and their copies for other recipients, by outbox identifier.
+    pub messages: Vec<MessageOutcome>,
+    /// The value of [`crate::BackupStatus::is_secret_erasure_due`].
+    pub keeps_backup_secret: bool,
+}
+
 /// Returns `seconds` exactly, in the largest unit that divides it.
 pub fn describe_seconds(seconds: u32) -> String {
     let (unit, unit_seconds) =
@@ -32,9 +74,12 @@ pub fn describe_seconds(seconds: u32) -> String {
 impl Client {
     /// Erases one message and its file, and of a sent one also its copies for other recipients. As with
     /// [`Client::delete_conversation`], one that was never saved is not sent, and a saved one still arrives.
-    pub async fn delete_message(&self, reference: MessageReference) -> Result<()> {
+    pub async fn delete_message(&self, reference: MessageReference) -> Result<Deletion> {
         let delete_message = move |client: &Client| {
-            client.update_with_withdrawals(|records, peers| records.delete_message(reference, peers))
+            let outbox_ids = if let MessageReference::Outbox(id) = reference { vec![id] } else { Vec::new() };
+            client.update_with_withdrawals(|records, peers| {
+                records.report_deletion(&outbox_ids, |records| records.delete_message(reference, peers))
+            })
         };
         self.run_blocking(delete_message).await
     }

@@ -99,6 +99,9 @@ pub enum ClientError {
         "a later message to the same recipient is already saved, so this one cannot be cancelled; send a correction instead"
     )]
     HasSavedSuccessor,
+    /// The message with this outbox identifier does not wait for a release.
+    #[error("message {0} does not wait for a release; `qpost outbox` shows its state")]
+    NotReleasable(u64),
     /// The text has no bytes.
     #[error("the text is empty")]
     EmptyText,
@@ -225,6 +228,7 @@ impl ClientError {
             | Self::DamagedFile(_)
             | Self::HasSentSuccessors(_)
             | Self::HasSavedSuccessor
+            | Self::NotReleasable(_)
             | Self::NotCancellable { .. } => ErrorKind::Conflict,
             Self::Group(error) => error.get_kind(),
             Self::EmptyDirectory | Self::PartialDirectory(_) => ErrorKind::Unavailable,

@@ -24,13 +24,14 @@ mod testing;
 mod usage;
 
 pub use backup::{
-    BackupKeyStatus, BackupStatus, Recovery, UndecryptableMail, find_backup_key_id, is_backup_encrypted, restore_backup,
+    BackupKeyStatus, BackupStatus, Recovery, Restoration, UndecryptableMail, find_backup_key_id, is_backup_encrypted,
+    restore_backup,
 };
 pub use client::{Client, add_bootstrap_server};
 pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust};
 pub use copies::{CopyCancellation, MessageCopy};
 pub use creation::{init_client, init_protected_client};
-pub use erasure::{MessageTimer, describe_seconds};
+pub use erasure::{Deletion, DeletionOutcome, MessageOutcome, MessageTimer, describe_seconds};
 pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
 pub use files::{FileStatus, NewFile, check_file_length};

@@ -11,7 +11,8 @@ use crate::creation::derive_message_secret;
 use crate::error::{ClientError, Result};
 use crate::groups::is_group_id;
 use crate::{
-    Client, ConversationMessage, ConversationSummary, InboxFilter, InboxMessage, NewFile, OutboxMessage, SearchResult,
+    Client, ConversationMessage, ConversationSummary, Deletion, InboxFilter, InboxMessage, NewFile, OutboxMessage,
+    SearchResult,
 };
 
 /// The recipients of a message.
@@ -126,6 +127,17 @@ impl Client {
             client.update_with_withdrawal(peer, |records| records.cancel_messages(id, includes_successors))
         };
         self.run_blocking(cancel_message).await
+    }
+
+    /// Sends message `id`, which has [`crate::Delivery::needs_release`]. It fails if its recipient would refuse a new text.
+    pub async fn release_message(&self, id: u64) -> Result<()> {
+        let release_message = move |client: &Client| {
+            let peer = client.store.read(|records| records.get_recipient_id(id).map(Some))?;
+            Contacts::open(client)?
+                .list_recipients(Recipients::Ids(vec![peer.ok_or(ClientError::UnknownMessage(id))?]))?;
+            client.store.update(|records| records.release_message(id))
+        };
+        self.run_blocking(release_message).await
     }
 
     /// Returns the messages of the inbox from `start_index` on, in reading order, except those of blocked contacts.
@@ -249,17 +261,29 @@ impl Client {
         self.run_blocking(mark_read).await
     }
 
-    /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
+    /// Erases the draft and the messages with `peer` before `end_position`, and all with the earlier clients of its name.
     /// It also cancels their unsaved copies for other recipients.
     /// Those that are saved still arrive: until its receipt, each is kept in a form that only `peer` can decrypt.
-    pub async fn delete_conversation(&self, peer: ClientId, end_position: u64) -> Result<u64> {
+    pub async fn delete_conversation(&self, peer: ClientId, end_position: u64) -> Result<Deletion> {
         let delete_messages = move |client: &Client| {
-            Contacts::open(client)?.get_contact(peer)?;
+            let contacts = Contacts::open(client)?;
+            let earlier_ids = contacts.list_earlier_ids(&contacts.get_contact(peer)?)?;
             client.update_with_withdrawals(|records, peers| {
-                peers.insert(peer);
-                records.cancel_unsaved_copies(peer, end_position, peers)?;
-                let message_count = records.delete_conversation(peer, end_position)?;
-                records.remove_unused_draft_recipients(peer).map(|()| message_count)
+                let (mut ranges, mut outbox_ids) = (vec![(peer, end_position)], Vec::new());
+                for id in earlier_ids {
+                    ranges.extend(records.find_contact(id)?.map(|_| (id, u64::MAX)));
+                }
+                for &(id, end_position) in &ranges {
+                    outbox_ids.extend(records.list_sent_ids(id, end_position)?);
+                }
+                records.report_deletion(&outbox_ids, |records| {
+                    ranges.into_iter().try_for_each(|(id, end_position)| {
+                        peers.insert(id);
+                        records.cancel_unsaved_copies(id, end_position, peers)?;
+                        records.delete_conversation(id, end_position)?;
+                        records.remove_unused_draft_recipients(id)
+                    })
+                })
             })
         };
         self.run_blocking(delete_messages).await

@@ -61,8 +61,12 @@ pub struct Delivery {
     pub part_count: usize,
     /// The number of parts that the servers have saved.
     pub saved_part_count: usize,
-    /// Whether the message is not sent, because its recipient is revoked, replaced or blocked.
+    /// Whether the message is not sent, because its recipient is revoked, replaced or blocked, or it `needs_release`.
     pub is_held: bool,
+    /// Whether it is sent only after [`crate::Client::release_message`], as after a restore.
+    pub needs_release: bool,
+    /// Whether it has a file whose caption and name are saved. They arrive even if the file is cancelled.
+    pub is_caption_saved: bool,
     /// Whether the message has been sent three times without an answer. It is still resent, at doubling intervals, and at
     /// once if the recipient answers without confirming it. It also holds if the receipt is overdue, and the message cannot be
     /// resent because its recipient is revoked, replaced or blocked.
@@ -279,8 +283,10 @@ pub struct ClientStatus {
     pub unsent_message_count: u64,
     /// Those, and the messages in state `saved`, which a captured committee can drop. At 0 it is safe to go offline.
     pub undelivered_message_count: u64,
-    /// The messages that are not sent, because their recipients are revoked, replaced or blocked.
+    /// The messages that are not sent, because their recipients are revoked, replaced or blocked, or they need a release.
     pub held_message_count: u64,
+    /// Those of them that have [`Delivery::needs_release`].
+    pub releasable_message_count: u64,
     /// The received messages that are not shown yet, because an earlier one from their sender has not arrived.
     pub withheld_message_count: usize,
     /// The cells that wait to be submitted, without those of held messages.

@@ -55,7 +55,7 @@ impl<'a> From<Option<&'a [u8]>> for Method<'a> {
     }
 }
 
-fn parse_json<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<T> {
+pub(crate) fn parse_json<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<T> {
     serde_json::from_slice(&bytes).map_err(DaemonError::OtherRelease)
 }
 
@@ -113,9 +113,9 @@ impl LocalClient {
     /// See [`Client::cancel_messages`].
     pub fn cancel_messages(&self, id: u64, includes_successors: bool) -> Result<Cancellation> {
         let route = format!("outbox/{id}/cancel?with_successors={includes_successors}");
-        let CancelResponse { may_arrive, successor_ids } =
+        let CancelResponse { may_arrive, is_caption_saved, successor_ids } =
             self.call(&route, Some(&[]), Command::CancelMessages { id, includes_successors })?;
-        Ok(Cancellation { outbox_ids: [vec![id], successor_ids].concat(), may_arrive })
+        Ok(Cancellation { outbox_ids: [vec![id], successor_ids].concat(), may_arrive, is_caption_saved })
     }
 
     /// See [`Client::cancel_copies`].
@@ -241,12 +241,6 @@ impl LocalClient {
         open_environment(&self.directory)?;
         let response = self.find_endpoint()?.map(|endpoint| self.send_request(&endpoint, route, body.into()));
         parse_json(response.transpose()?.flatten().ok_or(DaemonError::NotRunning)?)
-    }
-
-    /// See [`Client::delete_conversation`]. It deletes all messages.
-    pub fn delete_conversation(&self, peer: ClientId) -> Result<()> {
-        let command = Command::DeleteConversation { peer, end_position: u64::MAX };
-        self.run_request(&format!("conversations/{}", peer.0), Method::Delete, command).map(drop)
     }
 
     /// See [`Client::reload_identity`]. A daemon gets the key that `passphrase` derives, and not the passphrase.

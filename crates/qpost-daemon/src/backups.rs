@@ -67,6 +67,7 @@ pub fn create_router() -> Router<Client> {
     Router::new()
         .route("/v1/backup", get(|State(client)| send_backup(client, None)).post(create_backup))
         .route("/v1/backups/forget", post(forget_backups))
+        .route("/v1/backups/erase-secret", post(erase_backup_secret))
         .route("/v1/backups/{id}/confirm", run_for_id(Command::ConfirmBackup))
         .route("/v1/backups/{id}/withdraw", run_for_id(Command::WithdrawBackup))
         .route("/v1/contacts/{id}/dismiss", run_for_id(|id| Command::DismissUndecryptableMail(ClientId(id))))
@@ -95,6 +96,10 @@ async fn create_backup(
 
 async fn forget_backups(State(client): State<Client>) -> Result<Output> {
     execute_command(&client, Command::ForgetBackups).await
+}
+
+async fn erase_backup_secret(State(client): State<Client>) -> Result<Output> {
+    execute_command(&client, Command::EraseBackupSecret).await
 }
 
 async fn recover_mail(
@@ -140,6 +145,11 @@ impl LocalClient {
     /// See [`Client::forget_backups`].
     pub fn forget_backups(&self) -> Result<()> {
         self.call("backups/forget", Some(&[]), Command::ForgetBackups)
+    }
+
+    /// See [`Client::erase_backup_secret`].
+    pub fn erase_backup_secret(&self) -> Result<()> {
+        self.call("backups/erase-secret", Some(&[]), Command::EraseBackupSecret)
     }
 
     /// See [`Client::recover_mail`].

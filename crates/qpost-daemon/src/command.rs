@@ -31,6 +31,9 @@ pub enum Command {
     GetFileStatus(MessageReference),
     LoadFileContent(MessageReference),
     DeleteMessage(MessageReference),
+    ReleaseMessage(u64),
+    CancelUnsentMessages(ClientId),
+    EraseBackupSecret,
     RecordShownMessages(Vec<u64>),
     GetLifetimeSeconds(ClientId),
     SetLifetimeSeconds { peer: ClientId, lifetime_seconds: Option<u32> },
@@ -87,6 +90,8 @@ impl SendResponse {
 #[derive(Serialize, Deserialize)]
 pub struct CancelResponse {
     pub may_arrive: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_caption_saved: bool,
     /// The later messages that are cancelled too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub successor_ids: Vec<u64>,
@@ -116,7 +121,10 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
     // Reading must work on a full or read-only disk.
     let _ = client.erase_expired_messages().await;
     match command {
-        Command::DeleteMessage(reference) => Ok(client.delete_message(reference).await.map(|()| Output::Empty)?),
+        Command::DeleteMessage(reference) => encode_json(client.delete_message(reference).await?),
+        Command::ReleaseMessage(id) => client.release_message(id).await.map(encode_json)?,
+        Command::CancelUnsentMessages(peer) => encode_json(client.cancel_unsent_messages(peer).await?),
+        Command::EraseBackupSecret => client.erase_backup_secret().await.map(encode_json)?,
         Command::RecordShownMessages(indices) => client.record_shown_messages(indices).map(encode_json).await,
         Command::GetLifetimeSeconds(peer) => {
             encode_json(Lifetime { lifetime_seconds: client.get_lifetime_seconds(peer).await? })
@@ -160,6 +168,7 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
             let mut cancellation = client.cancel_messages(id, includes_successors).await?;
             encode_json(CancelResponse {
                 may_arrive: cancellation.may_arrive,
+                is_caption_saved: cancellation.is_caption_saved,
                 successor_ids: cancellation.outbox_ids.split_off(1),
             })
         }
@@ -177,7 +186,7 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
             Ok(client.mark_read(peer, end_position).await.map(|()| Output::Empty)?)
         }
         Command::DeleteConversation { peer, end_position } => {
-            Ok(client.delete_conversation(peer, end_position).await.map(|_| Output::Empty)?)
+            encode_json(client.delete_conversation(peer, end_position).await?)
         }
         Command::LoadDraft(peer) => encode_json(client.load_draft(peer).await?),
         Command::ReplaceDraft { peer, draft, expected } => {

@@ -3,11 +3,13 @@
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use qpost_client::{Client, Draft, ExpectedDraft, KeyApproval};
+use qpost_client::{Client, CopyCancellation, Draft, ExpectedDraft, KeyApproval};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
+use crate::LocalClient;
 use crate::command::{Command, Output, execute_command};
+use crate::erasure::execute_deletion;
 use crate::error::Result;
 
 const DEFAULT_PAGE_LENGTH: usize = 50;
@@ -16,6 +18,8 @@ const DEFAULT_PAGE_LENGTH: usize = 50;
 #[serde(deny_unknown_fields)]
 struct DeleteQuery {
     end_position: Option<u64>,
+    #[serde(default)]
+    report: bool,
 }
 
 #[derive(Deserialize)]
@@ -92,6 +96,8 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/conversations/{id}", delete(delete_conversation))
         .route("/v1/conversations/{id}/messages", get(list_messages).post(queue_message))
         .route("/v1/conversations/{id}/unsent", get(list_unsent_messages))
+        .route("/v1/conversations/{id}/cancel", post(cancel_unsent_messages))
+        .route("/v1/outbox/{id}/release", post(release_message))
         .route("/v1/conversations/{id}/read", post(mark_read))
         .route("/v1/conversations/{id}/reveal", post(reveal_messages))
         .route("/v1/conversations/{id}/draft", get(get_draft).put(store_draft))
@@ -115,7 +121,7 @@ async fn delete_conversation(
     Query(query): Query<DeleteQuery>,
 ) -> Result<Output> {
     let end_position = query.end_position.unwrap_or(u64::MAX);
-    execute_command(&client, Command::DeleteConversation { peer, end_position }).await
+    execute_deletion(&client, Command::DeleteConversation { peer, end_position }, query.report).await
 }
 
 async fn get_draft(State(client): State<Client>, Path(peer): Path<ClientId>) -> Result<Output> {
@@ -155,6 +161,14 @@ async fn list_messages(
 
 async fn list_unsent_messages(State(client): State<Client>, Path(peer): Path<ClientId>) -> Result<Output> {
     execute_command(&client, Command::ListUnsentMessages(peer)).await
+}
+
+async fn cancel_unsent_messages(State(client): State<Client>, Path(peer): Path<ClientId>) -> Result<Output> {
+    execute_command(&client, Command::CancelUnsentMessages(peer)).await
+}
+
+async fn release_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Output> {
+    execute_command(&client, Command::ReleaseMessage(id)).await
 }
 
 async fn queue_message(
@@ -208,4 +222,16 @@ async fn approve_key(
 
 async fn list_notices(State(client): State<Client>) -> Result<Output> {
     execute_command(&client, Command::ListNotices).await
+}
+
+impl LocalClient {
+    /// See [`Client::cancel_unsent_messages`].
+    pub fn cancel_unsent_messages(&self, peer: ClientId) -> Result<Vec<CopyCancellation>> {
+        self.call(&format!("conversations/{}/cancel", peer.0), Some(&[]), Command::CancelUnsentMessages(peer))
+    }
+
+    /// See [`Client::release_message`].
+    pub fn release_message(&self, id: u64) -> Result<()> {
+        self.call(&format!("outbox/{id}/release"), Some(&[]), Command::ReleaseMessage(id))
+    }
 }

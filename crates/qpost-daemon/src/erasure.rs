@@ -3,15 +3,16 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Extension, Json, Router};
-use qpost_client::{Client, MessageReference};
+use qpost_client::{Client, Deletion, MessageReference};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::LocalClient;
+use crate::access::{Method, parse_json};
 use crate::backups::encode_body;
 use crate::command::{Command, Output, SendResponse, execute_command};
 use crate::error::Result;
@@ -47,10 +48,22 @@ struct ShownRequest {
     indices: Vec<u64>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReportQuery {
+    #[serde(default)]
+    report: bool,
+}
+
+/// Executes the deletion `command`, and returns its [`Deletion`] only if `has_report`.
+pub async fn execute_deletion(client: &Client, command: Command, has_report: bool) -> Result<Output> {
+    execute_command(client, command).await.map(|output| if has_report { output } else { Output::Empty })
+}
+
 pub fn create_router() -> Router<Client> {
     let delete_message = |create_reference: fn(u64) -> MessageReference| {
-        move |State(client): State<Client>, Path(id)| async move {
-            execute_command(&client, Command::DeleteMessage(create_reference(id))).await
+        move |State(client): State<Client>, Path(id), Query(query): Query<ReportQuery>| async move {
+            execute_deletion(&client, Command::DeleteMessage(create_reference(id)), query.report).await
         }
     };
     Router::new()
@@ -104,9 +117,18 @@ async fn wipe_daemon(
 
 impl LocalClient {
     /// See [`Client::delete_message`].
-    pub fn delete_message(&self, reference: MessageReference) -> Result<()> {
-        self.run_request(&format_route(reference), crate::access::Method::Delete, Command::DeleteMessage(reference))
-            .map(drop)
+    pub fn delete_message(&self, reference: MessageReference) -> Result<Deletion> {
+        self.request_deletion(&format_route(reference), Command::DeleteMessage(reference))
+    }
+
+    /// See [`Client::delete_conversation`]. It deletes all messages.
+    pub fn delete_conversation(&self, peer: ClientId) -> Result<Deletion> {
+        let command = Command::DeleteConversation { peer, end_position: u64::MAX };
+        self.request_deletion(&format!("conversations/{}", peer.0), command)
+    }
+
+    fn request_deletion(&self, route: &str, command: Command) -> Result<Deletion> {
+        parse_json(self.run_request(&format!("{route}?report=true"), Method::Delete, command)?)
     }
 
     /// See [`Client::record_shown_messages`].

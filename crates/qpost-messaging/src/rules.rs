@@ -46,6 +46,12 @@ pub enum Rule {
     AcceptRestoredMessage,
     /// A restored sender assumes that its original has sent each queued message.
     AssumeOriginalHasSent,
+    /// It holds the messages that were never saved until the user releases them.
+    HoldRestoredMessage,
+    /// A recipient shows only one of a released message and its original.
+    DropReleasedDuplicate,
+    /// A deletion cancels a message that only unsaved ones name.
+    UnlinkDeletedMessage,
     /// A deletion keeps the saved messages.
     KeepDeletedMessage,
     /// A deleted message stops after two unanswered resends.
@@ -144,7 +150,9 @@ pub enum Rule {
     EraseSecretAtDeletion,
     /// So does a resend of a deleted text that the secret decrypts.
     EraseSecretAtResend,
-    /// So does the end of a retention period.
+    /// Both wait until no cell is unread.
+    KeepSecretForWaitingMail,
+    /// The end of a retention period erases it too.
     EraseSecretAfterTimeout,
     /// An undecryptable cell is kept for a recovery.
     KeepUndecryptableCell,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum MessageState {
     /// A cell is not saved yet.
     Queued,
-    /// A cell is not saved yet, and an earlier submission failed or passed retention.
+    /// A cell is not saved yet, but something has left: a submission that failed or passed retention, or the caption of its file.
     Resending,
     /// Every cell has its threshold of acknowledgements.
     Saved,
@@ -18,8 +18,8 @@ pub enum MessageState {
     Delivered,
     /// The recipient's client has sent a receipt.
     Read,
-    /// It is not sent again: its recipient has lost the confirmed caption of its file in a restore, or release 0.1.0 has
-    /// stopped resending it for lack of a receipt.
+    /// It is not sent again: its recipient has deleted its incomplete file or lost the confirmed caption in a restore, or release
+    /// 0.1.0 has stopped resending it for lack of a receipt.
     Expired,
 }
 

@@ -155,6 +155,18 @@ impl<'a> Contacts<'a> {
         Ok(if later_id.is_some() && self.directory.contains_contact(contact)? { None } else { later_id })
     }
 
+    /// Returns the clients that had the name of `contact` before it.
+    pub fn list_earlier_ids(&self, contact: &Contact) -> Result<BTreeSet<ClientId>> {
+        if is_group_id(contact.id) {
+            return Ok(BTreeSet::new());
+        }
+        let mut ids = self.list_namesake_ids(contact)?;
+        if let Some(replacement_id) = self.find_replacement_id(contact, &ids)? {
+            ids.retain(|&other| other != replacement_id && get_ledger_id(other) < get_ledger_id(contact.id));
+        }
+        Ok(ids)
+    }
+
     fn load_stored_ids(&self) -> Result<&BTreeMap<String, Vec<ClientId>>> {
         if let Some(stored_ids) = self.stored_ids.get() {
             return Ok(stored_ids);
@@ -311,10 +323,7 @@ impl Client {
     pub async fn set_blocked(&self, id: ClientId, is_blocked: bool) -> Result<ContactCard> {
         self.use_contacts(move |contacts| {
             let contact = contacts.get_person(id)?;
-            let mut namesake_ids = contacts.list_namesake_ids(&contact)?;
-            if let Some(replacement_id) = contacts.find_replacement_id(&contact, &namesake_ids)? {
-                namesake_ids.retain(|&other| other != replacement_id && get_ledger_id(other) < get_ledger_id(id));
-            }
+            let namesake_ids = contacts.list_earlier_ids(&contact)?;
             let card = contacts.create_card(&contact)?;
             let update_contacts = |records: &mut Transaction| {
                 for &earlier_id in &namesake_ids {

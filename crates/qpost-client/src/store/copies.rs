@@ -1,5 +1,6 @@
 //! The copies of a text that is queued for several recipients.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -32,10 +33,28 @@ impl<Raw: Readable> Records<Raw> {
 
     pub(super) fn load_copies(&self, cache: &mut ProgressCache, id: u64) -> Result<Vec<MessageCopy>> {
         let load_copy = |record| {
-            let Delivery { is_held, is_receipt_overdue, resend_count, cancel_scope, .. } =
-                self.compute_delivery(cache, &record)?;
+            let Delivery {
+                is_held,
+                needs_release,
+                is_caption_saved,
+                is_receipt_overdue,
+                resend_count,
+                cancel_scope,
+                ..
+            } = self.compute_delivery(cache, &record)?;
             let OutboxRecord { id, to, to_id, state, .. } = record;
-            Ok(MessageCopy { id, to, to_id, state, is_held, is_receipt_overdue, resend_count, cancel_scope })
+            Ok(MessageCopy {
+                id,
+                to,
+                to_id,
+                state,
+                is_held,
+                needs_release,
+                is_caption_saved,
+                is_receipt_overdue,
+                resend_count,
+                cancel_scope,
+            })
         };
         self.list_copy_records(id)?.into_iter().map(load_copy).collect()
     }
@@ -70,21 +89,56 @@ impl Transaction<'_> {
         peers: &mut BTreeSet<ClientId>,
     ) -> Result<Vec<CopyCancellation>> {
         let copies = [vec![self.get_outbox_record(id)?], self.list_copy_records(id)?].concat();
-        let cancel_copy = |OutboxRecord { id, to, to_id, .. }| match self.cancel_messages(id, includes_successors) {
-            Ok(crate::Cancellation { outbox_ids, may_arrive }) => {
+        copies.into_iter().map(|copy| self.try_cancel_message(copy, includes_successors, peers)).collect()
+    }
+
+    /// Cancels each unsent message to `peer` where that is possible, the newest first, and adds `peer` to `peers`.
+    pub fn cancel_unsent_messages(
+        &mut self,
+        peer: ClientId,
+        peers: &mut BTreeSet<ClientId>,
+    ) -> Result<Vec<CopyCancellation>> {
+        let mut records = Vec::new();
+        for id in self.list_sent_ids(peer, u64::MAX)? {
+            records.extend(Some(self.get_outbox_record(id)?).filter(|record| record.state.is_unsent()));
+        }
+        // A released message follows those that were written later.
+        let messages = self.find_peer(peer)?.map(|_| self.load_complete_peer(peer)).transpose()?;
+        let messages = messages.iter().flat_map(|peer| peer.conversation.outgoing.list_progress());
+        let ids = BTreeMap::from_iter(messages.map(|message| (message.outbox_id, message.id)));
+        records.sort_by_key(|record| Reverse(ids.get(&Some(record.id))));
+        records.into_iter().map(|record| self.try_cancel_message(record, false, peers)).collect()
+    }
+
+    /// Like [`Self::cancel_messages`], but a refusal is part of the result.
+    fn try_cancel_message(
+        &mut self,
+        OutboxRecord { id, to, to_id, .. }: OutboxRecord,
+        includes_successors: bool,
+        peers: &mut BTreeSet<ClientId>,
+    ) -> Result<CopyCancellation> {
+        match self.cancel_messages(id, includes_successors) {
+            Ok(crate::Cancellation { outbox_ids, may_arrive, is_caption_saved }) => {
                 peers.insert(to_id);
-                Ok(CopyCancellation { to, outbox_ids, may_arrive, error: None })
+                Ok(CopyCancellation { id, to, outbox_ids, may_arrive, is_caption_saved, error: None })
             }
             Err(error) if error.get_kind() == ErrorKind::Conflict => {
-                Ok(CopyCancellation { to, outbox_ids: Vec::new(), may_arrive: true, error: Some(error.to_string()) })
+                let error = Some(error.to_string());
+                Ok(CopyCancellation {
+                    id,
+                    to,
+                    outbox_ids: Vec::new(),
+                    may_arrive: true,
+                    is_caption_saved: false,
+                    error,
+                })
             }
             Err(error) => Err(error),
-        };
-        copies.into_iter().map(cancel_copy).collect()
+        }
     }
 
     /// Cancels the copies for others of the messages to `peer` before `end_position`, and adds their recipients to `peers`.
-    /// As in a deletion, a copy stays if it was ever saved, or if a later message that stays has left.
+    /// As in a deletion, a copy stays if it or a later message was ever saved.
     pub fn cancel_unsaved_copies(
         &mut self,
         peer: ClientId,
@@ -92,9 +146,7 @@ impl Transaction<'_> {
         peers: &mut BTreeSet<ClientId>,
     ) -> Result<()> {
         let mut ids_by_peer = BTreeMap::<_, Vec<_>>::new();
-        for id in
-            self.list_last_entries(peer, 0..end_position, usize::MAX)?.iter().filter_map(|entry| entry.get_outbox_id())
-        {
+        for id in self.list_sent_ids(peer, end_position)? {
             for copy in self.list_copy_records(id)?.into_iter().filter(|copy| copy.state.is_unsent()) {
                 if self.get(REQUEUED_MESSAGES, (copy.id, 0, 0))?.unwrap_or_default().resend_count == 0 {
                     ids_by_peer.entry(copy.to_id).or_default().push(copy.id);
@@ -104,6 +156,7 @@ impl Transaction<'_> {
         for (recipient, latest_ids) in ids_by_peer {
             self.update_peer(recipient, |records, peer| {
                 let mut cancelled_ids = Vec::new();
+                peer.conversation.outgoing.unlink_successors(|id| latest_ids.contains(&id));
                 for id in latest_ids {
                     cancelled_ids.extend(records.stop_message(peer, id, false)?.is_ok().then_some(id));
                 }

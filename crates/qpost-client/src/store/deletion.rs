@@ -9,6 +9,7 @@ use qpost_store::{Erasable, KeyKind};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::held_messages::ORIGINAL_IDS;
 use super::ratchets::RATCHET_SNAPSHOTS;
 use super::task_index::Peer;
 use super::timeline::{MessageReference, TimelineEntry};
@@ -26,7 +27,7 @@ impl Transaction<'_> {
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
         self.delete_entries(peer, &entries, true)?;
         if is_rule_enabled!(EraseSecretAtDeletion) {
-            self.erase_backup_secret()?;
+            self.schedule_secret_erasure()?;
         }
         Ok(entries.len() as u64)
     }
@@ -37,7 +38,7 @@ impl Transaction<'_> {
             MessageReference::Inbox(index) => {
                 // The record is under the key of its conversation, which can be a group.
                 let peer = self.get(INBOX, (index, 0, 0))?.ok_or(ClientError::UnknownReceivedMessage(index))?.peer;
-                self.erase_backup_secret()?;
+                self.schedule_secret_erasure()?;
                 vec![(peer, reference)]
             }
             MessageReference::Outbox(id) => {
@@ -83,7 +84,9 @@ impl Transaction<'_> {
 
     /// A text to a group keeps its state without its sealed form, because a floor cell replaces each of its resends.
     fn detach_messages(&mut self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) -> Result<()> {
-        if crate::is_group_id(peer.contact.id) {
+        if !crate::is_group_id(peer.contact.id) {
+            peer.conversation.outgoing.unlink_successors(&is_deleted);
+        } else {
             for message in peer.conversation.outgoing.list_progress() {
                 if message.outbox_id.is_some_and(&is_deleted) {
                     self.remove_sealed_message(peer.contact.id, message.id)?;
@@ -104,17 +107,21 @@ impl Transaction<'_> {
         id: u64,
         includes_successors: bool,
     ) -> Result<Result<Cancellation, CancelScope>> {
-        let result = if self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent()) {
+        let held = self.find_held_message(peer.contact.id, id)?.filter(|held| !held.is_caption_saved);
+        let result = if let Some(held) = held {
+            Ok(Cancellation { outbox_ids: vec![id], may_arrive: held.may_arrive, is_caption_saved: false })
+        } else if self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent()) {
             self.detach_messages(peer, |other_id| other_id == id)?;
-            Ok(Cancellation { outbox_ids: vec![id], may_arrive: true })
+            Ok(Cancellation { outbox_ids: vec![id], may_arrive: true, is_caption_saved: true })
         } else {
             peer.conversation.outgoing.handle_cancellation(id, includes_successors)
         };
-        result
-            .iter()
-            .flat_map(|cancellation| &cancellation.outbox_ids)
-            .try_for_each(|&id| self.cancel_file(peer, id))?;
-        Ok(result)
+        let Ok(mut cancellation) = result else { return Ok(result) };
+        for &id in &cancellation.outbox_ids {
+            cancellation.may_arrive |= self.get(ORIGINAL_IDS, (id, 0, 0))?.is_some();
+            self.cancel_file(peer, id)?;
+        }
+        Ok(Ok(cancellation))
     }
 
     /// Returns whether `payload` repeats a text of `peer` that may have been deleted.
@@ -165,7 +172,10 @@ impl Transaction<'_> {
             self.remove_timer(entry.reference)?;
             match entry.reference {
                 MessageReference::Inbox(index) => self.remove_from_inbox(index)?,
-                MessageReference::Outbox(id) => self.remove_from_outbox(id)?,
+                MessageReference::Outbox(id) => {
+                    self.take_held_message(peer.contact.id, id)?;
+                    self.remove_from_outbox(id)?;
+                }
             }
             self.remove(TIMELINE, (peer.contact.id.0.into(), entry.position, 0))?;
         }

@@ -13,7 +13,7 @@ use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{
     ANNOUNCEMENTS, FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES,
 };
-use super::restores::{BACKUP_SECRET, FILE_IDENTITY, Restore};
+use super::restores::{BACKUP_SECRET, DUE_SECRET_ERASURE, FILE_IDENTITY, Restore};
 use super::sealed_messages::{CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
@@ -39,7 +39,7 @@ const OMITTED_TABLES: &[u8] = &[
     PAGE_SESSIONS.0,
     ANNOUNCEMENTS.0,
     BACKUP_SECRET.0,
-    super::timers::DUE_SECRET_ERASURE.0,
+    DUE_SECRET_ERASURE.0,
     FILE_IDENTITY.0,
 ];
 

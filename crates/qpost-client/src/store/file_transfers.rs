@@ -82,7 +82,11 @@ impl FileStates {
             MessageState::Delivered => 3,
             MessageState::Read => 4,
         };
-        std::cmp::min_by_key(self.chunks, self.caption, get_rank)
+        match std::cmp::min_by_key(self.chunks, self.caption, get_rank) {
+            // The caption and the name are no longer only on this device.
+            MessageState::Queued if self.caption != MessageState::Queued => MessageState::Resending,
+            state => state,
+        }
     }
 }
 
@@ -94,6 +98,11 @@ impl<Raw: Readable> Records<Raw> {
 
     pub(super) fn find_manifest(&self, reference: MessageReference) -> Result<Option<FileManifest>> {
         Ok(self.find_file(reference)?.map(|(_, manifest)| manifest))
+    }
+
+    /// Returns the identifier of the file of sent message `outbox_id`, which is the original one of its caption.
+    pub(super) fn find_file_id(&self, outbox_id: u64) -> Result<Option<MessageId>> {
+        Ok(self.get(FILE_ADDRESSES, MessageReference::Outbox(outbox_id).get_key())?.map(|address| address.id))
     }
 
     pub(super) fn find_file_states(&self, outbox_id: u64) -> Result<Option<FileStates>> {
@@ -227,6 +236,16 @@ impl Transaction<'_> {
                 payload.discard_file_chunks();
             }
         }
+        // A released caption can have another identifier than its file.
+        if !peer.conversation.files.outgoing.is_empty() {
+            let messages = peer.conversation.outgoing.list_progress().into_iter();
+            let confirmed = messages.filter(|message| payload.iter_receipt_ids().any(|id| id == message.id));
+            for outbox_id in confirmed.filter_map(|message| message.outbox_id) {
+                if let Some(id) = self.find_file_id(outbox_id)? {
+                    peer.conversation.files.outgoing.handle_caption_receipt(id, arrival.round);
+                }
+            }
+        }
         // Until now, the peer could not report the chunks that it has missed or dropped.
         if payload.is_answer && !peer.state.has_answered {
             peer.conversation.files.outgoing.queue_queries();
@@ -271,8 +290,8 @@ impl Transaction<'_> {
 
     /// Stops sending the file of message `outbox_id`, if it has one, even if all of it was once saved.
     pub(super) fn cancel_file(&mut self, peer: &mut Peer, outbox_id: u64) -> Result<()> {
-        if let Some(address) = self.get(FILE_ADDRESSES, MessageReference::Outbox(outbox_id).get_key())? {
-            peer.conversation.files.outgoing.handle_cancellation(address.id);
+        if let Some(id) = self.find_file_id(outbox_id)? {
+            peer.conversation.files.outgoing.handle_cancellation(id);
         }
         Ok(())
     }
@@ -288,7 +307,9 @@ impl Transaction<'_> {
         match reference {
             MessageReference::Inbox(_) => {
                 incoming.handle_deletion(address.id);
-                self.insert(FILE_ENTRIES, address.get_key(), &FileEntry::Closed)?;
+                if self.get(FILE_ENTRIES, address.get_key())? != Some(FileEntry::Closed) {
+                    self.insert(FILE_ENTRIES, address.get_key(), &FileEntry::Deleted)?;
+                }
             }
             MessageReference::Outbox(outbox_id) => {
                 self.remove(FILE_STATES, (outbox_id, 0, 0))?;

@@ -7,11 +7,13 @@ mod backup_ratchets;
 mod chunks;
 mod copies;
 mod deletion;
+mod deletion_report;
 mod drafts;
 mod events;
 mod export;
 mod file_transfers;
 mod groups;
+mod held_messages;
 mod idle_messages;
 mod inbox_listing;
 mod migration;
@@ -79,7 +81,7 @@ const OUTBOX: Table<OutboxRecord> = Table::new(5);
 const OUTBOX_TEXTS: Table<Erasable<String>> = Table::new(6);
 /// By inbox index.
 const INBOX: Table<Erasable<InboxRecord>> = Table::new(7);
-/// By peer and message identifier, for every message that has been read.
+/// By peer, message identifier and in a group the writer, for every message that has been read.
 const HISTORY: Table<HistoryEntry> = Table::with_version(151, 1);
 /// By dropbox row and column.
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);

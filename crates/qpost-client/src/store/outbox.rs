@@ -22,6 +22,8 @@ pub struct QueueSize {
     /// Without those of held messages.
     pub cell_count: u64,
     pub held_message_count: u64,
+    /// Those of them that wait for their release.
+    pub releasable_message_count: u64,
     /// The messages in state `saved`, and the deleted ones, the aborts of files and the changes of groups that are not delivered.
     pub saved_message_count: u64,
     /// The unsent files that wait for the receipts of earlier ones. `cell_count` omits them.
@@ -86,24 +88,40 @@ impl<Raw: Readable> Records<Raw> {
             None => self.get(PART_COUNTS, (record.id, 0, 0))?.unwrap_or(1),
         };
         let resends = self.get(REQUEUED_MESSAGES, (record.id, 0, 0))?.unwrap_or_default();
+        let held = self.find_held_message(record.to_id, record.id)?;
+        let is_text_held = held.as_ref().is_some_and(|held| !held.is_caption_saved);
         let caption = Delivery {
             part_count,
-            saved_part_count: progress.map_or(part_count, |progress| progress.saved_part_count),
-            is_held: *is_held && progress.is_some_and(|progress| progress.needs_submission && !progress.is_saved),
+            saved_part_count: progress
+                .map_or(if is_text_held { 0 } else { part_count }, |progress| progress.saved_part_count),
+            is_held: held.is_some()
+                || (*is_held && progress.is_some_and(|progress| progress.needs_submission && !progress.is_saved)),
+            needs_release: held.is_some(),
+            is_caption_saved: false,
             is_unconfirmed: progress
                 .is_some_and(|progress| progress.is_suspended || (*is_held && resends.has_timed_out)),
             is_receipt_overdue: progress.is_some_and(|progress| progress.is_suspended || resends.has_timed_out),
             resend_count: resends.resend_count,
-            cancel_scope: progress.map_or(CancelScope::None, |progress| progress.cancel_scope),
+            cancel_scope: progress
+                .map_or(if is_text_held { CancelScope::Single } else { CancelScope::None }, |progress| {
+                    progress.cancel_scope
+                }),
             is_awaiting_receipts: false,
         };
         let Some(manifest) = self.find_manifest(MessageReference::Outbox(record.id))? else { return Ok(caption) };
         let (chunk_count, file) = (usize::from(manifest.chunk_count), files.get(&record.id));
         let has_flag = |get_flag: fn(&FileProgress) -> bool| file.is_some_and(get_flag);
-        let is_caption_saved = progress.is_none_or(|progress| progress.is_saved);
+        let is_caption_saved = progress.map_or(!is_text_held, |progress| progress.is_saved);
+        let saved_chunk_count = match (file, held.and_then(|held| held.transfer)) {
+            (Some(file), _) => file.saved_chunk_count,
+            (None, Some(transfer)) => transfer.count_saved_chunks(),
+            (None, None) if record.state == MessageState::Expired => 0,
+            (None, None) => chunk_count,
+        };
         Ok(Delivery {
             part_count: caption.part_count + chunk_count,
-            saved_part_count: caption.saved_part_count + file.map_or(chunk_count, |file| file.saved_chunk_count),
+            saved_part_count: caption.saved_part_count + saved_chunk_count,
+            is_caption_saved,
             is_held: caption.is_held || (*is_held && has_flag(|file| file.queued_chunk_count > 0)),
             is_unconfirmed: caption.is_unconfirmed || has_flag(|file| file.is_suspended),
             is_receipt_overdue: caption.is_receipt_overdue || has_flag(|file| file.has_timed_out),
@@ -118,7 +136,8 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
-        let mut size = QueueSize::default();
+        let count = self.count_releasable_messages()?;
+        let mut size = QueueSize { held_message_count: count, releasable_message_count: count, ..QueueSize::default() };
         for [queued_count, pending_count] in
             self.list_groups()?.iter().map(|(_, group)| group.count_pending_snapshots())
         {
@@ -134,9 +153,14 @@ impl<Raw: Readable> Records<Raw> {
                 (id, (outbox_id, needs_submission, is_saved, is_delivered))
             }));
             let files = &peer.conversation.files.outgoing;
+            let caption_ids =
+                messages.iter().filter(|(_, fields)| fields.0.is_some()).map(|(&id, fields)| (fields.0, id));
+            let caption_ids = BTreeMap::from_iter(caption_ids);
             for file in files.list_progress() {
+                // A released caption can have another identifier than its file.
+                let caption_id = caption_ids.get(&file.outbox_id).copied().unwrap_or(file.id);
                 let (_, is_queued, is_saved, is_delivered) =
-                    messages.entry(file.id).or_insert((file.outbox_id, false, true, true));
+                    messages.entry(caption_id).or_insert((file.outbox_id, false, true, true));
                 *is_queued |= file.queued_chunk_count > 0;
                 *is_saved &= !file.state.is_unsent();
                 *is_delivered &= file.state == MessageState::Delivered;
@@ -150,6 +174,9 @@ impl<Raw: Readable> Records<Raw> {
             for (outbox_id, is_queued, is_saved, _) in
                 messages.into_values().filter(|&(.., is_delivered)| !is_delivered)
             {
+                if outbox_id.map(|outbox_id| self.find_held_message(id, outbox_id)).transpose()?.flatten().is_some() {
+                    continue;
+                }
                 let is_deleted = outbox_id.is_none();
                 size.held_message_count += u64::from(is_held && is_queued && !is_saved && !is_deleted);
                 size.saved_message_count +=

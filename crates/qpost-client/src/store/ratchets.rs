@@ -408,7 +408,7 @@ impl Transaction<'_> {
             && self.repeats_deleted_text(cell.sender, payload)?
         {
             if is_wrapped_for_secret && is_rule_enabled!(EraseSecretAtResend) {
-                self.erase_backup_secret()?;
+                self.schedule_secret_erasure()?;
             }
             // A decryption erases the key of this cell, and keeps those of the other cells of its chain.
             for snapshot in &mut snapshots {

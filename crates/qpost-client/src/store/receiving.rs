@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use qpost_field::Elements;
 use qpost_messaging::envelope::MessageSecret;
-use qpost_messaging::messages::files::{FileManifest, Files};
-use qpost_messaging::messages::{Action, History, IdleScope, Message, ReceivedPayload, ShownMessage};
+use qpost_messaging::messages::{Action, Conversation, History, IdleScope, Message, ReceivedPayload, ShownMessage};
 use qpost_messaging::{Arrival, UnreadCells, Watermark};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::position::Position;
@@ -140,6 +139,7 @@ impl Transaction<'_> {
     ) -> Result<()> {
         self.record_notice(sender, payload.get_notice(), arrival.row)?;
         payload.find_timer_setting().map_or(Ok(()), |setting| self.recover_timer_setting(sender, setting))?;
+        self.confirm_held_messages(sender, &payload)?;
         let mut history = History::new();
         for id in payload.iter_named_ids() {
             history.extend(self.get(HISTORY, (sender.0.into(), id.0, 0))?.map(|entry| (id, entry)));
@@ -169,7 +169,7 @@ impl Transaction<'_> {
                 |records, Peer { contact, conversation, .. }| {
                     let (messages, actions) = conversation.poll_messages(unread_cells.get_watermark(id));
                     for message in messages {
-                        records.append_to_inbox(secret, contact, is_revoked(id)?, message, &mut conversation.files)?;
+                        records.append_to_inbox(secret, contact, is_revoked(id)?, message, conversation)?;
                     }
                     records.apply_file_actions(
                         id,
@@ -186,9 +186,9 @@ impl Transaction<'_> {
     pub fn reveal_messages(&mut self, secret: &MessageSecret, sender: ClientId, is_revoked: bool) -> Result<()> {
         self.update_peer(sender, |records, Peer { contact, conversation, .. }| {
             let (messages, actions) = conversation.handle_reveal();
-            messages.into_iter().try_for_each(|message| {
-                records.append_to_inbox(secret, contact, is_revoked, message, &mut conversation.files)
-            })?;
+            messages
+                .into_iter()
+                .try_for_each(|message| records.append_to_inbox(secret, contact, is_revoked, message, conversation))?;
             records.apply_actions(sender, actions)
         })?;
         Ok(())
@@ -210,16 +210,30 @@ impl Transaction<'_> {
         sender: &Contact,
         is_sender_revoked: bool,
         message: ShownMessage,
-        files: &mut Files,
+        conversation: &mut Conversation,
     ) -> Result<()> {
-        let (id, round) = (message.chunks.id, message.submission_round);
+        let (id, round, missing_count) = (message.chunks.id, message.submission_round, message.missing_count);
         let bytes = self.take_chunks(sender.id, message.chunks)?;
-        let (index, file) = self.insert_inbox_message(secret, (sender, sender), is_sender_revoked, message, &bytes)?;
-        file.map_or(Ok(()), |manifest| self.record_caption(sender.id, files, (id, round), index, &manifest))
+        let (index, Message { file, original_id, .. }) =
+            self.insert_inbox_message(secret, (sender, sender), is_sender_revoked, message, &bytes)?;
+        let id = original_id.unwrap_or(id);
+        self.apply_actions(sender.id, conversation.incoming.discard_partial_message(id))?;
+        let Some(index) = index else {
+            conversation.incoming.defer_missing_count(missing_count);
+            // The user may have deleted the text that these cells repeat.
+            if self.get_peer_state(sender.id)?.deleted_count > 0 {
+                self.schedule_secret_erasure()?;
+                self.rotate_text_key(sender.id)?;
+            }
+            return Ok(());
+        };
+        file.map_or(Ok(()), |manifest| {
+            self.record_caption(sender.id, &mut conversation.files, (id, round), index, &manifest)
+        })
     }
 
     /// Opens the `bytes` of a message from `sender` in the conversation with `peer`, which is that sender or a group. Returns
-    /// the inbox index and the file.
+    /// the inbox index, and the message without its text. There is no index if the message was held and released, and has arrived both times.
     pub(super) fn insert_inbox_message(
         &mut self,
         secret: &MessageSecret,
@@ -227,11 +241,18 @@ impl Transaction<'_> {
         is_sender_revoked: bool,
         ShownMessage { chunks, sent_unix_millis, missing_count, .. }: ShownMessage,
         bytes: &[u8],
-    ) -> Result<(u64, Option<FileManifest>)> {
+    ) -> Result<(Option<u64>, Message)> {
         // Only a deviating sender writes a malformed message. The user sees that it has sent one.
-        let Message { text, file, timer } = secret
+        let Message { text, file, timer, original_id } = secret
             .open_content(sender, chunks, bytes)
             .unwrap_or_else(|| Message::from_text(char::REPLACEMENT_CHARACTER));
+        let fields = Message { file, original_id, ..Message::default() };
+        // Only a message of a group must be shown to report its gap.
+        if self.record_original_id(peer.id, sender.id, original_id.unwrap_or(chunks.id))?
+            && (peer.id == sender.id || missing_count == 0)
+        {
+            return Ok((None, fields));
+        }
         let index = self.allocate_inbox_index()?;
         self.remove(PENDING_INDEX_RAISE, SINGLE_KEY)?;
         self.update_counters(|counters| counters.inbox_count += 1)?;
@@ -250,7 +271,7 @@ impl Transaction<'_> {
             self.insert(INBOX_GROUPS, (index, 0, 0), &(peer.id, peer.name.clone()))?;
             self.events.push(Event::GroupRead { group: peer.name.clone(), from, text, missing_count });
         }
-        Ok((index, file))
+        Ok((Some(index), fields))
     }
 
     pub(super) fn allocate_inbox_index(&mut self) -> Result<u64> {

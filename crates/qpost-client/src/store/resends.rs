@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use qpost_keystore::Identity;
+use qpost_messaging::is_rule_enabled;
 use qpost_messaging::messages::{Conversation, ResendTimeouts};
 use qpost_protocol::{ClientId, Round};
 use qpost_rounds::PublicFiles;
@@ -67,8 +68,11 @@ impl Transaction<'_> {
                     records.update_resend_record(outbox_id, |record| record.has_timed_out = true)?;
                 }
                 if peer.is_held(&directory)? {
-                    // Whoever has a revoked device can decrypt the messages that are sealed for it.
-                    peer.conversation.abandon_deleted_messages();
+                    // Whoever has a revoked device can decrypt the messages that are sealed for it. An incomplete download of the
+                    // directory withholds clients that are not revoked.
+                    if !directory.is_withheld(id) {
+                        peer.conversation.abandon_deleted_messages();
+                    }
                     return Ok(());
                 }
                 peer.conversation.files.outgoing.handle_timeouts(round, timeouts);
@@ -129,7 +133,8 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Records that this store is a copy. The deleted messages that it lacks can no longer be resent.
+    /// Records that this store is a copy. The deleted messages that it lacks can no longer be resent. The unsaved ones are held,
+    /// because the user may have cancelled them, or blocked their recipients, in the original.
     pub(super) fn restore_conversations(&mut self) -> Result<()> {
         self.handle_group_event(qpost_messaging::groups::Group::handle_restore)?;
         for id in self.list_peer_ids()? {
@@ -144,6 +149,9 @@ impl Transaction<'_> {
                 peer.conversation.files.outgoing.handle_restore();
                 Ok(())
             })?;
+            if is_rule_enabled!(HoldRestoredMessage) {
+                self.hold_unsent_messages(id)?;
+            }
         }
         Ok(())
     }

@@ -13,6 +13,8 @@ use crate::error::Result;
 
 /// The backup's secret for the time before the restore. It decrypts recorded cells, so it must not outlive any of their texts.
 pub(super) const BACKUP_SECRET: Table<Erasable<BackupSecret>> = Table::new(172);
+/// Present while that secret may decrypt the cells of a message that is deleted or has disappeared.
+pub(super) const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, 1);
 /// Present unless this is the only store that the client has ever had.
 pub(super) const RESTORE: Table<Restore> = Table::new(173);
 /// The identity of the database's file at its latest update.
@@ -41,6 +43,11 @@ impl<Raw: Readable> Records<Raw> {
         self.get_unless_damaged(BACKUP_SECRET, SINGLE_KEY)
     }
 
+    /// Returns whether the backup secret may decrypt an erased message, and is kept only until no cell is unread.
+    pub fn is_secret_erasure_due(&self) -> Result<bool> {
+        Ok(self.get(DUE_SECRET_ERASURE, SINGLE_KEY)?.is_some() && self.has_backup_secret()?)
+    }
+
     pub fn has_backup_secret(&self) -> Result<bool> {
         Ok(self.get(BACKUP_SECRET, SINGLE_KEY)?.is_some())
     }
@@ -51,10 +58,25 @@ impl Transaction<'_> {
         self.insert_text(BACKUP_SECRET, SINGLE_KEY, SECRET_OWNER, secret)
     }
 
-    pub(super) fn erase_backup_secret(&mut self) -> Result<()> {
+    /// Records that the backup secret may decrypt an erased message. The next reading of the mailbox that leaves no cell unread
+    /// erases it.
+    pub(super) fn schedule_secret_erasure(&mut self) -> Result<()> {
+        if !is_rule_enabled!(KeepSecretForWaitingMail) {
+            return self.erase_backup_secret();
+        }
+        if self.has_backup_secret()? { self.insert(DUE_SECRET_ERASURE, SINGLE_KEY, &()) } else { Ok(()) }
+    }
+
+    /// Erases the backup secret if [`Self::is_secret_erasure_due`]. The unread cells that need it become undecryptable.
+    pub fn erase_exposing_secret(&mut self) -> Result<()> {
+        if self.is_secret_erasure_due()? { self.erase_backup_secret() } else { Ok(()) }
+    }
+
+    fn erase_backup_secret(&mut self) -> Result<()> {
         if !self.has_backup_secret()? {
             return Ok(());
         }
+        self.remove(DUE_SECRET_ERASURE, SINGLE_KEY)?;
         self.remove(BACKUP_SECRET, SINGLE_KEY)?;
         self.rotate_key(SECRET_OWNER, KeyKind::Text)
     }

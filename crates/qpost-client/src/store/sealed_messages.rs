@@ -9,6 +9,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
 use qpost_store::Erasable;
 
+use super::held_messages::ORIGINAL_IDS;
 use super::task_index::Peer;
 use super::{MessageReference, OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::{ClientError, Result};
@@ -58,6 +59,20 @@ impl Transaction<'_> {
         self.store_encapsulated_keys(recipient.id, &[(id, sealed.encapsulated_key)].into()).map(|()| sealed)
     }
 
+    /// Seals the stored text of `outbox_id` as message `id`, and stores the result.
+    pub(super) fn seal_outbox_message(
+        &mut self,
+        recipient: &Contact,
+        id: MessageId,
+        outbox_id: u64,
+    ) -> Result<SealedMessage> {
+        let text = self.get_erasable(OUTBOX_TEXTS, (outbox_id, 0, 0))?.ok_or(ClientError::UnknownMessage(outbox_id))?;
+        let message =
+            Message { file: self.find_manifest(MessageReference::Outbox(outbox_id))?, ..Message::from_text(text) };
+        let content = CompressedContent::from_message(&message).add_timer(self.get_sent_setting(outbox_id)?);
+        self.seal_message(recipient, id, &content.add_original_id(self.get(ORIGINAL_IDS, (outbox_id, 0, 0))?))
+    }
+
     /// Returns the messages of the next cell to `peer`, up to `last_id`. One without a usable sealed form is sealed again from its
     /// text, or is abandoned if that is deleted.
     pub(super) fn load_next_messages(
@@ -69,19 +84,7 @@ impl Transaction<'_> {
         while let Some((id, outbox_id)) = outgoing.poll_required_message(&messages).filter(|&(id, _)| id <= last_id) {
             let sealed = match (self.find_sealed_message(&peer.contact, id)?, outbox_id) {
                 (Some(sealed), _) => sealed,
-                (None, Some(outbox_id)) => {
-                    let text = self.get_erasable(OUTBOX_TEXTS, (outbox_id, 0, 0))?;
-                    let message = Message {
-                        text: text.ok_or(ClientError::UnknownMessage(outbox_id))?,
-                        file: self.find_manifest(MessageReference::Outbox(outbox_id))?,
-                        timer: self.get_sent_setting(outbox_id)?,
-                    };
-                    self.seal_message(
-                        &peer.contact,
-                        id,
-                        &CompressedContent::from_message(&message).add_timer(message.timer),
-                    )?
-                }
+                (None, Some(outbox_id)) => self.seal_outbox_message(&peer.contact, id, outbox_id)?,
                 (None, None) => {
                     outgoing.abandon_message(id);
                     continue;

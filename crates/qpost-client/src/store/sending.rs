@@ -10,8 +10,9 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::Directory;
 use serde::{Deserialize, Serialize};
 
+use super::held_messages::ORIGINAL_IDS;
 use super::resends::REQUEUED_MESSAGES;
-use super::task_index::{PeerState, Task};
+use super::task_index::{Peer, PeerState, Task};
 use super::timeline::MessageReference;
 use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
@@ -59,7 +60,7 @@ impl Transaction<'_> {
         content: &CompressedContent,
         file: Option<&EncryptedFile>,
     ) -> Result<u64> {
-        let (local_unix_millis, unix_millis) = (self.local_unix_millis, self.unix_millis);
+        let unix_millis = self.unix_millis;
         let id = self.update_counters(|counters| {
             counters.unsent_count += 1;
             counters.outbox_count += 1;
@@ -69,7 +70,7 @@ impl Transaction<'_> {
         self.add_contact(&to)?;
         let timer = self.get_timer_setting(to.id)?;
         self.update_peer_in_scope(to.id, IdleScope::Neighbors(Vec::new()), |records, peer| {
-            let message_id = peer.conversation.outgoing.allocate_id(local_unix_millis, records.run_id as u32);
+            let message_id = records.allocate_message_id(peer)?;
             let sealed = records.seal_message(&peer.contact, message_id, &content.add_timer(timer))?;
             peer.conversation.outgoing.handle_new_message(message_id, id, unix_millis, &sealed);
             file.map_or(Ok(()), |file| records.queue_file(peer, message_id, id, file))
@@ -88,6 +89,11 @@ impl Transaction<'_> {
         Ok(id)
     }
 
+    /// Returns the identifier of a new or released message to `peer`.
+    pub(super) fn allocate_message_id(&mut self, peer: &mut Peer) -> Result<MessageId> {
+        Ok(peer.conversation.outgoing.allocate_id(self.local_unix_millis, self.run_id as u32))
+    }
+
     pub(super) fn remove_from_outbox(&mut self, id: u64) -> Result<()> {
         let was_unsent = self.get(OUTBOX, (id, 0, 0))?.is_some_and(|message| message.state.is_unsent());
         self.update_counters(|counters| {
@@ -97,6 +103,7 @@ impl Transaction<'_> {
         self.remove(OUTBOX, (id, 0, 0))?;
         self.remove(REQUEUED_MESSAGES, (id, 0, 0))?;
         self.remove(PART_COUNTS, (id, 0, 0))?;
+        self.remove(ORIGINAL_IDS, (id, 0, 0))?;
         self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
 

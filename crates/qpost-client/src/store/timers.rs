@@ -23,8 +23,6 @@ const TIMERS: Table<StoredTimer> = Table::with_version(217, 1);
 const EXPIRIES: Table<MessageReference> = Table::with_version(218, 1);
 /// By peer, from [`Transaction::recover_timer_setting`] until a message has the recovered setting.
 const UNMARKED_CHANGES: Table<()> = Table::with_version(221, 1);
-/// Present while the secret of a restored backup may decrypt the cells of a message that has disappeared.
-pub(super) const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, 1);
 /// A timer that ends this much later than a new one would was started before the clock was set back.
 const CLOCK_TOLERANCE_MILLIS: u64 = 60_000;
 
@@ -169,6 +167,17 @@ impl Transaction<'_> {
         self.insert(TIMERS, reference.get_key(), &timer)
     }
 
+    /// Gives the released message `outbox_id` to `peer` the current setting, if that has a shorter lifetime.
+    pub(super) fn update_sent_setting(&mut self, peer: ClientId, outbox_id: u64) -> Result<()> {
+        let (setting, reference) = (self.get_timer_setting(peer)?, MessageReference::Outbox(outbox_id));
+        if !setting.shortens_lifetime(self.get_sent_setting(outbox_id)?) {
+            return Ok(());
+        }
+        let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?.into_iter();
+        let entry = entries.find(|entry| entry.reference == reference);
+        entry.map_or(Ok(()), |entry| self.record_timer((peer, self.mailbox_ids[0]), entry.position, reference, setting))
+    }
+
     pub fn start_timer(&mut self, reference: MessageReference) -> Result<()> {
         let Some((mut timer, seconds)) = self.find_startable_timer(reference)? else { return Ok(()) };
         timer.expiry_unix_millis = Some(self.unix_millis.saturating_add(1000 * u64::from(seconds)));
@@ -219,16 +228,6 @@ impl Transaction<'_> {
             entries_by_peer.entry(peer).or_default().extend(self.list_last_entries(peer, position..position + 1, 1)?);
         }
         entries_by_peer.into_iter().try_for_each(|(peer, entries)| self.delete_selected_entries(peer, &entries))?;
-        if is_exposed_to_backup { self.insert(DUE_SECRET_ERASURE, SINGLE_KEY, &()) } else { Ok(()) }
-    }
-
-    /// Erases the backup secret if it may decrypt a message that has disappeared. No cell may be unread, because that would
-    /// be lost without any act of the user.
-    pub(super) fn erase_exposing_secret(&mut self) -> Result<()> {
-        if self.get(DUE_SECRET_ERASURE, SINGLE_KEY)?.is_none() {
-            return Ok(());
-        }
-        self.remove(DUE_SECRET_ERASURE, SINGLE_KEY)?;
-        self.erase_backup_secret()
+        if is_exposed_to_backup { self.schedule_secret_erasure() } else { Ok(()) }
     }
 }

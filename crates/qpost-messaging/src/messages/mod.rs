@@ -87,6 +87,16 @@ impl ReceivedPayload {
         self.payload.parts.iter().map(|part| part.id)
     }
 
+    /// Iterates over the messages that its receipts name.
+    pub fn iter_receipt_ids(&self) -> impl Iterator<Item = MessageId> {
+        self.payload.receipts.iter().map(|receipt| receipt.id)
+    }
+
+    /// Iterates over the files of which the peer needs no further chunk, each with its final state.
+    pub fn iter_finished_files(&self) -> impl Iterator<Item = (MessageId, crate::MessageState)> {
+        self.payload.file_items.iter().filter_map(FileItem::find_final_state)
+    }
+
     /// Iterates over the files whose entries [`Conversation::handle_file_items`] needs.
     pub fn iter_file_ids(&self) -> impl Iterator<Item = MessageId> {
         self.payload.file_items.iter().filter_map(FileItem::find_incoming_id)

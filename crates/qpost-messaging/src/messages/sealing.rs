@@ -125,7 +125,8 @@ impl MessageSecret {
             ciphertext,
             &[],
         );
-        let (timer, content) = CompressedContent(plaintext.ok()?.into()).split_timer();
+        let (original_id, content) = CompressedContent(plaintext.ok()?.into()).split_original_id();
+        let (timer, content) = content.split_timer();
         let message = match content.to_content()? {
             Content::Text(text) => Some(Message::from_text(text)),
             Content::V1SealedText(text) => {
@@ -133,6 +134,6 @@ impl MessageSecret {
             }
             Content::Message(message) => message.validate_fields(),
         };
-        Some(Message { timer, ..message? })
+        Some(Message { timer, original_id, ..message? })
     }
 }

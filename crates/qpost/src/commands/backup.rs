@@ -72,7 +72,15 @@ fn read_backup(path: &Path) -> Result<Vec<u8>> {
 /// Runs `qpost client restore`.
 pub fn restore_client(directory: &Path, path: &Path) -> Result<()> {
     let bytes = read_backup(path)?;
-    for name in restore_backup(&Environment::from_directory(directory)?, &bytes, read_passphrase)? {
+    let restoration = restore_backup(&Environment::from_directory(directory)?, &bytes, read_passphrase)?;
+    if restoration.held_message_count > 0 {
+        print_line(format!(
+            "{} unsent message(s) of the backup are held, because you may have sent or cancelled them since. `qpost outbox` \
+             lists them, and `qpost release` sends them.",
+            restoration.held_message_count
+        ))?;
+    }
+    for name in restoration.incomplete_contacts {
         let name = escape_line(&name);
         print_line(format!("The backup lacks the conversation with {name}, which an earlier release omitted."))?;
     }
@@ -122,6 +130,9 @@ pub fn describe_backups(status: &BackupStatus) -> String {
     };
     if status.pending_withdrawal_count > 0 {
         text += &format!("; {} contacts are not told yet to forget earlier ones", status.pending_withdrawal_count);
+    }
+    if status.is_secret_erasure_due {
+        text += "; the restored backup's key decrypts deleted messages until the waiting mail is read";
     }
     if let Some(time) = status.copy_unix_millis.map(format_time) {
         text += &format!(

@@ -2,10 +2,11 @@
 
 use std::io::{IsTerminal, stdin};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use qpost_client::ContactCard;
 use qpost_daemon::LocalClient;
 
+use super::mail::describe_cancellation;
 use crate::output::print_remark;
 
 /// Blocks or unblocks the contact of `card`. Held messages are cancelled while the block lasts, so that none leaves meanwhile.
@@ -17,16 +18,19 @@ pub fn set_blocked(
 ) -> Result<ContactCard> {
     let card = if is_blocked { client.set_blocked(card.id, true)? } else { card };
     let messages = client.list_outbox()?.into_iter().filter(|message| message.to_id == card.id && card.is_blocked);
-    let held_ids = Vec::from_iter(messages.filter(|message| message.delivery.is_held).map(|message| message.id));
-    if cancels_held {
-        for &id in held_ids.iter().rev() {
-            let describe_failure = || format!("the contact stays blocked, and message {id} stays held");
-            let may_arrive = client.cancel_message(id).with_context(describe_failure)?;
-            print_remark(format!(
-                "Cancelled message {id}.{}",
-                if may_arrive { " An earlier attempt may arrive." } else { "" }
-            ));
+    // A message whose cell has no outcome yet is held if that fails.
+    let messages = messages.filter(|message| message.state.is_unsent() && !message.delivery.needs_release);
+    let held_ids = Vec::from_iter(messages.map(|message| message.id));
+    if cancels_held && card.is_blocked {
+        let mut failures = Vec::new();
+        for result in client.cancel_unsent_messages(card.id)? {
+            let outcome = describe_cancellation(result.may_arrive, result.is_caption_saved);
+            match result.error {
+                None => print_remark(format!("Cancelled message {}. {outcome}", result.id)),
+                Some(error) => failures.push(format!("message {} stays held ({error})", result.id)),
+            }
         }
+        ensure!(failures.is_empty(), "the contact stays blocked, and {}", failures.join(", "));
     } else if is_blocked && !held_ids.is_empty() {
         print_remark(format!(
             "The block holds the messages {held_ids:?}. --unblock sends them, unless it has --cancel-held."

@@ -56,6 +56,8 @@ enum Command {
     File(mail::FileCommand),
     /// Cancel a message that the servers have not saved yet
     Cancel(mail::CancelArgs),
+    /// Send held messages that wait for your decision, as after a restore
+    Release(mail::ReleaseArgs),
     /// Erase one message or a conversation from this device
     Delete(mail::DeleteArgs),
     /// Show or set the time after which a conversation's new messages disappear at both ends
@@ -100,6 +102,7 @@ pub fn run_command(cli: Cli) -> Result<()> {
         Command::Outbox(args) => mail::run_outbox(args),
         Command::File(command) => mail::run_file(command),
         Command::Cancel(args) => mail::run_cancel(args),
+        Command::Release(args) => mail::run_release(args),
         Command::Delete(args) => mail::run_delete(args),
         Command::Disappear(args) => mail::run_disappear(args),
         Command::Search(args) => mail::run_search(args),

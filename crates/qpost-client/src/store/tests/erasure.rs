@@ -282,7 +282,7 @@ fn deletion_of_a_group_text_erases_its_keys_and_its_sealed_form() {
 fn one_floor_cell_replaces_the_lost_cells_of_deleted_group_texts_also_after_a_restore() {
     let (parties, group) = create_group_members();
     (10..14).for_each(|round| send_group_text(&parties, (&group, 0), round, None));
-    (0..3).for_each(|id| run_call(parties[0].client.delete_message(MessageReference::Outbox(id))));
+    (0..3).for_each(|id| _ = run_call(parties[0].client.delete_message(MessageReference::Outbox(id))));
     let writer = restore_after_minutes(&parties[0].write_backup(), 7, 0);
     writer.update(|records| records.requeue_group_texts(group.id, 0));
     let part_counts = [20, 21].map(|round| {

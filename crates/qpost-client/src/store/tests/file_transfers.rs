@@ -62,7 +62,7 @@ fn longest_file_takes_one_cell_per_chunk_and_its_estimate_is_exact() {
     assert_eq!((status.queued_cell_count, status.undelivered_message_count), (47, 1));
     assert_eq!(
         (sent.state, sent.delivery.saved_part_count, sent.delivery.part_count),
-        (MessageState::Queued, 100, 147)
+        (MessageState::Resending, 100, 147)
     );
     assert_eq!((bob.get_last_file().stored_part_count, bob.get_last_file().is_complete), (99, false));
 
@@ -95,7 +95,7 @@ fn texts_to_anybody_overtake_a_file_and_do_not_wait_for_its_state() {
     );
     assert_eq!(
         alice.list_states()[id as usize..],
-        [MessageState::Queued, MessageState::Delivered, MessageState::Delivered]
+        [MessageState::Resending, MessageState::Delivered, MessageState::Delivered]
     );
     // A chunk fits beside the short text.
     assert_eq!(bob.get_last_file().stored_part_count, 3);
@@ -137,6 +137,7 @@ fn restored_sender_skips_the_chunks_that_its_original_has_sent() {
     let backup = alice.write_backup();
     transfer_cells(&alice, &bob, 100..190);
     let alice = restore_from_backup(&backup, 7);
+    alice.release_messages();
     assert!(exchange_cells(&alice, &bob, 190..300) < 50);
     assert!(bob.load_last_file() == content && alice.is_everything_read());
 }
@@ -150,6 +151,7 @@ fn sender_that_is_restored_from_before_a_cancellation_delivers_the_whole_file_wi
     assert!(run_call(alice.client.cancel_message(id)));
     transfer_cells(&alice, &bob, 107..110);
     let alice = restore_from_backup(&backup, 7);
+    alice.release_messages();
     transfer_cells(&alice, &bob, 110..150);
     assert!(alice.list_states().last() == Some(&MessageState::Delivered) && bob.load_last_file() == content);
 }
@@ -293,7 +295,9 @@ fn file_that_its_recipient_deletes_halfway_stays_deleted_and_is_not_sent_further
     transfer_cells(&alice, &bob, 100..110);
     bob.delete_conversation(&alice);
     assert!(exchange_cells(&alice, &bob, 110..250) < 25);
-    assert!(bob.list_texts().is_empty() && bob.count_file_chunks() == 0 && alice.is_everything_read());
+    assert!(
+        bob.list_texts().is_empty() && bob.count_file_chunks() == 0 && alice.list_states() == [MessageState::Expired]
+    );
 }
 
 #[test]

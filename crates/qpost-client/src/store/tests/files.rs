@@ -55,7 +55,7 @@ fn deletion_erases_the_key_of_old_records_and_keeps_everything_else() {
     alice.receive_cell(&bob, &bob.send_message(&alice, &long_text, 10), None);
     alice.queue_message(&bob, "cancelled");
     let old_record = alice.update(|records| records.get(INBOX, (0, 0, 0))).unwrap();
-    assert_eq!(run_call(alice.client.delete_conversation(bob.contact.id, u64::MAX)), 3);
+    assert_eq!(run_call(alice.client.delete_conversation(bob.contact.id, u64::MAX)).message_count, 3);
 
     let disk = alice.disk.copy_contents();
     disk.lose_random_unsynced_writes(&mut Rng::seed_from_u64(0));

@@ -6,11 +6,13 @@ mod backup_keys;
 mod commands;
 mod copies;
 mod deleted_messages;
+mod deletion_report;
 mod disk_faults;
 mod erasure;
 mod file_transfers;
 mod files;
 mod groups;
+mod held_messages;
 mod inbox_listing;
 mod integrity;
 mod locked_device;
@@ -95,12 +97,21 @@ impl Party {
         self.update(|records| records.record_approval(&peer.contact, &approval));
     }
 
+    /// The user also confirms the erasure of a backup secret.
     fn delete_conversation(&self, peer: &Party) {
-        self.update(|records| records.delete_conversation(peer.contact.id, u64::MAX));
+        self.update(|records| {
+            records.delete_conversation(peer.contact.id, u64::MAX).and_then(|_| records.erase_exposing_secret())
+        });
     }
 
     fn reveal_messages(&self, peer: &Party) {
         run_call(self.client.reveal_messages(peer.contact.id));
+    }
+
+    /// Releases the held messages, and returns their number.
+    fn release_messages(&self) -> usize {
+        let held = run_call(self.client.list_outbox()).into_iter().filter(|message| message.delivery.needs_release);
+        held.map(|message| self.update(|records| records.release_message(message.id))).count()
     }
 
     fn list_states(&self) -> Vec<MessageState> {

@@ -90,7 +90,7 @@ fn message_that_a_submitted_successor_names_is_cancelled_only_together_with_it()
     assert!(matches!(result, Err(ClientError::HasSentSuccessors(0))));
     assert_eq!(
         run_call(alice.client.cancel_messages(0, true)),
-        Cancellation { outbox_ids: vec![0, 1], may_arrive: true }
+        Cancellation { outbox_ids: vec![0, 1], may_arrive: true, is_caption_saved: false }
     );
     exchange_cells(&alice, &bob, 2..3);
     assert_eq!(list_inbox(&bob), [("third".to_owned(), 0)]);
@@ -112,7 +112,10 @@ fn deletion_keeps_later_mail_also_when_it_is_repeated() {
     alice.receive_cell(&bob, &bob.send_message(&alice, "seen", 0), None);
     let end_position = run_call(alice.client.list_conversations())[0].end_position;
     alice.receive_cell(&bob, &bob.send_message(&alice, "unseen", 1), None);
-    assert_eq!([(); 2].map(|()| run_call(alice.client.delete_conversation(bob.contact.id, end_position))), [1, 0]);
+    assert_eq!(
+        [(); 2].map(|()| run_call(alice.client.delete_conversation(bob.contact.id, end_position)).message_count),
+        [1, 0]
+    );
     let alice = Party::open(alice.disk.copy_contents(), 7);
     let summary = run_call(alice.client.list_conversations()).remove(0);
     assert_eq!((alice.list_texts(), summary.message_count, summary.unread_count), (vec!["unseen".to_owned()], 1, 1));

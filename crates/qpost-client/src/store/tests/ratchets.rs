@@ -11,6 +11,7 @@ use crate::testing::create_proptest_config;
 /// Deletes no message, but erases the keys that every deletion erases.
 pub(super) fn erase_snapshots(party: &Party, peer: &Party) {
     run_call(party.client.delete_conversation(peer.contact.id, 0));
+    run_call(party.client.erase_backup_secret());
 }
 
 /// Returns whether the keys that `party` holds after a deletion decrypt `cell`.
@@ -392,6 +393,7 @@ fn sender_that_is_restored_after_a_refusal_encrypts_a_new_frame() {
     alice.queue_message(&bob, "text");
     alice.submit_cell(1, CellOutcome::Failed);
     let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
+    alice.release_messages();
     exchange_cells(&alice, &bob, 2..3);
     assert_eq!(bob.list_texts(), ["text"]);
 }
@@ -571,6 +573,7 @@ fn restored_message_is_shown_before_it_is_confirmed_although_the_original_has_ca
         run_call(alice.client.cancel_message(1));
         bob.receive_cell(&alice, &alice.submit_cell(2, DELIVERED).unwrap(), None);
         let alice = restore_from_backup(&backup, 7);
+        alice.release_messages();
         if has_earlier_receipt {
             alice.receive_cell(&bob, &(3..20).find_map(|round| bob.submit_cell(round, DELIVERED)).unwrap(), None);
         }
@@ -590,6 +593,7 @@ fn restored_message_is_shown_although_its_replacement_waits_for_a_predecessor() 
     run_call(alice.client.cancel_message(1));
     bob.receive_cell(&alice, &alice.send_message(&bob, "third", 3), None);
     let alice = restore_from_backup(&backup, 7);
+    alice.release_messages();
     bob.receive_cell(&alice, &alice.submit_cell(4, DELIVERED).unwrap(), None);
     bob.receive_cell(&alice, &(5, late_frame), None);
     assert_eq!(bob.list_texts(), ["first", "second", "third"]);
@@ -603,6 +607,7 @@ fn receipt_does_not_confirm_a_restored_message_whose_sequence_number_has_passed_
     run_call(alice.client.cancel_message(1));
     bob.receive_cell(&alice, &alice.submit_cell(1, DELIVERED).unwrap(), None);
     let alice = restore_from_backup(&backup, 7);
+    alice.release_messages();
     // A receipt arrives while the restored messages are queued, and another while their cell is saved. That cell is lost.
     alice.receive_cell(&bob, &bob.send_message(&alice, "reply", 2), None);
     let (_, record_result) = super::outbox::take_cell(&alice, 3);
@@ -674,6 +679,7 @@ fn partly_saved_message_of_a_backup_is_shown_although_the_original_has_cancelled
     run_call(alice.client.cancel_message(0));
     exchange_cells(&alice, &bob, 2..20);
     let alice = restore_from_backup(&backup, 7);
+    alice.release_messages();
     alice.queue_message(&bob, "after the restore");
     exchange_cells(&alice, &bob, 20..80);
     assert!(bob.list_texts() == ["later", &report, "after the restore"] && alice.is_everything_read());
@@ -703,6 +709,7 @@ fn message_that_a_restored_sender_repeats_under_a_higher_sequence_number_is_show
         run_call(alice.client.cancel_message(1));
         exchange_cells(&alice, &bob, 2..4);
         let alice = restore_from_backup(&backup, 7);
+        alice.release_messages();
         let cells = Vec::from_iter((4..7).map(|round| alice.submit_cell(round, DELIVERED).unwrap()));
         cells[..=repeated_cell_count].iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
         bob.receive_cell(&alice, &(7, late_frame), None);
@@ -876,6 +883,7 @@ fn restored_sender_accepts_a_receipt_during_a_timeout_resend() {
         alice.queue_message(&bob, "report");
         if is_restored {
             alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
+            alice.release_messages();
         }
         let read_round = (20..80).find(|&round| {
             exchange_cells(&alice, &bob, round..round + 1);

@@ -30,6 +30,12 @@ impl Party {
         });
     }
 
+    fn has_secret_after_reading(&self, lowest_pending_row: Option<u64>) -> bool {
+        let watermark = Watermark { round: 5, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
+        self.update(|records| records.expire_backup_secret(watermark));
+        self.has_backup_secret()
+    }
+
     fn has_backup_secret(&self) -> bool {
         run_call(self.client.get_status()).backups.has_restored_secret
     }
@@ -68,7 +74,26 @@ pub(super) fn resend_of_a_deleted_message_erases_the_backup_secret() {
     let bob = restore_after_minutes(&backup, 9, 1);
     assert!(bob.has_backup_secret());
     bob.receive_cell(&alice, &alice.submit_cell(3, DELIVERED).unwrap(), None);
-    assert!(!bob.has_backup_secret() && bob.list_texts().is_empty());
+    assert!(bob.has_secret_after_reading(Some(4)), "L452");
+    assert!(!bob.has_secret_after_reading(None) && bob.list_texts().is_empty());
+}
+
+#[test]
+fn deletion_keeps_the_backup_secret_until_the_waiting_mail_is_read() {
+    for deletes_conversation in [false, true] {
+        let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
+        bob.receive_cell(&carol, &carol.send_message(&bob, "old note", 0), None);
+        let backup = bob.write_backup();
+        advance_ratchets(&alice, &bob, 1);
+        let (cell, bob) = (alice.send_message(&bob, "waiting", 3), restore_from_backup(&backup, 7));
+        let deletion = match deletes_conversation {
+            true => run_call(bob.client.delete_conversation(carol.contact.id, u64::MAX)),
+            false => run_call(bob.client.delete_message(MessageReference::Inbox(0))),
+        };
+        assert!(deletion.keeps_backup_secret && bob.has_secret_after_reading(Some(3)), "L452");
+        bob.receive_cell(&alice, &cell, None);
+        assert!(bob.list_texts() == ["waiting"] && !bob.has_secret_after_reading(None));
+    }
 }
 
 #[test]

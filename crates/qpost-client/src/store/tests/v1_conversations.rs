@@ -44,7 +44,10 @@ impl StoredParty {
     }
 
     fn open_party(&self, is_restored: bool, seed: u64) -> Party {
-        if is_restored { restore_from_backup(&self.backup, seed) } else { Party::open(self.create_disk(), seed) }
+        let party =
+            if is_restored { restore_from_backup(&self.backup, seed) } else { Party::open(self.create_disk(), seed) };
+        party.release_messages();
+        party
     }
 }
 

@@ -21,7 +21,7 @@ pub use manifest::{EncryptedFile, FileManifest, MAX_FILE_BYTES};
 pub(super) use name::MAX_NAME_BYTES;
 pub use name::sanitize_file_name;
 pub use receiving::{FileAction, FileEntry, FileHistory, IncomingFiles, PartialProgress};
-pub use sending::{FileProgress, OutgoingFiles};
+pub use sending::{FileProgress, OutgoingFiles, Transfer};
 pub use transfer_list::TransferList;
 
 use super::id::MessageId;
@@ -53,7 +53,7 @@ pub(super) enum FileItem {
     },
     /// The user has cancelled the file.
     Abort(MessageId),
-    /// The recipient needs no further chunk.
+    /// The recipient has had the complete file.
     Receipt(MessageId),
     /// The recipient has read all cells up to the query of `query_round`, and has only `stored_indices`.
     Report {
@@ -62,6 +62,8 @@ pub(super) enum FileItem {
         stored_indices: BTreeSet<u8>,
         has_caption: bool,
     },
+    /// The recipient needs no further chunk, although it has never had the file.
+    Refusal(MessageId),
 }
 
 impl FileItem {
@@ -69,7 +71,7 @@ impl FileItem {
         match self {
             Self::Chunk(chunk) => chunk.index < MAX_CHUNK_COUNT && chunk.bytes.len() <= CHUNK_BYTES,
             Self::Report { stored_indices, .. } => stored_indices.last().is_none_or(|&index| index < MAX_CHUNK_COUNT),
-            Self::Query { .. } | Self::Abort(_) | Self::Receipt(_) => true,
+            Self::Query { .. } | Self::Abort(_) | Self::Receipt(_) | Self::Refusal(_) => true,
         }
     }
 
@@ -77,7 +79,16 @@ impl FileItem {
     pub fn find_incoming_id(&self) -> Option<MessageId> {
         match *self {
             Self::Chunk(FileChunk { id, .. }) | Self::Query { id, .. } | Self::Abort(id) => Some(id),
-            Self::Receipt(_) | Self::Report { .. } => None,
+            Self::Receipt(_) | Self::Report { .. } | Self::Refusal(_) => None,
+        }
+    }
+
+    /// Returns the identifier and the resulting state if the item ends a transfer.
+    pub fn find_final_state(&self) -> Option<(MessageId, MessageState)> {
+        match *self {
+            Self::Receipt(id) => Some((id, MessageState::Read)),
+            Self::Refusal(id) => Some((id, MessageState::Expired)),
+            _ => None,
         }
     }
 }
@@ -132,7 +143,8 @@ impl Files {
         let (mut transitions, mut actions, mut history) = (Vec::new(), Vec::new(), history.clone());
         for item in items {
             match item {
-                FileItem::Receipt(id) => transitions.extend(self.outgoing.finish_file(id, MessageState::Read)),
+                FileItem::Receipt(_) | FileItem::Refusal(_) => transitions
+                    .extend(item.find_final_state().and_then(|(id, state)| self.outgoing.finish_file(id, state))),
                 FileItem::Report { id, query_round, stored_indices, has_caption } => {
                     transitions.extend(self.outgoing.handle_report(id, query_round, &stored_indices, has_caption))
                 }

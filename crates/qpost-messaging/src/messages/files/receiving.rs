@@ -29,10 +29,12 @@ pub enum FileEntry {
         /// From the manifest.
         chunk_count: u8,
     },
-    /// The file is complete, or the user has deleted it.
+    /// The file has been complete. Release 0.4.0 also stored it for an incomplete one that the user deleted.
     Closed,
     /// All chunks have arrived, but do not match the manifest. Only a deviating sender causes this.
     Damaged,
+    /// The user has deleted it before it was complete.
+    Deleted,
 }
 
 /// The stored entries of the files that a payload names.
@@ -99,11 +101,19 @@ impl ReceivedList {
     }
 }
 
+/// The first two variants have the encoding of an `Option<Round>`, which release 0.4.0 stored.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum ReplyKind {
+    Receipt,
+    /// With the round of its query.
+    Report(Round),
+    Refusal,
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Reply {
     id: MessageId,
-    /// `None` for a receipt.
-    query_round: Option<Round>,
+    kind: ReplyKind,
     transmission: Transmission,
 }
 
@@ -174,10 +184,11 @@ impl IncomingFiles {
         actions
     }
 
-    /// Forgets file `id`, which the user has deleted. The caller removes its chunks, and stores [`FileEntry::Closed`].
+    /// Forgets file `id`, which the user has deleted. The caller removes its chunks, and stores [`FileEntry::Deleted`] unless it is
+    /// complete.
     pub fn handle_deletion(&mut self, id: MessageId) {
         if self.partial.remove(&id).is_some_and(|file| file.query.is_some()) {
-            self.queue_reply(id, None);
+            self.queue_reply(id, ReplyKind::Refusal);
         }
     }
 
@@ -192,9 +203,10 @@ impl IncomingFiles {
     ) {
         let Some(id) = item.find_incoming_id() else { return };
         let chunk_count = match history.get(&id) {
-            Some(FileEntry::Closed | FileEntry::Damaged) if matches!(item, FileItem::Abort(_)) => return,
-            Some(FileEntry::Closed | FileEntry::Damaged) => return self.queue_reply(id, None),
             Some(&FileEntry::Incomplete { chunk_count }) => Some(chunk_count),
+            Some(_) if matches!(item, FileItem::Abort(_)) => return,
+            Some(FileEntry::Closed) => return self.queue_reply(id, ReplyKind::Receipt),
+            Some(FileEntry::Damaged | FileEntry::Deleted) => return self.queue_reply(id, ReplyKind::Refusal),
             None => None,
         };
         let file = self.partial.entry(id).or_default();
@@ -228,7 +240,7 @@ impl IncomingFiles {
             return None;
         }
         self.partial.remove(&id);
-        self.queue_reply(id, None);
+        self.queue_reply(id, ReplyKind::Receipt);
         Some(FileAction::CompleteFile(id))
     }
 
@@ -260,7 +272,7 @@ impl IncomingFiles {
             let query = file.query.take_if(|&mut (_, row)| is_read(row));
             queries.extend(query.map(|(round, _)| (id, round)));
         }
-        queries.into_iter().for_each(|(id, round)| self.queue_reply(id, Some(round)));
+        queries.into_iter().for_each(|(id, round)| self.queue_reply(id, ReplyKind::Report(round)));
         let timeout_rounds = watermark.retention_rounds.saturating_mul(ORPHAN_TIMEOUT_PERIODS);
         let expired = self.partial.extract_if(.., |_, file| {
             !file.has_caption
@@ -270,22 +282,23 @@ impl IncomingFiles {
         expired.map(|(id, _)| FileAction::DiscardChunks(id)).collect()
     }
 
-    fn queue_reply(&mut self, id: MessageId, query_round: Option<Round>) {
+    fn queue_reply(&mut self, id: MessageId, kind: ReplyKind) {
         let (mut index, end_index) = (0, self.replies.len().saturating_sub(REPEATED_REPLY_COUNT));
         self.replies.retain(|reply| {
             index += 1;
             reply.id != id && (index > end_index || reply.transmission.get_stage() < Stage::Delivered)
         });
-        self.replies.push_back(Reply { id, query_round, transmission: Transmission::Queued });
+        self.replies.push_back(Reply { id, kind, transmission: Transmission::Queued });
         self.replies.drain(..self.replies.len().saturating_sub(MAX_PARTIAL_FILES));
     }
 
     /// Adds the queued replies to `list`, as far as they fit.
     pub(super) fn poll_replies(&mut self, submission: SubmissionId, list: &mut ItemList) {
-        for Reply { id, query_round, transmission } in &mut self.replies {
-            let create_item = || match *query_round {
-                None => FileItem::Receipt(*id),
-                Some(query_round) => {
+        for Reply { id, kind, transmission } in &mut self.replies {
+            let create_item = || match *kind {
+                ReplyKind::Receipt => FileItem::Receipt(*id),
+                ReplyKind::Refusal => FileItem::Refusal(*id),
+                ReplyKind::Report(query_round) => {
                     let stored_indices =
                         self.partial.get(id).map(|file| file.stored_indices.clone()).unwrap_or_default();
                     let has_caption = self.partial.get(id).is_none_or(|file| file.has_caption);

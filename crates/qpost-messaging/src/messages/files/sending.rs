@@ -30,6 +30,8 @@ pub struct FileProgress {
     pub outbox_id: Option<u64>,
     /// The state of the chunks alone.
     pub state: MessageState,
+    /// Whether all chunks have ever been saved.
+    pub was_saved: bool,
     /// The number of chunks that are saved.
     pub saved_chunk_count: usize,
     /// The number of chunks that wait to be submitted.
@@ -42,8 +44,9 @@ pub struct FileProgress {
     pub is_suspended: bool,
 }
 
+/// The state of one file that is sent.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Transfer {
+pub struct Transfer {
     /// `None` once the user has deleted the message, and with it this client's copy of the key.
     outbox_id: Option<u64>,
     chunks: Vec<Transmission>,
@@ -68,6 +71,11 @@ struct Transfer {
 }
 
 impl Transfer {
+    /// Returns the number of chunks that are saved.
+    pub fn count_saved_chunks(&self) -> usize {
+        self.chunks.iter().filter(|chunk| chunk.get_stage() >= Stage::Saved).count()
+    }
+
     fn get_state(&self) -> MessageState {
         match self.chunks.iter().map(|chunk| chunk.get_stage()).fold(Stage::Delivered, Stage::min) {
             Stage::Queued | Stage::Submitted if self.was_saved => MessageState::Resending,
@@ -170,15 +178,13 @@ impl OutgoingFiles {
     pub fn list_progress(&self) -> Vec<FileProgress> {
         let is_stalled = self.iter_window().all(|(_, transfer)| transfer.get_state() == MessageState::Delivered);
         let get_progress = |(&id, transfer): (_, &Transfer)| {
-            let count_chunks = |is_counted: fn(Stage) -> bool| {
-                transfer.chunks.iter().filter(|chunk| is_counted(chunk.get_stage())).count()
-            };
-            let queued_chunk_count = count_chunks(|stage| stage == Stage::Queued);
+            let queued_chunk_count = transfer.chunks.iter().filter(|&&chunk| chunk == Transmission::Queued).count();
             FileProgress {
                 id,
                 outbox_id: transfer.outbox_id,
                 state: transfer.get_state(),
-                saved_chunk_count: count_chunks(|stage| stage >= Stage::Saved),
+                was_saved: transfer.was_saved,
+                saved_chunk_count: transfer.count_saved_chunks(),
                 queued_chunk_count,
                 is_awaiting_receipts: is_stalled && queued_chunk_count > 0,
                 has_timed_out: transfer.timeout_count > 0,
@@ -240,7 +246,7 @@ impl OutgoingFiles {
     }
 
     /// Records that the receipt of message `id` was fetched in `round`.
-    pub(in crate::messages) fn handle_caption_receipt(&mut self, id: MessageId, round: Round) {
+    pub fn handle_caption_receipt(&mut self, id: MessageId, round: Round) {
         self.transfers.entry(id).and_modify(|transfer| _ = transfer.caption_receipt_round.get_or_insert(round));
     }
 
@@ -337,6 +343,21 @@ impl OutgoingFiles {
             Some(transfer) if transfer.was_saved => transfer.outbox_id = None,
             _ => self.handle_cancellation(id),
         }
+    }
+
+    /// Stops sending file `id` without an abort, and returns its state.
+    pub fn extract_transfer(&mut self, id: MessageId) -> Option<Transfer> {
+        self.transfers.remove(&id)
+    }
+
+    /// Continues a result of [`Self::extract_transfer`]. `is_caption_confirmed` states that its caption has a receipt.
+    pub fn resume_transfer(&mut self, id: MessageId, mut transfer: Transfer, is_caption_confirmed: bool) {
+        // No outcome or rollback was recorded in the meantime. The report skips the chunks that the peer has.
+        transfer.chunks.fill(Transmission::Queued);
+        transfer.caption_receipt_round = transfer.caption_receipt_round.or(is_caption_confirmed.then_some(0));
+        transfer.has_left = true;
+        transfer.queue_query();
+        self.transfers.insert(id, transfer);
     }
 
     /// Stops sending each deleted file.

@@ -122,6 +122,19 @@ impl Incoming {
         self.position.highest_id
     }
 
+    /// Makes the next text report the `missing_count` of a message that the caller has dropped.
+    pub fn defer_missing_count(&mut self, missing_count: u64) {
+        self.position.unreported_missing_count = self.position.unreported_missing_count.saturating_add(missing_count);
+    }
+
+    /// Drops the parts of message `id`, which has been shown under another identifier.
+    pub fn discard_partial_message(&mut self, id: MessageId) -> Vec<Action> {
+        self.partial
+            .extract_if(.., |chunks, _| chunks.id == id)
+            .map(|(chunks, _)| Action::DiscardChunks(chunks))
+            .collect()
+    }
+
     /// Returns whether a message waits for a part or a predecessor.
     pub fn has_messages(&self) -> bool {
         !self.partial.is_empty() || !self.complete.is_empty()

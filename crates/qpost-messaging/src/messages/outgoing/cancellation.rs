@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Outgoing;
+use super::{Outgoing, Progress};
 use crate::messages::id::MessageId;
 use crate::messages::transmission::Stage;
 use crate::messages::unconfirmed::HeaderState;
@@ -27,6 +27,8 @@ pub struct Cancellation {
     pub outbox_ids: Vec<u64>,
     /// Whether the header of one may have left, so that it may arrive.
     pub may_arrive: bool,
+    /// Whether only a file was stopped, whose saved caption and name arrive.
+    pub is_caption_saved: bool,
 }
 
 impl Outgoing {
@@ -70,7 +72,7 @@ impl Outgoing {
         let outbox_ids = ids.iter().filter_map(|id| self.messages[id].outbox_id).collect();
         let may_arrive = !matches!(self.messages[&id].header, HeaderState::Unsent { .. });
         ids.into_iter().rev().for_each(|id| self.remove_cancelled_message(id));
-        Ok(Cancellation { outbox_ids, may_arrive })
+        Ok(Cancellation { outbox_ids, may_arrive, is_caption_saved: false })
     }
 
     /// Removes message `id`, which no uncancelled header names. The next header takes its predecessor and sequence number.
@@ -85,6 +87,54 @@ impl Outgoing {
             Some(HeaderState::Sent(_) | HeaderState::Restored { .. }) => {}
         }
         end.cancelled_ids.insert(id);
+    }
+
+    /// Retracts the headers of the messages from `first_id` on, none of which was ever saved, and queues all of their parts. A
+    /// recipient replaces a header by that of a later cell.
+    fn retract_headers(&mut self, first_id: MessageId) {
+        let end = &mut self.chain_end;
+        while let Some(id) = end.last_id.filter(|&id| id >= first_id)
+            && let Some(message) = self.messages.get_mut(&id)
+            && let HeaderState::Sent(header) = message.header.clone()
+        {
+            (end.last_id, end.next_sequence) = (header.previous_id, header.sequence);
+            end.cancelled_ids.extend(header.cancelled_ids.into_iter().flat_map(|range| range.get_bounds()));
+            message.header = HeaderState::Restored { sent_unix_millis: header.sent_unix_millis };
+            message.reset_parts();
+        }
+    }
+
+    /// Makes the never saved messages whose outbox identifiers `is_selected` accepts cancellable alone: the successors that name
+    /// them get new headers.
+    pub fn unlink_successors(&mut self, is_selected: impl Fn(u64) -> bool) {
+        let (mut next_id, mut first_id) = (self.chain_end.last_id, None);
+        while let Some(id) = next_id
+            && let Some(message) = self.messages.get(&id).filter(|message| !message.was_saved)
+            && let HeaderState::Sent(header) = &message.header
+        {
+            first_id = message.outbox_id.is_some_and(&is_selected).then_some(id).or(first_id);
+            next_id = header.previous_id;
+        }
+        if let Some(first_id) = first_id.filter(|_| is_rule_enabled!(UnlinkDeletedMessage)) {
+            self.retract_headers(first_id);
+        }
+    }
+
+    /// Removes the messages that were never saved and are not deleted, and returns their progress. No header lists them as
+    /// cancelled, because another copy of this client may have sent them.
+    pub fn extract_unsaved_messages(&mut self) -> Vec<Progress> {
+        let mut messages = self.list_progress();
+        messages.retain(|message| !message.was_saved && message.outbox_id.is_some());
+        if let Some(first) = messages.first() {
+            self.retract_headers(first.id);
+        }
+        messages.iter().for_each(|message| self.abandon_message(message.id));
+        messages
+    }
+
+    /// Detaches message `outbox_id` from the outbox. It is sent even if it was never saved.
+    pub fn detach_message(&mut self, outbox_id: u64) {
+        self.messages.values_mut().for_each(|message| _ = message.outbox_id.take_if(|id| *id == outbox_id));
     }
 
     /// Detaches the messages whose outbox identifiers `is_deleted` accepts. Newest first, it cancels each that was never

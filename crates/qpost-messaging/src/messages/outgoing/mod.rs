@@ -39,6 +39,10 @@ pub struct Progress {
     pub is_delivered: bool,
     /// Whether it is reported as saved or delivered.
     pub is_saved: bool,
+    /// Whether it has ever been reported as saved.
+    pub was_saved: bool,
+    /// Whether its header may have left, so that the recipient can show it.
+    pub may_arrive: bool,
     /// Whether its resends back off until the peer answers.
     pub is_suspended: bool,
     /// What its cancellation requires.
@@ -89,7 +93,12 @@ impl Outgoing {
         self.highest_id
     }
 
-    /// Appends `sealed`, which has the latest allocated `id`.
+    /// Returns whether `id` follows every message that is queued or that a header names.
+    pub fn can_append_id(&self, id: MessageId) -> bool {
+        self.chain_end.last_id.max(self.messages.keys().next_back().copied()) < Some(id)
+    }
+
+    /// Appends `sealed`, whose `id` satisfies [`Self::can_append_id`].
     pub fn handle_new_message(&mut self, id: MessageId, outbox_id: u64, sent_unix_millis: u64, sealed: &SealedMessage) {
         let layout = sealed.get_layout();
         let message = UnconfirmedMessage {
@@ -128,6 +137,8 @@ impl Outgoing {
                 && first_queued_id.is_some_and(|first| first <= id),
             is_delivered: message.reported_stage == Stage::Delivered,
             is_saved: message.reported_stage >= Stage::Saved,
+            was_saved: message.was_saved,
+            may_arrive: !matches!(message.header, HeaderState::Unsent { .. }),
             is_suspended: message.is_suspended(),
             cancel_scope,
         };

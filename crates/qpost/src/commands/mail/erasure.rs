@@ -4,11 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use qpost_client::{GroupPurpose, MessageReference, MessageTimer, describe_seconds};
+use qpost_client::{
+    DeletionOutcome, GroupPurpose, MessageOutcome, MessageReference, MessageState, MessageTimer, describe_seconds,
+};
 use qpost_daemon::LocalClient;
 use qpost_protocol::ClientId;
 
-use super::{escape_line, format_time};
+use super::{describe_cancellation, escape_line, format_time};
 use crate::arguments::{OptionalSeconds, parse_optional_seconds};
 use crate::commands::passphrase::open_client;
 use crate::output::print_line;
@@ -32,12 +34,15 @@ struct DeleteTarget {
     /// A sent message, by the id that `qpost outbox` prints, with its copies for other recipients
     #[arg(long, value_name = "ID")]
     sent: Option<u64>,
-    /// All messages with this contact, and the draft
+    /// All messages with this contact and its earlier devices, and the draft
     #[arg(long, value_name = "NAME")]
     conversation: Option<String>,
     /// All messages of this group, and the draft. You stay a member
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
+    /// The key of the restored backup, if it decrypts deleted messages. Waiting mail that needs it becomes unreadable
+    #[arg(long)]
+    backup_key: bool,
 }
 
 /// The arguments of `qpost disappear`.
@@ -70,16 +75,45 @@ fn resolve_peer(client: &LocalClient, name: &str, group_purpose: Option<GroupPur
 /// Erases a message or a conversation from this device.
 pub fn run_delete(DeleteArgs { directory, target }: DeleteArgs) -> Result<()> {
     let client = open_client(&directory);
-    if let Some(name) = target.conversation.as_ref().or(target.group.as_ref()) {
-        let (id, name) = resolve_peer(&client, name, target.group.is_some().then_some(GroupPurpose::Any))?;
-        client.delete_conversation(id)?;
-        return print_line(format!("Deleted the conversation with {name} from this device."));
+    if target.backup_key {
+        client.erase_backup_secret()?;
+        return print_line("This device has no backup key that decrypts a deleted message.");
     }
-    let reference =
-        target.received.map_or(MessageReference::Outbox(target.sent.unwrap_or_default()), MessageReference::Inbox);
-    client.delete_message(reference)?;
-    let remark = if target.sent.is_some() { " It is not sent unless it has already left." } else { "" };
-    print_line(format!("Deleted {reference} from this device.{remark}"))
+    let (deletion, subject) = match target.conversation.as_ref().or(target.group.as_ref()) {
+        Some(name) => {
+            let (id, name) = resolve_peer(&client, name, target.group.is_some().then_some(GroupPurpose::Any))?;
+            (client.delete_conversation(id)?, format!("the conversation with {name}"))
+        }
+        None => {
+            let sent = MessageReference::Outbox(target.sent.unwrap_or_default());
+            let reference = target.received.map_or(sent, MessageReference::Inbox);
+            (client.delete_message(reference)?, reference.to_string())
+        }
+    };
+    print_line(format!("Deleted {subject} from this device."))?;
+    // The recipient already has the others.
+    let is_notable = |message: &&MessageOutcome| {
+        target.sent.is_some() || !message.is_erased || message.state.is_unsent() || message.state == MessageState::Saved
+    };
+    deletion.messages.iter().filter(is_notable).try_for_each(|message| print_line(describe_outcome(message)))?;
+    if deletion.keeps_backup_secret {
+        print_line(
+            "The key of the restored backup can still decrypt recorded cells of deleted messages. The running client erases it \
+             once it has read its waiting mail. `qpost delete --backup-key` erases it now, which can make that mail unreadable.",
+        )?;
+    }
+    Ok(())
+}
+
+fn describe_outcome(MessageOutcome { id, to, outcome, is_erased, .. }: &MessageOutcome) -> String {
+    let outcome = match outcome {
+        DeletionOutcome::Cancelled => describe_cancellation(false, false),
+        DeletionOutcome::MayArrive => describe_cancellation(true, false),
+        DeletionOutcome::FileStopped => describe_cancellation(true, true),
+        DeletionOutcome::Sent => "It arrives, or has arrived.",
+    };
+    let remark = if *is_erased { "" } else { " It stays in that conversation." };
+    format!("Message {id} to {}: {outcome}{remark}", escape_line(to))
 }
 
 /// Shows or sets the time after which the new messages of a conversation disappear.

@@ -21,7 +21,9 @@ pub use erasure::{DeleteArgs, DisappearArgs, run_delete, run_disappear};
 pub use file::{FileCommand, run_file};
 pub use group::{GroupCommand, run_group};
 pub use inbox::{InboxArgs, SearchArgs, format_time, run_inbox, run_search};
-pub use outbox::{CancelArgs, OutboxArgs, describe_queue, run_cancel, run_outbox};
+pub use outbox::{
+    CancelArgs, OutboxArgs, ReleaseArgs, describe_cancellation, describe_queue, run_cancel, run_outbox, run_release,
+};
 pub use send::{AnnounceArgs, ForwardArgs, SendArgs, run_announce, run_forward, run_send};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -41,6 +41,26 @@ pub struct CancelArgs {
     all_copies: bool,
 }
 
+/// The arguments of `qpost release`.
+#[derive(Args)]
+pub struct ReleaseArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The ids that `qpost outbox` prints, in the order in which the messages are sent
+    #[arg(required = true, value_name = "ID")]
+    ids: Vec<u64>,
+}
+
+/// Queues held messages, and stops at the first that is refused.
+pub fn run_release(ReleaseArgs { directory, ids }: ReleaseArgs) -> Result<()> {
+    let client = open_client(&directory);
+    ids.into_iter().try_for_each(|id| {
+        client.release_message(id).with_context(|| format!("cannot release message {id}"))?;
+        print_line(format!("Released message {id}."))
+    })
+}
+
 /// Prints each sent message and its state.
 pub fn run_outbox(args: OutboxArgs) -> Result<()> {
     let client = open_client(&args.directory);
@@ -73,15 +93,15 @@ pub fn run_cancel(CancelArgs { directory, id, with_successors, all_copies }: Can
     if all_copies {
         let mut failures = Vec::new();
         for copy in client.cancel_copies(id, with_successors)? {
-            print_cancellation(&copy.outbox_ids, copy.may_arrive)?;
+            print_cancellation(&copy.outbox_ids, describe_cancellation(copy.may_arrive, copy.is_caption_saved))?;
             failures.extend(copy.error.map(|error| format!("{:?} ({error})", copy.to)));
         }
         ensure!(failures.is_empty(), "not cancelled for {}", failures.join(", "));
         return Ok(());
     }
     let (copies, has_file) = (client.list_copies(id)?, client.get_outbox_message(id)?.file.is_some());
-    let Cancellation { outbox_ids, may_arrive } = client.cancel_messages(id, with_successors)?;
-    print_cancellation(&outbox_ids, may_arrive)?;
+    let Cancellation { outbox_ids, may_arrive, is_caption_saved } = client.cancel_messages(id, with_successors)?;
+    print_cancellation(&outbox_ids, describe_cancellation(may_arrive, is_caption_saved))?;
     if has_file && may_arrive {
         print_remark(
             "No further part of its file is sent. The recipient can have the caption, the name and the parts that have left.",
@@ -101,11 +121,16 @@ pub fn run_cancel(CancelArgs { directory, id, with_successors, all_copies }: Can
     Ok(())
 }
 
-fn print_cancellation(outbox_ids: &[u64], may_arrive: bool) -> Result<()> {
-    let outcome = match may_arrive {
-        true => "An attempt to send it had already begun, so it may still arrive.",
-        false => "It will not arrive.",
-    };
+/// Returns the sentence that says what the recipient of a cancelled message gets.
+pub fn describe_cancellation(may_arrive: bool, is_caption_saved: bool) -> &'static str {
+    match (may_arrive, is_caption_saved) {
+        (_, true) => "Its file is stopped, but its caption and the file's name had left, and arrive.",
+        (true, false) => "An attempt to send it had already begun, so it may still arrive.",
+        (false, false) => "It will not arrive.",
+    }
+}
+
+fn print_cancellation(outbox_ids: &[u64], outcome: &str) -> Result<()> {
     outbox_ids.iter().try_for_each(|id| {
         print_line(format!("Cancelled message {id}. {outcome}"))
             .with_context(|| format!("message {id} is cancelled, but the result cannot be printed"))
@@ -115,7 +140,11 @@ fn print_cancellation(outbox_ids: &[u64], may_arrive: bool) -> Result<()> {
 /// Returns what the user should know about `message` beside its state.
 pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
     let Delivery { part_count, saved_part_count, is_held, is_receipt_overdue, .. } = message.delivery;
+    let has_file = message.file.is_some();
     Some(match message.state {
+        _ if message.delivery.needs_release => {
+            "HELD until you decide: `qpost release` sends it, and `qpost cancel` removes it".to_owned()
+        }
         _ if is_held && is_group_id(message.to_id) => {
             "HELD, because you may not write there; `qpost group list` says why, and `qpost cancel` removes it"
                 .to_owned()
@@ -127,6 +156,13 @@ pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
         _ if is_receipt_overdue => {
             "unconfirmed: it may have expired unread; the client resends it unless the recipient is revoked or blocked"
                 .to_owned()
+        }
+        MessageState::Expired if has_file => {
+            "the recipient deleted or lost it before the file was complete; send it again if it still matters"
+                .to_owned()
+        }
+        state if state.is_unsent() && message.delivery.is_caption_saved => {
+            format!("its caption and name have left; {saved_part_count} of {part_count} parts saved")
         }
         MessageState::Expired => "the recipient never confirmed it; send it again if it still matters".to_owned(),
         state if state.is_unsent() && part_count > 1 => format!("{saved_part_count} of {part_count} parts saved"),
@@ -150,8 +186,12 @@ pub fn describe_queue(status: &ClientStatus) -> String {
         ),
         count => format!("{count} not delivered yet, so {action}{}", duration.unwrap_or_default()),
     };
-    match status.held_message_count {
+    let advice = match status.held_message_count - status.releasable_message_count {
         0 => advice,
         count => format!("{count} held for a revoked or blocked recipient; {advice}"),
+    };
+    match status.releasable_message_count {
+        0 => advice,
+        count => format!("{count} held until `qpost release` or `qpost cancel`; {advice}"),
     }
 }

@@ -16,8 +16,9 @@ use crate::store::tests::*;
 /// What has happened to one file in any copy of its clients.
 pub struct SentFile {
     content: Vec<u8>,
-    /// Whether it has been complete, or its recipient has deleted its caption.
-    was_closed: bool,
+    was_complete: bool,
+    /// Whether its recipient has deleted its caption.
+    was_deleted: bool,
     chunk_count: usize,
     /// Whether its sender has cancelled it alone, or has deleted it.
     is_withdrawn: bool,
@@ -67,8 +68,14 @@ impl Simulation<'_> {
         let file = EncryptedFile::encrypt_content(&index.to_string(), &content, rng).unwrap();
         self.write_text(records, side, 30, Some(&file))?;
         let chunk_count = file.manifest.chunk_count.into();
-        self.texts[index].file =
-            Some(SentFile { content, was_closed: false, chunk_count, is_withdrawn: false, restore_row_count: None });
+        self.texts[index].file = Some(SentFile {
+            content,
+            was_complete: false,
+            was_deleted: false,
+            chunk_count,
+            is_withdrawn: false,
+            restore_row_count: None,
+        });
         Ok(())
     }
 
@@ -87,11 +94,15 @@ impl Simulation<'_> {
 
     pub fn record_deleted_files(&mut self, side: usize) {
         for shown in &self.logs[side].shown {
-            self.texts[shown.index].file.iter_mut().for_each(|file| file.was_closed = true);
+            self.texts[shown.index].file.iter_mut().for_each(|file| file.was_deleted = true);
         }
-        for &index in self.logs[side].sent.keys() {
-            self.texts[index].file.iter_mut().for_each(|file| file.is_withdrawn = true);
-        }
+        Vec::from_iter(self.logs[side].sent.keys().copied())
+            .into_iter()
+            .for_each(|index| self.record_withdrawn_file(index));
+    }
+
+    pub fn record_withdrawn_file(&mut self, index: usize) {
+        self.texts[index].file.iter_mut().for_each(|file| file.is_withdrawn = true);
     }
 
     /// Records the restore of `side`, which must ask for the state of its files before any timeout.
@@ -142,7 +153,7 @@ impl Simulation<'_> {
             Event::FileRead { name, content, .. } => {
                 let index: usize = name.parse().unwrap();
                 let file = self.texts[index].file.as_mut().unwrap();
-                file.was_closed = true;
+                file.was_complete = true;
                 let is_authentic = file.content == *content && self.logs[side].complete_files.insert(index);
                 self.check_invariant(Invariant::AuthenticFile, is_authentic);
             }
@@ -150,8 +161,10 @@ impl Simulation<'_> {
                 let index = self.logs[side].find_sent_text(id);
                 self.print_trace(side, format_args!("reports file {index} as {state}"));
                 let is_true = match state {
-                    MessageState::Read => self.texts[index].file.as_ref().unwrap().was_closed,
-                    MessageState::Expired => self.is_restored[1 - side],
+                    MessageState::Read => self.texts[index].file.as_ref().unwrap().was_complete,
+                    MessageState::Expired => {
+                        self.is_restored[1 - side] || self.texts[index].file.as_ref().unwrap().was_deleted
+                    }
                     _ => true,
                 };
                 self.check_invariant(Invariant::TrueFileReceipt, is_true);

@@ -33,6 +33,8 @@ pub enum Invariant {
     TrueReceipt,
     /// A text is never shown if its cancellation said so.
     TrueCancellation,
+    /// A held text is sent only after its release, and a withdrawn one only if a saved one names it.
+    WithdrawnTextIsNotSent,
     SavedInOrder,
     /// A cell has a part whenever one is queued.
     NoIdleCell,
@@ -69,7 +71,7 @@ pub enum Invariant {
     TrialKeepsAccess,
     /// A complete file is the one that was sent with its caption, and one copy of a client completes it once.
     AuthenticFile,
-    /// A confirmed file has been complete, or its recipient has deleted it. Only a restore of that client lets one expire.
+    /// A confirmed file has been complete. Only its recipient's deletion or restore lets one expire.
     TrueFileReceipt,
     /// A client stores the chunks of no file that it has deleted and no longer sends.
     NoLeftoverChunk,
@@ -88,7 +90,9 @@ pub struct Text {
     pub part_count: usize,
     /// The submission round of each cell with its last part.
     pub header_rounds: Vec<Round>,
+    /// Whether it has left its position in the order, by a cancellation or a hold.
     pub is_cancelled: bool,
+    pub was_held: bool,
     pub cannot_arrive: bool,
     pub was_suspended: bool,
     pub was_shown: bool,
@@ -102,6 +106,7 @@ pub struct SentText {
     pub was_saved: bool,
     pub is_confirmed: bool,
     pub is_deleted: bool,
+    pub is_held: bool,
     /// Whether a copy of the disk had it. Such a client does not know that it is restored.
     pub is_copied: bool,
     /// By part: the index of its latest cell.
@@ -197,10 +202,10 @@ impl Simulation<'_> {
             match event {
                 Event::Saved { id, .. } => {
                     let index = self.logs[side].find_sent_text(id);
-                    let mut earlier = self.logs[side].sent.range(..index).map(|(_, sent)| sent);
+                    let mut earlier = self.logs[side].sent.range(..index);
                     self.check_invariant(
                         Invariant::SavedInOrder,
-                        earlier.all(|sent| sent.was_saved || sent.is_deleted),
+                        earlier.all(|(&index, sent)| sent.was_saved || sent.is_deleted || self.texts[index].was_held),
                     );
                     self.logs[side].sent.get_mut(&index).unwrap().was_saved = true;
                 }
@@ -229,6 +234,8 @@ impl Simulation<'_> {
             self.check_invariant(Invariant::AtMostOnce, !self.logs[side].is_shown(index));
             self.check_invariant(Invariant::TrueCancellation, !self.texts[index].cannot_arrive);
             match self.logs[side].shown.iter().find(|other| other.index > index) {
+                // A released text is a new message.
+                _ if self.texts[index].was_held => {}
                 Some(successor) => self.check_late_text(side, &shown, successor),
                 None => self.check_newest_text(side, &shown),
             }

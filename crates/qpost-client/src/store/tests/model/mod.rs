@@ -4,6 +4,7 @@
 
 mod backups;
 mod files;
+mod holds;
 mod invariants;
 mod network;
 mod probes;
@@ -29,8 +30,12 @@ const MUTATIONS: &[Mutation] = &[
     (Rule::KeepNamedPredecessor, Invariant::NotWithheld, 83),
     (Rule::ReplaceCancelledMessage, Invariant::ExactMissingCount, 28),
     (Rule::DropCancelledMessage, Invariant::LateOnlyAfterGap, 238),
-    (Rule::AcceptRestoredMessage, Invariant::AllConfirmed, 251),
-    (Rule::AssumeOriginalHasSent, Invariant::TrueCancellation, 6),
+    (Rule::AcceptRestoredMessage, Invariant::AllConfirmed, 54),
+    (Rule::AssumeOriginalHasSent, Invariant::TrueCancellation, 59),
+    (Rule::HoldRestoredMessage, Invariant::WithdrawnTextIsNotSent, 3),
+    (Rule::DropReleasedDuplicate, Invariant::AtMostOnce, 60),
+    (Rule::UnlinkDeletedMessage, Invariant::WithdrawnTextIsNotSent, 1),
+    (Rule::KeepSecretForWaitingMail, Invariant::BackupReadsMail, 22),
     (Rule::KeepDeletedMessage, Invariant::NoLoss, 1),
     (Rule::AbandonDeletedMessage, Invariant::NoNeedlessResend, 85),
     (Rule::ConfirmSingleMessage, Invariant::TrueReceipt, 40),
@@ -56,7 +61,7 @@ const MUTATIONS: &[Mutation] = &[
     (Rule::EraseSecretAtDeletion, Invariant::DeletedTextIsErased, 11),
     (Rule::AnnounceNewGeneration, Invariant::CopyLosesAccess, 7),
     (Rule::RestrictLateList, Invariant::WithdrawnKeyIsUnused, 245),
-    (Rule::AvoidKeyOfOriginal, Invariant::CopyRepeatsNoKey, 821),
+    (Rule::AvoidKeyOfOriginal, Invariant::CopyRepeatsNoKey, 134),
     (Rule::DetectPlainCopy, Invariant::CopyRepeatsNoKey, 117),
     (Rule::PreferHighestIndex, Invariant::WithdrawnKeyIsUnused, 332),
     (Rule::RetryWithCurrentLists, Invariant::WithdrawnKeyIsUnused, 820),
@@ -64,11 +69,10 @@ const MUTATIONS: &[Mutation] = &[
 ];
 
 /// Their seeds are those of [`Scenario::generate_with_frequent_restores`].
-const SESSION_MUTATIONS: [Mutation; 14] = [
+const SESSION_MUTATIONS: [Mutation; 13] = [
     (Rule::BindListToKey, Invariant::PlantedKeyIsUnused, 0),
     (Rule::IgnoreListOfStaticPrekey, Invariant::PlantedKeyIsUnused, 9),
     (Rule::KeepConfirmedKey, Invariant::BackupReadsMail, 220),
-    (Rule::KeepUndecryptableCell, Invariant::BackupReadsMail, 121),
     (Rule::RequestSessionDespiteSecret, Invariant::PromptRequest, 12),
     (Rule::EraseSecretAtResend, Invariant::DeletedTextIsErased, 336),
     (Rule::EraseSecretAfterTimeout, Invariant::SecretExpires, 0),
@@ -180,6 +184,9 @@ fn removing_any_rule_violates_an_invariant() {
 #[test]
 fn removing_a_rule_of_sessions_or_transfers_violates_an_invariant() {
     check_mutations(SESSION_MUTATIONS, Scenario::generate_with_frequent_restores);
+    let results =
+        [None, Some(Rule::KeepUndecryptableCell)].map(|rule| find_violation(&Scenario::create_erased_secret(), rule));
+    assert_eq!(results, [None, Some(Invariant::BackupReadsMail)]);
     check_mutations(FILE_MUTATIONS, Scenario::generate_with_files);
     check_mutations([(Rule::LimitUnconfirmedFiles, Invariant::BoundedFiles, 0)], Scenario::generate_with_long_files);
 }

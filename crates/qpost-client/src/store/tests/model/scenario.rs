@@ -45,6 +45,14 @@ pub enum Action {
         includes_successors: bool,
     },
     Delete,
+    /// Deletes one unsent message. `age` counts those from the newest.
+    DeleteMessage {
+        age: usize,
+    },
+    /// Releases all held messages.
+    Release,
+    /// Blocks the peer, cancels the unsent messages, and ends the block.
+    Block,
     Reveal,
     LosePower,
     GoOffline {
@@ -175,7 +183,9 @@ impl Scenario {
             }
         }
         events.sort_by_key(|event| event.0);
-        Self { seed, profile, mailbox_counts: [(); 2].map(|()| rng.random_range(1..=2)), events }.add_backup_events()
+        Self { seed, profile, mailbox_counts: [(); 2].map(|()| rng.random_range(1..=2)), events }
+            .add_backup_events()
+            .add_hold_events()
     }
 
     /// Returns a scenario in which a client's last cell has a receipt and expires unread, as in under 1 of 1,000 seeds.
@@ -183,6 +193,16 @@ impl Scenario {
         let write = Action::Write { byte_count: 30 };
         let events = vec![(0, 1, write), (40, 0, write), (42, 0, Action::GoOffline { round_count: 70 })];
         Self { seed: 0, profile: Profile::NetworkFaults, mailbox_counts: [1; 2], events }
+    }
+
+    /// Returns a scenario in which a restored client erases its backup's secret before it has fetched a cell that needs it.
+    pub fn create_erased_secret() -> Self {
+        let write = Action::Write { byte_count: 30 };
+        let mut events =
+            vec![(0, 0, write), (5, 1, Action::CreateBackup), (6, 1, write), (12, 0, write), (18, 1, write)];
+        events.extend([(24, 1, Action::GoOffline { round_count: 8 }), (26, 0, write)]);
+        events.extend([(32, 1, Action::Restore { age: 0 }), (32, 1, Action::Delete)]);
+        Self { seed: 0, profile: Profile::OneRestoredClient, mailbox_counts: [1; 2], events }
     }
 
     pub fn get_retention_rounds(&self) -> u64 {

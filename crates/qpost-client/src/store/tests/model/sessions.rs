@@ -39,8 +39,7 @@ impl Scenario {
                 scenario.events.extend(rng.random_bool(rate).then_some((round, side, action)));
             }
         }
-        scenario.events.sort_by_key(|event| event.0);
-        scenario
+        scenario.add_hold_events()
     }
 }
 

@@ -94,6 +94,7 @@ impl<'a> Simulation<'a> {
             for side in 0..2 {
                 if self.round == EVENT_ROUNDS {
                     self.parties[side].accept_contact(&self.parties[1 - side]);
+                    self.apply_action(side, Action::Release);
                 }
                 if self.round >= self.offline_end_rounds[side].min(EVENT_ROUNDS) {
                     self.run_round(side);
@@ -154,7 +155,7 @@ impl<'a> Simulation<'a> {
         self.parties[1 - side].contact.id
     }
 
-    fn list_progress(&self, records: &Transaction, side: usize) -> Result<Vec<Progress>> {
+    pub fn list_progress(&self, records: &Transaction, side: usize) -> Result<Vec<Progress>> {
         let Some(stored) = records.find_peer(self.get_peer_id(side))? else { return Ok(Vec::new()) };
         let mut outgoing = records.load_complete_peer(stored.contact.id)?.conversation.outgoing;
         let messages = outgoing.list_progress();
@@ -200,6 +201,11 @@ impl<'a> Simulation<'a> {
                 self.update_client(side, |this, records| this.delete_conversation(records, side));
                 party.update(|records| self.check_erasure(records, side));
             }
+            Action::DeleteMessage { age } => {
+                self.update_client(side, |this, records| this.delete_text(records, side, age))
+            }
+            Action::Release => self.update_client(side, |this, records| this.release_texts(records, side)),
+            Action::Block => self.update_client(side, |this, records| this.block_peer(records, side)),
             Action::Reveal => self.update_client(side, |this, records| {
                 records.reveal_messages(&party.secret, peer_id, false)?;
                 this.check_events(side, take(&mut records.events), true);
@@ -227,13 +233,14 @@ impl<'a> Simulation<'a> {
             }
             Action::Restore { age } => {
                 let Some((image, log)) = self.images[side].iter().rev().take(age + 1).next_back() else { return };
+                let is_rolled_back =
+                    matches!(image, Image::Copy(_)) && self.scenario.create_rng("rollback", 0, side).random();
                 self.parties[side] = Rc::new(match image {
                     Image::Backup(backup) => {
                         self.backup_logs[side].record_restore(Some(backup), false);
                         restore_after_minutes(backup, rng.random::<u32>().into(), self.round)
                     }
                     Image::Copy(disk) => {
-                        let is_rolled_back = self.scenario.create_rng("rollback", 0, side).random();
                         self.backup_logs[side].record_restore(None, is_rolled_back);
                         Party::open(if is_rolled_back { disk.copy_contents() } else { disk.copy_files() }, rng.random())
                     }
@@ -241,12 +248,16 @@ impl<'a> Simulation<'a> {
                 (self.logs[side], self.is_restored[side]) = (log.clone(), true);
                 self.logs[side].sent.keys().for_each(|&index| self.texts[index].cannot_arrive = false);
                 self.record_file_restore(side);
+                if !is_rolled_back {
+                    self.record_holds(side);
+                }
             }
             Action::Recover => self.recover_mail(side),
             Action::ForgetBackups => self.forget_backups(side),
             Action::MoveStore => {
                 self.parties[side] = Party::open(party.disk.copy_files(), rng.random()).into();
                 self.backup_logs[side].record_move();
+                self.record_holds(side);
             }
             Action::Fault(fault) => self.faults[side] = Some(fault),
             Action::Stall { round_count } => self.network.stall_end_round = self.round + round_count,
@@ -302,18 +313,27 @@ impl<'a> Simulation<'a> {
             Err(ClientError::HasSentSuccessors(_) | ClientError::HasSavedSuccessor) => return Ok(()),
             result => result?,
         };
-        for outbox_id in cancellation.outbox_ids {
-            let index = self.logs[side].find_sent_text(outbox_id);
-            let (sent, text) = (self.logs[side].sent.remove(&index).unwrap(), &mut self.texts[index]);
-            (text.is_cancelled, text.cannot_arrive) = (true, !cancellation.may_arrive && !sent.is_copied);
-            let is_true = !(text.cannot_arrive && text.was_shown);
-            self.check_invariant(Invariant::TrueCancellation, is_true);
-        }
+        cancellation.outbox_ids.into_iter().for_each(|id| self.record_cancellation(side, id, cancellation.may_arrive));
         Ok(())
     }
 
+    pub fn record_cancellation(&mut self, side: usize, outbox_id: u64, may_arrive: bool) {
+        let index = self.logs[side].find_sent_text(outbox_id);
+        let (sent, text) = (self.logs[side].sent.remove(&index).unwrap(), &mut self.texts[index]);
+        (text.is_cancelled, text.cannot_arrive) = (true, !may_arrive && !sent.is_copied);
+        let is_true = !(text.cannot_arrive && text.was_shown);
+        self.check_invariant(Invariant::TrueCancellation, is_true);
+    }
+
     fn delete_conversation(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
+        let had_secret = records.has_backup_secret()?;
         records.delete_conversation(self.get_peer_id(side), u64::MAX)?;
+        // The user confirms the erasure of the backup secret, sometimes although mail waits.
+        if self.logs[side].pending_rows.is_empty() || self.round.is_multiple_of(8) {
+            records.erase_exposing_secret()?;
+        } else {
+            self.check_invariant(Invariant::BackupReadsMail, records.has_backup_secret()? == had_secret);
+        }
         self.record_deleted_files(side);
         self.logs[side].deleted_count = self.logs[side].shown.len();
         self.check_outbox(side, &self.list_progress(records, side)?);
@@ -488,7 +508,9 @@ impl<'a> Simulation<'a> {
             let sent = self.logs[side].sent.get_mut(&index).unwrap();
             sent.cell_indices.insert(part, cell_index);
             let is_needless = is_last && sent.is_deleted && sent.unanswered_count >= DELETED_COPY_COUNT;
+            let is_held = sent.is_held;
             self.check_invariant(Invariant::NoNeedlessResend, !is_needless);
+            self.check_invariant(Invariant::WithdrawnTextIsNotSent, !is_held);
         }
         let first_active = messages.iter().find(|message| !(message.is_suspended && message.is_delivered));
         let first_active_text = first_active.map(|message| self.text_indices[&(side, message.id)]);
@@ -508,10 +530,10 @@ impl<'a> Simulation<'a> {
             indices.all(|index| !exported.contains(&self.texts[index].content)),
         );
         for chunk in records.list_erasable(chunks::CHUNKS, ALL_KEYS)? {
-            self.check_invariant(
-                Invariant::DeletedTextIsErased,
-                !log.is_shown(self.text_indices[&(1 - side, chunk.chunks.id)]),
-            );
+            // Only a complete message states its original identifier.
+            let index = self.text_indices[&(1 - side, chunk.chunks.id)];
+            let is_renamed = self.text_indices.values().filter(|&&other| other == index).count() > 1;
+            self.check_invariant(Invariant::DeletedTextIsErased, !log.is_shown(index) || is_renamed);
         }
         let ratchets = [
             vec![records.load_ratchet(peer.id)?],

@@ -1,0 +1,86 @@
+//! What a deletion has done to the sent messages, from the states before and after it in its transaction.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_messaging::messages::Progress;
+use qpost_protocol::ClientId;
+
+use super::held_messages::ORIGINAL_IDS;
+use super::{COUNTERS, OUTBOX, Transaction};
+use crate::error::Result;
+use crate::{Deletion, DeletionOutcome, MessageOutcome, MessageState, OutboxRecord};
+
+impl Transaction<'_> {
+    /// Returns the outbox identifiers of the messages to `peer` before `end_position`.
+    pub fn list_sent_ids(&self, peer: ClientId, end_position: u64) -> Result<Vec<u64>> {
+        let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
+        Ok(entries.iter().filter_map(|entry| entry.get_outbox_id()).collect())
+    }
+
+    fn list_peer_progress(&self, peers: &BTreeSet<ClientId>) -> Result<Vec<(ClientId, Progress)>> {
+        let mut messages = Vec::new();
+        for &id in peers {
+            let progress = self.load_complete_peer(id)?.conversation.outgoing.list_progress();
+            messages.extend(progress.into_iter().map(|message| (id, message)));
+        }
+        Ok(messages)
+    }
+
+    /// Runs `delete`, and returns its effect on the messages `outbox_ids` and their copies.
+    pub fn report_deletion(
+        &mut self,
+        outbox_ids: &[u64],
+        delete: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Deletion> {
+        let mut records = BTreeMap::new();
+        for &id in outbox_ids {
+            let copies = [vec![self.get_outbox_record(id)?], self.list_copy_records(id)?].concat();
+            records.extend(copies.into_iter().map(|copy| (copy.id, copy)));
+        }
+        let peers = BTreeSet::from_iter(records.values().map(|record| record.to_id));
+        let old_messages = self.list_peer_progress(&peers)?.into_iter().map(|(_, message)| message);
+        let old_messages = BTreeMap::from_iter(old_messages.filter_map(|message| Some((message.outbox_id?, message))));
+        let mut messages = Vec::new();
+        for OutboxRecord { id, to, to_id, state, .. } in records.into_values() {
+            let progress = old_messages.get(&id);
+            let is_caption_saved = self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent());
+            // This is the outcome unless the client still sends the message.
+            let outcome = match state {
+                MessageState::Expired => DeletionOutcome::FileStopped,
+                _ if !state.is_unsent() => DeletionOutcome::Sent,
+                _ if is_caption_saved => DeletionOutcome::FileStopped,
+                _ if progress.is_some_and(|message| message.may_arrive) => DeletionOutcome::MayArrive,
+                _ if self.get(ORIGINAL_IDS, (id, 0, 0))?.is_some() => DeletionOutcome::MayArrive,
+                _ => DeletionOutcome::Cancelled,
+            };
+            let file_id = self.find_file_id(id)?;
+            messages.push((MessageOutcome { id, to, to_id, state, outcome, is_erased: true }, file_id));
+        }
+        let count_messages =
+            |records: &Self| records.get_single(COUNTERS).map(|counters| counters.inbox_count + counters.outbox_count);
+        let old_count = count_messages(self)?;
+        delete(self)?;
+        let message_count = old_count - count_messages(self)?;
+        let new_messages = self.list_peer_progress(&peers)?.into_iter();
+        let remaining_ids = BTreeSet::from_iter(new_messages.map(|(peer, message)| (peer, message.id)));
+        for (message, file_id) in &mut messages {
+            message.is_erased = self.get(OUTBOX, (message.id, 0, 0))?.is_none();
+            if !message.state.is_unsent() {
+                continue;
+            }
+            // A floor cell replaces a deleted text to a group.
+            let is_text_sent = (!message.is_erased || !crate::is_group_id(message.to_id))
+                && old_messages.get(&message.id).is_some_and(|old| remaining_ids.contains(&(message.to_id, old.id)));
+            let files =
+                file_id.map(|id| Ok::<_, crate::ClientError>((id, self.get_peer(message.to_id)?.conversation.files)));
+            message.outcome = match files.transpose()? {
+                Some((id, files)) if files.outgoing.has_file(id) => DeletionOutcome::Sent,
+                Some(_) if is_text_sent => DeletionOutcome::FileStopped,
+                None if is_text_sent => DeletionOutcome::Sent,
+                _ => message.outcome,
+            };
+        }
+        let messages = messages.into_iter().map(|(message, _)| message).collect();
+        Ok(Deletion { message_count, messages, keeps_backup_secret: self.is_secret_erasure_due()? })
+    }
+}

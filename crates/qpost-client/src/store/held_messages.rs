@@ -1,0 +1,157 @@
+//! The messages that wait until the user releases them, such as the unsaved ones of a restored backup.
+//!
+//! They stay in the outbox but leave their conversation, so no later message waits for them. A released one that follows a later
+//! message gets a new identifier, and states its original one. Its file keeps that. If a caption is saved, only its file is held.
+
+use qpost_messaging::is_rule_enabled;
+use qpost_messaging::messages::files::Transfer;
+use qpost_messaging::messages::{HistoryEntry, MessageId, Progress, ReceivedPayload, Transition, TransitionKind};
+use qpost_protocol::ClientId;
+use serde::{Deserialize, Serialize};
+
+use super::sending::PART_COUNTS;
+use super::task_index::Peer;
+use super::{ALL_KEYS, HISTORY, Key, Readable, Records, Table, Transaction, get_peer_keys};
+use crate::error::{ClientError, Result};
+use crate::{MessageState, is_group_id};
+
+/// By peer and outbox identifier.
+const HELD_MESSAGES: Table<HeldMessage> = Table::with_version(158, 1);
+/// By outbox identifier: the first identifier of a message that has been held and may have arrived.
+pub(super) const ORIGINAL_IDS: Table<MessageId> = Table::with_version(159, 1);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct HeldMessage {
+    outbox_id: u64,
+    id: MessageId,
+    /// Whether the recipient can have the text.
+    pub may_arrive: bool,
+    /// Whether only `transfer` is held.
+    pub is_caption_saved: bool,
+    pub transfer: Option<Transfer>,
+}
+
+fn get_held_key(peer: ClientId, outbox_id: u64) -> Key {
+    (peer.0.into(), outbox_id, 0)
+}
+
+impl<Raw: Readable> Records<Raw> {
+    pub(super) fn find_held_message(&self, peer: ClientId, outbox_id: u64) -> Result<Option<HeldMessage>> {
+        self.get(HELD_MESSAGES, get_held_key(peer, outbox_id))
+    }
+
+    /// Returns the number of messages that wait for [`Transaction::release_message`].
+    pub fn count_releasable_messages(&self) -> Result<u64> {
+        Ok(self.tables.iter_values(HELD_MESSAGES, ALL_KEYS)?.count() as u64)
+    }
+}
+
+impl Transaction<'_> {
+    /// Holds the messages and files to the contact or group `peer_id` that were never saved.
+    pub fn hold_unsent_messages(&mut self, peer_id: ClientId) -> Result<()> {
+        self.update_peer(peer_id, |records, Peer { conversation, .. }| {
+            for message in conversation.outgoing.extract_unsaved_messages() {
+                let file_id = message.outbox_id.map(|id| records.find_file_id(id)).transpose()?.flatten();
+                let transfer = file_id.and_then(|id| conversation.files.outgoing.extract_transfer(id));
+                records.record_held_message(peer_id, &message, transfer)?;
+            }
+            for file in conversation.files.outgoing.list_progress().into_iter().filter(|file| !file.was_saved) {
+                let Some(outbox_id) = file.outbox_id else { continue };
+                let transfer = conversation.files.outgoing.extract_transfer(file.id);
+                let held = HeldMessage { outbox_id, id: file.id, may_arrive: true, is_caption_saved: true, transfer };
+                records.insert(HELD_MESSAGES, get_held_key(peer_id, outbox_id), &held)?;
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Records `message` to `peer` as held, with the `transfer` of its file. Its outbox state must be unsent, and the caller
+    /// detaches it from the conversation.
+    pub(super) fn record_held_message(
+        &mut self,
+        peer: ClientId,
+        message: &Progress,
+        transfer: Option<Transfer>,
+    ) -> Result<()> {
+        let Some(outbox_id) = message.outbox_id else { return Ok(()) };
+        let original_id = self.get(ORIGINAL_IDS, (outbox_id, 0, 0))?;
+        let may_arrive = message.may_arrive || original_id.is_some() || transfer.is_some();
+        if may_arrive {
+            self.insert(ORIGINAL_IDS, (outbox_id, 0, 0), &original_id.unwrap_or(message.id))?;
+        }
+        if message.part_count > 1 {
+            self.insert(PART_COUNTS, (outbox_id, 0, 0), &message.part_count)?;
+        }
+        let held = HeldMessage { outbox_id, id: message.id, may_arrive, is_caption_saved: false, transfer };
+        self.insert(HELD_MESSAGES, get_held_key(peer, outbox_id), &held)
+    }
+
+    /// Queues the held message `outbox_id` after all others of its conversation.
+    pub fn release_message(&mut self, outbox_id: u64) -> Result<()> {
+        let record = self.get_outbox_record(outbox_id)?;
+        let held = self.take_held_message(record.to_id, outbox_id)?.ok_or(ClientError::NotReleasable(outbox_id))?;
+        self.update_peer(record.to_id, |records, peer| {
+            if !held.is_caption_saved {
+                let keeps_id = !is_group_id(record.to_id) && peer.conversation.outgoing.can_append_id(held.id);
+                let id = if keeps_id { held.id } else { records.allocate_message_id(peer)? };
+                records.update_sent_setting(record.to_id, outbox_id)?;
+                let sealed = records.seal_outbox_message(&peer.contact, id, outbox_id)?;
+                peer.conversation.outgoing.handle_new_message(id, outbox_id, record.queued_unix_millis, &sealed);
+            }
+            if let Some((id, transfer)) = records.find_file_id(outbox_id)?.zip(held.transfer) {
+                let caption_state = records.find_file_states(outbox_id)?.map(|states| states.caption);
+                peer.conversation.files.outgoing.resume_transfer(
+                    id,
+                    transfer,
+                    caption_state == Some(MessageState::Read),
+                );
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    pub(super) fn take_held_message(&mut self, peer: ClientId, outbox_id: u64) -> Result<Option<HeldMessage>> {
+        let held = self.find_held_message(peer, outbox_id)?;
+        self.remove(HELD_MESSAGES, get_held_key(peer, outbox_id)).map(|()| held)
+    }
+
+    /// Applies the receipts of `payload` to the held messages to `peer`, which another copy of this client has then sent.
+    pub(super) fn confirm_held_messages(&mut self, peer: ClientId, payload: &ReceivedPayload) -> Result<()> {
+        for mut held in self.list_values(HELD_MESSAGES, get_peer_keys(peer), usize::MAX)? {
+            let (outbox_id, mut kinds) = (held.outbox_id, Vec::new());
+            let ids = [held.id, self.get(ORIGINAL_IDS, (outbox_id, 0, 0))?.unwrap_or(held.id)];
+            let final_state = payload.iter_finished_files().find(|(id, _)| ids.contains(id)).map(|(_, state)| state);
+            if !held.is_caption_saved
+                && (final_state.is_some() || payload.iter_receipt_ids().any(|id| ids.contains(&id)))
+            {
+                held.is_caption_saved = true;
+                kinds.push(TransitionKind::Confirmed {
+                    part_count: self.get(PART_COUNTS, (outbox_id, 0, 0))?.unwrap_or(1),
+                });
+            }
+            kinds.extend(final_state.and_then(|state| held.transfer.take().map(|_| TransitionKind::File(state))));
+            match held.transfer {
+                _ if kinds.is_empty() => continue,
+                Some(_) => self.insert(HELD_MESSAGES, get_held_key(peer, outbox_id), &held)?,
+                None => self.remove(HELD_MESSAGES, get_held_key(peer, outbox_id))?,
+            }
+            self.apply_transitions(kinds.into_iter().map(|kind| Transition { outbox_id, kind }).collect())?;
+        }
+        Ok(())
+    }
+
+    /// Records that `sender` has written the message with `original_id` to `peer`, and returns whether that was known.
+    pub(super) fn record_original_id(
+        &mut self,
+        peer: ClientId,
+        sender: ClientId,
+        original_id: MessageId,
+    ) -> Result<bool> {
+        let key = (peer.0.into(), original_id.0, if peer == sender { 0 } else { u64::from(sender.0) + 1 });
+        let is_known = self.get(HISTORY, key)? == Some(HistoryEntry::Shown);
+        self.insert(HISTORY, key, &HistoryEntry::Shown)?;
+        Ok(is_known && is_rule_enabled!(DropReleasedDuplicate) && is_rule_enabled!(DropRepeatedMessage))
+    }
+}

@@ -1,0 +1,90 @@
+//! The unsaved messages of a restored client.
+
+use super::file_transfers::{create_random_bytes, transfer_cells};
+use super::ratchets::{create_answered_pair, restore_after_minutes};
+use super::*;
+
+fn count_messages(party: &Party) -> [u64; 3] {
+    let status = run_call(party.client.get_status());
+    [status.releasable_message_count, status.held_message_count, status.undelivered_message_count]
+}
+
+#[test]
+fn restored_client_sends_an_unsaved_text_only_after_its_release_and_no_text_waits_for_it() {
+    for (has_failed_attempt, is_plain_copy) in [(false, false), (true, false), (true, true)] {
+        let (alice, bob) = create_answered_pair();
+        ["cancelled", "released"].into_iter().for_each(|text| alice.queue_message(&bob, text));
+        if has_failed_attempt {
+            alice.submit_cell(1, CellOutcome::Failed).unwrap();
+        }
+        let alice = match is_plain_copy {
+            true => Party::open(alice.disk.copy_files(), 7),
+            false => restore_after_minutes(&alice.write_backup(), 7, 1),
+        };
+        alice.queue_message(&bob, "later");
+        exchange_cells(&alice, &bob, 2..40);
+        assert_eq!((bob.list_texts(), count_messages(&alice)), (vec!["later".to_owned()], [2, 2, 0]), "S453");
+        let ids = Vec::from_iter(run_call(alice.client.list_outbox()).iter().map(|message| message.id));
+        assert!(run_call(alice.client.cancel_message(ids[0])));
+        run_call(alice.client.release_message(ids[1]));
+        assert!(matches!(
+            alice.client.store.update(|records| records.release_message(ids[1])),
+            Err(ClientError::NotReleasable(_))
+        ));
+        exchange_cells(&alice, &bob, 40..80);
+        assert_eq!(bob.list_texts(), ["later", "released"]);
+        assert!(run_call(bob.client.list_inbox(0)).iter().all(|message| message.missing_count == 0));
+        assert!(alice.is_everything_read() && count_messages(&alice) == [0; 3]);
+    }
+}
+
+#[test]
+fn held_message_that_the_original_has_sent_is_confirmed_and_shown_once() {
+    for is_released in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        alice.queue_message(&bob, "text");
+        alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 9000));
+        let backup = alice.write_backup();
+        transfer_cells(&alice, &bob, 1..10);
+        let alice = restore_after_minutes(&backup, 7, 1);
+        if is_released {
+            assert_eq!(alice.release_messages(), 2);
+        }
+        exchange_cells(&alice, &bob, 10..80);
+        assert_eq!((bob.list_texts(), bob.count_file_chunks()), (vec!["text".into(), "caption".into()], 3));
+        assert!(alice.is_everything_read() && count_messages(&alice) == [0; 3]);
+    }
+}
+
+#[test]
+fn held_file_arrives_after_its_release_with_or_without_a_saved_caption() {
+    for cell_count in [0, 3] {
+        let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 40_000));
+        alice.queue_file(&bob, "photo.jpg", &content);
+        transfer_cells(&alice, &bob, 1..1 + cell_count);
+        let (alice, old_count) = (restore_after_minutes(&alice.write_backup(), 7, 1), bob.count_file_chunks());
+        exchange_cells(&alice, &bob, 10..50);
+        assert_eq!((bob.count_file_chunks(), count_messages(&alice)), (old_count, [1, 1, 0]), "S453");
+        assert_eq!(alice.release_messages(), 1);
+        exchange_cells(&alice, &bob, 50..120);
+        assert_eq!(bob.list_texts(), ["caption"]);
+        assert_eq!(*run_call(bob.client.load_file_content(MessageReference::Inbox(bob.get_last_file().id))), content);
+        assert!(alice.is_everything_read() && alice.count_file_chunks() == 12);
+    }
+}
+
+#[test]
+fn release_is_refused_while_the_recipient_is_blocked() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, "text");
+    let alice = restore_after_minutes(&alice.write_backup(), 7, 1);
+    run_call(alice.client.set_blocked(bob.contact.id, true));
+    let id = run_call(alice.client.list_outbox())[0].id;
+    assert!(matches!(
+        run_call(async { Ok(alice.client.release_message(id).await) }),
+        Err(ClientError::BlockedRecipient(_))
+    ));
+    run_call(alice.client.set_blocked(bob.contact.id, false));
+    exchange_cells(&alice, &bob, 1..20);
+    assert!(bob.list_texts().is_empty());
+}

@@ -1,0 +1,109 @@
+//! The events and checks of the messages that a user withdraws, or that a restored client holds.
+
+use std::collections::BTreeSet;
+
+use super::invariants::Invariant;
+use super::scenario::{Action, EVENT_ROUNDS, Fault, Profile, Scenario};
+use super::simulation::Simulation;
+use crate::DeletionOutcome;
+use crate::store::tests::*;
+
+impl Scenario {
+    /// Adds releases after the restores, and deletions of single messages and blocks if the profile has cancellations.
+    pub fn add_hold_events(mut self) -> Self {
+        for (round, side, action) in self.events.clone() {
+            if matches!(action, Action::Restore { .. } | Action::MoveStore) {
+                let delay = [0, 0, 2, 12][self.create_rng("release", round, side).random_range(0..4)];
+                self.events.push(((round + delay).min(EVENT_ROUNDS), side, Action::Release));
+            }
+        }
+        if matches!(self.profile, Profile::Cancellations | Profile::Backups) {
+            for (round, side) in (0..EVENT_ROUNDS).flat_map(|round| [(round, 0), (round, 1)]) {
+                let mut rng = self.create_rng("withdrawals", round, side);
+                if self.profile == Profile::Cancellations && rng.random_bool(0.01) {
+                    let write = Action::Write { byte_count: 30 };
+                    self.events.extend(
+                        [write, write, Action::Fault(Fault::Unacknowledged(rng.random_range(1..6)))]
+                            .map(|action| (round, side, action)),
+                    );
+                    self.events.push(((round + 1).min(EVENT_ROUNDS - 1), side, Action::DeleteMessage { age: 1 }));
+                }
+                for (probability, action) in
+                    [(0.05, Action::DeleteMessage { age: rng.random_range(0..3) }), (0.004, Action::Block)]
+                {
+                    self.events.extend(rng.random_bool(probability).then_some((round, side, action)));
+                }
+            }
+        }
+        self.events.sort_by_key(|event| event.0);
+        self
+    }
+}
+
+impl Simulation<'_> {
+    /// Records that `side` knows that it is restored.
+    pub fn record_holds(&mut self, side: usize) {
+        for (&index, sent) in self.logs[side].sent.iter_mut().filter(|(_, sent)| !sent.was_saved && !sent.is_deleted) {
+            sent.is_held = true;
+            (self.texts[index].is_cancelled, self.texts[index].was_held) = (true, true);
+        }
+    }
+
+    pub fn release_texts(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
+        for (index, sent) in self.logs[side].sent.clone() {
+            let Some(held) = records.find_held_message(self.get_peer_id(side), sent.outbox_id)? else { continue };
+            records.release_message(sent.outbox_id)?;
+            if !held.is_caption_saved {
+                let id = self.list_progress(records, side)?.pop().unwrap().id;
+                self.text_indices.insert((side, id), index);
+                self.logs[side].sent.entry(index).and_modify(|sent| sent.cell_indices.clear());
+            }
+        }
+        self.logs[side].sent.values_mut().for_each(|sent| sent.is_held = false);
+        Ok(())
+    }
+
+    pub fn delete_text(&mut self, records: &mut Transaction, side: usize, age: usize) -> Result<()> {
+        let sent = &self.logs[side].sent;
+        let unsaved = sent.iter().rev().filter(|(_, sent)| !sent.was_saved && !sent.is_deleted);
+        let Some((&index, id)) = unsaved.map(|(index, sent)| (index, sent.outbox_id)).take(age + 1).last() else {
+            return Ok(());
+        };
+        let is_named =
+            sent.iter().any(|(&other, sent)| (other > index || self.texts[other].was_held) && sent.was_saved);
+        let delete =
+            |records: &mut Transaction| records.delete_message(MessageReference::Outbox(id), &mut BTreeSet::new());
+        let outcome = records.report_deletion(&[id], delete)?.messages[0].outcome;
+        self.record_withdrawn_file(index);
+        if self.list_progress(records, side)?.iter().any(|message| self.text_indices[&(side, message.id)] == index) {
+            self.check_invariant(Invariant::WithdrawnTextIsNotSent, is_named);
+            self.check_invariant(
+                Invariant::TrueCancellation,
+                matches!(outcome, DeletionOutcome::Sent | DeletionOutcome::FileStopped),
+            );
+            self.logs[side].sent.entry(index).and_modify(|sent| sent.is_deleted = true);
+        } else {
+            self.record_cancellation(side, id, outcome != DeletionOutcome::Cancelled);
+        }
+        Ok(())
+    }
+
+    /// A block erases the deleted messages, so this does nothing if the client still sends one.
+    pub fn block_peer(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
+        let contact = self.parties[1 - side].contact.clone();
+        if self.list_progress(records, side)?.iter().any(|message| message.outbox_id.is_none())
+            || self.texts.iter().any(|text| text.file.is_some())
+        {
+            return Ok(());
+        }
+        records.set_blocked(&contact, true)?;
+        for result in records.cancel_unsent_messages(contact.id, &mut BTreeSet::new())? {
+            result.outbox_ids.into_iter().for_each(|id| self.record_cancellation(side, id, result.may_arrive));
+        }
+        // Only a saved successor keeps a message.
+        let has_unsaved_end =
+            self.logs[side].sent.values().next_back().is_some_and(|sent| !sent.was_saved && !sent.is_deleted);
+        self.check_invariant(Invariant::WithdrawnTextIsNotSent, !has_unsaved_end);
+        records.set_blocked(&contact, false)
+    }
+}
