@@ -56,14 +56,22 @@ struct FileUpload {
 
 impl FileUpload {
     async fn prepare_file(self) -> Result<PreparedFile> {
-        let _permit = DECODER_PERMITS.acquire().await.map_err(io::Error::other)?;
         let decode_and_prepare = move || {
             let content =
                 BASE64_STANDARD.decode(&*self.content).map_err(|error| DaemonError::InvalidBase64("content", error))?;
             prepare_file(&self.name, content.into(), self.keeps_original)
         };
-        tokio::task::spawn_blocking(decode_and_prepare).await.map_err(io::Error::other)?
+        run_with_permit(&DECODER_PERMITS, decode_and_prepare).await?
     }
+}
+
+/// Runs `function` on a blocking thread. That holds the permit, because it goes on after its request is abandoned.
+async fn run_with_permit<T: Send + 'static>(
+    permits: &'static Semaphore,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    let permit = permits.acquire().await.map_err(io::Error::other)?;
+    tokio::task::spawn_blocking(move || (function(), drop(permit)).0).await.map_err(io::Error::other)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -182,5 +190,22 @@ impl LocalClient {
     pub fn load_file_content(&self, reference: MessageReference) -> Result<Zeroizing<Vec<u8>>> {
         let route = format!("{}/file/content", format_route(reference));
         Ok(self.run_command(&route, None, Command::LoadFileContent(reference))?.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn abandoned_request_holds_its_permit_until_the_decoder_ends() {
+        static PERMITS: Semaphore = Semaphore::const_new(1);
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        assert!(run_with_permit(&PERMITS, move || receiver.recv()).now_or_never().is_none());
+        assert_eq!(PERMITS.available_permits(), 0, "H469");
+        drop(sender);
+        drop(PERMITS.acquire().await.unwrap());
     }
 }

@@ -21,7 +21,9 @@ const SIGNATURES: &[(&[u8], &str)] = &[
     (b"GIF87a", "GIF"),
     (b"GIF89a", "GIF"),
     (b"\0\0\0\x0cJXL ", "JPEG XL"),
+    (b"\xff\x0a", "JPEG XL"),
     (b"\0\0\0\x0cjP  ", "JPEG 2000"),
+    (b"\xff\x4f\xff\x51", "JPEG 2000"),
     (b"8BPS\0", "Photoshop"),
 ];
 
@@ -62,20 +64,4 @@ pub fn detect_format(bytes: &[u8]) -> Detection {
             entry.map_or(Detection::NoImage, |(_, name)| Detection::Unsupported(name))
         }
     }
-}
-
-/// Returns whether the JPEG `bytes` end within their pixels. The decoder would make the missing part gray.
-pub fn is_truncated_jpeg(bytes: &[u8]) -> bool {
-    const START_OF_SCAN: u8 = 0xda;
-    const END_OF_IMAGE: [u8; 2] = [0xff, 0xd9];
-    // A segment before the scan can have a thumbnail with its own markers.
-    let mut offset = 2;
-    while let Some(&[0xff, marker, high_byte, low_byte]) = bytes.get(offset..offset + 4) {
-        match marker {
-            START_OF_SCAN => return !bytes[offset..].windows(2).any(|marker| marker == END_OF_IMAGE),
-            0xff => offset += 1,
-            _ => offset += 2 + usize::from(u16::from_be_bytes([high_byte, low_byte])),
-        }
-    }
-    false
 }

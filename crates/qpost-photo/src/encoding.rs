@@ -1,19 +1,17 @@
 //! The search for the largest and best form of an image that fits into [`MAX_OUTPUT_BYTES`].
 
-use image::codecs::png::{CompressionType, FilterType as PngFilter, PngEncoder};
 use image::imageops::{FilterType, resize};
 use image::metadata::Orientation;
-use image::{DynamicImage, ImageEncoder, Rgb, RgbImage};
+use image::{DynamicImage, RgbImage};
 use jpeg_encoder::{ColorType, Encoder, QuantizationTableType, SamplingFactor};
 
+use crate::transparency::flatten_image;
 use crate::{MAX_OUTPUT_BYTES, PhotoError, ReducedPhoto};
 
 /// The most pixels of a result: those of 1,600 by 1,200. A panorama or a long screenshot thus stays legible.
 const MAX_PIXEL_COUNT: f64 = 1_920_000.0;
 /// The longest edge of a result.
 const MAX_EDGE_PIXELS: f64 = 8192.0;
-/// A PNG of up to this many pixels is tried without any loss, since it may be a screenshot.
-const MAX_LOSSLESS_PIXEL_COUNT: u64 = 10_000_000;
 /// Below the first, fewer pixels look better than stronger artifacts.
 const QUALITIES: [u8; 5] = [55, 65, 75, 83, 90];
 
@@ -21,22 +19,10 @@ const QUALITIES: [u8; 5] = [55, 65, 75, 83, 90];
 pub fn encode_image(
     mut image: DynamicImage,
     orientation: Orientation,
-    is_png: bool,
     original_bytes: usize,
 ) -> Result<ReducedPhoto, PhotoError> {
-    // The colors of transparent pixels are metadata too: an editor can leave an erased region in them.
+    flatten_image(&mut image);
     let pixel_count = u64::from(image.width()) * u64::from(image.height());
-    if is_png && pixel_count <= MAX_LOSSLESS_PIXEL_COUNT && original_bytes <= 4 * MAX_OUTPUT_BYTES {
-        let mut upright_image = image.clone();
-        upright_image.apply_orientation(orientation);
-        let photo = encode_png(&flatten_image(upright_image))?;
-        if photo.bytes.len() <= MAX_OUTPUT_BYTES {
-            return Ok(photo);
-        }
-    }
-    if image.color().has_alpha() {
-        image = flatten_image(image).into();
-    }
     let long_edge = f64::from(image.width().max(image.height()));
     let scale = (MAX_PIXEL_COUNT / pixel_count as f64).sqrt().min(MAX_EDGE_PIXELS / long_edge);
     if scale < 1.0 {
@@ -66,25 +52,6 @@ fn scale_edge(pixel_count: u32, scale: f64) -> u32 {
     ((f64::from(pixel_count) * scale).round() as u32).max(1)
 }
 
-/// Returns `image` on a white background.
-fn flatten_image(image: DynamicImage) -> RgbImage {
-    if !image.color().has_alpha() {
-        return image.into_rgb8();
-    }
-    let image = image.into_rgba8();
-    RgbImage::from_fn(image.width(), image.height(), |x, y| {
-        let [red, green, blue, alpha] = image.get_pixel(x, y).0.map(u32::from);
-        Rgb([red, green, blue].map(|value| ((value * alpha + 255 * (255 - alpha) + 127) / 255) as u8))
-    })
-}
-
-fn encode_png(image: &RgbImage) -> Result<ReducedPhoto, PhotoError> {
-    let (mut bytes, (width, height)) = (Vec::new(), image.dimensions());
-    let encoder = PngEncoder::new_with_quality(&mut bytes, CompressionType::Best, PngFilter::Adaptive);
-    encoder.write_image(image, width, height, image::ExtendedColorType::Rgb8)?;
-    Ok(ReducedPhoto { bytes, is_png: true, width, height })
-}
-
 fn encode_jpeg(image: &RgbImage, quality: u8) -> Result<ReducedPhoto, PhotoError> {
     let (mut bytes, (width, height)) = (Vec::new(), image.dimensions());
     let mut encoder = Encoder::new(&mut bytes, quality);
@@ -93,6 +60,6 @@ fn encode_jpeg(image: &RgbImage, quality: u8) -> Result<ReducedPhoto, PhotoError
     encoder.set_optimized_huffman_tables(true);
     // No edge exceeds `MAX_EDGE_PIXELS`.
     let result = encoder.encode(image, width as u16, height as u16, ColorType::Rgb);
-    result.map_err(|error| PhotoError::Damaged(error.to_string()))?;
+    result.map_err(PhotoError::from_cause)?;
     Ok(ReducedPhoto { bytes, is_png: false, width, height })
 }

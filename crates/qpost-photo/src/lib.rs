@@ -1,22 +1,20 @@
 #![doc = include_str!("../README.md")]
 
+mod decoding;
 mod detection;
 mod encoding;
+mod lossless;
 #[cfg(test)]
 mod tests;
+mod transparency;
 
-use std::io::Cursor;
-
-use detection::{Detection, detect_format, is_truncated_jpeg};
-use image::metadata::Orientation;
-use image::{DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, Limits};
+use detection::{Detection, detect_format};
+use image::{ImageError, ImageFormat};
 
 /// The length of the longest photo that is decoded.
 pub const MAX_INPUT_BYTES: usize = 64 << 20;
 /// The length of the longest result. It fills 28 cells, so that it arrives within 40 rounds.
 pub const MAX_OUTPUT_BYTES: usize = 100_000;
-/// The most memory for the decoded pixels. It holds 134 megapixels without transparency.
-const MAX_PIXEL_BYTES: u64 = 384 << 20;
 
 /// The reason that a photo cannot be reduced.
 #[derive(Debug, thiserror::Error)]
@@ -24,8 +22,11 @@ pub enum PhotoError {
     /// No decoder exists for the format with this name.
     #[error("a {0} image cannot be reduced or stripped of its location and other metadata; export it as JPEG or PNG")]
     UnsupportedFormat(&'static str),
-    /// The input exceeds [`MAX_INPUT_BYTES`], or its pixels exceed the limit of memory.
-    #[error("the photo exceeds 64 MiB or about 100 megapixels, so it cannot be reduced; export a smaller version")]
+    /// The image has frames, of which the result could show only one.
+    #[error("an animated image cannot be reduced or stripped of its metadata; export one frame as JPEG or PNG")]
+    Animated,
+    /// The input exceeds [`MAX_INPUT_BYTES`], or its decoding exceeds the limit of memory.
+    #[error("the photo exceeds 64 MiB, or has too many megapixels to decode in 384 MiB; export a smaller version")]
     TooLarge,
     /// The file ends within its pixels.
     #[error("the photo is incomplete, as after an interrupted copy; copy or export it again")]
@@ -39,8 +40,15 @@ impl From<ImageError> for PhotoError {
     fn from(error: ImageError) -> Self {
         match error {
             ImageError::Limits(_) => Self::TooLarge,
-            error => Self::Damaged(Vec::from_iter(error.to_string().split_whitespace()).join(" ")),
+            error => Self::from_cause(error),
         }
+    }
+}
+
+impl PhotoError {
+    /// Returns [`Self::Damaged`] with the message of `cause` on one line.
+    fn from_cause(cause: impl ToString) -> Self {
+        Self::Damaged(Vec::from_iter(cause.to_string().split_whitespace()).join(" "))
     }
 }
 
@@ -74,25 +82,14 @@ pub fn reduce_photo(bytes: &[u8]) -> Result<Option<ReducedPhoto>, PhotoError> {
         Detection::NoImage => return Ok(None),
         Detection::Unsupported(name) => return Err(PhotoError::UnsupportedFormat(name)),
         Detection::Supported(_) if bytes.len() > MAX_INPUT_BYTES => return Err(PhotoError::TooLarge),
-        Detection::Supported(ImageFormat::Jpeg) if is_truncated_jpeg(bytes) => return Err(PhotoError::Truncated),
         Detection::Supported(format) => format,
     };
-    let (image, orientation) = decode_image(bytes, format)?;
-    encoding::encode_image(image, orientation, format == ImageFormat::Png, bytes.len()).map(Some)
-}
-
-fn decode_image(bytes: &[u8], format: ImageFormat) -> Result<(DynamicImage, Orientation), PhotoError> {
-    let (mut reader, mut limits) = (ImageReader::with_format(Cursor::new(bytes), format), Limits::default());
-    limits.max_alloc = Some(MAX_PIXEL_BYTES);
-    reader.limits(limits);
-    let mut decoder = reader.into_decoder()?;
-    match decoder.total_bytes() {
-        0 => Err(PhotoError::Damaged("it has no pixels".to_owned())),
-        1..=MAX_PIXEL_BYTES => {
-            // Damaged metadata does not keep a viewer from showing the pixels either.
-            let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);
-            Ok((DynamicImage::from_decoder(decoder)?, orientation))
-        }
-        _ => Err(PhotoError::TooLarge),
+    let (image, orientation) = decoding::decode_image(bytes, format)?;
+    if format == ImageFormat::Png
+        && bytes.len() <= 4 * MAX_OUTPUT_BYTES
+        && let Some(photo) = lossless::encode_fitting_png(&image, orientation)
+    {
+        return Ok(Some(photo));
     }
+    encoding::encode_image(image, orientation, bytes.len()).map(Some)
 }

@@ -1,5 +1,9 @@
-use image::{Rgb, RgbImage, Rgba, RgbaImage};
+use std::collections::BTreeSet;
+use std::io::Cursor;
+
+use image::{DynamicImage, ImageEncoder, ImageFormat, ImageReader, Rgb, RgbImage, Rgba, RgbaImage};
 use jpeg_encoder::{ColorType, Encoder};
+use qpost_simulation::TrackingAllocator;
 
 use super::*;
 
@@ -115,4 +119,145 @@ fn fuzz_photos_cause_no_panic() {
         let size = ImageReader::new(Cursor::new(bytes)).with_guessed_format().unwrap().into_dimensions();
         size.is_ok_and(|(width, height)| width.max(height) < 200) && matches!(reduce_photo(bytes), Ok(Some(_)))
     });
+}
+
+#[global_allocator]
+static ALLOCATOR: TrackingAllocator = TrackingAllocator;
+
+fn describe_error(bytes: &[u8]) -> String {
+    reduce_photo(bytes).err().map_or_else(|| "no error".to_owned(), |error| error.to_string())
+}
+
+fn encode_jpeg(image: &RgbImage, is_progressive: bool) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut encoder = Encoder::new(&mut bytes, 92);
+    encoder.set_progressive(is_progressive);
+    encoder.encode(image, image.width() as u16, image.height() as u16, ColorType::Rgb).unwrap();
+    bytes
+}
+
+#[test]
+fn jpeg_with_a_damaged_sector_is_refused_unless_all_of_its_rows_remain() {
+    let original = encode_jpeg(&create_image(400, 300, 100), false);
+    for sector in [[0; 512], [0xff; 512], std::array::from_fn(|index| (index * index / 3) as u8)] {
+        let mut bytes = original.clone();
+        bytes[original.len() / 5..][..512].copy_from_slice(&sector);
+        let Ok(Some(photo)) = reduce_photo(&bytes) else { continue };
+        let image = decode_result(&photo);
+        let values = BTreeSet::from_iter((0..400).map(|x| image.get_pixel(x, 280)[1]));
+        assert!(values.len() > 10, "W468: a row has only the values {values:?}");
+    }
+}
+
+#[test]
+fn jpeg_is_complete_if_it_has_all_pixels_whatever_follows_them() {
+    let image = create_image(400, 80, 50);
+    let (original, progressive) = (encode_jpeg(&image, false), encode_jpeg(&image, true));
+    let expected = decode_result(&reduce_photo(&original).unwrap().unwrap());
+    // Some cameras pad their segments.
+    let padded = [&original[..20], &[0; 9], &original[20..]].concat();
+    for bytes in [&original, &padded] {
+        for trailer in [&b""[..], b"\0\0\x01\x0aImage_UTC_DataSEFT", b"\0\0\xff\xc4\x01\xff\x13SEFT"] {
+            let photo = reduce_photo(&[&bytes[..bytes.len() - 2], trailer].concat()).unwrap().unwrap();
+            let image = decode_result(&photo);
+            assert!(image.iter().zip(expected.iter()).all(|(left, right)| left.abs_diff(*right) < 40));
+        }
+    }
+    assert!(reduce_photo(&progressive).unwrap().is_some());
+    let last_scan_offset = progressive.windows(2).rposition(|marker| marker == [0xff, 0xda]).unwrap();
+    for bytes in [&padded[..padded.len() / 2], &original[..original.len() - 40], &progressive[..last_scan_offset]] {
+        assert!(describe_error(bytes).contains("incomplete"), "{}", describe_error(bytes));
+    }
+}
+
+#[test]
+fn orientation_is_applied_with_the_type_long_and_after_an_exif_prefix() {
+    let create_exif = |value_type: u8| {
+        [&b"II*\0\x08\0\0\0\x01\0\x12\x01"[..], &[value_type], b"\0\x01\0\0\0\x06\0\0\0\0\0\0\0"].concat()
+    };
+    let (image, mut jpeg, mut webp) = (create_image(80, 60, 1), Vec::new(), Vec::new());
+    let mut encoder = Encoder::new(&mut jpeg, 92);
+    encoder.add_app_segment(1, [&b"Exif\0\0"[..], &create_exif(4)].concat()).unwrap();
+    encoder.encode(&image, 80, 60, ColorType::Rgb).unwrap();
+    let mut encoder = image::codecs::webp::WebPEncoder::new_lossless(&mut webp);
+    encoder.set_exif_metadata([&b"Exif\0\0"[..], &create_exif(3)].concat()).unwrap();
+    encoder.write_image(&image, 80, 60, image::ExtendedColorType::Rgb8).unwrap();
+    let sizes = [jpeg, webp].map(|bytes| decode_result(&reduce_photo(&bytes).unwrap().unwrap()).dimensions());
+    assert_eq!(sizes, [(60, 80); 2]);
+}
+
+#[test]
+fn animations_and_bare_codestreams_are_refused() {
+    let mut animation = Vec::new();
+    let mut encoder = png::Encoder::new(&mut animation, 1, 1);
+    encoder.set_animated(1, 0).and_then(|()| encoder.set_sep_def_img(true)).unwrap();
+    let mut writer = encoder.write_header().unwrap();
+    [0, 255].into_iter().for_each(|value| writer.write_image_data(&[value]).unwrap());
+    writer.finish().unwrap();
+    let encode_chunk = |name: &[u8], data: &[u8]| [name, &(data.len() as u32).to_le_bytes(), data].concat();
+    let frame = [&[0; 16], &encode_image(create_image(1, 1, 1), ImageFormat::WebP)[12..]].concat();
+    let chunks = [(b"VP8X", &[2, 0, 0, 0, 0, 0, 0, 0, 0, 0][..]), (b"ANIM", &[0; 6]), (b"ANMF", &frame)];
+    let content = [b"WEBP".to_vec(), chunks.map(|(name, data)| encode_chunk(name, data)).concat()].concat();
+    for (bytes, expected) in [
+        (&animation[..], "animated"),
+        (&encode_chunk(b"RIFF", &content), "animated"),
+        (b"\xff\x0a\xfa\x7f", "JPEG XL"),
+        (b"\xff\x4f\xff\x51\0\x2f", "JPEG 2000"),
+    ] {
+        assert!(describe_error(bytes).contains(expected), "{expected}: {}", describe_error(bytes));
+    }
+}
+
+#[test]
+fn drawing_of_any_brightness_stays_visible_on_a_transparent_background() {
+    for values in [[255; 2], [0; 2], [0, 255]] {
+        let get_pixel = |x: u32, _| {
+            let value = values[usize::from(x >= 80)];
+            Rgba([value, value, value, if x / 20 % 2 == 1 { 255 } else { 0 }])
+        };
+        for format in [ImageFormat::Png, ImageFormat::WebP] {
+            let photo = reduce_photo(&encode_image(RgbaImage::from_fn(160, 40, get_pixel), format)).unwrap().unwrap();
+            let image = image::load_from_memory(&photo.bytes).unwrap().into_luma_alpha8();
+            for x in [30, 110] {
+                let [stripe, background] = [x, x - 20].map(|x| image.get_pixel(x, 20).0);
+                let has_contrast = stripe.iter().zip(background).any(|(left, right)| left.abs_diff(right) > 100);
+                assert!(has_contrast, "W468: values are {values:?}, format is {format:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn scanned_page_that_fits_stays_a_png_with_all_of_its_pixels() {
+    for (width, height) in [(1600, 1200), (4000, 3000)] {
+        let noise = create_image(200, 400, 256);
+        let get_byte = |(x, y)| if x < 200 && y < 400 { noise.get_pixel(x, y)[1] } else { 0xff };
+        let rows = (0..height).flat_map(|y| (0..width / 8).map(move |x| (x, y))).map(get_byte);
+        let mut original = Vec::new();
+        let mut encoder = png::Encoder::new(&mut original, width, height);
+        encoder.set_depth(png::BitDepth::One);
+        encoder.write_header().unwrap().write_image_data(&Vec::from_iter(rows)).unwrap();
+        let photo = reduce_photo(&original).unwrap().unwrap();
+        assert!(original.len() <= MAX_OUTPUT_BYTES && photo.is_png, "W468: width is {width}");
+        assert!(decode_result(&photo) == image::load_from_memory(&original).unwrap().into_rgb8());
+    }
+}
+
+#[test]
+fn memory_beyond_the_decoded_pixels_is_small_or_counts_toward_the_limit() {
+    let image = image::GrayAlphaImage::from_pixel(9000, 9000, image::LumaA([128, 200]));
+    let (pixel_bytes, bytes) = (image.len(), encode_image(image, ImageFormat::Png));
+    let start_bytes = ALLOCATOR.get_allocated_bytes();
+    reduce_photo(&bytes).unwrap();
+    let extra_bytes = ALLOCATOR.get_allocated_bytes() - start_bytes - pixel_bytes;
+    // This sums all allocations, also those of each attempt at the JPEG, and so leaves room for no copy of the pixels.
+    assert!(extra_bytes < pixel_bytes, "H469: extra_bytes is {extra_bytes}");
+
+    // The pixels alone have 300 MB, and the decoders' buffers 600 and 400.
+    let mut jpeg = encode_jpeg(&create_image(16, 16, 1), true);
+    let frame_offset = jpeg.windows(2).position(|marker| marker == [0xff, 0xc2]).unwrap();
+    jpeg[frame_offset + 5..][..4].copy_from_slice(&[10_000u16.to_be_bytes(); 2].concat());
+    let mut webp = encode_image(create_image(16, 16, 1), ImageFormat::WebP);
+    webp[21..25].copy_from_slice(&(9999u32 | 9999 << 14).to_le_bytes());
+    assert!([jpeg, webp].iter().all(|bytes| matches!(reduce_photo(bytes), Err(PhotoError::TooLarge))), "H469");
 }
