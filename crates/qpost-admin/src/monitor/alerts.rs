@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::{MAX_LEDGER_LEAD_ROUNDS, MIN_SERVERS, get_round_quorum, get_threshold};
 use qpost_protocol::query::AdmissionList;
 use qpost_protocol::revocation::OnlineRevocation;
@@ -128,6 +129,18 @@ pub(super) fn find_suspension_alert(admissions: &AdmissionList) -> Option<Alert>
         severity: Severity::Warning,
         condition: format!("clients are suspended, because no valid key confirms their revocation: {}", names.join(", ")),
         action: "run `qpost network import-members`, then for each `qpost network revoke --client-id ID` or `qpost network reinstate --client NAME`".into(),
+    })
+}
+
+/// Reports an `epoch` without rendezvous names.
+pub(super) fn find_rendezvous_alert(epoch: &Epoch) -> Option<Alert> {
+    epoch.rendezvous.as_ref().is_none_or(|rendezvous| rendezvous.value.names.is_empty()).then(|| Alert {
+        severity: Severity::Warning,
+        condition:
+            "the network has no rendezvous names, so a client cannot find it once all servers that it knows have left"
+                .into(),
+        action: "submit the order of `qpost network set-rendezvous`, with host names that you keep pointing to servers"
+            .into(),
     })
 }
 

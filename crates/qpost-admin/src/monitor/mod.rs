@@ -76,6 +76,7 @@ impl Monitor {
         let mut health =
             NetworkHealth::from_query(&query, &self.admissions, &mut self.history, unix_millis, expiry_unix_millis);
         health.alerts.extend(alerts::find_suspension_alert(&self.admissions));
+        health.alerts.extend(self.credential.membership.get_epoch().and_then(alerts::find_rendezvous_alert));
         // A full disk on this machine must not hide the network's state.
         if let Err(error) = self.store_files() {
             let action = "make the file writable, or name another with --members".to_owned();

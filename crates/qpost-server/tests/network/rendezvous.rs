@@ -11,6 +11,7 @@ use qpost_admin::monitor::Monitor;
 use qpost_admin::restart::survey_network;
 use qpost_admin::{OrderFile, ParameterChanges, decode_token, encode_token};
 use qpost_protocol::ClientId;
+use qpost_protocol::keys::ExchangeKey;
 use qpost_runtime::{Clock, Disk, Environment, Listener, Sockets, Stream};
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
@@ -58,6 +59,32 @@ fn all_parties_find_the_network_by_a_name_after_every_server_is_replaced() {
     assert!(query_health(cluster, credential, None).unwrap().report_count >= 9);
     cluster.restart_server(0);
     cluster.wait_until_serving(0, 8);
+}
+
+#[test]
+fn monitor_warns_while_the_network_has_no_names() {
+    let cluster = &mut Cluster::start_network(1, 10, ParameterChanges::default());
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    for aliases in [None, Some(&["meet"][..]), Some(&[])] {
+        aliases.into_iter().for_each(|aliases| submit_names(cluster, aliases));
+        cluster.run_rounds(2);
+        let alerts = query_health(cluster, credential.clone(), None).unwrap().alerts;
+        let has_warning = alerts.iter().any(|alert| alert.action.contains("set-rendezvous"));
+        assert_eq!(has_warning, aliases.is_none_or(<[_]>::is_empty), "H436: aliases are {aliases:?}");
+    }
+}
+
+#[test]
+fn client_without_names_finds_the_network_through_another_server_at_a_known_address() {
+    let cluster =
+        &mut Cluster::start_network(19, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
+    let mut invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
+    invitation.bootstrap.iter_mut().for_each(|endpoint| endpoint.transport_key = ExchangeKey([9; 32]));
+    let host = cluster.simulation.add_host("client2");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(5);
+    assert!(cluster.servers[0].log.lock().delivered.iter().any(|id| id.client == ClientId(2)), "H436");
 }
 
 #[test]

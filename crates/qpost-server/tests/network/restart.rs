@@ -388,7 +388,8 @@ fn monitor_reports_an_outage_while_the_epoch_cannot_be_certified() {
     let members_path = Some(directory.path().join("members.txt"));
     (0..2).for_each(|client| cluster.stop_client(client));
     cluster.run_rounds(8);
-    assert_eq!(query_health(&mut cluster, credential.clone(), members_path.clone()).unwrap().alerts, []);
+    let alerts = query_health(&mut cluster, credential.clone(), members_path.clone()).unwrap().alerts;
+    assert!(matches!(&alerts[..], [alert] if alert.condition.contains("no rendezvous names")), "{alerts:?}");
     (0..4).for_each(|server| cluster.wipe_server(server));
     cluster.run_rounds(12);
     let health = query_health(&mut cluster, credential, members_path).unwrap();
