@@ -106,8 +106,8 @@ impl Timeouts {
 pub struct ClientTimeline {
     /// A committee with too many unreachable members is replaced.
     pub committee_check_time: f64,
-    /// The submission and the fetch are sent.
-    pub send_time: f64,
+    /// The latest time at which the link allows the submission and the fetch to be sent.
+    max_send_time: f64,
     /// The time after sending at which the members that have not answered get their shares from the client. It is `None`
     /// if the link is too slow for those shares, which would then delay the next round too.
     pub relay_timeout: Option<f64>,
@@ -129,20 +129,28 @@ impl ClientTimeline {
     pub const LAST_SEND_TIME: f64 = 0.97;
     /// The longest upload that ends within its round.
     pub const MAX_UPLOAD_DURATION: f64 = 0.6;
-    /// Clients with fast links send in this range, by identifier.
+    /// Clients with fast links send in this range.
     const SEND_TIMES: std::ops::Range<f64> = 0.72..0.8;
+    /// The rounds for which a client keeps its send time. Its periodic checks count on whole rounds between two submissions.
+    const SEND_TIME_ROUNDS: u64 = 1024;
 
-    /// Returns the timeline of `client`, whose latest upload took `upload_duration` rounds.
-    pub fn from_upload_duration(client: crate::ClientId, upload_duration: f64) -> Self {
-        // Multiplication by the golden ratio spreads consecutive identifiers evenly.
-        let position = f64::from(client.0.wrapping_mul(0x9E37_79B9)) / f64::from(u32::MAX);
-        let usual_time = Self::SEND_TIMES.start + position * (Self::SEND_TIMES.end - Self::SEND_TIMES.start);
+    /// Returns the timeline of a client whose latest upload took `upload_duration` rounds.
+    pub fn from_upload_duration(upload_duration: f64) -> Self {
         let reserved_duration = 1.5 * upload_duration;
-        let send_time = (1.0 - reserved_duration).clamp(1.0 - Self::MAX_UPLOAD_DURATION, usual_time);
+        let max_send_time = (1.0 - reserved_duration).max(1.0 - Self::MAX_UPLOAD_DURATION);
         Self {
-            committee_check_time: (send_time - Self::PREPARATION_DURATION).min(0.4),
-            send_time,
+            committee_check_time: (max_send_time - Self::PREPARATION_DURATION).min(0.4),
+            max_send_time,
             relay_timeout: (upload_duration < Self::MAX_UPLOAD_DURATION / 3.0).then_some(0.1 + reserved_duration),
         }
+    }
+
+    /// Returns the time at which the submission `id` and its fetch are sent. It is pseudorandom under the client's `secret`,
+    /// so that neither the times of its files nor its traffic through a proxy identify the client.
+    pub fn derive_send_time(&self, secret: &crate::keys::Secret, id: crate::SubmissionId) -> f64 {
+        let label = (id.client, id.round / Self::SEND_TIME_ROUNDS);
+        let [low_byte, high_byte, ..] = *secret.derive_secret("send time", &label).expose_bytes();
+        let position = f64::from(u16::from_le_bytes([low_byte, high_byte])) / f64::from(u16::MAX);
+        (Self::SEND_TIMES.start + position * (Self::SEND_TIMES.end - Self::SEND_TIMES.start)).min(self.max_send_time)
     }
 }

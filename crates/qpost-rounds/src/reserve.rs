@@ -47,9 +47,10 @@ impl SpaceReserve {
     pub fn allocate_space(&self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
         let directory_bytes = self.environment.disk.open_file(DIRECTORY_FILE)?.get_length()?;
-        // A replacement needs space for both versions. The second term allows for a rise of the capacity.
-        let growth_bytes = (2 * self.max_directory_bytes.load(Ordering::Relaxed)).saturating_sub(directory_bytes);
-        let full_length = MIN_RESERVE_BYTES + growth_bytes.max(2 * directory_bytes);
+        // A replacement needs space for both versions. The file never shrinks, so its length must not depend on the exact
+        // `directory_bytes`: at the first run, the last admission is the client's own.
+        let max_bytes = self.max_directory_bytes.load(Ordering::Relaxed).max(directory_bytes);
+        let full_length = MIN_RESERVE_BYTES + (2 * max_bytes).next_multiple_of(STEP_BYTES);
         for offset in (file.get_length()?..full_length).step_by(STEP_BYTES as usize) {
             // A file system may allocate no blocks for zeros.
             let mut chunk = vec![0; STEP_BYTES.min(full_length - offset) as usize];

@@ -244,7 +244,7 @@ impl RoundLoop {
         let status_deadline = (self.get_round_fraction(round) + ClientTimeline::STATUS_TIMEOUT).min(last_start_time);
         self.process_events(round, status_deadline, |state| state.status_acknowledgements.is_none()).await?;
         self.close_status_of_later_epoch();
-        self.wait_until(round, timeline.send_time - ClientTimeline::PREPARATION_DURATION).await?;
+        self.wait_until(round, self.derive_send_time(timeline, round) - ClientTimeline::PREPARATION_DURATION).await?;
         self.close_status_acknowledgements();
         let relay = self.submit_and_fetch(round, slot).await;
         self.report_send_time(round + 1);
@@ -255,7 +255,14 @@ impl RoundLoop {
     }
 
     fn compute_timeline(&self) -> ClientTimeline {
-        ClientTimeline::from_upload_duration(self.get_client_id(), self.session.health.lock().get_max_upload_duration())
+        ClientTimeline::from_upload_duration(self.session.health.lock().get_max_upload_duration())
+    }
+
+    fn derive_send_time(&self, timeline: ClientTimeline, round: Round) -> f64 {
+        timeline.derive_send_time(
+            &self.session.rounds.identity.seed.0,
+            SubmissionId { round, client: self.get_client_id() },
+        )
     }
 
     fn get_round_fraction(&self, round: Round) -> f64 {
@@ -751,7 +758,8 @@ impl RoundLoop {
     }
 
     fn report_send_time(&self, round: Round) {
-        let network_time = self.view.get_parameters().get_round_time(round, self.compute_timeline().send_time);
+        let network_time =
+            self.view.get_parameters().get_round_time(round, self.derive_send_time(self.compute_timeline(), round));
         let local_time = network_time.saturating_add_signed(-self.session.get_clock_offset());
         self.session.rounds.status.update_status(|status| status.next_send_unix_millis = Some(local_time));
     }
