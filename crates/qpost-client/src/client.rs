@@ -78,12 +78,15 @@ impl Client {
         run_session(self, shutdown).await
     }
 
+    /// Makes [`Client::run`] use `content` for the downloaded file `name`, whatever the disk has by then.
+    pub fn preload_file(&self, name: &str, content: Option<&[u8]>) -> Result<()> {
+        Ok(self.rounds.files.preload_file(name, content)?)
+    }
+
     /// Stores the `host:port` of the SOCKS5 proxy that every later run uses, or removes it.
     pub async fn set_proxy_address(&self, address: Option<String>) -> Result<()> {
         let store_address = move |Self { store, environment, .. }: &Self| {
-            let stored = store
-                .read(|records| Ok((records.get_single(PROXY_ADDRESS)?, records.get(UNKNOWN_PROXY, SINGLE_KEY)?)))?;
-            if stored == (address.clone(), None) {
+            if store.read(|records| records.get_single(PROXY_ADDRESS))? == address && !store.is_proxy_unknown()? {
                 return Ok(());
             }
             // A crash during the creation of the database may have left it.
@@ -99,8 +102,8 @@ impl Client {
     /// Fails if the store may have lost the user's proxy, until [`Client::set_proxy_address`] is called. A program with
     /// real sockets calls it before [`Client::run`].
     pub async fn check_proxy_setting(&self) -> Result<()> {
-        let read_marker = |client: &Self| client.store.read(|records| records.get(UNKNOWN_PROXY, SINGLE_KEY));
-        self.run_blocking(read_marker).await?.map_or(Ok(()), |()| Err(ClientError::UnknownProxy))
+        let is_unknown = self.run_blocking(|client| client.store.is_proxy_unknown()).await?;
+        if is_unknown { Err(ClientError::UnknownProxy) } else { Ok(()) }
     }
 
     /// Writes under the storage key of a passphrase change by another process. `key` decrypts the new identity file.

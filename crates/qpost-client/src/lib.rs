@@ -40,7 +40,7 @@ pub use groups::{GroupPurpose, select_group};
 pub use mail::{Draft, ExpectedDraft, Recipients, check_text_length};
 pub use qpost_keystore::{
     IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,
-    change_passphrase, read_protected_identity,
+    change_passphrase, file_names, read_protected_identity,
 };
 pub use qpost_messaging::MessageState;
 pub use qpost_messaging::groups::{MAX_MEMBERS as MAX_GROUP_MEMBERS, MAX_WRITERS as MAX_GROUP_WRITERS};

@@ -21,7 +21,7 @@ use crate::command::{CancelResponse, Command, OutboxResponse, SendResponse, exec
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
 use crate::guard::PageLink;
-use crate::lock::ACTIVITY_HEADER;
+use crate::lock::{ACTIVITY_HEADER, LOCKED_STATUS};
 use crate::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, add_path, is_acquired, open_environment, open_private_file};
 
 /// The longest wait for the store's lock or the daemon's answer.
@@ -32,7 +32,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// A client directory that other processes may use at the same time. Do not call it from async code.
 pub struct LocalClient {
-    directory: PathBuf,
+    pub(crate) directory: PathBuf,
+    pub(crate) timeout: Duration,
     agent: ureq::Agent,
     passphrase_source: PassphraseSource,
     identity: OnceLock<Arc<Identity>>,
@@ -74,6 +75,7 @@ impl LocalClient {
         let config = config.max_idle_connections(0).timeout_global(Some(timeout));
         Self {
             directory: directory.to_owned(),
+            timeout,
             agent: config.build().into(),
             passphrase_source: Passphrase::refuse_request,
             identity: OnceLock::new(),
@@ -238,9 +240,12 @@ impl LocalClient {
 
     /// Like [`Self::call`], for a route that only a running daemon has.
     pub(crate) fn call_daemon<T: DeserializeOwned>(&self, route: &str, body: Option<&[u8]>) -> Result<T> {
-        open_environment(&self.directory)?;
         let response = self.find_endpoint()?.map(|endpoint| self.send_request(&endpoint, route, body.into()));
-        parse_json(response.transpose()?.flatten().ok_or(DaemonError::NotRunning)?)
+        match response.transpose()?.flatten() {
+            Some(bytes) => parse_json(bytes),
+            // A daemon keeps running after the drive with its identity file is removed.
+            None => open_environment(&self.directory).and(Err(DaemonError::NotRunning)),
+        }
     }
 
     /// See [`Client::reload_identity`]. A daemon gets the key that `passphrase` derives, and not the passphrase.
@@ -248,7 +253,15 @@ impl LocalClient {
         let key = read_protected_identity(&open_environment(&self.directory)?)?.derive_key(passphrase)?;
         let body =
             zeroize::Zeroizing::new(serde_json::to_vec(&ReloadRequest { key: key.clone() }).map_err(io::Error::from)?);
-        self.call("identity/reload", Some(&body), Command::ReloadIdentity { key })
+        let reload_key = || self.call("identity/reload", Some(&body), Command::ReloadIdentity { key: key.clone() });
+        match reload_key() {
+            // It has locked since the user entered the passphrase. Until it has the new key, the old passphrase unlocks it.
+            Err(DaemonError::Refused { status: LOCKED_STATUS, .. }) => {
+                self.unlock_client(&passphrase.cloned().map_or_else(|| Passphrase::new("removed"), Ok)?)?;
+                reload_key().and(passphrase.map_or(Ok(()), |_| self.lock_client().map(drop)))
+            }
+            result => result,
+        }
     }
 
     /// Parses the output of [`Self::run_command`].

@@ -5,12 +5,14 @@ use std::future::ready;
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use axum::Router;
 use futures::FutureExt;
+use qpost_client::file_names::DOWNLOADED_FILES;
 use qpost_client::{
     Client, ClientError, ErrorKind, IDENTITY_FILE, Identity, KeystoreError, Passphrase, RoundsError, enable_mirrors,
     enable_reserve, remove_empty_mirrors,
@@ -25,6 +27,7 @@ use crate::erasure::{DaemonControl, ExitRequest};
 use crate::error::{DaemonError, Result};
 use crate::http::serve_connections;
 use crate::lock::DeviceLock;
+use crate::start_requests::wait_for_stop_request;
 use crate::wipe::erase_directory;
 use crate::{
     API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, has_linked_identity, is_acquired,
@@ -37,6 +40,9 @@ const DEADLINE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a request to stop or wipe, the locked API stays for this long. A visible page then drops all that it has loaded.
 const PAGE_NOTICE_DELAY: Duration = Duration::from_millis(1500);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// A command that tests [`DAEMON_LOCK_FILE`] holds its lock for a moment.
+const DAEMON_LOCK_ATTEMPTS: usize = 40;
 /// An empty file that exists from the start of a run with a proxy until the store has that proxy.
 pub(crate) const PENDING_PROXY_FILE: &str = "pending-proxy";
 const TEMPORARY_API_FILE: &str = "api.tmp";
@@ -50,6 +56,8 @@ pub struct DaemonOptions {
     pub socks5_address: Option<String>,
     /// Whether to remove the stored proxy.
     pub removes_proxy: bool,
+    /// Whether all servers are on this machine, so that a store that may have lost a proxy needs no choice.
+    pub is_local_network: bool,
     /// The result of [`unlock_identity`]. A client without a passphrase does not need it.
     pub identity: Option<Identity>,
 }
@@ -99,51 +107,60 @@ pub async fn run_daemon(
     options: DaemonOptions,
     shutdown: impl Future<Output = ()> + Send,
 ) -> Result<()> {
-    let DaemonOptions { port, socks5_address, removes_proxy, identity } = options;
+    let DaemonOptions { port, socks5_address, removes_proxy, is_local_network, identity } = options;
     let environment = open_environment(directory)?;
     let identity = identity.map_or_else(|| Identity::unlock(&environment, Passphrase::refuse_request), Ok)?;
-    let daemon_lock = open_private_file(&directory.join(DAEMON_LOCK_FILE))?;
-    if !is_acquired(daemon_lock.try_lock())? {
-        return Err(ClientError::Rounds(RoundsError::AlreadyRunning).into());
-    }
+    identity.refuse_changed_file(&environment)?;
+    let lock = DeviceLock::new(environment.clock.clone(), Identity::is_encrypted(&environment)?);
+    let _daemon_lock = acquire_daemon_lock(directory).await?;
+    // The client can be locked while it waits below. Whoever then replaced the epoch would choose its key holders.
+    let read_file = |&name| Some((name, environment.disk.read_file(name).ok()?));
+    let downloaded_files = Vec::from_iter(DOWNLOADED_FILES.iter().filter_map(read_file));
     // An empty file needs no block. If even that fails, a start that is stopped before it has stored the proxy fails.
     let marker_result =
         socks5_address.as_ref().map_or(Ok(()), |_| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
     let (identity, mut shutdown) = (Arc::new(identity), Box::pin(shutdown));
-    let open_client = || {
-        enable_mirrors(&*environment.disk)?;
-        enable_reserve(&*environment.disk)?;
-        Client::open_unlocked(environment.clone(), identity.clone(), Arc::new(()))
-    };
     // A failed attempt closes and unlocks the store, so that commands can read it while the disk is full.
     let prepare_client = || async {
         let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
-        let store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
-        let client = open_client().inspect_err(|_| _ = remove_empty_mirrors(&*environment.disk))?;
+        while !is_acquired(store_lock.try_lock())? {
+            tokio::time::sleep(LOCK_RETRY_DELAY).await;
+        }
+        let (client_environment, identity) = (environment.clone(), identity.clone());
+        let open_client = move || open_client(client_environment, identity).map(|client| (store_lock, client));
+        let (store_lock, client) = environment.run_blocking(open_client).await?;
         if socks5_address.is_some() || removes_proxy {
             client.set_proxy_address(socks5_address.clone()).await?;
         }
         allocate_api_file(directory)?;
         Ok((store_lock, client))
     };
-    let Some((_store_lock, client)) = retry_while_disk_is_full(prepare_client, &mut shutdown).await? else {
-        return Ok(marker_result?);
+    let prepared = tokio::select! {
+        biased;
+        () = wait_for_stop_request(directory, &lock) => None,
+        result = retry_while_disk_is_full(prepare_client, &mut shutdown) => result?,
     };
+    let Some((_store_lock, client)) = prepared else { return Ok(marker_result?) };
     if has_file(&*environment.disk, PENDING_PROXY_FILE)? {
         if socks5_address.is_none() && !removes_proxy {
             return Err(ClientError::UnknownProxy.into());
         }
         environment.disk.remove_file(PENDING_PROXY_FILE)?;
     }
-    client.check_proxy_setting().await?;
+    match client.check_proxy_setting().await {
+        Err(ClientError::UnknownProxy) if is_local_network => client.set_proxy_address(None).await?,
+        result => result?,
+    }
+    downloaded_files.into_iter().try_for_each(|(name, content)| client.preload_file(name, content.as_deref()))?;
 
     let listener = bind_listener(directory, port)
         .await
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on 127.0.0.1:{port}: {error}")))?;
     let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
     tracing::info!(address = %endpoint.address, "serving the local API");
-    let (lock, (exit_sender, mut exit_request)) = (DeviceLock::load(&client).await?, watch::channel(None));
+    lock.load_idle_seconds(&client).await?;
+    let (exit_sender, mut exit_request) = watch::channel(None);
     let control = DaemonControl { directory: directory.to_owned(), exit_request: exit_sender };
     let router = create_router(client.clone(), endpoint.clone(), lock.clone(), control.clone());
     let (stop_sender, server_thread) = spawn_api_server(thread::Builder::new(), listener, router).await?;
@@ -151,8 +168,9 @@ pub async fn run_daemon(
     let hold_api_file = async {
         let publish =
             || publish_endpoint(directory, &endpoint).map_err(|error| add_path(error, &directory.join(API_FILE)));
-        let _api_file =
-            retry_while_disk_is_full(|| ready(publish().map_err(DaemonError::from)), std::future::pending()).await?;
+        let publish = || ready(publish().map_err(DaemonError::from));
+        let stop_request = pin!(wait_for_stop_request(directory, &lock));
+        let Some(_api_file) = retry_while_disk_is_full(publish, stop_request).await? else { return Ok(()) };
         std::future::pending().await
     };
     let shutdown = async {
@@ -181,7 +199,26 @@ pub async fn run_daemon(
     }
     // Closing the store writes to it. An error of the rounds can come from the erased keys.
     drop(client);
-    erase_directory(directory).map(drop)
+    erase_directory(directory).check_completion()
+}
+
+async fn acquire_daemon_lock(directory: &Path) -> Result<File> {
+    let file = open_private_file(&directory.join(DAEMON_LOCK_FILE))?;
+    for _ in 0..DAEMON_LOCK_ATTEMPTS {
+        if is_acquired(file.try_lock())? {
+            return Ok(file);
+        }
+        tokio::time::sleep(LOCK_RETRY_DELAY).await;
+    }
+    Err(ClientError::Rounds(RoundsError::AlreadyRunning).into())
+}
+
+fn open_client(environment: Environment, identity: Arc<Identity>) -> Result<Client, ClientError> {
+    let disk = environment.disk.clone();
+    let result = enable_mirrors(&*disk).and_then(|()| enable_reserve(&*disk)).map_err(ClientError::from);
+    result
+        .and_then(|()| Client::open_unlocked(environment, identity, Arc::new(())))
+        .inspect_err(|_| _ = remove_empty_mirrors(&*disk))
 }
 
 /// Locks the client after its idle time, and erases the messages whose timer has ended. It never returns.

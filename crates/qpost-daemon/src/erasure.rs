@@ -150,8 +150,8 @@ impl LocalClient {
         Ok(self.call::<SendResponse>(&route, Some(&body), Command::SetLifetimeSeconds { peer, lifetime_seconds })?.id)
     }
 
-    /// Makes the running daemon exit.
+    /// Makes the daemon exit, also one that is still starting.
     pub fn stop_daemon(&self) -> Result<()> {
-        self.call_daemon("stop", Some(&[]))
+        self.control_daemon::<()>("stop", crate::start_requests::StartRequest::Stop).map(drop)
     }
 }

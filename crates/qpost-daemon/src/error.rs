@@ -50,6 +50,12 @@ pub enum DaemonError {
     /// The directory may be a server's.
     #[error("nothing was erased, because the directory has an identity.key but no client's store; check --dir")]
     NoClientStore,
+    /// A wipe has left what this describes.
+    #[error("the wipe is incomplete: {0}. All other files of the client are erased")]
+    IncompleteWipe(String),
+    /// A process has the keys, and has confirmed no request to lock or stop.
+    #[error("a qpost process has the client's keys, but has not been locked or stopped ({0}); kill it")]
+    UnreachableDaemon(io::Error),
     /// A response cannot be parsed.
     #[error("the running client is of another release ({0}); restart `qpost client run`")]
     OtherRelease(serde_json::Error),
@@ -59,6 +65,11 @@ impl DaemonError {
     /// Returns whether the error states that something does not exist, whichever process has found that.
     pub fn is_not_found(&self) -> bool {
         self.get_kind() == ErrorKind::NotFound || matches!(self, Self::Refused { status: 404, .. })
+    }
+
+    /// Returns whether the error is that of a request that has found no API.
+    pub(crate) fn is_daemon_absent(&self) -> bool {
+        matches!(self, Self::NotRunning | Self::Client(ClientError::Keystore(KeystoreError::NotInitialized)))
     }
 
     /// Returns the kind of an error of this process's client.

@@ -16,6 +16,7 @@ mod lock;
 mod page;
 mod page_session;
 mod setup;
+mod start_requests;
 #[cfg(test)]
 mod tests;
 mod wipe;
@@ -35,7 +36,7 @@ use error::Result;
 pub use files::{PreparedFile, prepare_file};
 pub use groups::GroupAction;
 pub use http::serve_connections;
-pub use lock::LockStatus;
+pub use lock::{LOCKED_STATUS, LockStatus};
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
 pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;
 use qpost_runtime::{Environment, platform};

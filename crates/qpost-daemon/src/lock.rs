@@ -18,14 +18,17 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use zeroize::Zeroizing;
 
-use crate::LocalClient;
 use crate::backups::PassphraseLimiter;
 use crate::command::{Command, execute_command};
 use crate::error::{DaemonError, Result};
+use crate::start_requests::StartRequest;
+use crate::{LocalClient, open_environment};
 
-/// A request with this header follows an action of the user, and restarts the idle time. No other does, so that neither polling
+/// A request in which this header is 1 follows an action of the user, and restarts the idle time. No other does, so that neither polling
 /// nor arriving mail keeps the client unlocked.
 pub const ACTIVITY_HEADER: &str = "qpost-activity";
+/// The HTTP status of a locked daemon.
+pub const LOCKED_STATUS: u16 = 423;
 /// A shorter idle time could end before the user can change it again.
 const MIN_IDLE_SECONDS: u32 = 5;
 
@@ -61,16 +64,22 @@ fn protect_memory() {
 }
 
 impl DeviceLock {
-    /// Returns the open lock of `client`, whose user has just supplied any passphrase.
-    pub async fn load(client: &Client) -> Result<Arc<Self>> {
-        let (clock, idle_seconds) = (client.get_environment().clock.clone(), client.get_idle_seconds().await?);
-        let status = LockStatus { is_locked: false, has_passphrase: false, idle_seconds };
+    /// Returns the open lock of a client whose user has just supplied any passphrase.
+    pub fn new(clock: Clock, has_passphrase: bool) -> Arc<Self> {
+        let status = LockStatus { is_locked: false, has_passphrase, idle_seconds: None };
         let lock = Self {
             state: LockState { status, activity_times: (Instant::now(), clock.get_unix_millis()) }.into(),
             clock,
         };
-        lock.set_has_passphrase(Identity::is_encrypted(client.get_environment())?);
-        Ok(Arc::new(lock))
+        lock.set_has_passphrase(has_passphrase);
+        Arc::new(lock)
+    }
+
+    /// Adopts the stored idle time of `client`. The wait for its store counts as idle.
+    pub async fn load_idle_seconds(&self, client: &Client) -> Result<()> {
+        let idle_seconds = client.get_idle_seconds().await?;
+        self.update_state(|state| state.status.idle_seconds = idle_seconds);
+        Ok(())
     }
 
     /// Applies `function` after locking if the idle time has ended.
@@ -113,7 +122,7 @@ impl DeviceLock {
 
 /// Refuses a request while the client is locked, and withholds the response if it was locked meanwhile.
 pub async fn require_unlocked(State(lock): State<Arc<DeviceLock>>, request: Request, next: Next) -> Response {
-    let has_activity = request.headers().contains_key(ACTIVITY_HEADER);
+    let has_activity = request.headers().get(ACTIVITY_HEADER).is_some_and(|value| value == "1");
     if (if has_activity { lock.record_activity(|_| ()) } else { lock.get_status() }).is_locked {
         return DaemonError::Locked.into_response();
     }
@@ -162,6 +171,8 @@ async fn unlock_client(
 ) -> Result<Json<LockStatus>> {
     let passphrase = limiter.wait_for_check(Some(request.passphrase)).await?;
     client.verify_passphrase(passphrase.ok_or(KeystoreError::WrongPassphrase)?).await?;
+    // Another process may have removed the passphrase.
+    lock.set_has_passphrase(Identity::is_encrypted(client.get_environment())?);
     Ok(Json(lock.record_activity(|status| status.is_locked = false)))
 }
 
@@ -190,9 +201,17 @@ impl LocalClient {
         self.call_daemon("lock", None)
     }
 
-    /// Locks the running daemon.
+    /// Locks the daemon, also one that is still starting.
     pub fn lock_client(&self) -> Result<LockStatus> {
-        self.call_daemon("lock", Some(&[]))
+        let has_passphrase = || Ok::<_, DaemonError>(Identity::is_encrypted(&open_environment(&self.directory)?)?);
+        match self.call_daemon("lock", Some(&[])) {
+            Err(DaemonError::NotRunning) if !has_passphrase()? => Err(DaemonError::NoPassphrase),
+            Err(error) if error.is_daemon_absent() => {
+                let status = LockStatus { is_locked: true, has_passphrase: true, idle_seconds: None };
+                Ok(self.control_daemon("lock", StartRequest::Lock)?.unwrap_or(status))
+            }
+            result => result,
+        }
     }
 
     /// Unlocks the running daemon.

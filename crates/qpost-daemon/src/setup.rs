@@ -125,7 +125,8 @@ fn unlock_client(directory: &Path, parse_invitation: InvitationParser, request: 
         init_protected_client(&environment, &invitation, || Ok::<_, KeystoreError>(Some(get_passphrase()?)))?;
     }
     let identity = Some(crate::unlock_and_pad_identity(directory, get_passphrase)?);
-    Ok(DaemonOptions { port: 0, socks5_address, removes_proxy: matches!(request.proxy, ProxyChoice::Direct), identity })
+    let removes_proxy = matches!(request.proxy, ProxyChoice::Direct);
+    Ok(DaemonOptions { socks5_address, removes_proxy, identity, ..DaemonOptions::default() })
 }
 
 async fn wait_for_page_link(directory: &Path, environment: &Environment) -> Result<String> {

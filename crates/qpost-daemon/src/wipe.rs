@@ -1,121 +1,191 @@
-//! The erasure of a whole client. It needs no passphrase, and can be repeated after an interruption.
+//! The erasure of a whole client. It needs no passphrase, goes on after every error, and can be repeated.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use qpost_client::{IDENTITY_FILE, KeystoreError};
-use qpost_runtime::{Environment, platform};
+use qpost_client::file_names::{DOWNLOADED_FILES, IDENTITY_LOCK_FILE, KEY_FILES, list_client_files};
+use qpost_client::{IDENTITY_FILE, Identity, KeystoreError};
+use qpost_runtime::{DISK_PAGE_BYTES, DirectoryDisk, Disk, platform};
 
 use crate::error::{DaemonError, Result};
-use crate::{DAEMON_LOCK_FILE, LocalClient, STORE_LOCK_FILE, add_path, is_acquired};
+use crate::start_requests::{StartRequest, is_file_locked};
+use crate::{DAEMON_LOCK_FILE, LocalClient, STORE_LOCK_FILE, add_path, open_environment, open_private_file};
 
 /// The longest wait for another process to close the client.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// Nothing else can be decrypted without them.
-const KEY_FILES: [&str; 3] = [IDENTITY_FILE, "conversations.key", "conversations.key.mirror"];
-/// Only a client has one of these. A server's directory has an identity file too. They are removed last.
-const MARKER_FILES: [&str; 3] = ["new-client", "incomplete-restore", "messages.redb"];
-/// The other files of a client. A wipe removes no unknown file, because the directory may be the user's home.
-const OTHER_FILES: &[&str] = &[
-    "api.json",
-    "api.tmp",
+/// An empty file that marks the directory as a client's for as long as a wipe has left any of its files.
+const WIPE_MARKER_FILE: &str = "incomplete-wipe";
+/// The names that neither a server nor another program uses.
+const MARKER_FILES: [&str; 11] = [
     "backups.state",
-    "bootstrap.bin",
-    "daemon.lock",
-    "directory-recent.bin",
-    "directory.bin",
-    "epoch.bin",
-    "fence.bin",
-    "identity.lock",
-    "login.html",
+    "conversations.key",
+    "conversations.key.mirror",
+    "incomplete-restore",
+    "messages.redb",
     "messages.redb.journal",
     "messages.redb.mirror",
-    "offered-lineage.bin",
-    "online-revocations.bin",
-    "pending-proxy",
-    "rendezvous.bin",
+    "new-client",
     "requests.state",
     "reserved-space",
-    "restart.bin",
-    "store.lock",
-    "threshold.bin",
-    "void-revocations.bin",
+    WIPE_MARKER_FILE,
 ];
 
 /// What a wipe has left.
 #[derive(Default)]
 pub struct WipeReport {
+    /// Describes each file of the client that remains, or that was removed without being overwritten.
+    pub failures: Vec<String>,
     /// The entries of the directory that are not the client's.
     pub remaining_paths: Vec<PathBuf>,
     /// Whether a process that has not ended still has the keys in its memory.
     pub is_still_open: bool,
 }
 
-/// Durably overwrites the file at `path` with zeros, and thus also its hard links and the target of a symbolic link.
-fn overwrite_file(path: &Path) -> io::Result<()> {
-    let write_zeros = || {
-        let mut file = OpenOptions::new().write(true).open(path)?;
-        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_all()
-    };
-    match write_zeros() {
-        // A link whose target is missing can lead to a drive that has the keys.
-        Err(error) if error.kind() != io::ErrorKind::NotFound || path.is_symlink() => Err(add_path(error, path)),
-        _ => Ok(()),
+impl WipeReport {
+    /// Fails if the report has a failure.
+    pub fn check_completion(&self) -> Result<()> {
+        if self.failures.is_empty() { Ok(()) } else { Err(DaemonError::IncompleteWipe(self.failures.join("; "))) }
     }
 }
 
-fn erase_file(path: &Path) -> io::Result<()> {
-    overwrite_file(path)?;
-    let Ok(target_path) = path.canonicalize() else { return Ok(()) };
-    [&target_path, path].into_iter().try_for_each(|path| match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(add_path(error, path)),
-        _ => Ok(()),
+/// Gives the owner of `path` all access to it, if this process may change its mode.
+fn grant_owner_access(path: &Path) -> io::Result<()> {
+    let mut permissions = path.metadata()?.permissions();
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::PermissionsExt;
+        permissions.set_mode(permissions.mode() | 0o700);
+    }
+    #[cfg(windows)]
+    #[expect(clippy::permissions_set_readonly_false, reason = "the attribute grants no access on Windows")]
+    permissions.set_readonly(false);
+    fs::set_permissions(path, permissions)
+}
+
+/// A failed write is no error if the page has only zeros. It is a hole then, for which a full disk has no block.
+fn overwrite_page(mut file: &File, offset: u64, length: usize) -> io::Result<()> {
+    let (zeros, mut content) = (&[0; DISK_PAGE_BYTES][..length], [1; DISK_PAGE_BYTES]);
+    file.seek(SeekFrom::Start(offset)).and_then(|_| file.write_all(zeros)).or_else(|error| {
+        let result = file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_exact(&mut content[..length]));
+        if result.is_ok() && content[..length] == *zeros { Ok(()) } else { Err(error) }
     })
 }
 
-/// Applies `function` to each file of `names`, also after an error, and returns the first error.
-fn apply_to_files(directory: &Path, names: &[&str], function: fn(&Path) -> io::Result<()>) -> io::Result<()> {
-    Vec::from_iter(names.iter().map(|name| function(&directory.join(name)))).into_iter().collect()
+/// Durably overwrites the regular file at `path` with zeros, and thus also its hard links and the target of a symbolic link.
+fn overwrite_file(path: &Path) -> io::Result<()> {
+    let write_zeros = || {
+        if !path.metadata()?.is_file() {
+            return Ok(());
+        }
+        let open_file = || OpenOptions::new().read(true).write(true).open(path);
+        let file = open_file().or_else(|error| grant_owner_access(path).or(Err(error)).and_then(|()| open_file()))?;
+        let length = file.metadata()?.len();
+        let write_page = |offset| overwrite_page(&file, offset, (length - offset).min(DISK_PAGE_BYTES as u64) as usize);
+        (0..length).step_by(DISK_PAGE_BYTES).map(write_page).fold(Ok(()), io::Result::and).and(file.sync_all())
+    };
+    // A link whose target is missing can lead to a drive that has the keys.
+    if path.is_symlink() { write_zeros() } else { ignore_absence(write_zeros()) }
+}
+
+fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn describe_unlinked_file(name: &str, error: &io::Error) -> String {
+    format!("{name} was removed, but not overwritten ({error})")
+}
+
+/// Overwrites and removes the file `name`. The error describes what remains.
+fn erase_file(directory: &Path, name: &str) -> Result<(), String> {
+    let path = directory.join(name);
+    // The clients of a local network share their list of clients through hard links.
+    let is_shared = name.starts_with("directory")
+        && DOWNLOADED_FILES.contains(&name)
+        && platform::count_links(&path).is_ok_and(|link_count| link_count > 1);
+    let result = if is_shared { Ok(()) } else { overwrite_file(&path) };
+    let remove_files = || {
+        // A link stays for as long as its target does, so that a later wipe finds that.
+        if path.is_symlink() && path.metadata()?.is_file() {
+            fs::remove_file(path.canonicalize()?)?;
+        }
+        ignore_absence(fs::remove_file(&path))
+    };
+    match remove_files() {
+        Err(error) if path.symlink_metadata().is_ok() => Err(match result {
+            Ok(()) => format!("{name} is overwritten, but remains ({error})"),
+            Err(_) if path.is_symlink() && !path.exists() => {
+                format!("{name} remains, because the target of that link is missing; connect its drive")
+            }
+            Err(error) => format!("{name} remains ({error})"),
+        }),
+        _ => result.map_err(|error| describe_unlinked_file(name, &error)),
+    }
+}
+
+/// Overwrites each of [`KEY_FILES`], and returns those for which that fails.
+fn list_failed_overwrites(directory: &Path) -> Vec<(&'static str, io::Error)> {
+    KEY_FILES.iter().filter_map(|&name| Some((name, overwrite_file(&directory.join(name)).err()?))).collect()
 }
 
 /// Makes the client's files unreadable within milliseconds, also while a daemon runs.
 pub(crate) fn overwrite_keys(directory: &Path) -> io::Result<()> {
-    apply_to_files(directory, &KEY_FILES, overwrite_file)
+    let failure = list_failed_overwrites(directory).into_iter().next();
+    failure.map_or(Ok(()), |(name, error)| Err(add_path(error, &directory.join(name))))
 }
 
-/// Erases every file of the client, and removes `directory` if that is empty then. Returns its remaining entries.
-pub(crate) fn erase_directory(directory: &Path) -> Result<Vec<PathBuf>> {
-    // A crash can have left a copy of the identity.
-    let temporary_result =
-        Environment::from_directory(directory).and_then(|environment| environment.disk.erase_temporary_files());
-    let results = [&KEY_FILES[..], OTHER_FILES].map(|names| apply_to_files(directory, names, erase_file));
-    // After an error a marker stays, so that the wipe can be repeated.
-    apply_to_files(directory, &MARKER_FILES, overwrite_file)?;
-    results.into_iter().chain([temporary_result]).collect::<io::Result<()>>()?;
-    apply_to_files(directory, &MARKER_FILES, erase_file)?;
-    platform::open_directory(directory)?.sync_all()?;
-    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    if paths.is_empty() {
-        // It can be a mount point or the working directory.
-        let _ = fs::remove_dir(directory);
+/// Erases the copies that crashes have left, and the lock file that a change of the passphrase leaves beside the target of a
+/// linked identity file.
+fn erase_temporary_files(directory: &Path) -> io::Result<()> {
+    let erase_beside_identity = |parent: &Path| {
+        let disk = DirectoryDisk::open(parent)?;
+        disk.erase_temporary_files(&[IDENTITY_FILE]).and(disk.remove_file(IDENTITY_LOCK_FILE))
+    };
+    let identity_path = directory.join(IDENTITY_FILE);
+    let target_path =
+        identity_path.canonicalize().ok().filter(|path| identity_path.is_symlink() && path.ends_with(IDENTITY_FILE));
+    let result = target_path.as_deref().and_then(Path::parent).map_or(Ok(()), erase_beside_identity);
+    DirectoryDisk::open(directory)?.erase_temporary_files(&list_client_files()).and(result)
+}
+
+/// Erases every file of the client, and removes `directory` if that is empty then.
+pub(crate) fn erase_directory(directory: &Path) -> WipeReport {
+    let (names, marker_path) = (list_client_files(), directory.join(WIPE_MARKER_FILE));
+    let read_only_permissions = directory.metadata().ok().map(|metadata| metadata.permissions());
+    let read_only_permissions = read_only_permissions.filter(fs::Permissions::readonly);
+    read_only_permissions.iter().for_each(|_| _ = grant_owner_access(directory));
+    // Without it, the other markers serve: some are among the last files.
+    let _ = open_private_file(&marker_path);
+    let result = erase_temporary_files(directory).map_err(|error| format!("a temporary copy may remain ({error})"));
+    let results = names.iter().filter(|&&name| name != WIPE_MARKER_FILE).map(|name| erase_file(directory, name));
+    let mut failures = Vec::from_iter(results.chain([result.clone()]).filter_map(Result::err));
+    let has_file = |name: &&str| *name != WIPE_MARKER_FILE && directory.join(name).symlink_metadata().is_ok();
+    if result.is_ok() && !names.iter().any(has_file) {
+        failures.extend(erase_file(directory, WIPE_MARKER_FILE).err());
     }
-    Ok(paths)
+    let result = ignore_absence(platform::open_directory(directory).and_then(|file| file.sync_all()));
+    failures.extend(result.err().map(|error| format!("the removals are not durable ({error})")));
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let foreign_entries = entries.filter(|entry| !names.iter().any(|name| entry.file_name() == *name));
+    let remaining_paths = foreign_entries.map(|entry| entry.path()).collect();
+    // This fails unless it is empty. It can also be a mount point.
+    if fs::remove_dir(directory).is_err() {
+        read_only_permissions.into_iter().for_each(|permissions| _ = fs::set_permissions(directory, permissions));
+    }
+    WipeReport { failures, remaining_paths, is_still_open: false }
 }
 
-fn is_file_locked(path: &Path) -> bool {
-    File::open(path).is_ok_and(|file| !is_acquired(file.try_lock()).unwrap_or(true))
-}
-
-/// Refuses a `directory` that is not a client's.
+/// Refuses a `directory` that is not a client's. A server has an identity file too, of another format.
 pub fn check_wipe_target(directory: &Path) -> Result<()> {
-    match MARKER_FILES.iter().any(|name| directory.join(name).exists()) {
+    let has_file = |name: &str| directory.join(name).symlink_metadata().is_ok();
+    let has_identity =
+        || open_environment(directory).is_ok_and(|environment| Identity::is_encrypted(&environment).is_ok());
+    match MARKER_FILES.into_iter().any(has_file) || has_identity() {
         true => Ok(()),
-        false if directory.join(IDENTITY_FILE).exists() => Err(DaemonError::NoClientStore),
+        false if has_file(IDENTITY_FILE) => Err(DaemonError::NoClientStore),
         false => Err(KeystoreError::NotInitialized.into()),
     }
 }
@@ -123,19 +193,19 @@ pub fn check_wipe_target(directory: &Path) -> Result<()> {
 /// Stops the client in `directory` if it runs, and erases it. Blocks.
 pub fn wipe_client(directory: &Path) -> Result<WipeReport> {
     check_wipe_target(directory)?;
-    // This does not depend on a daemon that answers. The later steps report an error.
-    let _ = overwrite_keys(directory);
+    // This does not depend on a daemon that answers.
+    let mut failed_overwrites = list_failed_overwrites(directory);
+    let _ = open_private_file(&directory.join(WIPE_MARKER_FILE));
     let deadline = Instant::now() + EXIT_TIMEOUT;
-    let _ = LocalClient::with_timeout(directory, EXIT_TIMEOUT).call_daemon::<()>("wipe", Some(&[]));
+    let _ = LocalClient::with_timeout(directory, EXIT_TIMEOUT).control_daemon::<()>("wipe", StartRequest::Stop);
     let is_open = || [DAEMON_LOCK_FILE, STORE_LOCK_FILE].iter().any(|name| is_file_locked(&directory.join(name)));
     while is_open() && Instant::now() < deadline {
         std::thread::sleep(RETRY_DELAY);
     }
     let is_still_open = is_open();
-    match erase_directory(directory) {
-        Ok(remaining_paths) => Ok(WipeReport { remaining_paths, is_still_open }),
-        // The daemon has finished the wipe.
-        Err(_) if !directory.exists() => Ok(WipeReport::default()),
-        Err(error) => Err(error),
-    }
+    // The daemon has removed these.
+    failed_overwrites.retain(|(name, _)| directory.join(name).symlink_metadata().is_err());
+    let mut report = if directory.exists() { erase_directory(directory) } else { WipeReport::default() };
+    report.failures.extend(failed_overwrites.iter().map(|(name, error)| describe_unlinked_file(name, error)));
+    Ok(WipeReport { is_still_open, ..report })
 }

@@ -17,14 +17,13 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::error::{KeystoreError, Result};
+use crate::file_names::{IDENTITY_LOCK_FILE, list_client_files};
 use crate::key_ring::KeyRing;
 use crate::passphrase::{Passphrase, Protected};
 
 /// The file that holds the client's private keys and admission.
 pub const IDENTITY_FILE: &str = "identity.key";
 const FILE_VERSION: u8 = 2;
-/// Its lock guards the replacement of [`IDENTITY_FILE`], for which the store need not be open.
-const IDENTITY_LOCK_FILE: &str = "identity.lock";
 /// An encrypted identity is padded to a multiple of this, which exceeds 255 mailboxes with the longest name.
 const PADDED_IDENTITY_BYTES: usize = 128 << 10;
 
@@ -136,12 +135,14 @@ impl Identity {
     }
 
     /// Succeeds if `passphrase` decrypts the file, and that has the newest storage key of `self`. A file that somebody has
-    /// substituted, also an older one of this client, lacks that key.
+    /// substituted, also an older one of this client, lacks that key. Any `passphrase` passes for a file from which another
+    /// process has removed the passphrase since: that has a further key.
     pub fn verify_passphrase(&self, environment: &Environment, passphrase: Passphrase) -> Result<()> {
         let file = read_protected_identity(environment)?;
         let is_encrypted = matches!(file, Protected::Encrypted { .. });
         let stored = Self::decrypt(file, || Ok(passphrase))?;
-        let is_current = is_encrypted && stored.storage_key.contains_newest_key(&self.storage_key);
+        let is_current = stored.storage_key.contains_newest_key(&self.storage_key)
+            && (is_encrypted || !self.storage_key.contains_newest_key(&stored.storage_key));
         if is_current { Ok(()) } else { Err(KeystoreError::WrongPassphrase) }
     }
 
@@ -303,5 +304,5 @@ fn lock_identity(environment: &Environment) -> io::Result<Arc<dyn File>> {
 /// Erases the copies, also of the identity, that a crash has left. The caller must have the store open.
 pub fn erase_temporary_files(environment: &Environment) -> io::Result<()> {
     let _lock = lock_identity(environment)?;
-    environment.disk.erase_temporary_files()
+    environment.disk.erase_temporary_files(&list_client_files())
 }

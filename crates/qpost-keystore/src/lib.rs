@@ -2,6 +2,7 @@
 
 pub mod cipher;
 mod error;
+pub mod file_names;
 mod identity;
 mod key_ring;
 mod passphrase;

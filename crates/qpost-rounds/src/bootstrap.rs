@@ -7,7 +7,7 @@ use qpost_protocol::rendezvous::{Rendezvous, replace_rendezvous_names};
 
 use crate::Rounds;
 use crate::error::Result;
-use crate::public_files::{BOOTSTRAP_FILE, PublicFiles, read_record_file, write_record_file};
+use crate::public_files::{BOOTSTRAP_FILE, PublicFiles, write_record_file};
 use crate::session::Session;
 use crate::sync::read_replaceable_record;
 use crate::view::View;
@@ -35,6 +35,6 @@ pub async fn read_bootstrap(session: &Session, view: Option<&View>) -> Result<Ve
     let stored = session.files.run_blocking(read_rendezvous_names).await?;
     let lists = stored.iter().chain(view.and_then(|view| view.epoch.rendezvous.as_deref()));
     let invited = replace_rendezvous_names(&session.rounds.identity.bootstrap, lists.max_by_key(|list| &list.value));
-    let read_added = |rounds: &Rounds| read_record_file(&rounds.environment, BOOTSTRAP_FILE);
+    let read_added = |rounds: &Rounds| read_replaceable_record(&rounds.environment, BOOTSTRAP_FILE);
     Ok([session.rounds.run_blocking(read_added).await?.unwrap_or_default(), invited].concat())
 }

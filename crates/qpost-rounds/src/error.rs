@@ -4,7 +4,7 @@ use std::io;
 
 use qpost_protocol::codec::DecodeError;
 
-use crate::public_files::{describe_remedy, is_public_file};
+use crate::public_files::describe_remedy;
 
 /// The reason that an operation of the round loop fails.
 #[derive(Debug, thiserror::Error)]
@@ -32,16 +32,6 @@ impl From<io::Error> for RoundsError {
 }
 
 impl RoundsError {
-    /// Returns whether [`crate::PublicFiles::discard_damaged_files`] can end the error.
-    pub fn is_repairable(&self) -> bool {
-        matches!(self, Self::Damaged { name, .. } if is_public_file(name))
-    }
-
-    /// Returns whether the device has failed to read a file, which it may do only for a time.
-    pub fn is_read_error(&self) -> bool {
-        matches!(self, Self::Damaged { cause: DecodeError::BadSector, .. })
-    }
-
     /// Converts the `error` of a read of the file `name`. A bad sector is damage.
     pub(crate) fn from_read(name: &'static str, error: io::Error) -> Self {
         // The disk keeps only the kind, which EIO shares with a file system's own checksum errors.

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use qpost_keystore::Identity;
+use qpost_keystore::file_names::DOWNLOADED_FILES;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_runtime::{Environment, WriteBackDisk};
@@ -16,6 +18,7 @@ use crate::directory::{self, DIRECTORY_FILE, Directory, IndexCache};
 use crate::error::{Result, RoundsError};
 use crate::partial_directory::PartialDirectory;
 use crate::reserve::SpaceReserve;
+use crate::sync::read_replaceable_record;
 
 /// The file that holds the servers that the user has added, newest first.
 pub const BOOTSTRAP_FILE: &str = "bootstrap.bin";
@@ -26,7 +29,7 @@ const FILE_VERSION: u8 = 2;
 /// In the order of a backup.
 pub const PUBLIC_FILES: [&str; 3] = [DIRECTORY_FILE, EPOCH_FILE, BOOTSTRAP_FILE];
 
-pub(crate) fn is_public_file(name: &str) -> bool {
+fn is_public_file(name: &str) -> bool {
     PUBLIC_FILES.contains(&name) || directory::FILE_NAMES.contains(&name)
 }
 
@@ -39,7 +42,7 @@ pub(crate) fn describe_remedy(name: &str) -> &'static str {
 ///
 /// The server needs no trust: the client verifies its answers from its own last signer set. A daemon may be running.
 pub fn add_bootstrap_server(environment: &Environment, endpoint: &Endpoint) -> Result<()> {
-    let mut endpoints: Vec<Endpoint> = read_record_file(environment, BOOTSTRAP_FILE)?.unwrap_or_default();
+    let mut endpoints: Vec<Endpoint> = read_replaceable_record(environment, BOOTSTRAP_FILE)?.unwrap_or_default();
     endpoints.retain(|known| known != endpoint);
     endpoints.insert(0, endpoint.clone());
     endpoints.truncate(MAX_BOOTSTRAP_SERVERS);
@@ -62,11 +65,15 @@ pub fn write_record_file<T: Serialize + ?Sized>(environment: &Environment, name:
 
 /// The downloaded files of one client. No request may show that the disk is slow or full, which depends on mail, so each stays
 /// in memory until it is stored.
+///
+/// From the start of the first session on, they are read only from memory. The records that are read depend on mail and contacts, so
+/// neither damage to a file nor its page cache may show them, and a locked client must trust no file.
 pub struct PublicFiles {
     /// Its disk is `disk`.
     pub(crate) environment: Environment,
     pub(crate) identity: Arc<Identity>,
     disk: Arc<WriteBackDisk>,
+    is_prepared: AtomicBool,
     /// The space that the files can use on a full disk.
     pub reserve: SpaceReserve,
     /// `Some` from before a long download first stores pages until its revocations are stored.
@@ -88,6 +95,7 @@ impl PublicFiles {
             environment: Environment { disk: disk.clone(), ..environment.clone() },
             identity,
             disk,
+            is_prepared: AtomicBool::new(false),
             reserve,
             partial_directory: Mutex::default(),
             mail_cache: IndexCache::default(),
@@ -116,14 +124,31 @@ impl PublicFiles {
         Directory::open_with_cache(&self.environment, self.identity.network, cache)
     }
 
-    /// Discards damaged files, and rewrites a directory of an earlier release. No session may be running.
-    pub fn prepare_files(&self) -> Result<()> {
+    /// Makes every session use `content` for the file `name`, whatever the disk has by then.
+    pub fn preload_file(&self, name: &str, content: Option<&[u8]>) -> io::Result<()> {
+        self.disk.load_content(name, content)
+    }
+
+    /// Loads the files into memory, discards damaged ones, and rewrites a directory of an earlier release. It precedes the
+    /// first round, and does nothing after a success.
+    pub(crate) fn prepare_files(&self) -> Result<()> {
         #[cfg(feature = "lab")]
         if self.shared_cache.get().is_some() {
             return Ok(());
         }
+        if self.is_prepared.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        for &name in DOWNLOADED_FILES {
+            let result = self.disk.load_file(name).map_err(|error| RoundsError::from_read(name, error));
+            if self.discard_damaged_file(name, result)? {
+                self.disk.load_file(name)?;
+            }
+        }
         self.discard_damaged_files()?;
-        self.open_directory_for_rounds()?.normalize_split(&self.environment)
+        self.open_directory_for_rounds()?.normalize_split(&self.environment)?;
+        self.is_prepared.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Stores the files that are only in memory, if necessary in reserved space.
@@ -164,25 +189,27 @@ impl PublicFiles {
         PUBLIC_FILES.map(|name| self.read_verified_file(name).ok().flatten())
     }
 
-    /// Discards each damaged file, and returns whether there was one. No session may be running.
-    pub fn discard_damaged_files(&self) -> Result<bool> {
-        let mut has_damage = false;
-        for name in PUBLIC_FILES {
+    /// Discards each file whose checksums fail, and returns whether there was one.
+    fn discard_damaged_files(&self) -> Result<bool> {
+        PUBLIC_FILES.into_iter().try_fold(false, |has_damage, name| {
             let result = match name {
                 DIRECTORY_FILE => Directory::open(&self.environment, self.identity.network)
                     .and_then(|directory| directory.verify_checksums()),
                 _ => self.read_verified_file(name).map(drop),
             };
-            let Err(RoundsError::Damaged { cause, .. }) = result else { continue };
-            tracing::warn!("discarding {name}: {cause}");
-            has_damage = true;
-            if name == DIRECTORY_FILE {
-                Directory::discard_admissions(&self.environment)?;
-            } else {
-                self.environment.disk.remove_file(name)?;
-            }
+            Ok(self.discard_damaged_file(name, result)? || has_damage)
+        })
+    }
+
+    /// Discards the file `name` if the `result` of reading it shows damage, and returns whether it does.
+    fn discard_damaged_file(&self, name: &str, result: Result<()>) -> Result<bool> {
+        let Err(RoundsError::Damaged { cause, .. }) = result else { return result.map(|()| false) };
+        tracing::warn!("discarding {name}: {cause}");
+        match directory::FILE_NAMES.contains(&name) {
+            true => Directory::discard_admissions(&self.environment)?,
+            false => self.environment.disk.remove_file(name)?,
         }
-        Ok(has_damage)
+        Ok(true)
     }
 }
 

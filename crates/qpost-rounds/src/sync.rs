@@ -118,6 +118,7 @@ async fn follow_statuses(
     statuses: &mut watch::Receiver<Option<PublicStatus>>,
 ) -> Result<()> {
     let read_epoch = |files: &PublicFiles| -> Result<_> {
+        files.prepare_files()?;
         let (environment, identity) = (&files.environment, &files.identity);
         let record: Option<EpochRecord> = read_record_file(environment, EPOCH_FILE)?;
         let (verifier, epoch) = record
@@ -445,7 +446,6 @@ impl Synchronizer<'_> {
         let files = &self.session.files;
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
         let target_revoked_count = status.revoked_count as usize;
-        // The file can be removed at any time, so no earlier count is trusted.
         let directory = files.run_blocking(PublicFiles::open_directory_for_rounds).await?;
         let (old_length, revoked) = (directory.get_length(), directory.get_revoked().clone());
         let ids = revoked.clone();

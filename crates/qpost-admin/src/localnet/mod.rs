@@ -23,6 +23,9 @@ use crate::error::{AdminError, IoContext};
 use crate::provision::{NetworkLayout, format_client_name, provision_directories};
 use crate::volunteer::StatusFile;
 
+/// Is set for each process, so that the clients of a moved or copied network start without a choice of the proxy.
+pub const LOCALNET_VARIABLE: &str = "QPOST_LOCALNET";
+
 /// A process of a local network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Node {

@@ -36,6 +36,7 @@ impl Daemon {
         let open_log = || File::options().create(true).append(true).open(&log_path).with_path("open", &log_path);
         let mut command = Command::new(program);
         command.args(&self.arguments).stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
+        command.env(super::LOCALNET_VARIABLE, "1");
         #[cfg(unix)]
         std::os::unix::process::CommandExt::process_group(&mut command, 0);
         let mut child = command.spawn().with_path("run", program)?;

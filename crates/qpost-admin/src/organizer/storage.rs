@@ -114,7 +114,8 @@ pub(super) fn replace_key(
     // A read-only key file must fail the command before the pending file makes the change final.
     let file = environment.disk.open_file(ORGANIZER_KEY_FILE);
     file.and_then(|file| file.set_length(file.get_length()?)).with_operation(format!("write {ORGANIZER_KEY_FILE}"))?;
-    environment.disk.erase_temporary_files().with_operation("erase the temporary copies of the key".to_owned())?;
+    let result = environment.disk.erase_temporary_files(&[ORGANIZER_KEY_FILE, PENDING_KEY_FILE]);
+    result.with_operation("erase the temporary copies of the key".to_owned())?;
     write_record(environment, PENDING_KEY_FILE, KEY_VERSION, &key)?;
     complete_key_replacement(environment)
 }

@@ -14,54 +14,29 @@ mod tests;
 mod worker;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 pub use cell_requests::CellRequests;
 use dispatcher::Dispatcher;
-use futures::future::FusedFuture;
 use futures::{FutureExt, TryFutureExt};
 use qpost_rounds::{EventSender, ProblemSource, PublicFiles, RoundTasks};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 use worker::Job;
 pub use worker::Worker;
 
 use crate::Client;
-use crate::error::{ClientError, ErrorKind, Result};
+use crate::error::{ErrorKind, Result};
 use crate::store::PROXY_ADDRESS;
 
 /// The rounds without an error of the store after which its problem ends. A waiting cell is polled in every second round.
 const RECOVERY_ROUNDS: usize = 3;
-/// The delay before the tasks start again after a failed read of a public file that was not discarded.
-const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Takes part in rounds until `shutdown` completes, and then stores the results that have arrived.
 pub async fn run_session(client: &Client, shutdown: impl Future<Output = ()>) -> Result<()> {
     let (_guard, files) = (client.rounds.status.mark_running()?, &client.rounds.files);
-    let mut shutdown = std::pin::pin!(shutdown.fuse());
-    // The tasks report and retry an I/O error of these files.
-    if let Err(error) = files.run_blocking(PublicFiles::prepare_files).await {
-        tracing::warn!("{error}");
-    }
-    loop {
-        let result = run_tasks(client, &mut shutdown).await;
-        let is_retried = match &result {
-            Err(ClientError::Rounds(error)) if error.is_repairable() && !shutdown.is_terminated() => {
-                match files.run_blocking(PublicFiles::discard_damaged_files).await {
-                    Ok(true) => true,
-                    // A read can fail only for a time, and so can the removal of its file.
-                    _ if error.is_read_error() => timeout(READ_RETRY_DELAY, &mut shutdown).await.is_err(),
-                    is_discarded => is_discarded?,
-                }
-            }
-            _ => false,
-        };
-        if !is_retried {
-            // The next session downloads what this one could not store.
-            let _ = files.run_blocking(PublicFiles::flush_files).await;
-            return result;
-        }
-    }
+    let result = run_tasks(client, shutdown).await;
+    // The next session downloads what this one could not store.
+    let _ = files.run_blocking(PublicFiles::flush_files).await;
+    result
 }
 
 async fn run_tasks(client: &Client, shutdown: impl Future<Output = ()>) -> Result<()> {

@@ -19,8 +19,7 @@ use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
 use super::v1_conversations::{V1_EPHEMERAL_KEYS, V1_SEALED_TEXTS};
 use super::{
-    DUE_REQUESTS, INBOX, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RESTORED_REQUEST_STATE, Readable, Records, SINGLE_KEY,
-    Store, Table, Transaction, UNKNOWN_PROXY,
+    DUE_REQUESTS, INBOX, OUTBOX_TEXTS, RATCHETS, RESTORED_REQUEST_STATE, Readable, Records, Store, Table, Transaction,
 };
 use crate::error::Result;
 
@@ -116,12 +115,7 @@ impl Transaction<'_> {
         self.migrate_conversations()?;
         self.import_backup_ratchets()?;
         self.restore_requests()?;
-        self.record_restore(Restore::default())?;
-        // The user may have set a proxy after the backup.
-        if self.get_single(PROXY_ADDRESS)?.is_none() {
-            self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;
-        }
-        Ok(())
+        self.record_restore(Restore::default())
     }
 
     /// Deletes the conversations whose messages were imported without their texts, and returns the contacts' names.

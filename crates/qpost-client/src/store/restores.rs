@@ -8,7 +8,7 @@ use qpost_store::{Erasable, KeyKind};
 use serde::{Deserialize, Serialize};
 
 use super::receiving::PENDING_INDEX_RAISE;
-use super::{Readable, Records, SINGLE_KEY, Table, Transaction};
+use super::{PROXY_ADDRESS, Readable, Records, SINGLE_KEY, Store, Table, Transaction, UNKNOWN_PROXY};
 use crate::error::Result;
 
 /// The backup's secret for the time before the restore. It decrypts recorded cells, so it must not outlive any of their texts.
@@ -50,6 +50,18 @@ impl<Raw: Readable> Records<Raw> {
 
     pub fn has_backup_secret(&self) -> Result<bool> {
         Ok(self.get(BACKUP_SECRET, SINGLE_KEY)?.is_some())
+    }
+}
+
+impl Store {
+    /// Returns whether the store may lack a proxy that the user has set. No update need have detected a plain copy yet.
+    pub fn is_proxy_unknown(&self) -> Result<bool> {
+        self.read(|records| {
+            let identities = records.get(FILE_IDENTITY, SINGLE_KEY)?.zip(self.encrypted.file_identity);
+            let is_copy = identities.is_some_and(|(previous_identity, identity)| previous_identity != identity);
+            Ok(records.get(UNKNOWN_PROXY, SINGLE_KEY)?.is_some()
+                || (is_copy && records.get_single(PROXY_ADDRESS)?.is_none()))
+        })
     }
 }
 
@@ -156,6 +168,10 @@ impl Transaction<'_> {
     pub(super) fn record_restore(&mut self, restore: Restore) -> Result<()> {
         self.restore_conversations()?;
         self.insert(RESTORE, SINGLE_KEY, &restore)?;
+        // The user may have set a proxy in that store.
+        if self.get_single(PROXY_ADDRESS)?.is_none() {
+            self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;
+        }
         // A script can have any inbox index or outbox identifier of that store.
         let unix_millis = self.local_unix_millis;
         self.update_counters(|counters| counters.next_outbox_id = counters.next_outbox_id.max(unix_millis))?;

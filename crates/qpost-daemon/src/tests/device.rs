@@ -89,7 +89,9 @@ fn wipe_overwrites_the_links_of_a_running_client_and_spares_other_files() {
     assert_eq!((report.remaining_paths, report.is_still_open), (vec![root.join("notes.txt")], false));
     assert!(names.len() > 8 && !drive.path().join(IDENTITY_FILE).exists());
     for name in &names {
-        assert!(fs::read(link_path(name)).unwrap().iter().all(|&byte| byte == 0), "{name:?}");
+        // Another client can share that public file.
+        let is_zeroed = fs::read(link_path(name)).unwrap().iter().all(|&byte| byte == 0);
+        assert_eq!(is_zeroed, name != DIRECTORY_FILE, "{name:?}");
     }
     assert!(wipe_client(root).is_err());
 }
@@ -109,4 +111,20 @@ fn wipe_knows_each_file_that_a_client_can_have() {
     assert!(fs::read_dir(directory.path()).unwrap().count() > 25);
     assert_eq!(wipe_client(directory.path()).unwrap().remaining_paths, [] as [&Path; 0]);
     assert!(!directory.path().exists());
+}
+
+#[test]
+fn unlock_succeeds_after_a_removal_of_the_passphrase_that_the_daemon_has_missed() {
+    let directory = create_directory();
+    let (root, client) = (directory.path(), LocalClient::new(directory.path()));
+    let (stop, daemon) = start_daemon(root);
+    wait_until_running(&client);
+    replace_passphrase(root, "", "old");
+    client.lock_client().unwrap();
+    let identity = Identity::unlock(&open_environment(root).unwrap(), || Passphrase::new("old")).unwrap();
+    change_directory_passphrase(root, &identity, None).unwrap();
+    let status = client.unlock_client(&create_passphrase("old")).unwrap();
+    assert!(!status.is_locked && !status.has_passphrase);
+    drop(stop);
+    daemon.join().unwrap().unwrap();
 }

@@ -94,6 +94,22 @@ impl DirectoryDisk {
         self.replace_file(name, content).and(run_operation("erase", &link_path, erase_link))
     }
 
+    /// Erases each temporary file whose name starts with `prefix`, and whose original satisfies `is_selected`. It goes on
+    /// after an error, and returns the first.
+    fn erase_temporary_copies(&self, prefix: &str, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
+        let erase_copy = |name: String| {
+            let path = self.root.join(&name);
+            match parse_temporary_name(&name).filter(|(original_name, _)| is_selected(original_name)) {
+                // No temporary file is a symbolic link.
+                Some(_) if !path.symlink_metadata().is_ok_and(|metadata| metadata.is_file()) => Ok(()),
+                Some((_, LINK_SUFFIX)) => run_operation("erase", &path, erase_link),
+                Some(_) => run_operation("erase", &path, erase_path),
+                None => Ok(()),
+            }
+        };
+        self.list_names(prefix)?.into_iter().map(erase_copy).fold(Ok(()), Result::and)
+    }
+
     fn list_names(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         run_operation("list", &self.root, |_| {
@@ -137,12 +153,12 @@ fn get_temporary_prefix(path: &Path) -> String {
     format!(".{}~", path.file_name().unwrap_or_default().display())
 }
 
-fn is_temporary_path(path: &Path) -> bool {
-    let file_name = path.file_name().unwrap_or_default().to_string_lossy();
-    let is_random = |suffix: &str| {
-        suffix.len() == TEMPORARY_SUFFIX_BYTES && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
-    };
-    file_name.starts_with('.') && file_name.rsplit_once('~').is_some_and(|(_, suffix)| is_random(suffix))
+/// If `name` is that of a temporary file, returns the name of the file that it replaces, and its suffix.
+fn parse_temporary_name(name: &str) -> Option<(String, &str)> {
+    let (directory, file_name) = name.split_at(name.rfind('/').map_or(0, |index| index + 1));
+    let (original_name, suffix) = file_name.strip_prefix('.')?.rsplit_once('~')?;
+    let is_random = suffix.len() == TEMPORARY_SUFFIX_BYTES && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    (is_random || suffix == LINK_SUFFIX).then(|| (format!("{directory}{original_name}"), suffix))
 }
 
 fn remove_path(path: &Path) -> io::Result<()> {
@@ -222,13 +238,8 @@ impl Disk for DirectoryDisk {
     fn erase_file(&self, name: &str) -> io::Result<()> {
         self.run_on_file("erase", name, |path| {
             // A crash during `replace_file` leaves a temporary copy of the secret.
-            let temporary_prefix = get_temporary_prefix(path);
-            for entry in ignore_absence(fs::read_dir(get_parent(path)))?.into_iter().flatten() {
-                let entry = entry?;
-                if entry.file_name().as_encoded_bytes().starts_with(temporary_prefix.as_bytes()) {
-                    erase_path(&entry.path())?;
-                }
-            }
+            let directory = &name[..name.rfind('/').map_or(0, |index| index + 1)];
+            self.erase_temporary_copies(&format!("{directory}."), |original_name| original_name == name)?;
             erase_path(path)
         })
     }
@@ -240,15 +251,10 @@ impl Disk for DirectoryDisk {
         Ok(names)
     }
 
-    fn erase_temporary_files(&self) -> io::Result<()> {
-        self.list_names("")?.into_iter().map(|name| self.root.join(name)).try_for_each(|path| {
-            let file_name = path.file_name().unwrap_or_default().to_string_lossy();
-            match file_name.strip_prefix('.').and_then(|name| name.rsplit_once('~')) {
-                Some((_, LINK_SUFFIX)) => run_operation("erase", &path, erase_link),
-                _ if is_temporary_path(&path) => run_operation("erase", &path, erase_path),
-                _ => Ok(()),
-            }
-        })
+    fn erase_temporary_files(&self, patterns: &[&str]) -> io::Result<()> {
+        let result = self.erase_temporary_copies(".", |name| patterns.contains(&name));
+        let prefixes = patterns.iter().filter_map(|pattern| pattern.strip_suffix('*'));
+        prefixes.map(|prefix| self.erase_temporary_copies(prefix, |_| true)).fold(result, Result::and)
     }
 }
 

@@ -46,7 +46,10 @@ pub trait Disk: Send + Sync {
 
     /// Erases the copies that crashes during [`Self::replace_file`] have left, on a disk that makes such copies. The
     /// caller must exclude all other writers.
-    fn erase_temporary_files(&self) -> io::Result<()> {
+    ///
+    /// The directory can have other programs' files, so this covers only the files that `patterns` match. Each is a name
+    /// without a slash, or the start of the names of directories and a `*`.
+    fn erase_temporary_files(&self, _patterns: &[&str]) -> io::Result<()> {
         Ok(())
     }
 }
@@ -198,9 +201,11 @@ mod tests {
         let disk = DirectoryDisk::open(root.path()).unwrap();
         disk.replace_file("keys/link", b"secret").unwrap();
         std::fs::hard_link(root.path().join("keys/link"), root.path().join("keys/.key~aB3dE9")).unwrap();
-        let other_paths = [".profile~", ".notes~1", "key~aB3dE9"].map(|name| root.path().join(name));
+        std::fs::create_dir(root.path().join("notes")).unwrap();
+        let other_paths = [".profile~", ".notes~1", "key~aB3dE9", ".notes~backup", ".key~", "notes/.key~backup"]
+            .map(|name| root.path().join(name));
         other_paths.iter().for_each(|path| std::fs::write(path, b"kept").unwrap());
-        disk.erase_temporary_files().unwrap();
+        disk.erase_temporary_files(&["key", "keys/*"]).and_then(|()| disk.erase_file("key")).unwrap();
         assert_eq!(disk.read_file("keys/link").unwrap().unwrap(), [0; 6]);
         assert_eq!(std::fs::read_dir(root.path().join("keys")).unwrap().count(), 1);
         assert!(other_paths.iter().all(|path| std::fs::read(path).unwrap() == b"kept"));
@@ -212,8 +217,8 @@ mod tests {
         let disk = DirectoryDisk::open(root.path()).unwrap();
         let create_link = || std::fs::hard_link(root.path().join("key"), root.path().join(".key~replaced")).unwrap();
         let operations: [(&dyn Fn() -> io::Result<()>, _, _); 3] = [
-            (&|| disk.erase_temporary_files(), b"old", *b"old"),
-            (&|| disk.replace_file("key", b"new").and_then(|()| disk.erase_temporary_files()), b"new", [0; 3]),
+            (&|| disk.erase_temporary_files(&["key"]), b"old", *b"old"),
+            (&|| disk.replace_file("key", b"new").and_then(|()| disk.erase_temporary_files(&["key"])), b"new", [0; 3]),
             (&|| disk.replace_and_erase_linked_file("key", b"new"), b"new", [0; 3]),
         ];
         for (run_operation, expected_content, expected_old_content) in operations {

@@ -1,5 +1,6 @@
 //! A disk that keeps a file's new content in memory until it is flushed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -14,6 +15,8 @@ pub struct WriteBackDisk {
     inner: Arc<dyn Disk>,
     /// In the order of their latest replacement. Each disk holds the file of that name.
     dirty_files: Mutex<Vec<(String, Arc<dyn Disk>)>>,
+    /// By name, the disk that holds each file of [`Self::load_file`], unless that file is absent.
+    loaded_files: Mutex<BTreeMap<String, Arc<dyn Disk>>>,
     /// Serializes the writes to `inner`.
     write_lock: Mutex<()>,
     replacement: Notify,
@@ -22,7 +25,22 @@ pub struct WriteBackDisk {
 impl WriteBackDisk {
     /// Returns a disk with the files of `inner`.
     pub fn new(inner: Arc<dyn Disk>) -> Self {
-        Self { inner, dirty_files: Mutex::default(), write_lock: Mutex::default(), replacement: Notify::new() }
+        let (dirty_files, loaded_files, write_lock, replacement) = Default::default();
+        Self { inner, dirty_files, loaded_files, write_lock, replacement }
+    }
+
+    /// Keeps the file `name` in memory from now on, so that no later read of it reaches the inner disk. Nobody may replace
+    /// it meanwhile.
+    pub fn load_file(&self, name: &str) -> io::Result<()> {
+        self.load_content(name, self.read_file(name)?.as_deref())
+    }
+
+    /// Like [`Self::load_file`], with the `content` that the file had at an earlier time.
+    pub fn load_content(&self, name: &str, content: Option<&[u8]>) -> io::Result<()> {
+        let disk = MemoryDisk::new();
+        content.map_or(Ok(()), |content| disk.replace_file(name, content))?;
+        self.loaded_files.lock().insert(name.to_owned(), Arc::new(disk));
+        Ok(())
     }
 
     /// Waits until a file has been replaced since the previous call.
@@ -42,10 +60,18 @@ impl WriteBackDisk {
 
     fn select_disk(&self, name: &str) -> Arc<dyn Disk> {
         let dirty_files = self.dirty_files.lock();
-        dirty_files.iter().find(|(other, _)| other == name).map_or(&self.inner, |(_, disk)| disk).clone()
+        let dirty_disk = dirty_files.iter().find(|(other, _)| other == name).map(|(_, disk)| disk);
+        dirty_disk.or(self.loaded_files.lock().get(name)).unwrap_or(&self.inner).clone()
     }
 
-    fn discard_dirty_file(&self, name: &str) {
+    fn replace_loaded_file(&self, name: &str, disk: Arc<dyn Disk>) {
+        if let Some(loaded_disk) = self.loaded_files.lock().get_mut(name) {
+            *loaded_disk = disk;
+        }
+    }
+
+    fn discard_memory_copy(&self, name: &str) {
+        self.replace_loaded_file(name, Arc::new(MemoryDisk::new()));
         self.dirty_files.lock().retain(|(other, _)| other != name);
     }
 }
@@ -60,23 +86,24 @@ impl Disk for WriteBackDisk {
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        let disk = MemoryDisk::new();
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         disk.replace_file(name, content)?;
         let mut dirty_files = self.dirty_files.lock();
+        self.replace_loaded_file(name, disk.clone());
         dirty_files.retain(|(other, _)| other != name);
-        dirty_files.push((name.to_owned(), Arc::new(disk)));
+        dirty_files.push((name.to_owned(), disk));
         self.replacement.notify_one();
         Ok(())
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let _guard = self.write_lock.lock();
-        self.inner.remove_file(name).map(|()| self.discard_dirty_file(name))
+        self.inner.remove_file(name).map(|()| self.discard_memory_copy(name))
     }
 
     fn erase_file(&self, name: &str) -> io::Result<()> {
         let _guard = self.write_lock.lock();
-        self.inner.erase_file(name).map(|()| self.discard_dirty_file(name))
+        self.inner.erase_file(name).map(|()| self.discard_memory_copy(name))
     }
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -93,6 +120,20 @@ impl Disk for WriteBackDisk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn loaded_file_follows_only_the_changes_through_this_disk() {
+        let inner = MemoryDisk::new();
+        let disk = WriteBackDisk::new(Arc::new(inner.clone()));
+        inner.replace_file("a", b"old").unwrap();
+        let read_files =
+            || ["a", "b"].map(|name| inner.replace_file(name, b"foreign").and_then(|()| disk.read_file(name)).unwrap());
+        ["a", "b"].into_iter().for_each(|name| disk.load_file(name).unwrap());
+        assert_eq!(read_files(), [Some(b"old".to_vec()), None]);
+        disk.remove_file("a").and_then(|()| disk.replace_file("b", b"new")).and_then(|()| disk.flush_files()).unwrap();
+        assert_eq!(inner.read_file("b").unwrap().unwrap(), b"new");
+        assert_eq!(read_files(), [None, Some(b"new".to_vec())]);
+    }
 
     #[test]
     fn latest_content_is_readable_on_a_full_disk_and_stored_later() {

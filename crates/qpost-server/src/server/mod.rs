@@ -217,7 +217,8 @@ impl Process {
         let mut backoff = RestartBackoff::new();
         loop {
             let disk = self.environment.disk.clone();
-            if let Err(error) = self.environment.run_blocking(move || disk.erase_temporary_files()).await {
+            let erase_files = move || disk.erase_temporary_files(crate::storage::FILE_PATTERNS);
+            if let Err(error) = self.environment.run_blocking(erase_files).await {
                 tracing::warn!(%error, "cannot erase the temporary files of a crash");
             }
             let (environment, disk_users) = track_disk_users(&self.environment);

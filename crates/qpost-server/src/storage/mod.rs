@@ -1,5 +1,6 @@
 //! Files that hold one versioned, checksummed record each, and the handling of damaged files.
 
+mod file_names;
 mod recovery;
 mod tracking;
 
@@ -11,6 +12,7 @@ use qpost_runtime::Disk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::file_names::FILE_PATTERNS;
 pub use self::recovery::{RestartBackoff, wait_for_disk};
 pub use self::tracking::track_disk_users;
 use crate::ServerError;

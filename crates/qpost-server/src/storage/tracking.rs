@@ -59,8 +59,8 @@ impl Disk for TrackedDisk {
         self.1.record_result(prefix, self.0.list_files(prefix))
     }
 
-    fn erase_temporary_files(&self) -> io::Result<()> {
-        self.0.erase_temporary_files()
+    fn erase_temporary_files(&self, patterns: &[&str]) -> io::Result<()> {
+        self.0.erase_temporary_files(patterns)
     }
 }
 

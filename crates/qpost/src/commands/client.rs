@@ -7,8 +7,8 @@ use clap::Subcommand;
 use qpost_admin::load_token;
 use qpost_client::{ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client};
 use qpost_daemon::{
-    DaemonError, DaemonOptions, change_directory_passphrase, parse_proxy_address, record_pending_proxy, run_daemon,
-    unlock_and_pad_identity, unlock_identity,
+    DaemonError, DaemonOptions, LOCKED_STATUS, change_directory_passphrase, parse_proxy_address, record_pending_proxy,
+    run_daemon, unlock_and_pad_identity, unlock_identity,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{Endpoint, Invitation};
@@ -22,9 +22,6 @@ use super::reading::describe_reading;
 use crate::arguments::{OptionalSeconds, parse_optional_seconds};
 use crate::logging::{LogFormat, init_logging};
 use crate::output::{print_fields, print_json, print_line, print_remark};
-
-/// The HTTP status of a locked daemon.
-const LOCKED_STATUS: u16 = 423;
 
 /// The subcommands of `qpost client`.
 #[derive(Subcommand)]
@@ -184,7 +181,14 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
             }
             // The prompt precedes the signal handler, so that SIGINT ends it.
             let identity = Some(unlock_and_pad_identity(&directory, read_passphrase)?);
-            let options = DaemonOptions { port: api_port, socks5_address: socks5, removes_proxy: no_proxy, identity };
+            let is_local_network = std::env::var_os(qpost_admin::localnet::LOCALNET_VARIABLE).is_some();
+            let options = DaemonOptions {
+                port: api_port,
+                socks5_address: socks5,
+                removes_proxy: no_proxy,
+                is_local_network,
+                identity,
+            };
             let _log_guard = init_logging(LogFormat::Text);
             super::run_future(async { Ok(run_daemon(&directory, options, super::listen_for_graceful_stop()?).await?) })
         }
@@ -247,7 +251,6 @@ fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Res
 }
 
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
-    // A locked daemon adopts no new key.
     ensure!(!open_client(directory).get_lock_status().is_ok_and(|status| status.is_locked), DaemonError::Locked);
     let identity = unlock_identity(directory, read_passphrase)?;
     let passphrase = choose_replacement(remove)?;

@@ -22,12 +22,14 @@ pub fn lock_client(directory: &Path, idle_time: Option<OptionalSeconds>, stops_c
         return print_line(format!("The running client {}.", describe_idle_time(idle_seconds)));
     }
     let result = if stops_client { client.stop_daemon() } else { client.lock_client().map(drop) };
-    if let Ok(()) | Err(DaemonError::NotRunning) = result {
-        ensure!(
-            Identity::is_encrypted(&open_environment(directory)?)?,
-            "the client does not run now, but has no passphrase, so its files show everything; run `qpost client passphrase`"
-        );
-    }
+    // The identity file can be on a drive that has been removed.
+    let is_plain = || {
+        open_environment(directory).is_ok_and(|environment| matches!(Identity::is_encrypted(&environment), Ok(false)))
+    };
+    ensure!(
+        !(matches!(result, Ok(()) | Err(DaemonError::NotRunning)) && is_plain()),
+        "the client does not run now, but has no passphrase, so its files show everything; run `qpost client passphrase`"
+    );
     print_line(match result {
         Ok(()) if stops_client => "The client is stopping. It sends nothing, and only the passphrase opens it.",
         Ok(()) => "Locked. Mail is still sent and received, so the keys stay in memory; --stop removes them.",
@@ -72,15 +74,18 @@ pub fn wipe_directory(directory: &Path, is_confirmed: bool) -> Result<()> {
         io::stdin().read_line(&mut answer)?;
         ensure!(answer.trim().eq_ignore_ascii_case("wipe"), "nothing was erased");
     }
-    let WipeReport { remaining_paths, is_still_open } = wipe_client(directory)?;
+    let report = wipe_client(directory)?;
+    let WipeReport { remaining_paths, is_still_open, .. } = &report;
+    let open_warning = "a qpost process that does not answer still has the keys in memory; kill it";
+    if let Err(error) = report.check_completion() {
+        bail!(if *is_still_open { format!("{error}, and {open_warning}") } else { error.to_string() });
+    }
     if !remaining_paths.is_empty() {
         let names = remaining_paths.iter().take(MAX_LISTED_PATHS).map(|path| escape_line(&path.display().to_string()));
         let (count, names) = (remaining_paths.len(), Vec::from_iter(names).join(", "));
         print_remark(format!("The directory still has {count} entries that are not the client's, such as {names}."));
     }
-    if is_still_open {
-        bail!("the files are erased, but a qpost process that does not answer still has the keys in memory; kill it");
-    }
+    ensure!(!is_still_open, "the files are erased, but {open_warning}");
     print_line(
         "Wiped. Backups and saved files are not affected. Unless you restore a backup, ask the organizer to revoke this device.",
     )

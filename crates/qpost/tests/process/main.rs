@@ -5,6 +5,7 @@ mod checkpoint;
 mod command_line;
 mod copies;
 mod demo;
+mod device;
 mod device_faults;
 mod files;
 mod groups;

@@ -8,6 +8,7 @@ mod mailboxes;
 mod malformed;
 mod memory;
 mod partial_directory;
+mod public_files;
 mod read_errors;
 mod reading;
 mod receipts;
@@ -33,7 +34,9 @@ use servers::{Fault, Servers, create_epoch, get_endpoint, prove_epoch, run_serve
 
 use super::*;
 use crate::testing::{create_client, create_clients, create_parameters};
-use crate::{Client, ClientStatus, DIRECTORY_FILE, Event, MessageState, add_bootstrap_server, encode_directory};
+use crate::{
+    Client, ClientError, ClientStatus, DIRECTORY_FILE, Event, MessageState, add_bootstrap_server, encode_directory,
+};
 
 struct ClientHost {
     host: HostId,

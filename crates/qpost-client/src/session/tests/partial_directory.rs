@@ -22,11 +22,13 @@ fn start_download() -> Network {
     for ClientHost { host, .. } in &network.clients[..4] {
         let environment = network.simulation.get_environment(*host);
         qpost_rounds::Directory::replace(&environment, &directory, Default::default()).unwrap();
+        network.simulation.restart_host(*host);
     }
     let mut servers = network.servers.lock();
     (servers.directory, servers.page_length, servers.page_delay) = (directory, 100, round_duration);
     servers.revoked.insert(ClientId(1));
     drop(servers);
+    network.run_rounds(0.001);
     network
 }
 

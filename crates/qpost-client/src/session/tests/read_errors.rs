@@ -26,7 +26,10 @@ impl Disk for FlakyDisk {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        self.inner.read_file(name)
+        if name != DIRECTORY_FILE || *self.failure_count.lock() == 0 {
+            return self.inner.read_file(name);
+        }
+        self.open_file(name)?.read_at(0, &mut [0]).map(|()| None)
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
@@ -61,6 +64,8 @@ fn client_keeps_running_after_transient_read_errors_of_the_directory() {
         network.start_wrapped_client(|environment| create_client(environment, 1), wrap_environment);
         network.run_rounds(3.0);
         *failure_count.lock() = expected_failure_count;
+        // A running client does not read the file.
+        network.simulation.restart_host(network.clients[1].host);
         network.queue_message(0, 1, "text");
         network.run_rounds(12.0);
         assert_eq!((network.list_texts(1), *failure_count.lock()), (vec!["text".to_owned()], 0));

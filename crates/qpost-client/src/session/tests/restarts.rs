@@ -278,6 +278,7 @@ fn contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key() {
     let admissions = [network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
     let disk = network.simulation.get_environment(network.clients[0].host).disk;
     disk.replace_file(DIRECTORY_FILE, &encode_directory(&admissions)).unwrap();
+    network.simulation.restart_host(network.clients[0].host);
     network.run_rounds(2.0);
     let result = network.call_client(0, async |client| client.queue_message("client1", "text").await);
     assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "mail is sent to the discarded key");
@@ -451,6 +452,7 @@ fn discarded_revocation_does_not_outlast_a_damaged_directory() {
     discard_join(&mut network);
     let environment = network.simulation.get_environment(network.clients[0].host);
     qpost_rounds::Directory::discard_admissions(&environment).unwrap();
+    network.simulation.restart_host(network.clients[0].host);
     network.run_rounds(2.0);
     start_new_device(&mut network, "other");
     assert!(!network.call_client(0, async |client| client.resolve_contact("other").await).unwrap().is_revoked);
@@ -554,6 +556,7 @@ fn revocation_of_a_discarded_client_does_not_affect_the_next_person_with_its_ide
         discard_join(&mut network);
         if is_directory_lost {
             network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
+            network.simulation.restart_host(network.clients[0].host);
         }
         revoke_discarded_client(&mut network, "client1");
         network.run_rounds(3.0);
@@ -593,6 +596,7 @@ fn t_servers_cannot_replace_a_pinned_key_in_a_restarted_network() {
     restart_network(&mut network.servers.lock());
     for _ in 0..20 {
         network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
+        network.simulation.restart_host(network.clients[0].host);
         network.run_rounds(2.0);
         assert_eq!(network.get_status(0).directory_length, 2);
         assert!(network.call_client(0, Client::list_notices).unwrap().is_empty(), "a forged key was accepted");

@@ -82,6 +82,7 @@ fn held_mail_stays_held_and_other_mail_leaves_after_the_directory_is_removed() {
         network.run_rounds(3.0 + removal_fraction - 0.1);
         network.queue_message(1, 2, "text");
         network.simulation.get_environment(network.clients[1].host).disk.remove_file(DIRECTORY_FILE).unwrap();
+        network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(6.0);
         assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
         assert_eq!(network.list_texts(2), ["text"]);
