@@ -8,8 +8,10 @@ use crate::revocation::Target;
 
 /// The most announcers of a network.
 pub const MAX_ANNOUNCERS: usize = 3;
-/// The most terms of an epoch. A client that was absent throughout an earlier one does not find its announcements.
-pub const MAX_ANNOUNCER_TERMS: usize = 8;
+/// The latest terms that an epoch has even if their rows have expired, so that a client that was absent learns of its loss.
+pub const MIN_ANNOUNCER_TERMS: usize = 8;
+/// The most terms of an epoch, which bounds its size.
+pub const MAX_ANNOUNCER_TERMS: usize = 512;
 
 /// The organizer's list of announcers. A greater value supersedes a lesser one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

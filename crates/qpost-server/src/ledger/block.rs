@@ -63,6 +63,8 @@ pub enum Transaction {
     RecordSlot(Box<(ServerAdmission, Delegation)>),
     /// Raises the limits of a restart's parameters to those of an earlier order for parameters that the restart lacked.
     RecoverParameters(Box<Signed<Order>>),
+    /// Passes from the [rules](super::state::Rules) of protocol version 4 to those of version 5. Any proposer adds it.
+    ActivateRules,
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

@@ -16,6 +16,7 @@ const HELD_DIGESTS_PER_SERVER: usize = 8;
 /// invitations and orders that the organizer has signed, and of open epochs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum TransactionKey {
+    ActivateRules,
     CertifyStatement,
     RevokeOnlineKey(VerifyingKey),
     Revoke(Digest),
@@ -36,6 +37,7 @@ enum TransactionKey {
 impl TransactionKey {
     fn from_transaction(transaction: &Transaction) -> Self {
         match transaction {
+            Transaction::ActivateRules => Self::ActivateRules,
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::AssignSlot(slot, _) => Self::JoinServer(slot.0.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
@@ -69,6 +71,9 @@ pub struct PooledTransaction {
 }
 
 impl PooledTransaction {
+    /// The first candidate for every block, which is valid once per ledger.
+    pub const ACTIVATION: &Self = &Self { transaction: Transaction::ActivateRules, signer_key: None };
+
     pub fn is_valid(&self, state: &LedgerState, round: Round) -> bool {
         state.find_signer_key(&self.transaction) == self.signer_key
             && state.check_transaction(&self.transaction, round).is_ok()

@@ -13,7 +13,7 @@ use qpost_protocol::{Round, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::members::Member;
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 use super::transactions::require_condition;
 
 /// How far an operator's clock may be ahead of the end of the block's round.
@@ -101,14 +101,16 @@ impl LedgerState {
     }
 
     /// Replacing a working member discards its shares, so that waits while it would leave under 80% of the members
-    /// usable, or too few with all rows.
+    /// usable, or too few with all rows. A new address discards nothing, but the member's key counts as lost until the next
+    /// epoch, so it waits only for that.
     fn check_member_replacement(&self, member: &Member, server: &ServerAdmission) -> Result<(), Refusal> {
         let unresponsive = self.find_unresponsive_members().unwrap_or_default();
+        let has_same_key = self.find_member(server).is_some();
         let is_usable = |member: &&Member| {
-            member.is_active() && !member.is_current_key_lost && !unresponsive.contains(member.admission.get_id())
+            let is_present = member.is_active() && !unresponsive.contains(member.admission.get_id());
+            !member.is_current_key_lost && (is_present || (has_same_key && self.rules >= Rules::V5))
         };
         let remaining_count = self.members.values().filter(is_usable).count().saturating_sub(1);
-        let has_same_key = self.find_member(server).is_some();
         let is_tolerable = !is_usable(&member)
             || (5 * remaining_count >= 4 * self.members.len() && (has_same_key || self.has_spare_row_holder()));
         require_condition(is_tolerable, Refusal::ReplacementDelayed)

@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 use super::ChainStore;
 use super::checkpoint::{ReplicatedState, import_snapshot};
 
-const SNAPSHOT_VERSION: u8 = 11;
+const SNAPSHOT_VERSION: u8 = 12;
+/// The version of 0.4.0, which lacks only the variants of protocol version 5.
+const V4_SNAPSHOT_VERSION: u8 = 11;
 
 /// The bytes of a snapshot in each response to a joining server. A shorter chunk is the last.
 pub const SNAPSHOT_CHUNK_BYTES: usize = 64 << 10;
@@ -102,8 +104,9 @@ impl History {
     }
 
     pub fn decode_snapshot(snapshot: &[u8], network: NetworkId) -> Result<Self, SnapshotError> {
-        let history: Self =
-            decode_record(SNAPSHOT_VERSION, snapshot).or_else(|error| import_snapshot(snapshot).ok_or(error))?;
+        let history: Self = decode_record(SNAPSHOT_VERSION, snapshot).or_else(|error| {
+            decode_record(V4_SNAPSHOT_VERSION, snapshot).ok().or_else(|| import_snapshot(snapshot)).ok_or(error)
+        })?;
         (history.base.get_network() == network).then_some(history).ok_or(SnapshotError::Unproven)
     }
 

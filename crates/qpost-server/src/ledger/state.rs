@@ -39,9 +39,22 @@ use super::revocations::Revocations;
 use super::slots::Slots;
 use super::stalls::Stalls;
 
+/// The protocol version whose rules apply to a block. Stored blocks must replay to the same hashes, so a changed rule applies
+/// only after [`Transaction::ActivateRules`](super::Transaction::ActivateRules).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rules {
+    /// Those of the genesis and of the checkpoint.
+    #[default]
+    V4,
+    V5,
+}
+
 /// The state after a block. It is a deterministic function of the genesis and the blocks.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LedgerState {
+    /// Snapshots carry it in the state's variant, and `compute_digest` in its domain.
+    #[serde(skip)]
+    pub rules: Rules,
     pub network: NetworkId,
     pub height: u64,
     /// The round of the latest block.
@@ -107,6 +120,7 @@ impl LedgerState {
         let parameters = EffectiveParameters::from(genesis.parameters.clone());
         let epoch = build_epoch(0, 0, &parameters, (threshold, code_lanes), members.values(), coin);
         Self {
+            rules: Rules::V4,
             network,
             height: 0,
             round: 0,
@@ -157,7 +171,11 @@ impl LedgerState {
     }
 
     pub fn compute_digest(&self) -> Digest {
-        hash_value("ledger state 4", &(self, self.directory.get_digest()))
+        let domain = match self.rules {
+            Rules::V4 => "ledger state 4",
+            Rules::V5 => "ledger state 5",
+        };
+        hash_value(domain, &(self, self.directory.get_digest()))
     }
 
     pub fn get_parameters(&self) -> &Parameters {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qpost_protocol::Round;
 use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
-use qpost_protocol::announcers::{AnnouncerTerm, MAX_ANNOUNCER_TERMS};
+use qpost_protocol::announcers::{AnnouncerTerm, MAX_ANNOUNCER_TERMS, MIN_ANNOUNCER_TERMS};
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::ownership::{find_claimed_owner, is_added_mailbox, is_mailbox_of};
@@ -17,7 +17,7 @@ use qpost_protocol::wire::Refusal;
 use super::block::Transaction;
 use super::exclusions::Accusation;
 use super::members::Member;
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 
 /// The largest difference between the rounds of a key announcement and of the block that holds it.
 pub const ANNOUNCEMENT_ROUNDS: Round = 3;
@@ -75,6 +75,7 @@ impl LedgerState {
             Transaction::RecordSlot(slot) => {
                 slot.0.is_authentic(self.network) && slot.1.is_authentic(self.network, &slot.0)
             }
+            Transaction::ActivateRules => true,
         };
         require_condition(is_authentic, Refusal::Rejected)
     }
@@ -140,6 +141,7 @@ impl LedgerState {
             Transaction::ApplyCertifiedOrder(certificate) => self.check_order_certificate(certificate),
             Transaction::RecordSlot(slot) => self.check_slot_record(&slot.0, &slot.1, round),
             Transaction::RecoverParameters(order) => self.check_parameter_recovery(&order.value),
+            Transaction::ActivateRules => require_condition(self.rules < Rules::V5, Refusal::Rejected),
         }
     }
 
@@ -371,6 +373,7 @@ impl LedgerState {
             Transaction::ApplyCertifiedOrder(certificate) => self.apply_order(&certificate.order),
             Transaction::RecordSlot(slot) => self.record_slot(&slot.0, &slot.1),
             Transaction::RecoverParameters(order) => self.recover_parameters(order),
+            Transaction::ActivateRules => self.rules = Rules::V5,
         }
     }
 
@@ -384,6 +387,16 @@ impl LedgerState {
             self.record_disk_loss(announcement.server);
         }
         self.record_incarnation(announcement);
+    }
+
+    /// Returns how many of the announcers' latest terms stay when a further one starts.
+    fn count_kept_terms(&self) -> usize {
+        let stored_count = match self.rules {
+            Rules::V4 => 0,
+            // A term ends at the first row of the next.
+            Rules::V5 => 1 + self.announcers.iter().filter(|term| term.first_row > self.rows.start).count(),
+        };
+        stored_count.clamp(MIN_ANNOUNCER_TERMS - 1, MAX_ANNOUNCER_TERMS - 1)
     }
 
     pub(super) fn apply_order(&mut self, order: &Signed<Order>) {
@@ -414,7 +427,7 @@ impl LedgerState {
             Order::SetRendezvous(rendezvous) => self.rendezvous = Some(rendezvous.clone()),
             Order::SetAnnouncers(announcers) => {
                 let (first_row, first_line) = (self.rows.end, self.lines.get_lines().end);
-                let kept = &self.announcers[self.announcers.len().saturating_sub(MAX_ANNOUNCER_TERMS - 1)..];
+                let kept = &self.announcers[self.announcers.len().saturating_sub(self.count_kept_terms())..];
                 let term = AnnouncerTerm { announcers: (**announcers).clone(), first_row, first_line };
                 self.announcers = [kept, &[term]].concat().into();
             }

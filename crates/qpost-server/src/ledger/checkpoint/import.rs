@@ -37,7 +37,7 @@ use crate::ledger::revocations::Revocations;
 use crate::ledger::slots::Slots;
 use crate::ledger::snapshot::{BaseProof, DecidedBlock, History};
 use crate::ledger::stalls::Stalls;
-use crate::ledger::state::LedgerState;
+use crate::ledger::state::{LedgerState, Rules};
 
 /// Converts between an old and a current type that have the same encoding, as every signed value does.
 pub(super) fn convert_value<T: DeserializeOwned>(value: &impl Serialize) -> T {
@@ -72,6 +72,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         row_count: code.row_count,
     });
     let mut state = LedgerState {
+        rules: Rules::V4,
         network: convert_value(&old.network),
         height: old.height,
         round: old.round,

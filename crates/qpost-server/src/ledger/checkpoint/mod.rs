@@ -19,7 +19,7 @@ pub(super) use self::import::import_snapshot;
 use self::import::{convert_value, import_state};
 use super::block::Block;
 use super::directory::Directory;
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 
 /// The bytes of the checkpoint, which decode as no block. Its header has the hash of the imported state.
 pub(super) const CHECKPOINT_BLOCK: &[u8] = b"qpost checkpoint 4";
@@ -36,28 +36,32 @@ pub enum ReplicatedState {
 #[derive(Serialize, Deserialize)]
 enum EncodedState {
     V3(Box<StoredState>),
-    Current(Arc<LedgerState>, Arc<Directory>),
+    V4(Arc<LedgerState>, Arc<Directory>),
+    V5(Arc<LedgerState>, Arc<Directory>),
 }
 
 impl From<ReplicatedState> for EncodedState {
     fn from(state: ReplicatedState) -> Self {
         match state {
             ReplicatedState::V3(state) => Self::V3(Box::new(state.into())),
-            ReplicatedState::Current(state) => Self::Current(state.clone(), state.directory.clone()),
+            ReplicatedState::Current(state) => match state.rules {
+                Rules::V4 => Self::V4(state.clone(), state.directory.clone()),
+                Rules::V5 => Self::V5(state.clone(), state.directory.clone()),
+            },
         }
     }
 }
 
 impl From<EncodedState> for ReplicatedState {
     fn from(state: EncodedState) -> Self {
-        match state {
-            EncodedState::V3(state) => V3State::from(*state).into(),
-            EncodedState::Current(state, directory) => {
-                let mut state = LedgerState { directory, ..Arc::unwrap_or_clone(state) };
-                state.rebuild_revocation_index();
-                state.into()
-            }
-        }
+        let (rules, state, directory) = match state {
+            EncodedState::V3(state) => return V3State::from(*state).into(),
+            EncodedState::V4(state, directory) => (Rules::V4, state, directory),
+            EncodedState::V5(state, directory) => (Rules::V5, state, directory),
+        };
+        let mut state = LedgerState { rules, directory, ..Arc::unwrap_or_clone(state) };
+        state.rebuild_revocation_index();
+        state.into()
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the ledger's rules, on states that are built without consensus.
 
+mod activation;
 mod added_mailboxes;
 mod chain;
 mod checkpoint;
@@ -39,7 +40,7 @@ use qpost_protocol::restart::RestartOrder;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use super::block::{Action, Block, RoundResult, Transaction};
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 use super::transition::InvalidBlock;
 
 const ROUND_MILLIS: u64 = 1000;
@@ -92,7 +93,10 @@ pub fn create_genesis_state(server_count: u16) -> LedgerState {
 }
 
 fn create_state_with_parameters(server_count: u16, parameters: Parameters) -> LedgerState {
-    LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters))
+    LedgerState {
+        rules: Rules::V5,
+        ..LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters))
+    }
 }
 
 fn create_genesis(server_count: u16, parameters: Parameters) -> Genesis {

@@ -282,7 +282,7 @@ fn signed_genesis_proves_decided_blocks_unless_the_verifier_knows_a_later_signer
         let (genesis, bound) = (sign_value(signer, genesis.clone()), ThresholdBound::default());
         LedgerView::verify_genesis_snapshot(&genesis, snapshot, chain_store, bound).map(|view| view.state.height)
     };
-    let mut replica = Replica::from_state(create_genesis_state(10).into());
+    let mut replica = Replica::from_state(LedgerState::from_genesis(get_network(), &genesis).into());
     replica.run_transactions(Vec::new());
     let (snapshot, empty_store) = (replica.view.encode_snapshot(), open_chain_store(None));
     assert!(replica.view.is_based_on_genesis());

@@ -1,0 +1,71 @@
+//! The passage to the rules of protocol version 5, and the rules that differ.
+
+use qpost_consensus::Application;
+use qpost_protocol::announcers::Announcers;
+use qpost_protocol::wire::Refusal;
+use qpost_runtime::Clock;
+
+use super::grants::{OPERATOR, assign_slot, create_assignment, create_delegation};
+use super::snapshots::Replica;
+use super::*;
+use crate::ledger::{LedgerApplication, LedgerView};
+
+#[test]
+fn first_proposed_block_activates_the_rules_and_snapshots_keep_them() {
+    let genesis = LedgerState::from_genesis(get_network(), &create_genesis(10, create_parameters(10)));
+    let mut replica = Replica::from_state(genesis.into());
+    for expected in [vec![Transaction::ActivateRules], Vec::new()] {
+        let (chain_store, view) = (replica.chain_store.clone(), replica.view.clone());
+        let block: Block =
+            decode(&LedgerApplication::new(Clock::from_system(), chain_store, view).build_block()).unwrap();
+        assert_eq!(block.transactions, expected);
+        replica.run_block(&Block { round: 0, ..block }, &create_set(0..10));
+    }
+    replica.certify_statements();
+    let mut state =
+        (*LedgerView::decode_own_snapshot(&replica.view.encode_snapshot(), get_network()).unwrap().state).clone();
+    assert_eq!((state.rules, state.compute_digest()), (Rules::V5, replica.view.state.compute_digest()));
+    assert!(state.try_transaction(Transaction::ActivateRules).is_err());
+    assert_ne!(LedgerState { rules: Rules::V4, ..state.clone() }.compute_digest(), state.compute_digest());
+}
+
+/// Applies an order for announcers in each of `round_count` rounds, and returns the versions of the epoch's terms.
+fn list_terms_after_orders(rules: Rules, round_count: u64) -> Vec<u64> {
+    let mut state = LedgerState { rules, ..create_genesis_state(10) };
+    for version in 0..round_count {
+        let announcers = sign_value(ORGANIZER, Announcers { version, clients: Vec::new() });
+        state.try_transaction(create_order(Order::SetAnnouncers(Box::new(announcers)))).unwrap();
+        state.run_rounds(1, &create_set(0..10));
+    }
+    state.run_rounds(3, &create_set(0..10));
+    state.epoch.announcers.iter().map(|term| term.announcers.value.version).collect()
+}
+
+#[test]
+fn announcers_term_stays_until_its_rows_have_expired() {
+    assert_eq!(list_terms_after_orders(Rules::V4, 20), Vec::from_iter(12..20));
+    assert_eq!(list_terms_after_orders(Rules::V5, 20), Vec::from_iter(0..20));
+    // Each term has one row, and the retention is 50 rounds.
+    let versions = list_terms_after_orders(Rules::V5, 120);
+    assert!((50..70).contains(&versions.len()) && versions.ends_with(&[119]), "{versions:?}");
+}
+
+#[test]
+fn member_changes_its_address_while_30_percent_are_absent() {
+    for (rules, expected) in [(Rules::V4, Err(Refusal::ReplacementDelayed.into())), (Rules::V5, Ok(()))] {
+        let mut state = LedgerState { rules, ..create_genesis_state(10) };
+        assign_slot(&mut state, 10, 200, 1).unwrap();
+        state.run_rounds(3, &create_set(3..11));
+        let Transaction::AssignSlot(slot, announcement) = create_assignment(10, 200, 2, state.round) else {
+            unreachable!()
+        };
+        let mut keys = slot.0.keys.value;
+        keys.endpoint.address = "moved:1".into();
+        let admission = ServerAdmission { keys: sign_value(OPERATOR, keys), ..slot.0 };
+        let delegation = create_delegation(&admission, 2);
+        assert_eq!(
+            state.try_transaction(Transaction::AssignSlot(Box::new((admission, delegation)), announcement)),
+            expected
+        );
+    }
+}
