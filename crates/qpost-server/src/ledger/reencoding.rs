@@ -17,7 +17,7 @@ const SWITCH_COMMITS: u32 = 2;
 /// The same, after which the other codes are deleted. No poll that started on the old code is in progress by then.
 const DELETION_COMMITS: u32 = 5;
 
-/// A member's statement that it holds every retained row before `first_target_row` in the target code.
+/// A member's statement that it holds every settled row, and every one before `first_target_row`, in the target code.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodingReport {
     pub server: ServerId,

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use qpost_admin::{ParameterChanges, format_client_name};
-use qpost_protocol::ClientId;
+use qpost_protocol::code::Code;
+use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Disk;
+use qpost_server::Observer;
 
-use crate::cluster::{Cluster, ClusterOptions, Server};
+use crate::cluster::{Cluster, ClusterOptions, ROUND, Server};
 use crate::restart::sign_restart;
 
 /// Waits until `servers` store only the code with `code_lanes`, and hold all of it.
@@ -118,4 +120,51 @@ fn raising_the_capacity_keeps_mailboxes_and_saved_submissions_and_admits_new_cli
     cluster.run_rounds(2);
     [(0, 5), (5, 1), (4, 2), (1, 4)].into_iter().for_each(|(from, to)| cluster.send_text(from, to));
     cluster.assert_all_read(6);
+}
+
+/// Drops all repair, and the new rows in the code of this field.
+struct CodeFilter(Option<Code>);
+
+impl Observer for CodeFilter {
+    fn intercept_payload(&self, _to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        let code = postcard::from_bytes::<(u64, Code)>(payload).ok().map(|(_, code)| code);
+        if step == "rows" && code == self.0 {
+            payload.clear();
+        }
+    }
+
+    fn intercept_frame(&self, _to: ServerId, step: &str, frame: bytes::Bytes) -> bytes::Bytes {
+        if step == "repair" { bytes::Bytes::new() } else { frame }
+    }
+}
+
+#[test]
+fn mail_survives_a_reencoding_in_which_the_new_code_misses_rows_and_repair_is_late() {
+    let mut cluster = Cluster::start_network(5, 10, ParameterChanges::default());
+    let set_filters = |cluster: &Cluster, create_filter: fn() -> Option<Box<dyn Observer>>| {
+        cluster.servers.iter().for_each(|server| *server.interceptor.lock() = create_filter());
+    };
+    cluster.stop_client(1);
+    (0..4).for_each(|_| _ = cluster.add_server());
+    let get_missing_count =
+        |server: &Server| Some(server.log.lock().status.as_ref()?.reencoding.as_ref()?.missing_row_count);
+    // A commit starts the re-encoding, and a text is saved for the next one.
+    cluster.wait_for_status(0, 5, |status| status.reencoding.is_some());
+    cluster.send_text(0, 1);
+    cluster
+        .simulation
+        .run_until(3 * ROUND, || cluster.servers.iter().all(|server| get_missing_count(server) == Some(0)))
+        .unwrap();
+    cluster.send_text(0, 1);
+    set_filters(&cluster, || Some(Box::new(CodeFilter(Some(Code::from_lanes(2))))));
+    cluster.run_rounds(4);
+    set_filters(&cluster, || Some(Box::new(CodeFilter(None))));
+    cluster.wait_for_status(0, 15, |status| (status.code_lanes, &status.reencoding) == (2, &None));
+    cluster.run_rounds(2);
+    assert_eq!(cluster.clients[0].1.lock().delivered_count, 2);
+    cluster.stop_client(0);
+    set_filters(&cluster, || None);
+    wait_for_code(&mut cluster, 0..14, 2, 10);
+    cluster.start_client(1);
+    cluster.assert_all_read(10);
 }

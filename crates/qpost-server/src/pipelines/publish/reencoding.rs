@@ -32,7 +32,7 @@ pub async fn settle_codes(publisher: &Publisher) -> Result<(), ServerError> {
     let view = publisher.context.get_view();
     let (state, codes) = (&view.state, &view.state.codes);
     report_rows(publisher, state);
-    let reencoded_rows = state.rows.start..codes.first_target_row;
+    let reencoded_rows = state.rows.start..codes.first_target_row.max(state.get_settled_rows().end);
     if state.needs_encoding_report(publisher.context.id)
         && publisher.dropbox.count_missing_rows(Code::from_lanes(codes.target_lanes), reencoded_rows) == 0
     {

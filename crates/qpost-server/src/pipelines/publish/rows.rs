@@ -280,21 +280,24 @@ async fn receive_rows(
     Ok(())
 }
 
-/// Stores the rows of each commit, in the polled code first.
+/// Stores the rows of each commit. They count as received once the polled code and the target code have them, so the next
+/// commit proves that a quorum holds them in the code that will replace the other.
 pub async fn run_row_receiver(publisher: &Publisher) -> Result<Infallible, ServerError> {
     let mut previous_stage = None;
     loop {
         let view = publisher.context.get_view();
-        let (state, polled_code) = (&view.state, Code::from_lanes(view.state.codes.polled_lanes));
+        let state = &view.state;
+        let mut required_codes = Vec::from([state.codes.polled_lanes, state.codes.target_lanes].map(Code::from_lanes));
+        required_codes.dedup();
         let is_commit_new = previous_stage.replace(state.stage) >= state.committed.as_ref().map(|commit| commit.stage)
             && publisher.context.ledger.is_caught_up();
         let receive_codes = async {
-            for code in [polled_code]
-                .into_iter()
-                .chain(state.codes.list_stored_codes().into_iter().filter(|&code| code != polled_code))
-            {
+            for &code in &required_codes {
                 receive_rows(publisher, state, code, is_commit_new).await?;
-                publisher.received_row_count.send_replace(state.rows.end);
+            }
+            publisher.received_row_count.send_replace(state.rows.end);
+            for code in state.codes.list_stored_codes().into_iter().filter(|code| !required_codes.contains(code)) {
+                receive_rows(publisher, state, code, is_commit_new).await?;
             }
             std::future::pending().await
         };

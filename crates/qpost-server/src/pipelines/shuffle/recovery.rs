@@ -55,7 +55,8 @@ impl Recovery {
         let is_recovered =
             |degree| holders.len() < get_dealer_quorum(state.threshold, degree) && tag_holders.len() > degree;
         let row_holder_count = reports.values().filter(|report| report.has_rows).count();
-        let has_rows = is_recovered(bodies.degree) && row_holder_count < state.codes.polled_lanes + state.threshold;
+        let code_lanes = state.codes.polled_lanes.max(state.codes.target_lanes);
+        let has_rows = is_recovered(bodies.degree) && row_holder_count < code_lanes + state.threshold;
         let has_mailboxes = is_recovered(committed.mailbox_layout.degree);
         (has_mailboxes || has_rows).then_some(Self { holders: tag_holders, has_mailboxes, has_rows })
     }
