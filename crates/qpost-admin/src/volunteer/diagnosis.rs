@@ -11,6 +11,7 @@ use super::findings::{
     Finding, STALE_ROUNDS, create_stopped_finding, find_disk_finding, find_poll_problem, find_reachability,
     find_traffic_finding, list_joining_findings, list_status_findings,
 };
+use super::status_file::read_running_limit;
 use super::traffic_log::TrafficLog;
 use super::{ServerConfig, StatusFile, TrafficBudget, TrafficMode, open_server_directory};
 use crate::error::AdminError;
@@ -48,7 +49,7 @@ pub struct ServerDiagnosis {
     pub monthly_bytes: ByteCounts,
     /// The traffic of 30 days at the mean rate of the running process.
     pub projected_monthly_bytes: Option<ByteCounts>,
-    /// The use of the monthly traffic limit, if the configuration has one.
+    /// The use of the monthly traffic limit of the running process, or else of the configuration.
     pub traffic_budget: Option<TrafficBudget>,
     /// The latest status of the running process.
     pub status: Option<ServerStatus>,
@@ -62,7 +63,13 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
     let (endpoint, unix_millis) = (&admission.keys.value.endpoint, environment.clock.get_unix_millis());
     let is_running = is_directory_locked(directory);
     let (config, traffic_log) = (ServerConfig::read_config(directory), TrafficLog::read_file(&*environment.disk));
-    let traffic_limit = config.as_ref().ok().and_then(ServerConfig::get_traffic_limit);
+    let configured_limit = config.as_ref().ok().and_then(ServerConfig::get_traffic_limit);
+    let traffic_limit = if is_running { read_running_limit(directory) } else { configured_limit };
+    let limit_finding = (config.is_ok() && traffic_limit != configured_limit).then(|| Finding {
+        is_blocking: false,
+        condition: "the running server does not use the monthly traffic limit of server.toml".to_owned(),
+        action: "restart the server".to_owned(),
+    });
     let traffic_budget = traffic_limit.map(|limit| limit.compute_budget(&traffic_log, unix_millis));
     let is_paused = traffic_budget.is_some_and(|budget| budget.mode == TrafficMode::Paused);
     let file = StatusFile::read_file(directory).filter(|_| is_running && !is_paused);
@@ -80,7 +87,9 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         }
         None => vec![create_stopped_finding()],
     };
-    findings.extend(traffic_budget.as_ref().and_then(find_traffic_finding).or(config_finding));
+    findings.extend(
+        [traffic_budget.as_ref().and_then(find_traffic_finding), config_finding, limit_finding].into_iter().flatten(),
+    );
     // A server that starts without one of its volumes has no status yet.
     let links = walkdir::WalkDir::new(directory).min_depth(1).max_depth(1).into_iter().flatten();
     let dangling_links = links.filter(|entry| file.is_none() && entry.path_is_symlink() && !entry.path().exists());

@@ -111,7 +111,7 @@ pub async fn run_server_directory(
             TcpListener::bind(address).await.with_operation(format!("listen on metrics_address {address}"))?;
         tokio::spawn(metrics::serve_metrics(listener, receiver.clone()));
     }
-    StatusFile::remove_file(directory)?;
+    StatusFile::reset_files(directory, traffic_limit)?;
     tokio::spawn(status_file::write_updates(
         directory.to_owned(),
         environment.clock.get_unix_millis(),

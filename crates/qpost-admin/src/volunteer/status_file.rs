@@ -7,9 +7,12 @@ use qpost_server::ServerStatus;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::TrafficLimit;
 use crate::error::{AdminError, IoContext};
 
 const STATUS_FILE: &str = "status.json";
+/// The [`TrafficLimit`] with which the latest process has started, if it has one. A paused server writes no status.
+const LIMIT_FILE: &str = "traffic-limit.json";
 const FORMAT_VERSION: u8 = 1;
 
 /// The latest status of the latest process of a server.
@@ -31,14 +34,26 @@ impl StatusFile {
         (file.version == FORMAT_VERSION).then_some(file)
     }
 
-    /// Removes the status of an earlier process.
-    pub(super) fn remove_file(directory: &Path) -> Result<(), AdminError> {
-        let path = directory.join(STATUS_FILE);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.with_path("remove", &path),
+    /// Removes the status of an earlier process, and records the `limit` of this one.
+    pub(super) fn reset_files(directory: &Path, limit: Option<TrafficLimit>) -> Result<(), AdminError> {
+        for path in [STATUS_FILE, LIMIT_FILE].map(|name| directory.join(name)) {
+            match fs::remove_file(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result.with_path("remove", &path)?,
+            }
         }
+        // A server also starts on a full disk.
+        if let Some(Err(error)) = limit.map(|limit| replace_json_file(&directory.join(LIMIT_FILE), &limit)) {
+            tracing::warn!(%error, "cannot write {LIMIT_FILE}");
+        }
+        Ok(())
     }
+}
+
+/// Returns the limit of the running process.
+pub(super) fn read_running_limit(directory: &Path) -> Option<TrafficLimit> {
+    let limit: TrafficLimit = serde_json::from_slice(&fs::read(directory.join(LIMIT_FILE)).ok()?).ok()?;
+    (1..=31).contains(&limit.reset_day).then_some(limit)
 }
 
 /// Replaces the file atomically. It is not fsynced, to leave the disk to the server.

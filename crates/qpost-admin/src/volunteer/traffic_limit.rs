@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use jiff::ToSpan;
 use jiff::civil::{Date, date};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::traffic_log::{DAY_MILLIS, TrafficLog};
 
@@ -17,7 +17,7 @@ const UNIX_EPOCH: Date = date(1970, 1, 1);
 const MAX_DAY: u64 = 2_900_000;
 
 /// The most traffic that a volunteer donates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficLimit {
     /// The bytes per month, in both directions together.
     pub limit_bytes: u64,

@@ -210,4 +210,8 @@ fn server_status_names_an_invalid_setting_and_a_reached_traffic_limit() {
         fs::write(root.join("server/server.toml"), format!("monthly_traffic_limit_gb = {value}")).unwrap();
         assert!(run_qpost(root, "server status --dir server").contains(expected));
     }
+    // A process that has started without the limit holds this lock.
+    let _lock = qpost_admin::lock_directory(&root.join("server")).unwrap();
+    let status = run_qpost(root, "server status --dir server");
+    assert!(status.contains("does not use the monthly traffic limit") && !status.contains("has reached"), "{status}");
 }
