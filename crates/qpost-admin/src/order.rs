@@ -107,7 +107,7 @@ pub fn describe_order(order: &Order) -> String {
         Order::RevokeOperatorKey(_) => "the revocation of an operator grant".into(),
         Order::RevokeInvitation(_) => "the revocation of a replaced invitation".into(),
         Order::RegisterOnlineKey(..) => "the registration of the revocation key".into(),
-        Order::SetRendezvous(_) => "the rendezvous names".into(),
+        Order::SetRendezvous(rendezvous) => format!("the rendezvous names {:?}", rendezvous.value.names),
         Order::AddMailbox(mailbox) => format!("mailbox {} of {:?}", mailbox.get_id(), mailbox.grant.value.name),
         Order::SetAnnouncers(announcers) => {
             let names = Vec::from_iter(announcers.value.clients.iter().map(|client| &client.name));

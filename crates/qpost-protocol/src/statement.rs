@@ -102,25 +102,28 @@ impl Order {
         hash_value("order identifier", self)
     }
 
-    /// Returns whether only the organizer can sign the order, and it changes only which parties and keys are accepted, where
-    /// they find the network, or who announces.
+    /// Returns whether only the organizer can sign the order, and it changes only which parties, mailboxes and keys are
+    /// accepted, where they find the network, or who announces.
     pub fn is_access_order(&self) -> bool {
-        matches!(
-            self,
+        match self {
             Self::RevokeServer(_)
-                | Self::RevokeClient(_)
-                | Self::RevokeServerGrant(_)
-                | Self::RevokeClientGrant(_, None)
-                | Self::RevokeOnlineKey(_)
-                | Self::RevokeOnlineKeysBefore(_)
-                | Self::RegisterOnlineKey(..)
-                | Self::RevokeOperatorKey(_)
-                | Self::RevokeInvitation(_)
-                | Self::SuspendClient(..)
-                | Self::ReinstateClient(..)
-                | Self::RegisterOperatorKey(_)
-                | Self::SetRendezvous(_)
-                | Self::SetAnnouncers(_)
-        )
+            | Self::RevokeClient(_)
+            | Self::RevokeServerGrant(_)
+            | Self::RevokeClientGrant(_, None)
+            | Self::RevokeOnlineKey(_)
+            | Self::RevokeOnlineKeysBefore(_)
+            | Self::RegisterOnlineKey(..)
+            | Self::RevokeOperatorKey(_)
+            | Self::RevokeInvitation(_)
+            | Self::SuspendClient(..)
+            | Self::ReinstateClient(..)
+            | Self::RegisterOperatorKey(_)
+            | Self::SetRendezvous(_)
+            | Self::AddMailbox(_)
+            | Self::SetAnnouncers(_) => true,
+            // These two are statements with rules of their own.
+            Self::RevokeClientGrant(_, Some(_)) | Self::SetParameters(_) => false,
+            Self::V2Restart(retired) | Self::V3Restart(retired) => match *retired {},
+        }
     }
 }

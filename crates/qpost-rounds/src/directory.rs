@@ -211,6 +211,11 @@ impl Directory {
         entry.map_or(Ok(false), |entry| Ok(self.read_admission(entry)?.grant.value.name == contact.name))
     }
 
+    /// Returns the index of the admission of `id`.
+    pub fn find_index(&self, id: ClientId) -> Option<usize> {
+        self.index.entries.iter().position(|entry| entry.id == id)
+    }
+
     /// Returns the identifier of each admission.
     pub fn list_ids(&self) -> ClientSet {
         self.index.list_ids()

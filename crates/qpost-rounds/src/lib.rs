@@ -63,7 +63,7 @@ pub use request_file::{REQUEST_FILE, RequestFile};
 pub use request_state::{MailboxState, RequestState};
 pub use request_state_v1::V1RequestState;
 pub use reserve::{SpaceReserve, enable_reserve};
-pub use restarted_directory::{DirectoryProgress, count_ledger_admissions};
+pub use restarted_directory::{DirectoryProgress, count_ledger_admissions, is_mailbox_confirmed};
 pub use session::RoundTasks;
 pub use status::{NetworkStatus, ProblemSource, RunningGuard, StatusReporter};
 pub use usage::UsageMeter;

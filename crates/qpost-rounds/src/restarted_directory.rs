@@ -59,6 +59,18 @@ pub fn count_ledger_admissions(files: &PublicFiles, directory: &Directory) -> Re
     Ok(directory.get_length().min(confirmed_count))
 }
 
+/// Returns whether the ledger of `lineage` is known to have `mailbox`, which the directory lists. The owner of a discarded
+/// further mailbox may never have learned of it, and then reads nothing that is addressed to it.
+pub fn is_mailbox_confirmed(files: &PublicFiles, lineage: u64, mailbox: ClientId) -> Result<bool> {
+    if lineage == 0 {
+        return Ok(true);
+    }
+    // The directory is stored before its progress, so it is read after it.
+    let progress = DirectoryProgress::read_file(files)?.filter(|progress| progress.generation == lineage);
+    let index = files.open_directory()?.find_index(mailbox);
+    Ok(progress.zip(index).is_some_and(|(progress, index)| index < progress.confirmed_count))
+}
+
 fn compute_revoked_digest(revoked: &ClientSet) -> Digest {
     hash_value("revoked clients", &Vec::from_iter(revoked.iter()))
 }

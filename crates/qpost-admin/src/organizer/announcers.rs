@@ -15,12 +15,11 @@ impl Organizer {
         self.registry.get_parameters()?;
         let mut clients = Vec::new();
         for name in names {
-            let index = self.registry.find_mailboxes(self.registry.find_clients(name)?[0])[0];
-            let invitee = &self.registry.clients[index];
-            if invitee.is_revoked() {
+            let id = self.registry.find_client(name)?;
+            if self.registry.find_mailboxes(id).into_iter().any(|index| self.registry.clients[index].is_revoked()) {
                 return Err(AdminError::InvalidInput(format!("the client {name:?} is revoked, and cannot announce")));
             }
-            clients.extend(DenseId::from_index(index).map(|id| Target { id, name: invitee.name.clone() }));
+            clients.push(Target { id, name: self.registry.clients[id.to_index()].name.clone() });
         }
         clients.sort_unstable();
         clients.dedup();
@@ -30,10 +29,13 @@ impl Organizer {
                 clients.len()
             )));
         }
-        let imported = self.registry.membership.get_epoch().and_then(|epoch| epoch.announcers.last());
-        let min_version = imported.map_or(0, |term| term.announcers.value.version.saturating_add(1));
-        let version = self.environment.clock.get_unix_millis().max(min_version);
-        let announcers = self.signing_key.sign_value(self.get_network(), Announcers { version, clients });
-        Ok(self.sign_orders(vec![Order::SetAnnouncers(Box::new(announcers))]))
+        let min_version = self.registry.announcers.as_ref().map_or(0, |latest| latest.version.saturating_add(1));
+        let announcers = Announcers { version: self.environment.clock.get_unix_millis().max(min_version), clients };
+        self.update_registry(|registry| Ok(registry.announcers.replace(announcers.clone())))?;
+        Ok(self.sign_orders(vec![self.create_announcers_order(announcers)]))
+    }
+
+    pub(super) fn create_announcers_order(&self, announcers: Announcers) -> Order {
+        Order::SetAnnouncers(Box::new(self.signing_key.sign_value(self.get_network(), announcers)))
     }
 }

@@ -20,7 +20,13 @@ impl Organizer {
         if !owner.is_authentic(network) || find_claimed_owner(owner).is_some() {
             return Err(refuse("the request is not signed for this network"));
         }
-        let indices = self.update_registry(|registry| {
+        let signing_key = self.signing_key.clone();
+        let keys = signing_key.sign_value(network, derive_mailbox_keys(owner));
+        let create_mailbox = |index: usize| {
+            let grant = Grant { id: ClientId(index as u32), invitation_key: network, ..grant.clone() };
+            ClientAdmission { grant: signing_key.sign_value(network, grant), keys: keys.clone() }
+        };
+        let mailboxes = self.update_registry(|registry| {
             registry.get_parameters()?;
             let is_same_grant = |client: &&mut Invitee| {
                 (&client.name, client.expiry_unix_millis) == (&grant.name, grant.expiry_unix_millis)
@@ -40,17 +46,13 @@ impl Organizer {
             let mailbox = Invitee { has_joined: true, ..Invitee::new(grant.name.clone(), grant.expiry_unix_millis) };
             registry.append_mailboxes(mailbox, new_count);
             registry.check_capacity(old_count, registry.clients.len() - old_count)?;
-            match registry.find_mailboxes(grant.id) {
-                indices if indices.len() > 1 => Ok(indices),
-                _ => Err(refuse("it has 1, so --mailboxes must be at least 2")),
+            let mailboxes = Vec::from_iter(registry.find_mailboxes(grant.id).into_iter().skip(1).map(create_mailbox));
+            if mailboxes.is_empty() {
+                return Err(refuse("it has 1, so --mailboxes must be at least 2"));
             }
+            registry.added_mailboxes.extend(mailboxes.iter().map(|mailbox| (mailbox.get_id(), mailbox.clone())));
+            Ok(mailboxes)
         })?;
-        let keys = self.signing_key.sign_value(network, derive_mailbox_keys(owner));
-        let create_order = |index: usize| {
-            let grant = Grant { id: ClientId(index as u32), invitation_key: network, ..grant.clone() };
-            let grant = self.signing_key.sign_value(network, grant);
-            Order::AddMailbox(Box::new(ClientAdmission { grant, keys: keys.clone() }))
-        };
-        Ok(self.sign_orders(indices.into_iter().skip(1).map(create_order).collect()))
+        Ok(self.sign_orders(mailboxes.into_iter().map(|mailbox| Order::AddMailbox(Box::new(mailbox))).collect()))
     }
 }

@@ -59,6 +59,7 @@ impl Organizer {
             if let Some(rendezvous) = epoch.rendezvous.filter(|rendezvous| rendezvous.value > registry.rendezvous) {
                 registry.rendezvous = rendezvous.value;
             }
+            registry.import_announcers();
             // The ledger refuses every order with a later start than its own.
             if let Some(signed) = &mut registry.parameters {
                 signed.start_unix_millis = signed.start_unix_millis.min(epoch.parameters.value.start_unix_millis);
@@ -149,7 +150,7 @@ fn import_online_revocations(clients: &mut [Invitee], admissions: &AdmissionList
     }
 }
 
-fn import_admissions(
+pub(super) fn import_admissions(
     registry: &mut Registry,
     network: NetworkId,
     seed: &Secret,
@@ -176,6 +177,15 @@ fn import_admissions(
     }
     for grant in &admissions.clients {
         void_names.extend(import_grant(&mut registry.clients, network, grant)?);
+        // The client may have used an invitation that `reissue` has replaced, or that another copy of the directory has signed.
+        let Grant { id, expiry_unix_millis, .. } = grant.value;
+        if registry.clients[id.to_index()].expiry_unix_millis != expiry_unix_millis {
+            for index in registry.find_mailboxes(id) {
+                if index == id.to_index() || !registry.clients[index].has_joined {
+                    registry.clients[index].expiry_unix_millis = expiry_unix_millis;
+                }
+            }
+        }
     }
     registry.max_slot_counts = registry.list_max_slot_counts();
     confirm_revocations(&mut registry.servers, &admissions.revoked.servers);

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU8;
 
-use qpost_protocol::admission::{Endpoint, Order};
+use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
+use qpost_protocol::announcers::Announcers;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::VerifyingKey;
@@ -132,6 +133,12 @@ pub struct Registry {
     /// The serial of the latest order for parameters that was signed or imported, without restarts. It follows `rendezvous`.
     #[serde(skip)]
     pub order_serial: u32,
+    /// The latest announcers that were signed or imported. They follow `order_serial`.
+    #[serde(skip)]
+    pub announcers: Option<Announcers>,
+    /// The mailboxes of the signed orders for more. They follow `announcers`.
+    #[serde(skip)]
+    pub added_mailboxes: BTreeMap<ClientId, ClientAdmission>,
 }
 
 impl Registry {
@@ -160,6 +167,20 @@ impl Registry {
     /// Returns the clients named `name` that are not revoked, or else the latest one.
     pub fn find_clients(&self, name: &str) -> Result<Vec<ClientId>, AdminError> {
         find_by_name(&self.clients, name, "client")
+    }
+
+    /// Returns the first mailbox of the client that contacts know as `name`. An old copy of the directory can have invited that
+    /// name twice, and it then belongs to the highest identifier that has joined.
+    pub fn find_client(&self, name: &str) -> Result<ClientId, AdminError> {
+        let ids = self.find_clients(name)?;
+        let id = ids.iter().max_by_key(|id| (self.clients[id.to_index()].has_joined, **id)).unwrap_or(&ids[0]);
+        Ok(ClientId(self.find_mailboxes(*id)[0] as u32))
+    }
+
+    /// Adopts the announcers of the imported epoch if they are later than the known ones.
+    pub(super) fn import_announcers(&mut self) {
+        let imported = self.membership.get_epoch().and_then(|epoch| epoch.announcers.last());
+        self.announcers = self.announcers.take().max(imported.map(|term| term.announcers.value.clone()));
     }
 
     /// Returns the servers of `operator` that are not revoked, or else the latest one.
@@ -346,7 +367,8 @@ impl Registry {
             if !active_keys.insert(compute_name_key(&name)) {
                 return Err(AdminError::InvalidInput(format!(
                     "a client named {name:?} is already invited; `qpost network reissue` replaces an unused invitation, and a \
-                     new device needs `qpost network revoke` first, or `import-members` after `revoke-online`"
+                     new device needs `qpost network revoke` first, or after `revoke-online` the import of a members file that it or a \
+                     later `qpost network status` has written"
                 )));
             }
             ids.push(self.append_mailboxes(Invitee::new(name, expiry_unix_millis), mailbox_count.get().into()));

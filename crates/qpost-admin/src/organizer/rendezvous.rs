@@ -49,12 +49,17 @@ impl Organizer {
             )));
         }
         let version = self.environment.clock.get_unix_millis().max(self.registry.rendezvous.version.saturating_add(1));
-        let rendezvous = self.signing_key.sign_value(self.get_network(), Rendezvous { version, names });
         self.update_registry(|registry| {
-            registry.rendezvous = rendezvous.value.clone();
+            registry.rendezvous = Rendezvous { version, names };
             Ok(())
         })?;
-        Ok(self.sign_orders(vec![Order::SetRendezvous(Box::new(rendezvous))]))
+        Ok(self.sign_orders(vec![self.create_rendezvous_order()]))
+    }
+
+    pub(super) fn create_rendezvous_order(&self) -> Order {
+        Order::SetRendezvous(Box::new(
+            self.signing_key.sign_value(self.get_network(), self.registry.rendezvous.clone()),
+        ))
     }
 
     /// Returns the bootstrap list of a token with `endpoints`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qpost_protocol::ServerSet;
-use qpost_protocol::admission::{Endpoint, Order};
+use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
 use qpost_protocol::chain::STATEMENT_MARGIN_ROUNDS;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{IdentitySeed, Secret, Signed};
@@ -234,7 +234,7 @@ impl Organizer {
             has_abandoned_commits: !survey.abandoned_lineages.is_empty() || self.find_later_epoch(ledger).is_some(),
             first_row: plan.discarded_rows.end,
             voided_rows: plan.voided_rows.clone(),
-            revocations: self.sign_all_revocations(online_orders),
+            revocations: self.sign_repeated_orders(online_orders),
             invitation_extension,
         };
         let activation_seed = IdentitySeed(Secret::generate(&mut rng));
@@ -262,13 +262,29 @@ impl Organizer {
         Ok((OrderFile { network, orders: Vec::new(), confirmers: Confirmers::Founders(Box::new(file)) }, plan))
     }
 
-    /// The orders of an online key precede the revocation of that key.
-    fn sign_all_revocations(&self, online_orders: Vec<Signed<Order>>) -> Vec<Signed<Order>> {
+    /// Returns the orders for the announcers, the rendezvous names and the added mailboxes that this directory knows.
+    pub fn list_setting_orders(&self) -> Vec<Order> {
+        let registry = &self.registry;
+        let is_current = |mailbox: &&ClientAdmission| {
+            let invitee = registry.clients.get(mailbox.get_id().0 as usize);
+            invitee.is_some_and(|invitee| invitee.name == mailbox.grant.value.name && !invitee.is_revoked_permanently())
+        };
+        let mailboxes = registry.added_mailboxes.values().filter(is_current).cloned().map(Box::new);
+        (registry.announcers.clone().map(|announcers| self.create_announcers_order(announcers)).into_iter())
+            .chain((registry.rendezvous != Default::default()).then(|| self.create_rendezvous_order()))
+            .chain(mailboxes.map(Order::AddMailbox))
+            .collect()
+    }
+
+    /// Signs every order that discarded blocks may have had, except those for parameters. The orders of an online key precede
+    /// the revocation of that key.
+    fn sign_repeated_orders(&self, online_orders: Vec<Signed<Order>>) -> Vec<Signed<Order>> {
         let registry = &self.registry;
         let orders = [
             self.list_discardable_orders(),
             registry.list_unconfirmed_revocations(),
             registry.list_revocations(Revocation::Confirmed),
+            self.list_setting_orders(),
         ];
         let orders = orders.into_iter().flatten().map(|order| self.signing_key.sign_value(self.get_network(), order));
         online_orders.into_iter().chain(orders).collect()

@@ -119,6 +119,12 @@ impl Organizer {
         Ok(self.sign_orders(orders))
     }
 
+    /// Signs the revocations that are not confirmed, including those of replaced invitations, if there are any.
+    pub fn sign_unconfirmed_revocations(&self) -> Option<OrderFile> {
+        let orders = self.registry.list_unconfirmed_revocations();
+        (!orders.is_empty()).then(|| self.sign_orders(orders))
+    }
+
     /// Signs the reinstatement of suspended `clients`, and every earlier revocation that is not confirmed.
     pub fn reinstate_clients(&mut self, clients: &[ClientId]) -> Result<OrderFile, AdminError> {
         let orders = self.update_registry(|registry| {

@@ -22,7 +22,9 @@ pub(super) const GENESIS_FILE: &str = "genesis.bin";
 /// The version of all three files in 0.1.0.
 const RELEASED_VERSION: u8 = 2;
 const KEY_VERSION: u8 = 3;
-const REGISTRY_VERSION: u8 = 5;
+const REGISTRY_VERSION: u8 = 6;
+/// The version of the registry in 0.4.0, which lacks the announcers and the added mailboxes.
+const V4_REGISTRY_VERSION: u8 = 5;
 /// The version of the registry in 0.3.0, which lacks [`Revocation::Online`] and the rendezvous names.
 const V3_REGISTRY_VERSION: u8 = 4;
 /// The version of the registry in 0.2.0.
@@ -153,7 +155,13 @@ pub(super) fn read_key(
 }
 
 pub(super) fn write_registry(environment: &Environment, registry: &Registry) -> Result<(), AdminError> {
-    write_record(environment, REGISTRY_FILE, REGISTRY_VERSION, &(registry, &registry.rendezvous, registry.order_serial))
+    let Registry { rendezvous, order_serial, announcers, added_mailboxes, .. } = registry;
+    write_record(
+        environment,
+        REGISTRY_FILE,
+        REGISTRY_VERSION,
+        &(registry, rendezvous, order_serial, announcers, added_mailboxes),
+    )
 }
 
 pub(super) fn read_registry(environment: &Environment) -> Result<Registry, AdminError> {
@@ -169,13 +177,20 @@ pub(super) fn read_registry(environment: &Environment) -> Result<Registry, Admin
         let order_serial = registry.parameters.as_ref().map_or(0, |parameters| parameters.serial);
         return Ok(Registry { order_serial, ..registry });
     }
+    if let Some(record) = read_file(environment, REGISTRY_FILE)?
+        && let Ok((registry, rendezvous, order_serial)) = decode_record(V4_REGISTRY_VERSION, &record)
+    {
+        let mut registry = Registry { rendezvous, order_serial, ..registry };
+        registry.import_announcers();
+        return Ok(registry);
+    }
     let migrate_record = |released| {
         let registry @ Registry { order_serial, .. } = migrate_registry(released);
-        (registry, Default::default(), order_serial)
+        (registry, Default::default(), order_serial, None, Default::default())
     };
-    let (registry, rendezvous, order_serial) =
+    let (registry, rendezvous, order_serial, announcers, added_mailboxes) =
         read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_record)?;
-    Ok(Registry { rendezvous, order_serial, ..registry })
+    Ok(Registry { rendezvous, order_serial, announcers, added_mailboxes, ..registry })
 }
 
 pub(super) fn write_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), AdminError> {

@@ -1,5 +1,6 @@
-use qpost_protocol::admission::ServerKeys;
+use qpost_protocol::admission::{ClientKeys, ServerKeys};
 use qpost_protocol::keys::ExchangeKey;
+use qpost_protocol::query::AdmissionList;
 use qpost_protocol::revocation::OnlineRevocation;
 use qpost_simulation::{append_checksum, fuzz_parser, remove_checksum};
 
@@ -552,4 +553,38 @@ fn import_names_an_operator_whose_lower_slot_count_it_does_not_apply() {
         let sheet = Sheet::parse_text("file", &format!("operator,servers\nf,{count}"), "operator").unwrap();
         assert_eq!(organizer.import_operators(&sheet).unwrap().unreduced_names, expected_names);
     }
+}
+
+/// Returns the admission of the client that uses `invitation`, after importing its grant.
+fn import_client(organizer: &mut Organizer, invitation: &Invitation<ClientId>) -> ClientAdmission {
+    let admissions = AdmissionList { clients: vec![invitation.grant.clone()], ..Default::default() };
+    let (network, seed) = (organizer.get_network(), organizer.seed.clone());
+    organizer
+        .update_registry(|registry| monitoring::import_admissions(registry, network, &seed, &admissions, 0))
+        .unwrap();
+    let key = ExchangeKey([1; 32]);
+    invitation.admit_keys(ClientKeys { transport_key: key, link_key: key, message_key: key.0 })
+}
+
+#[test]
+fn client_that_has_joined_with_a_replaced_invitation_gets_mailboxes() {
+    let mut organizer = create_founded_organizer();
+    let invitation =
+        organizer.issue_client_invitations(&[("ana".into(), 2.try_into().unwrap())], LIFETIME).unwrap().remove(0);
+    organizer.reissue_client(ClientId(0), 2 * LIFETIME).unwrap();
+    let owner = import_client(&mut organizer, &invitation);
+    assert_eq!(organizer.add_mailboxes(&owner, 3.try_into().unwrap()).unwrap().orders.len(), 2);
+}
+
+#[test]
+fn announcer_is_the_client_that_has_joined_under_the_name() {
+    let mut organizer = create_founded_organizer();
+    let old_registry = organizer.get_registry().clone();
+    let invitation = organizer.invite_clients(&split_names("bob ana"), LIFETIME).unwrap().remove(1);
+    organizer.restore_registry(old_registry).unwrap();
+    organizer.invite_clients(&split_names("ana"), 2 * LIFETIME).unwrap();
+    import_client(&mut organizer, &invitation);
+    let order = organizer.set_announcers(&split_names("ana")).unwrap().orders.remove(0);
+    let Order::SetAnnouncers(announcers) = order.value else { unreachable!() };
+    assert_eq!(announcers.value.clients[0].id, ClientId(1));
 }

@@ -7,9 +7,9 @@ use qpost_messaging::SubmittedPayload;
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::groups::{WritePermit, seal_cell};
-use qpost_protocol::contact::Contact;
+use qpost_protocol::contact::{Contact, get_ledger_id};
 use qpost_protocol::{ClientId, SubmissionId};
-use qpost_rounds::{Cell, Directory, View};
+use qpost_rounds::{Cell, Directory, PublicFiles, View, is_mailbox_confirmed};
 use qpost_runtime::Entropy;
 
 use super::cell_requests::Mail;
@@ -25,6 +25,7 @@ pub struct MailChoice<'a> {
     pub entropy: &'a Entropy,
     pub reader: &'a Reader,
     pub view: &'a View,
+    pub files: &'a PublicFiles,
     pub directory: &'a Directory,
     pub id: SubmissionId,
 }
@@ -88,7 +89,11 @@ impl MailChoice<'_> {
 
     fn seal_frame(&self, recipient: &Contact, frame: &Frame) -> Result<Mail> {
         let mut rng = self.entropy.create_rng();
-        let mailbox = self.directory.choose_mailbox(recipient.id, &mut rng)?;
+        let (first_mailbox, mut mailbox) =
+            (get_ledger_id(recipient.id), self.directory.choose_mailbox(recipient.id, &mut rng)?);
+        if mailbox != first_mailbox && !is_mailbox_confirmed(self.files, self.view.epoch.ancestry.lineage, mailbox)? {
+            mailbox = first_mailbox;
+        }
         let body = self.secret.seal_body(recipient, mailbox, self.id, frame, &mut rng);
         Ok(Mail { recipient: recipient.id, cell: Cell { body, mailbox: Some(mailbox) } })
     }

@@ -331,7 +331,16 @@ impl Worker {
             && self.mailboxes.values().any(|mailbox| mailbox.was_saved == Some(true));
         let may_send_mail = is_directory_complete && !is_bypassed;
         let Self { identity, secret, entropy, reader, .. } = &*self;
-        let choice = MailChoice { identity, secret, entropy, reader, view, directory: &directory, id };
+        let choice = MailChoice {
+            identity,
+            secret,
+            entropy,
+            reader,
+            view,
+            files: &self.rounds.files,
+            directory: &directory,
+            id,
+        };
         #[cfg(feature = "lab")]
         if self.rounds.has_weakness(crate::lab::Weakness::AnnouncementAfterMail)
             && may_send_mail

@@ -12,7 +12,7 @@ use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::client_revocations::RevocationSource;
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 use super::transactions::require_condition;
 
 /// Refuses a target whose identifier the ledger has admitted under another name.
@@ -50,7 +50,7 @@ pub struct Revocations {
     pub reversible: Arc<BTreeMap<Target<ClientId>, BTreeSet<RevocationSource>>>,
     /// The time in the latest [`Order::ReinstateClient`] of each target.
     pub reinstatements: Arc<BTreeMap<Target<ClientId>, u64>>,
-    /// The applied revocations and registrations that `client_orders` may lack.
+    /// The applied [access orders](Order::is_access_order) that `client_orders` may lack.
     pub repeatable_orders: Arc<Vec<Signed<Order>>>,
 }
 
@@ -131,6 +131,7 @@ impl LedgerState {
             | Order::SuspendClient(Target { id, .. }, _) => {
                 self.directory.find_client(id).is_none() || self.revocations.clients.contains(id)
             }
+            Order::AddMailbox(_) => self.rules >= Rules::V5,
             _ => order.value.is_access_order(),
         };
         // Only this kind is applied repeatedly. A search for each of a restart's revocations would take quadratic time.

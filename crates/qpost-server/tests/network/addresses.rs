@@ -6,6 +6,7 @@ use qpost_runtime::Disk;
 use qpost_server::IDENTITY_FILE;
 
 use crate::cluster::{Cluster, ROUND};
+use crate::restart::sign_restart;
 
 const SERVER: usize = 10;
 
@@ -103,4 +104,23 @@ fn leftover_copy_ignores_foreign_connections_while_the_moved_server_is_down() {
             std::io::Result::Ok(())
         });
     });
+}
+
+#[test]
+fn survivor_that_has_moved_during_a_stall_is_a_founder_of_the_restart() {
+    let mut cluster = Cluster::start_network(3, 10, ParameterChanges::default());
+    let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let slot = grant.select_slot(None).unwrap();
+    cluster.add_slot_server(&slot);
+    cluster.wait_until_serving(SERVER, 5);
+    cluster.crash_servers(0..6);
+    cluster.run_rounds(2);
+    change_address(&cluster, &slot, "server10:7500");
+    cluster.restart_server(SERVER);
+    cluster.run_rounds(4);
+    let (order, plan) = sign_restart(&mut cluster, Some(1)).unwrap();
+    assert_eq!(plan.survivors.len(), 5);
+    cluster.submit_order(order).unwrap();
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(15);
 }

@@ -122,6 +122,20 @@ fn survey_finds_the_network_although_no_known_address_has_a_server() {
 }
 
 #[test]
+fn survey_finds_a_network_whose_stall_has_outlasted_its_certificate() {
+    let cluster = &mut Cluster::start_network(21, 10, ParameterChanges { epoch_rounds: Some(5), ..Default::default() });
+    sign_names(cluster, &["meet"]);
+    point_alias(cluster, "meet", 0..1);
+    cluster.crash_servers(6..10);
+    cluster.run_rounds(20);
+    let mut request = cluster.network.organizer.request_survey().unwrap();
+    request.bootstrap.retain(|endpoint| endpoint.is_rendezvous_name());
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    assert_eq!(survey.holdings.len(), 6);
+}
+
+#[test]
 fn earlier_names_are_refused_and_an_import_lets_an_old_directory_sign_later_ones() {
     let cluster = &mut Cluster::start_network(2, 10, ParameterChanges::default());
     let mut registry = cluster.network.organizer.get_registry().clone();

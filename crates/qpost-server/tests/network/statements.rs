@@ -1,9 +1,11 @@
 //! Permanent statements across restarts, and the suspension of clients.
 
 use qpost_admin::monitor::Monitor;
-use qpost_admin::{ParameterChanges, RevocationTargets};
+use qpost_admin::{Organizer, ParameterChanges, RevocationTargets, decode_token};
 use qpost_client::ClientError;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::Environment;
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
 use crate::organizer::query_members;
@@ -215,4 +217,102 @@ fn client_offers_a_revocation_that_the_servers_and_the_organizer_have_lost() {
     discard_latest_blocks(&mut cluster);
     cluster.run_rounds(6);
     assert_revoked(&mut cluster, 0, ClientId(2));
+}
+
+/// Returns a network whose former members 0 to 4 have client 2 as the announcer. Client 1 is offline, and has requested mailboxes.
+fn start_network_with_announcer(seed: u64) -> (Cluster, String) {
+    let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
+    let changes = ParameterChanges { client_capacity: Some(8), ..Default::default() };
+    let mut cluster = Cluster::start_with_options(seed, 16, changes, options);
+    let order = cluster.network.organizer.set_announcers(&["client2".into()]).unwrap();
+    cluster.submit_order(order).unwrap();
+    let (host, client) = (cluster.clients[1].0, cluster.clients[1].1.lock().handle.clone().unwrap());
+    let status = cluster.simulation.run_task(host, ROUND, |_| async move { client.get_status().await });
+    cluster.run_rounds(3);
+    cluster.stop_client(1);
+    cluster.crash_servers(0..5);
+    cluster.run_rounds(3);
+    (cluster, status.unwrap().unwrap().mailbox_request)
+}
+
+/// Submits an order of each kind that is neither a revocation nor for parameters.
+fn submit_settings(cluster: &mut Cluster, mailbox_request: &str) {
+    let organizer = &mut cluster.network.organizer;
+    let orders = [
+        organizer.set_announcers(&["client0".into()]),
+        organizer.set_rendezvous_names(&["server0:7400".into()]),
+        organizer.add_mailboxes(&decode_token(mailbox_request).unwrap(), 4.try_into().unwrap()),
+    ];
+    orders.into_iter().for_each(|order| cluster.submit_order(order.unwrap()).unwrap());
+    cluster.run_rounds(5);
+}
+
+/// Returns the announcers, the rendezvous names and the number of mailboxes.
+fn query_settings(cluster: &mut Cluster) -> (Vec<ClientId>, Vec<String>, usize) {
+    let members = query_members(cluster);
+    let Epoch { announcers, rendezvous, .. } = members.proof.epoch.unwrap();
+    let announcers = announcers.last().unwrap().announcers.value.clients.iter().map(|client| client.id).collect();
+    (announcers, rendezvous.map_or(Vec::new(), |rendezvous| rendezvous.value.names), members.admissions.clients.len())
+}
+
+/// Submits the settings, and restarts the network without them from an old copy of the organizer's directory.
+fn discard_settings(seed: u64) -> Cluster {
+    let (mut cluster, mailbox_request) = start_network_with_announcer(seed);
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    submit_settings(&mut cluster, &mailbox_request);
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    discard_latest_blocks(&mut cluster);
+    assert_eq!(query_settings(&mut cluster), (vec![ClientId(2)], Vec::new(), 3));
+    cluster
+}
+
+#[test]
+fn restart_repeats_each_setting_that_only_the_organizers_directory_has() {
+    let (mut cluster, mailbox_request) = start_network_with_announcer(6);
+    submit_settings(&mut cluster, &mailbox_request);
+    cluster.network.organizer = Organizer::open(&cluster.simulation.get_environment(cluster.organizer_host)).unwrap();
+    discard_latest_blocks(&mut cluster);
+    assert_eq!(query_settings(&mut cluster), (vec![ClientId(0)], vec!["server0:7400".to_owned()], 6));
+}
+
+#[test]
+fn returning_server_offers_each_setting_that_a_restart_has_discarded() {
+    let mut cluster = discard_settings(7);
+    cluster.restart_server(15);
+    cluster.run_rounds(10);
+    assert_eq!(query_settings(&mut cluster), (vec![ClientId(0)], vec!["server0:7400".to_owned()], 6));
+}
+
+/// Client 0 has downloaded the added mailboxes, and their owner has never learned of them.
+#[test]
+fn mail_is_not_addressed_to_mailboxes_that_a_restart_has_discarded() {
+    let mut cluster = discard_settings(8);
+    cluster.start_client(1);
+    for _ in 0..8 {
+        cluster.send_text(0, 1);
+        cluster.run_rounds(1);
+    }
+    cluster.assert_all_read(15);
+}
+
+#[test]
+#[should_panic(expected = "H487")]
+fn unused_invitation_outlasts_a_restart_although_the_offline_clock_is_ahead() {
+    let mut cluster =
+        Cluster::start_network(9, 10, ParameterChanges { client_capacity: Some(4), ..Default::default() });
+    let offline_host = cluster.simulation.add_host("offline");
+    cluster.simulation.set_clock_offset(offline_host, 2 * 3600 * 1000);
+    let disk = cluster.simulation.get_environment(cluster.organizer_host).disk;
+    cluster.network.organizer =
+        Organizer::open(&Environment { disk, ..cluster.simulation.get_environment(offline_host) }).unwrap();
+    let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
+    cluster.crash_servers(6..10);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    let host = cluster.simulation.add_host("client2");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(10);
+    assert!(is_submitting(&cluster, 2), "H487: the invited client refuses the restarted network");
 }

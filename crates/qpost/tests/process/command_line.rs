@@ -6,7 +6,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use qpost_admin::{Organizer, encode_token, open_environment};
-use qpost_protocol::admission::Endpoint;
+use qpost_protocol::ClientId;
+use qpost_protocol::admission::{Endpoint, Invitation, Order};
 use qpost_protocol::keys::ExchangeKey;
 
 use crate::operations::start_daemon;
@@ -146,4 +147,18 @@ fn server_with_an_ipv6_address_listens_on_it() {
     run_qpost(root, &format!("server init --dir server --address {address} --bootstrap {peer} invitation.txt"));
     let _server = start_daemon(root, "server run --dir server", "log");
     wait_until("the server listens", || TcpStream::connect(address).is_ok());
+}
+
+#[test]
+fn reissue_writes_the_order_that_ends_the_earlier_invitation() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    found_network(root);
+    run_qpost(root, "network invite-client --dir organizer --name ana --output old.txt");
+    run_qpost(root, "network reissue --dir organizer --client ana --valid-days 31 --output new.txt");
+    let get_path = |name| root.join(name).to_str().unwrap().to_owned();
+    let old: Invitation<ClientId> = qpost_admin::load_token(&get_path("old.txt")).unwrap();
+    let file: qpost_admin::OrderFile = qpost_admin::load_token(&get_path("new.txt.order")).unwrap();
+    let orders = Vec::from_iter(file.orders.into_iter().map(|order| order.value));
+    assert_eq!(orders, [Order::RevokeInvitation(old.grant.value.invitation_key)]);
 }

@@ -261,6 +261,12 @@ fn guides_build_a_network_that_admits_and_revokes() {
     deployment.run_command("office", "authorize-revoker", &[]);
     deployment.move_file("office/revoker.txt", "online", "revoker.txt");
     deployment.run_command("online", "revoke-online", &[]);
+    let path = deployment.get_directory("online").join("members.txt");
+    let members: qpost_admin::monitor::MembersFile = qpost_admin::load_token(path.to_str().unwrap()).unwrap();
+    assert!(
+        members.admissions.revoked.clients.iter().any(|client| client.name == "ben"),
+        "the file lacks the revocation"
+    );
     for log_path in ["ana", "ben"].map(|name| deployment.get_directory(name).join("log")) {
         wait_until("the client is refused", || fs::read_to_string(&log_path).unwrap().contains("revoked"));
     }

@@ -30,3 +30,19 @@ fn revocation_of_one_of_the_fewest_members_for_a_round_waits_for_a_lower_thresho
     state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(1))))).unwrap();
     assert_eq!((state.try_transaction(revocation), state.members.len()), (Ok(()), 6));
 }
+
+/// Each of five operators has two servers, and the restart keeps one of each.
+#[test]
+#[should_panic(expected = "H503")]
+fn second_servers_of_all_operators_rejoin_after_a_restart_with_a_lower_threshold() {
+    let get_operator = |id: u16| format!("operator{}", id % 5);
+    let mut genesis = create_genesis(10, create_parameters(10));
+    genesis.servers = (0..10).map(|id| create_admission(id, &get_operator(id))).collect();
+    let state = LedgerState { rules: Rules::V5, ..LedgerState::from_genesis(get_network(), &genesis) };
+    let mut state = state.force_restart(&state.create_restart(create_set(0..5), 1)).unwrap();
+    for _ in 0..10 {
+        state.run_rounds(1, &state.get_member_set());
+        (5..10).for_each(|id| _ = state.try_join_as(id, &get_operator(id)));
+    }
+    assert_eq!(state.members.len(), 10, "H503: the returning servers are refused");
+}

@@ -103,7 +103,7 @@ pub enum NetworkCommand {
         #[arg(long, value_name = "TITLE", default_value = "name")]
         column: String,
     },
-    /// Replace an unused invitation that was lost or has expired
+    /// Replace an unused invitation that was lost or has expired, and sign the order that ends it, as FILE.order beside --output
     Reissue {
         #[command(flatten)]
         invitation: InvitationArgs,

@@ -20,7 +20,7 @@ use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Clock, Environment, MemoryDisk};
 
 pub use self::arguments::NetworkCommand;
-use self::arguments::{FoundArgs, SigningArgs, TargetArgs, convert_days};
+use self::arguments::{FoundArgs, InvitationArgs, SigningArgs, TargetArgs, convert_days};
 use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, read_passphrase};
 use crate::output::{print_line, print_remark, start_spinner};
 
@@ -80,13 +80,7 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
                 (Sheet::read_file(&sheet.csv, &column, &sheet.encoding)?, start_spinner("Signing invitations"));
             Ok(describe_import(organizer.import_clients(&sheet, invitation.get_lifetime())?, "clients"))
         }),
-        NetworkCommand::Reissue { invitation, target } => write_signed(&invitation.signing, |organizer| {
-            let token = match find_target(organizer, &target)? {
-                Target::Server(id) => encode_token(&organizer.reissue_server(id, invitation.get_lifetime())?),
-                Target::Client(id) => encode_token(&organizer.reissue_client(id, invitation.get_lifetime())?),
-            };
-            Ok((token, "To void the earlier invitation, sign an order with `qpost network revoke`, which needs no target, and submit it.".into()))
-        }),
+        NetworkCommand::Reissue { invitation, target } => reissue_invitation(&invitation, &target),
         NetworkCommand::Revoke { signing, targets } => {
             write_signed(&signing, |organizer| orders::sign_revocation(organizer, &targets))
         }
@@ -153,8 +147,30 @@ fn find_target(organizer: &Organizer, target: &TargetArgs) -> Result<Target> {
     Ok(match (target.server, target.client_id) {
         (Some(id), _) => Target::Server(ServerId(id)),
         (_, Some(id)) => Target::Client(ClientId(id)),
-        _ => Target::Client(organizer.get_registry().find_clients(target.client.as_deref().unwrap_or_default())?[0]),
+        _ => Target::Client(organizer.get_registry().find_client(target.client.as_deref().unwrap_or_default())?),
     })
+}
+
+/// Writes the new invitation, and the order that ends the earlier one: beside the output file, or else in the remark.
+fn reissue_invitation(args: &InvitationArgs, target: &TargetArgs) -> Result<()> {
+    let order_path = args.signing.output.as_ref().map(|path| path.with_added_extension("order"));
+    let (order_output, mut order) = (order_path.as_deref().map(OutputFile::create).transpose()?, None);
+    write_signed(&args.signing, |organizer| {
+        let token = match find_target(organizer, target)? {
+            Target::Server(id) => encode_token(&organizer.reissue_server(id, args.get_lifetime())?),
+            Target::Client(id) => encode_token(&organizer.reissue_client(id, args.get_lifetime())?),
+        };
+        order = organizer.sign_unconfirmed_revocations();
+        Ok((token, SECRET_REMARK.into()))
+    })?;
+    let Some((token, remark)) = order.as_ref().map(orders::encode_orders) else { return Ok(()) };
+    if let Some(output) = order_output {
+        let context = "the invitation is written, but not the order that ends the earlier one; sign it with `qpost network revoke`";
+        output.commit_content(&format!("{token}\n")).context(context)?;
+    }
+    let argument = order_path.map_or(token, |path| path.display().to_string());
+    print_remark(format!("{remark}\nTo void the earlier invitation, run: qpost network submit {argument}"));
+    Ok(())
 }
 
 fn create_organizer(directory: &Path, no_passphrase: bool) -> Result<()> {

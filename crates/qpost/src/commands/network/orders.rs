@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use qpost_admin::monitor::Monitor;
 use qpost_admin::{
     Confirmers, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, describe_order, encode_token,
     find_threshold_obstacle, list_remaining_namesakes, load_token, open_environment, submit_order, wait_for_announcers,
@@ -97,8 +98,8 @@ pub fn describe_parameters(parameters: &Parameters) -> String {
 
 pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> Result<()> {
     let mut key: RevocationKey = load_token(key)?;
-    if let Some(path) = members {
-        key.credential.load_membership(&path)?;
+    if let Some(path) = &members {
+        key.credential.load_membership(path)?;
     }
     let directory = find_state_directory().context("neither XDG_STATE_HOME nor HOME is set");
     let environment = directory.and_then(|directory| Ok(open_environment(&directory)?)).unwrap_or_else(|error| {
@@ -107,7 +108,17 @@ pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> R
         ));
         create_diskless_environment()
     });
-    submit_file(&run_interruptibly(key.revoke_clients(&environment, names))?)
+    submit_file(&run_interruptibly(key.revoke_clients(&environment, names))?)?;
+    // The organizer imports this file before it invites the name again.
+    if members.is_some() {
+        let mut monitor = Monitor::open(create_diskless_environment(), key.credential, members)?;
+        if let Err(error) = run_interruptibly(monitor.query_health()) {
+            print_remark(format!(
+                "warning: the members file lacks the revocation ({error}): run `qpost network status` with it"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the directory that holds this user's log of `revoke-online`.

@@ -172,7 +172,12 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
         }
         let revocations = organizer.get_registry().list_unconfirmed_revocations();
         lines.extend(revocations.iter().map(|order| format!("Includes {}.", describe_order(order))));
+        lines.push(format!(
+            "Repeat each `add-mailboxes` since round {}, and each `set-announcers` and `set-rendezvous` that is not listed below.",
+            ledger.round
+        ));
     }
+    lines.extend(organizer.list_setting_orders().iter().map(|order| format!("Includes {}.", describe_order(order))));
     if plan.is_reencoding_needed {
         lines.push(
             "warning: messages can be read again only as the survivors re-encode the dropbox, newest first".into(),
