@@ -31,6 +31,7 @@ pub fn create_healthy_status() -> ServerStatus {
         is_member: true,
         epoch: 0,
         is_key_holder: true,
+        is_signer_key_needed: false,
         member_count: 10,
         connected_count: 10,
         quorum: 7,

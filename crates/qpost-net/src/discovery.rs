@@ -58,8 +58,22 @@ pub async fn discover_endpoint(
     verifier: &mut ChainVerifier,
     traffic: &Traffic,
 ) -> Option<Endpoint> {
+    discover_signer(environment, network, address, verifier, traffic, || environment.clock.get_unix_millis()).await
+}
+
+/// Does the same as [`discover_endpoint`] for the statements that have not expired at the time that `get_unix_millis` returns.
+pub async fn discover_signer(
+    environment: &Environment,
+    network: NetworkId,
+    address: String,
+    verifier: &mut ChainVerifier,
+    traffic: &Traffic,
+    get_unix_millis: impl Fn() -> u64 + Copy,
+) -> Option<Endpoint> {
     for address in sample_host_addresses(environment, &address).await {
-        if let Some(transport_key) = discover_transport_key(environment, network, &address, verifier, traffic).await {
+        if let Some(transport_key) =
+            discover_transport_key(environment, network, &address, verifier, traffic, get_unix_millis).await
+        {
             return Some(Endpoint { address, transport_key });
         }
     }
@@ -72,6 +86,7 @@ async fn discover_transport_key(
     address: &str,
     verifier: &mut ChainVerifier,
     traffic: &Traffic,
+    get_unix_millis: impl Fn() -> u64,
 ) -> Option<ExchangeKey> {
     loop {
         let next_position = verifier.get_next_position();
@@ -80,7 +95,7 @@ async fn discover_transport_key(
             connect_anonymously(environment, network, address, query, traffic).await.ok()?.split();
         let frame = tokio::time::timeout(PAGE_TIMEOUT, receiver.receive_frame(MAX_RESPONSE_BYTES)).await.ok()?.ok()?;
         let proof: SignerProof = decode(&frame).ok()?;
-        let (known_verifier, unix_millis) = (verifier.clone(), environment.clock.get_unix_millis());
+        let (known_verifier, unix_millis) = (verifier.clone(), get_unix_millis());
         let transport_key;
         (*verifier, transport_key) =
             environment.run_blocking(move || proof.verify_signer(network, &known_verifier, unix_millis)).await?;

@@ -14,7 +14,7 @@ mod recovery;
 mod traffic;
 
 pub use connection::{Connection, FrameReceiver, FrameSender, InboundConnection, connect};
-pub use discovery::{connect_anonymously, discover_endpoint, sample_host_addresses};
+pub use discovery::{connect_anonymously, discover_endpoint, discover_signer, sample_host_addresses};
 pub use error::{NetError, PeerFault};
 pub use frame::{MAX_FRAME_BYTES, Priority, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};

@@ -127,6 +127,8 @@ pub struct ServerReport {
     pub fence: Option<Signed<RestartPermit>>,
     /// The highest round in which it has served clients while its ledger was stalled.
     pub served_round: Round,
+    /// The admissions with which members have asked it for a new address that the ledger has not recorded.
+    pub moved_servers: Vec<ServerAdmission>,
 }
 
 /// Starts a lineage whose members are the *founders*, and discards what they cannot reconstruct. Its [`RestartPermit`]

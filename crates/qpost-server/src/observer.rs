@@ -127,6 +127,9 @@ pub struct ServerStatus {
     pub epoch: u64,
     /// Whether clients of the current epoch share their cells with this server.
     pub is_key_holder: bool,
+    /// Whether the certificates of epochs have too few spare signers until this server is one.
+    #[serde(default)]
+    pub is_signer_key_needed: bool,
     /// The size of the membership.
     pub member_count: usize,
     /// The members that are connected, including this server.

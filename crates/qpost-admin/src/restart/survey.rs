@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
-use qpost_net::{Credentials, Traffic, connect, discover_endpoint};
+use qpost_net::{Credentials, Traffic, connect, discover_endpoint, discover_signer};
 use qpost_protocol::admission::{Endpoint, Order, ServerAdmission};
 use qpost_protocol::chain::ChainVerifier;
 use qpost_protocol::codec::{decode, decode_record, encode, hash_value};
@@ -73,7 +73,8 @@ impl Token for SurveyRequest {
 pub struct Survey {
     /// The organizer's public key.
     pub network: NetworkId,
-    /// The latest state of the selected lineage that a server proved, or that most of its servers reported.
+    /// The latest state of the selected lineage that a server proved, or that most of its servers reported. Each member
+    /// has the address at which it answered.
     pub ledger: LedgerSummary,
     /// The members that answered, and `returning_servers`.
     pub holdings: BTreeMap<ServerId, Holdings>,
@@ -118,11 +119,16 @@ async fn request_reports(environment: &Environment, request: &SurveyRequest, end
     results.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
 }
 
-/// Returns a current and unrevoked server behind each of the rendezvous `names` that has one.
+/// Returns an unrevoked server behind each of the rendezvous `names` that has one. A stalled ledger certifies nothing, so
+/// without a current server it accepts a former signer, which is as trustworthy as the servers of the request.
 async fn discover_servers(environment: &Environment, request: &SurveyRequest, names: Vec<Endpoint>) -> Vec<Endpoint> {
     let discover_server = |name: Endpoint| async move {
         let (verifier, traffic) = (&mut ChainVerifier::default(), &Traffic::default());
-        let discovery = discover_endpoint(environment, request.network, name.address, verifier, traffic);
+        let discovery = discover_endpoint(environment, request.network, name.address.clone(), verifier, traffic);
+        if let Ok(Some(endpoint)) = tokio::time::timeout(DISCOVERY_TIMEOUT, discovery).await {
+            return Some(endpoint);
+        }
+        let discovery = discover_signer(environment, request.network, name.address, verifier, traffic, || 0);
         tokio::time::timeout(DISCOVERY_TIMEOUT, discovery).await.ok()?
     };
     let discovered = futures::future::join_all(names.into_iter().map(discover_server)).await;
@@ -242,6 +248,13 @@ pub async fn survey_lineage(
         endpoints = Vec::from_iter(ledgers.iter().flat_map(|ledger| {
             ledger.members.iter().map(|(_, endpoint)| endpoint).chain(&ledger.former_members).cloned()
         }));
+        let moved_servers = findings.reports.values().flat_map(|(_, report)| &report.moved_servers);
+        let moved_servers = moved_servers.filter(|server| !asked.contains(&get_key(&server.keys.value.endpoint)));
+        endpoints.extend(
+            moved_servers
+                .filter(|server| server.is_authentic(request.network))
+                .map(|server| server.keys.value.endpoint.clone()),
+        );
         endpoints.retain(|endpoint| !request.is_revoked(endpoint) && asked.insert(get_key(endpoint)));
         // Rounds can commit while a pass waits for a silent server, so those that have answered are asked again.
         let has_outdated_member = |ledger: &&LedgerSummary| {
@@ -272,9 +285,15 @@ pub async fn survey_lineage(
     served_rounds.sort_by_key(|&round| Reverse(round));
     let fences = findings.reports.values().filter_map(|(_, report)| report.fence.clone());
     let fences = fences.filter(|permit| permit.is_signed_by(request.network, &request.network));
+    let mut ledger = base.summary.clone();
+    for (_, endpoint) in &mut ledger.members {
+        if let Some((answering_endpoint, _)) = findings.reports.get(&endpoint.transport_key) {
+            endpoint.clone_from(answering_endpoint);
+        }
+    }
     Ok(Survey {
         network: request.network,
-        ledger: base.summary.clone(),
+        ledger,
         returning_servers: founders.values().filter_map(|founder| founder.returning_admission.clone()).collect(),
         holdings: founders.into_iter().map(|(id, founder)| (id, founder.holdings)).collect(),
         online_orders,

@@ -103,7 +103,7 @@ async fn coalition_that_answers_alone_must_prove_its_state() {
 
 fn create_report(ledger: LedgerSummary) -> ServerReport {
     let holdings = Holdings { has_mailbox_shares: true, ..Holdings::default() };
-    ServerReport { ledger, holdings, admission: None, fence: None, served_round: 0 }
+    ServerReport { ledger, holdings, admission: None, fence: None, served_round: 0, moved_servers: Vec::new() }
 }
 
 #[test]

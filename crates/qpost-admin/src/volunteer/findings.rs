@@ -119,6 +119,11 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
     } else if status.rounds_served == 0 {
         let action = "wait two rounds; if this lasts, check this machine's bandwidth and CPU load";
         create_problem("the server has not yet taken part in a committed round", action)
+    } else if status.is_signer_key_needed {
+        create_problem(
+            "the server does not yet sign the certificates of epochs",
+            "wait a few rounds before you replace another",
+        )
     } else {
         return None;
     })
@@ -279,6 +284,7 @@ mod tests {
             "cannot join, because the operator already runs",
         );
         assert_change(|status| status.rounds_served = 0, true, "not yet taken part");
+        assert_change(|status| status.is_signer_key_needed = true, true, "does not yet sign");
         assert_change(|status| status.is_key_holder = false, false, "next epoch");
         assert_change(|status| status.missing_row_count = 4, false, "lacks 4 of 9");
         assert_change(

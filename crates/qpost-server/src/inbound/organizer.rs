@@ -101,6 +101,7 @@ async fn build_report(inbound: &Inbound) -> ServerReport {
         admission: Some(&inbound.context.identity.admission).filter(|own| state.is_founder_allowed(own)).cloned(),
         fence: inbound.context.fence.get_certificate().map(|certificate| certificate.permit.clone()),
         served_round: served_round.unwrap_or(0),
+        moved_servers: inbound.context.ledger.list_moved_members(),
     }
 }
 

@@ -178,24 +178,40 @@ impl LedgerState {
         absent.map(|(&id, _)| id).collect()
     }
 
+    /// Returns the signers that are members, and have not reported the loss of their keys.
+    fn get_usable_signers(&self) -> ServerSet {
+        let has_key = |id: &ServerId| self.chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
+        self.chain.signer_ids.intersection(&self.get_member_set()).iter().filter(has_key).collect()
+    }
+
+    /// Returns whether a certificate would not survive the failures that consensus survives, now or after the removal of the
+    /// absent members.
+    fn is_signer_set_fragile(&self) -> bool {
+        let (chain, members, max_weight) = (&self.chain, self.get_member_set(), self.chain.get_max_weight());
+        let (usable, half_weight) = (self.get_usable_signers(), chain.get_half_weight_signers());
+        [members.difference(&self.get_absent_members()), members].iter().any(|servers| {
+            let signers = usable.intersection(servers);
+            max_weight * signers.len() - signers.intersection(&half_weight).len()
+                < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(servers.len())
+        })
+    }
+
+    /// Returns whether the member `id` has no key of the signer set, and further losses endanger that set until its handover.
+    pub fn is_signer_key_needed(&self, id: ServerId) -> bool {
+        self.members.contains_key(&id) && !self.get_usable_signers().contains(id) && self.is_signer_set_fragile()
+    }
+
     /// Returns the next signer set if the current one has another threshold, has too few spare signers, has a key that
     /// signed its handover, or differs from it by 10%. With a new epoch 5% suffice, since one certificate then serves both.
     fn build_successor(&self, is_epoch_new: bool) -> Option<(SignerSet, ServerSet)> {
         let (chain, members, max_weight) = (&self.chain, self.get_member_set(), self.chain.get_max_weight());
-        let has_key = |id: &ServerId| chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
-        let usable: ServerSet = chain.signer_ids.intersection(&members).iter().filter(has_key).collect();
+        let usable = self.get_usable_signers();
         let ids = usable.union(&chain.announcements.keys().copied().collect());
         let (half_weight, next_half_weight) = (chain.get_half_weight_signers(), self.select_half_weight_signers(&ids));
         let unchanged = usable.iter().filter(|&id| half_weight.contains(id) == next_half_weight.contains(id));
         let change_count = chain.signer_ids.len().max(ids.len()) - unchanged.count();
-        // A certificate must survive the failures that consensus survives, now and after the removal of the absent members.
-        let is_fragile_among = |servers: &ServerSet| {
-            let signers = usable.intersection(servers);
-            max_weight * signers.len() - signers.intersection(&half_weight).len()
-                < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(servers.len())
-        };
         let active = members.difference(&self.get_absent_members());
-        let is_due = (change_count > 0 && (is_fragile_among(&members) || is_fragile_among(&active)))
+        let is_due = (change_count > 0 && self.is_signer_set_fragile())
             || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()
             || chain.kept_key_signers.iter().any(|id| chain.announcements.contains_key(&id));
         let is_within_rate =

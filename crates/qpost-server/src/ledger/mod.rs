@@ -36,6 +36,7 @@ mod view;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::chain::EpochCertificate;
 use qpost_protocol::codec::decode;
 use qpost_protocol::incarnation::Incarnation;
@@ -115,6 +116,16 @@ impl Ledger {
     /// Returns whether enough servers hold the shares of an action that this server has announced.
     pub fn has_ready_action(&self) -> bool {
         self.proposals.lock().find_ready_action(&self.get_view().state).is_some()
+    }
+
+    /// Returns the admissions in the pool that give a member another address.
+    pub fn list_moved_members(&self) -> Vec<ServerAdmission> {
+        let (view, proposals) = (self.get_view(), self.proposals.lock());
+        let admissions = proposals.iter_transactions().filter_map(|pooled| match &pooled.transaction {
+            Transaction::AssignSlot(slot, _) => view.state.find_member(&slot.0).map(|_| slot.0.clone()),
+            _ => None,
+        });
+        admissions.collect()
     }
 
     /// Adds a verified `certificate` to this server's pool. Every server builds its own, so none is sent.

@@ -109,6 +109,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         is_member: !is_fenced && state.find_member(&monitoring.context.identity.admission).is_some(),
         epoch: state.epoch.number,
         is_key_holder: monitoring.epoch_keys.find_epoch_key(&state.epoch).is_some(),
+        is_signer_key_needed: state.is_signer_key_needed(monitoring.context.id),
         member_count: state.members.len(),
         connected_count: monitoring.context.mesh.get_connected().len(),
         quorum: state.get_round_quorum(),

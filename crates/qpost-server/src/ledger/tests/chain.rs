@@ -329,3 +329,20 @@ fn every_consensus_quorum_can_certify_however_many_members_are_absent() {
         }
     }
 }
+
+#[test]
+fn member_without_its_signer_key_is_needed_until_the_handover_is_certified() {
+    let (mut state, all) = (create_genesis_state(10), create_set(0..10));
+    state.run_rounds(1, &all);
+    state.complete_handover();
+    let list_needed =
+        |state: &LedgerState| ServerSet::from_iter(all.iter().filter(|&id| state.is_signer_key_needed(id)));
+    assert_eq!(list_needed(&state), ServerSet::default());
+    state.run_rounds(1, &all);
+    state.announce_chain_keys(&create_set(0..2), &create_set(0..2));
+    assert_eq!(list_needed(&state), create_set(0..2));
+    state.run_transactions(vec![Transaction::CertifyStatement(Box::new(
+        state.sign_pending_statement_by(&create_set(2..10)),
+    ))]);
+    assert_eq!(list_needed(&state), ServerSet::default());
+}
