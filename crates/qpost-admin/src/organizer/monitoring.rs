@@ -68,7 +68,7 @@ impl Organizer {
             if epoch.ancestry.permit.is_none_or(|permit| permit.value.serial != serial) {
                 registry.order_serial = registry.order_serial.max(serial);
             }
-            if serial >= registry.get_parameters()?.serial {
+            if registry.parameters.as_ref().is_none_or(|signed| serial >= signed.serial) {
                 registry.parameters = Some(epoch.parameters.value);
             }
             registry
@@ -187,11 +187,33 @@ pub(super) fn import_admissions(
             }
         }
     }
+    // A restart may discard the join, which must then be possible again.
+    let server_keys = admissions.servers.iter().map(|server| &server.grant.value.invitation_key);
+    for key in server_keys.chain(admissions.clients.iter().map(|grant| &grant.value.invitation_key)) {
+        registry.replaced_invitations.remove(key);
+    }
     registry.max_slot_counts = registry.list_max_slot_counts();
+    // An earlier file can be of a part of the network that is lost. A file without a list confirms and refutes nothing.
+    let invitees = registry.servers.iter_mut().chain(&mut registry.clients).map(|invitee| &mut invitee.revocation);
+    for revocation in invitees.chain(registry.online_keys.iter_mut().map(|(_, revocation)| revocation)) {
+        if *revocation == Revocation::Confirmed && !admissions.servers.is_empty() {
+            *revocation = Revocation::Signed;
+        }
+    }
     confirm_revocations(&mut registry.servers, &admissions.revoked.servers);
     let permanent =
         admissions.revoked.clients.iter().filter(|target| !admissions.online_revocations.contains_key(target));
     confirm_revocations(&mut registry.clients, permanent);
+    // The ledger refuses an added mailbox with its owner, and the order of an old copy of the directory does not name it.
+    for grant in admissions.clients.iter().map(|grant| &grant.value).filter(|grant| grant.invitation_key == network) {
+        let is_revoked_owner = |client: &Invitee| {
+            (client.revocation, &client.name, client.expiry_unix_millis)
+                == (Revocation::Confirmed, &grant.name, grant.expiry_unix_millis)
+        };
+        if registry.clients[..grant.id.to_index()].iter().any(is_revoked_owner) {
+            registry.clients[grant.id.to_index()].revocation = Revocation::Confirmed;
+        }
+    }
     import_online_revocations(&mut registry.clients, admissions, max_issue_unix_millis);
     let operators = admissions
         .revoked

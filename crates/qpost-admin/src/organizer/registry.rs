@@ -149,7 +149,7 @@ impl Registry {
 
     /// Returns the parameters of a founded network.
     pub fn get_parameters(&self) -> Result<&Parameters, AdminError> {
-        let message = "the network is not founded yet: run `qpost network found` first";
+        let message = "the network is not founded yet: run `qpost network found` first, or `import-members` after restoring a backup";
         self.parameters.as_ref().ok_or_else(|| AdminError::InvalidState(message.into()))
     }
 
@@ -261,7 +261,7 @@ impl Registry {
     }
 
     /// Returns an order for each revocation that is in `state`.
-    pub(super) fn list_revocations(&self, state: Revocation) -> Vec<Order> {
+    pub fn list_revocations(&self, state: Revocation) -> Vec<Order> {
         let keys = self.online_keys.iter().filter(|(_, revocation)| *revocation == state);
         (keys.map(|&(key, _)| Order::RevokeOnlineKey(key)))
             .chain(iter_revoked_targets(&self.clients, state).map(|target| Order::RevokeClientGrant(target, None)))

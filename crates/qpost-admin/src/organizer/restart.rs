@@ -27,6 +27,16 @@ const RESTART_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Leaves serials for later orders, whatever the clock shows.
 const MAX_CLOCK_SERIAL: u32 = u32::MAX - (1 << 20);
 
+/// Returns the number of `survivors` of each operator that has more than `threshold`, by its name. An old copy of the
+/// directory lacks some of their grants.
+fn count_large_operators<'a>(survey: &'a Survey, survivors: &ServerSet, threshold: usize) -> Vec<(&'a String, usize)> {
+    let mut counts = BTreeMap::new();
+    for grant in survey.grants.iter().map(|grant| &grant.value).filter(|grant| survivors.contains(grant.id)) {
+        counts.entry(compute_name_key(&grant.name)).or_insert((&grant.name, 0)).1 += 1;
+    }
+    counts.into_values().filter(|&(_, count)| count > threshold).collect()
+}
+
 impl Organizer {
     /// Signs the permit to survey the servers for one week.
     pub fn request_survey(&self) -> Result<SurveyRequest, AdminError> {
@@ -73,15 +83,6 @@ impl Organizer {
         Ok(orders)
     }
 
-    /// Returns the number of `survivors` of each operator that has more than `threshold`, by its name.
-    fn count_large_operators(&self, survivors: &ServerSet, threshold: usize) -> Vec<(&String, usize)> {
-        let mut counts = BTreeMap::new();
-        for server in survivors.iter().filter_map(|id| self.registry.servers.get(usize::from(id.0))) {
-            counts.entry(compute_name_key(&server.name)).or_insert((&server.name, 0)).1 += 1;
-        }
-        counts.into_values().filter(|&(name, count)| count > threshold && !name.is_empty()).collect()
-    }
-
     /// Returns the highest threshold that clients are known to have had in the lineages that a restart of `survey` ends.
     pub fn find_previous_threshold(&self, survey: &Survey) -> usize {
         let abandoned = survey.abandoned_lineages.iter().map(|abandoned| abandoned.threshold);
@@ -103,7 +104,7 @@ impl Organizer {
             }
             Err(_) => return result,
         };
-        let operators = self.count_large_operators(&survivors, threshold);
+        let operators = count_large_operators(survey, &survivors, threshold);
         if let Some(max_count) =
             operators.iter().map(|&(_, count)| count).max().filter(|_| !options.is_trusting_large_operators)
         {
@@ -188,6 +189,8 @@ impl Organizer {
             survey.abandoned_lineages.iter().map(|abandoned| &abandoned.parameters).chain([&survey.ledger.parameters]);
         if survey.network != network
             || !parameters.all(|parameters| parameters.is_signed_by(network, &network))
+            || !survey.grants.iter().map(|grant| grant.value.id).eq(survey.holdings.keys().copied())
+            || !survey.grants.iter().all(|grant| grant.is_signed_by(network, &network))
             || !survey.fence.iter().all(|permit| permit.is_signed_by(network, &network))
         {
             return Err(AdminError::InvalidInput("the survey belongs to another network".into()));

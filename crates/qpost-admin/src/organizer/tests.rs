@@ -588,3 +588,28 @@ fn announcer_is_the_client_that_has_joined_under_the_name() {
     let Order::SetAnnouncers(announcers) = order.value else { unreachable!() };
     assert_eq!(announcers.value.clients[0].id, ClientId(1));
 }
+
+#[test]
+fn replaced_invitation_is_not_revoked_once_its_client_has_joined() {
+    let mut organizer = create_founded_organizer();
+    let invitation = organizer.invite_clients(&split_names("ana"), LIFETIME).unwrap().remove(0);
+    organizer.reissue_client(ClientId(0), 2 * LIFETIME).unwrap();
+    assert_eq!(organizer.registry.list_unconfirmed_revocations().len(), 1);
+    import_client(&mut organizer, &invitation);
+    assert_eq!(organizer.registry.list_unconfirmed_revocations(), []);
+}
+
+#[test]
+fn added_mailbox_that_an_old_copy_lacks_is_revoked_with_its_owner() {
+    let mut organizer = create_founded_organizer();
+    let invitation = organizer.invite_clients(&split_names("ana"), LIFETIME).unwrap().remove(0);
+    let owner = import_client(&mut organizer, &invitation);
+    let mut registry = organizer.get_registry().clone();
+    let order = organizer.add_mailboxes(&owner, 2.try_into().unwrap()).unwrap().orders.remove(0);
+    let Order::AddMailbox(mailbox) = order.value else { unreachable!() };
+    let mut admissions = AdmissionList { clients: vec![owner.grant.clone(), mailbox.grant], ..Default::default() };
+    admissions.revoked.clients.insert((&owner.grant.value).into());
+    monitoring::import_admissions(&mut registry, organizer.get_network(), &organizer.seed, &admissions, 0).unwrap();
+    organizer.restore_registry(registry).unwrap();
+    organizer.invite_clients(&split_names("ana"), 2 * LIFETIME).unwrap();
+}

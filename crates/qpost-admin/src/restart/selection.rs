@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use qpost_protocol::admission::Grant;
 use qpost_protocol::admission::{Endpoint, ServerAdmission};
+use qpost_protocol::keys::Signed;
 use qpost_protocol::lineage::Lineage;
 use qpost_protocol::parameters::{EffectiveParameters, get_threshold};
 use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, StateId};
@@ -43,6 +45,7 @@ pub(super) struct Candidate {
 pub(super) struct Founder {
     /// What it holds of the candidate.
     pub holdings: Holdings,
+    pub grant: Signed<Grant<ServerId>>,
     /// `None` for a member.
     pub returning_admission: Option<ServerAdmission>,
     pub served_round: Round,
@@ -107,6 +110,7 @@ impl Findings<'_> {
             };
             let founder = Founder {
                 holdings: convert_holdings(report, &base.summary),
+                grant: admission.grant.clone(),
                 returning_admission: member.is_none().then(|| admission.clone()),
                 served_round: report.served_round,
             };

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use qpost_net::{Credentials, Traffic, connect, discover_endpoint, discover_signer};
-use qpost_protocol::admission::{Endpoint, Order, ServerAdmission};
+use qpost_protocol::admission::{Endpoint, Grant, Order, ServerAdmission};
 use qpost_protocol::chain::ChainVerifier;
 use qpost_protocol::codec::{decode, decode_record, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
 use qpost_protocol::lineage::{Lineage, RestartPermit, get_start_quorum};
 use qpost_protocol::parameters::get_threshold;
 use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, SurveyPermit, TRANSFER_TIMEOUT};
-use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Response};
+use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal, Response};
 use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
 use qpost_server::fetch_proven_state;
@@ -28,6 +28,9 @@ use crate::token::{RELEASED_VERSION, Token};
 pub(super) const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The passes over the servers that have answered, while members report different stages.
 const MAX_REPEATED_PASSES: usize = 2;
+/// A server answers only a few surveys per round, so the attempts span two rounds of the default length.
+const MAX_QUOTA_ATTEMPTS: usize = 13;
+const QUOTA_RETRY_DELAY: Duration = Duration::from_secs(10);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const CONCURRENT_PROOFS: usize = 4;
 pub(super) const CONCURRENT_SERVERS: usize = 128;
@@ -78,6 +81,8 @@ pub struct Survey {
     pub ledger: LedgerSummary,
     /// The members that answered, and `returning_servers`.
     pub holdings: BTreeMap<ServerId, Holdings>,
+    /// The grant of each server in `holdings`, which names its operator.
+    pub grants: Vec<Signed<Grant<ServerId>>>,
     /// The other servers that answered, unless the members can admit them later at no loss.
     pub returning_servers: Vec<ServerAdmission>,
     /// The orders of `revoke-online` on the surveying machine, oldest first. The ledger may have lost them.
@@ -94,7 +99,7 @@ pub struct Survey {
 
 impl Token for Survey {
     const KIND: &'static str = "survey";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 
     /// A survey of an earlier release may describe an outdated state, and must be taken again.
     fn decode_released(record: &[u8]) -> Result<Self, qpost_protocol::codec::DecodeError> {
@@ -110,13 +115,20 @@ async fn request_reports(environment: &Environment, request: &SurveyRequest, end
         let connection = connect(environment, credentials, &endpoint, hello, &Traffic::default()).await.ok()?;
         let (_sender, mut receiver) = connection.split();
         let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await.ok()?;
-        let Response::Report(report) = decode(&frame).ok()? else { return None };
-        Some((endpoint.transport_key, (endpoint, *report)))
+        decode(&frame).ok()
     };
-    let results = futures::stream::iter(endpoints)
-        .map(|endpoint| tokio::time::timeout(SERVER_TIMEOUT, request_report(endpoint)))
-        .buffer_unordered(CONCURRENT_SERVERS);
-    results.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
+    let wait_for_report = |endpoint: Endpoint| async move {
+        for _ in 0..MAX_QUOTA_ATTEMPTS {
+            match tokio::time::timeout(SERVER_TIMEOUT, request_report(endpoint.clone())).await.ok()?? {
+                Response::Report(report) => return Some((endpoint.transport_key, (endpoint, *report))),
+                Response::Refused(Refusal::OverQuota) => tokio::time::sleep(QUOTA_RETRY_DELAY).await,
+                _ => break,
+            }
+        }
+        None
+    };
+    let results = futures::stream::iter(endpoints).map(wait_for_report).buffer_unordered(CONCURRENT_SERVERS);
+    results.collect::<Vec<_>>().await.into_iter().flatten().collect()
 }
 
 /// Returns an unrevoked server behind each of the rendezvous `names` that has one. A stalled ledger certifies nothing, so
@@ -295,6 +307,7 @@ pub async fn survey_lineage(
         network: request.network,
         ledger,
         returning_servers: founders.values().filter_map(|founder| founder.returning_admission.clone()).collect(),
+        grants: founders.values().map(|founder| founder.grant.clone()).collect(),
         holdings: founders.into_iter().map(|(id, founder)| (id, founder.holdings)).collect(),
         online_orders,
         abandoned_lineages,

@@ -58,6 +58,7 @@ fn create_survey(answer_count: u16, holder_count: u16) -> Survey {
     };
     Survey {
         network,
+        grants: Vec::new(),
         returning_servers: Vec::new(),
         online_orders: Vec::new(),
         abandoned_lineages: Vec::new(),

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_admin::monitor::{MembersFile, Monitor};
+use qpost_admin::restart::survey_network;
 use qpost_admin::{OrderFile, Organizer, ParameterChanges, Revocation, Sheet, find_threshold_obstacle, load_token};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 
 use crate::cluster::{Cluster, ROUND};
+use crate::restart::{query_health, sign_restart};
 
 pub fn query_members(cluster: &mut Cluster) -> MembersFile {
     let directory = tempfile::tempdir().unwrap();
@@ -175,4 +177,110 @@ fn order_for_the_threshold_reports_a_stopped_server_that_still_counts_and_works_
     cluster.wait_for_status(10, 5, |status| status.threshold == 2);
     cluster.send_text(0, 1);
     cluster.assert_all_read(20);
+}
+
+#[test]
+fn copy_of_the_directory_from_before_the_founding_catches_up() {
+    let mut cluster = Cluster::start_network(13, 10, ParameterChanges::default());
+    let members = query_members(&mut cluster);
+    let organizer = &mut cluster.network.organizer;
+    organizer.restore_registry(Default::default()).unwrap();
+    organizer.import_membership(members).unwrap();
+    let order = organizer.revoke_client(ClientId(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+}
+
+#[test]
+fn restart_refuses_a_large_operator_that_the_directory_does_not_know() {
+    let mut cluster = Cluster::start_network(14, 10, ParameterChanges::default());
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    let grant = cluster.network.organizer.invite_operators(&[("college".into(), 2)]).unwrap().remove(0);
+    for slot in 10..12 {
+        let server = cluster.add_slot_server(&grant.select_slot(Some(ServerId(slot))).unwrap());
+        cluster.wait_until_serving(server, 15);
+    }
+    cluster.network.organizer.restore_registry(old_registry).unwrap();
+    cluster.crash_servers(0..7);
+    cluster.run_rounds(2);
+    let error = sign_restart(&mut cluster, Some(1)).err().map(|error| error.to_string());
+    assert!(error.as_ref().is_some_and(|error| error.contains("\"college\" runs 2 servers")), "{error:?}");
+}
+
+#[test]
+fn repeated_surveys_find_all_running_servers() {
+    let mut cluster = Cluster::start_network(15, 10, ParameterChanges::default());
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_surveys = |environment| async move {
+        let surveys = futures::future::join_all((0..10).map(|_| survey_network(&environment, &request))).await;
+        Vec::from_iter(surveys.into_iter().map(|survey| survey.map_or(0, |survey| survey.holdings.len())))
+    };
+    assert_eq!(cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_surveys).unwrap(), [6; 10]);
+}
+
+#[test]
+#[should_panic(expected = "W511")]
+fn monitor_counts_no_spare_server_of_a_ledger_that_needs_a_restart() {
+    let mut cluster = Cluster::start_network(16, 10, ParameterChanges::default());
+    (0..6).for_each(|server| cluster.wipe_server(server));
+    cluster.run_rounds(15);
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    let health = query_health(&mut cluster, credential, None).unwrap();
+    assert_eq!(health.is_delivering, Some(false));
+    assert_eq!(health.ledger_spare_count.unwrap_or(0), 0, "W511: servers without their consensus logs count");
+}
+
+/// The organizer restarts servers 0 to 4, and then reaches only the others, which still run.
+fn split_network(seed: u64) -> Cluster {
+    let mut cluster =
+        Cluster::start_network(seed, 16, ParameterChanges { client_capacity: Some(8), ..Default::default() });
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.simulation.partition_hosts(&[&hosts[..5], &[cluster.organizer_host]].concat(), &hosts[5..]);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.crash_servers(0..5);
+    cluster.simulation.heal_partitions();
+    cluster
+}
+
+/// Imports the members of the majority, and then loses it.
+fn return_to_restarted_part(cluster: &mut Cluster) {
+    cluster.run_rounds(4);
+    let members = query_members(cluster);
+    cluster.network.organizer.import_membership(members).unwrap();
+    cluster.crash_servers(5..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.wait_until_serving(0, 10);
+}
+
+#[test]
+fn revocation_that_only_a_lost_part_has_confirmed_is_repeated() {
+    let mut cluster = split_network(17);
+    let order = cluster.network.organizer.revoke_client(ClientId(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    return_to_restarted_part(&mut cluster);
+    assert_eq!(cluster.network.organizer.get_registry().clients[1].revocation, Revocation::Confirmed);
+    let members = query_members(&mut cluster);
+    cluster.network.organizer.import_membership(members).unwrap();
+    let order = cluster.network.organizer.sign_unconfirmed_revocations().expect("the revocation stays confirmed");
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(1);
+    assert_eq!(query_members(&mut cluster).admissions.revoked.clients.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "H516")]
+fn order_for_the_threshold_reaches_a_restart_whose_parameters_a_lost_part_has_superseded() {
+    let mut cluster = split_network(18);
+    let changes = ParameterChanges { client_capacity: Some(10), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    cluster.submit_order(order).unwrap();
+    return_to_restarted_part(&mut cluster);
+    let changes = ParameterChanges { min_threshold: Some(1), ..Default::default() };
+    let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+    let result = cluster.submit_order(order);
+    assert!(result.is_ok(), "H516: {result:?}");
 }

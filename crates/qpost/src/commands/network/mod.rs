@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qpost_admin::{
-    DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, Organizer, OutputFile, ParameterChanges, RosterImport, Sheet,
-    compute_default_capacity, encode_token, load_token, lock_directory, open_environment,
+    DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, Organizer, OutputFile, ParameterChanges, Revocation,
+    RosterImport, Sheet, compute_default_capacity, describe_order, encode_token, load_token, lock_directory,
+    open_environment,
 };
 use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::{ClientId, ServerId};
@@ -118,6 +119,12 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
                 ))?;
             }
             warn_of_operator_limit(&organizer);
+            for order in organizer.get_registry().list_revocations(Revocation::Signed) {
+                print_remark(format!(
+                    "warning: {} is not in effect; submit its order, or a new one of `qpost network revoke`",
+                    describe_order(&order)
+                ));
+            }
             if !organizer.get_registry().membership.is_complete() {
                 return print_line(
                     "Imported only a part of the changes since the monitoring credential was signed. Sign a new one, run \
