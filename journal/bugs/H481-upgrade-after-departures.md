@@ -18,11 +18,15 @@ servers that upgrade are thus a smaller part of the members and signers than of 
 The first run's own state, with 17 members, could be recovered: 14 of the 20 and 12 of the 17 share over t servers. That needs a second kind of quorum in consensus and would not cover the
 states above, so it was not built.
 
-**Fix.** The steps change. Nobody stops early, and volunteers end their servers with SIGKILL in the announced minute. Once over a third have, the old ledger decides nothing more,
+A second model checked both arguments.
+
+**What changed.** Only the steps, so the bug stays open for servers that stop otherwise. Nobody stops early, and volunteers end their servers with SIGKILL in the announced minute. Once over a third have, the old ledger decides nothing more,
 and the others can follow at any time. The loss of all processes loses no mail.
 
-**The upgrade from 0.4.0.** Its floor keeps over 90% of the members, and absent members stay signers, so any 70% suffice however they stop.
+**The upgrade from 0.4.0.** Its floor keeps over 90% of the members, and absent members stay signers, so any 70% suffice however they stop. 14 of 20
+servers that got SIGTERM resumed on processes (one run). Between two thirds and 70%, the second kind of quorum is a fix that is left to try.
 
-**Tests.** An old release's processes are needed, so CI has none. The stored networks of each release are killed ones.
+**Tests.** `two_thirds_of_the_servers_can_activate_the_rules_after_their_notices_of_departure` is expected to fail. The two scripts that showed the bug still do. Their successors
+send SIGKILL as the changelog says, and pass. That makes the second one equal to its own control.
 
 **Cost.** Volunteers must act in the same minute.

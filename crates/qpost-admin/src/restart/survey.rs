@@ -260,13 +260,19 @@ pub async fn survey_lineage(
         endpoints = Vec::from_iter(ledgers.iter().flat_map(|ledger| {
             ledger.members.iter().map(|(_, endpoint)| endpoint).chain(&ledger.former_members).cloned()
         }));
+        // Any invitee can sign another server's transport key, but only with its own identifier.
+        let is_new_address = |server: &&ServerAdmission| {
+            let (id, endpoint) = (server.get_id(), &server.keys.value.endpoint);
+            let mut members = ledgers.iter().flat_map(|ledger| &ledger.members);
+            !findings.reports.contains_key(&endpoint.transport_key)
+                && !asked.contains(&get_key(endpoint))
+                && members.any(|(member_id, member)| (*member_id, member.transport_key) == (id, endpoint.transport_key))
+                && server.is_authentic(request.network)
+        };
         let moved_servers = findings.reports.values().flat_map(|(_, report)| &report.moved_servers);
-        let moved_servers = moved_servers.filter(|server| !asked.contains(&get_key(&server.keys.value.endpoint)));
-        endpoints.extend(
-            moved_servers
-                .filter(|server| server.is_authentic(request.network))
-                .map(|server| server.keys.value.endpoint.clone()),
-        );
+        let moved_servers =
+            moved_servers.filter(is_new_address).map(|server| (server.get_id(), server.keys.value.endpoint.clone()));
+        endpoints.extend(BTreeMap::from_iter(moved_servers).into_values());
         endpoints.retain(|endpoint| !request.is_revoked(endpoint) && asked.insert(get_key(endpoint)));
         // Rounds can commit while a pass waits for a silent server, so those that have answered are asked again.
         let has_outdated_member = |ledger: &&LedgerSummary| {

@@ -69,3 +69,14 @@ fn member_changes_its_address_while_30_percent_are_absent() {
         );
     }
 }
+
+/// The volunteers that upgrade stop one after another with SIGTERM, so the ledger of 0.4.0 records their notices.
+#[test]
+#[should_panic(expected = "H481")]
+fn two_thirds_of_the_servers_can_activate_the_rules_after_their_notices_of_departure() {
+    let (mut state, upgraded) = (LedgerState { rules: Rules::V4, ..create_genesis_state(50) }, create_set(0..34));
+    state.run_rounds(1, &create_set(0..50));
+    (0..14).for_each(|id| state.try_leave(id).unwrap());
+    let (member_count, voter_count) = (state.members.len(), state.get_member_set().intersection(&upgraded).len());
+    assert!(3 * voter_count > 2 * member_count, "H481: {voter_count} of {member_count} members have upgraded");
+}
