@@ -64,7 +64,7 @@ No rule was redundant. 1,000 random seeds each did not find `StateFirstUseOfKey`
 No removed rule violates `PrekeyIsAnsweredOnce`, so nothing shows that it can fail.
 
 The ordinary seeds 100000..100800 passed. A run of 10,000 has not been repeated with these checks. Of the seeds 100000..100600 with frequent restores, 100013 violates `PromptRequest`. That is a false alarm: its cell decrypts in the displaced session, which the
-check ignores. Asking whether the ratchet from before the fetch decrypts the cell corrects it. That accepts more runs, so it is not applied.
+check ignores. Asking whether the ratchet from before the fetch decrypts the cell corrects it, and the seed is now a test.
 
 ## Costs
 

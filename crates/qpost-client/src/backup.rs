@@ -128,6 +128,13 @@ pub fn find_backup_key_id(bytes: &[u8]) -> Result<Option<u32>> {
     Ok(Backup::from_bytes(bytes)?.key.map(|(id, _)| id))
 }
 
+/// Returns the backup `snapshot` with the key of the backup `bytes`, or `None` if the passphrase has changed between them.
+pub fn replace_backup_snapshot(bytes: &[u8], snapshot: &[u8]) -> Result<Option<Vec<u8>>> {
+    let (old, new) = (Backup::from_bytes(bytes)?, Backup::from_bytes(snapshot)?);
+    let has_same_identity = Zeroizing::new(encode(&old.identity)) == Zeroizing::new(encode(&new.identity));
+    Ok(has_same_identity.then(|| encode_record(BACKUP_VERSION, &Backup { key: old.key, ..new })))
+}
+
 /// Returns a backup of one snapshot of the store. It does not block the round loop.
 pub(crate) fn create_backup(client: &Client, passphrase: Option<Passphrase>) -> Result<Vec<u8>> {
     let identity = read_protected_identity(&client.environment)?;
@@ -279,7 +286,12 @@ impl Client {
         self.run_blocking(|client| create_backup(client, passphrase)).await
     }
 
-    /// Records that the file with key `id` is durable, so that no failed backup displaces its key.
+    /// Returns a backup without a key, for [`replace_backup_snapshot`].
+    pub async fn create_snapshot(&self) -> Result<Vec<u8>> {
+        self.run_blocking(|client| encrypt_snapshot(client, read_protected_identity(&client.environment)?, None)).await
+    }
+
+    /// Records that the file with key `id` is durable. Only then does its key displace a confirmed one.
     pub async fn confirm_backup(&self, id: u32) -> Result<()> {
         let confirm_key = move |client: &Client| client.store.update_backup_keys(|keys| keys.confirm_key(id));
         self.run_blocking(confirm_key).await?.then_some(()).ok_or(ClientError::UnknownBackupKey(id))

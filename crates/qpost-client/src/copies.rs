@@ -51,7 +51,10 @@ impl Client {
     /// cannot be cancelled does not keep the others.
     pub async fn cancel_copies(&self, id: u64, includes_successors: bool) -> Result<Vec<CopyCancellation>> {
         let cancel_copies = move |client: &Client| {
-            client.update_with_withdrawals(|records, peers| records.cancel_copies(id, includes_successors, peers))
+            let directory = client.open_directory()?;
+            client.update_with_withdrawals(|records, peers| {
+                records.cancel_copies(&directory, id, includes_successors, peers)
+            })
         };
         self.run_blocking(cancel_copies).await
     }
@@ -60,7 +63,8 @@ impl Client {
     pub async fn cancel_unsent_messages(&self, peer: ClientId) -> Result<Vec<CopyCancellation>> {
         let cancel_messages = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;
-            client.update_with_withdrawals(|records, peers| records.cancel_unsent_messages(peer, peers))
+            let directory = client.open_directory()?;
+            client.update_with_withdrawals(|records, peers| records.cancel_unsent_messages(&directory, peer, peers))
         };
         self.run_blocking(cancel_messages).await
     }

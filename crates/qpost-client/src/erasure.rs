@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contacts::Contacts;
 use crate::error::{ClientError, Result};
+use crate::store::Records;
 use crate::{Client, MessageReference, MessageState, Recipients};
 
 /// The units of [`describe_seconds`], each with its seconds.
@@ -18,8 +19,22 @@ pub struct MessageTimer {
     pub lifetime_seconds: Option<u32>,
     /// `None` until a sent message is delivered, or a received one has been shown with its whole file.
     pub expiry_unix_millis: Option<u64>,
-    /// Whether its sender has changed the conversation's lifetime with it, or it is the first with one that a restore had lost.
+    /// Whether its sender has changed the conversation's lifetime with it, or it is the first with one that was adopted without a message.
     pub is_change: bool,
+}
+
+/// The received messages that a program has shown, by inbox index.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShownMessages {
+    /// Those whose text was shown. That does not start the timer of one whose file is complete or arriving.
+    pub indices: Vec<u64>,
+    /// Those whose file was shown or saved.
+    #[serde(default)]
+    pub file_indices: Vec<u64>,
+    /// Whether `indices` are also marked as read.
+    #[serde(default, rename = "mark_read")]
+    pub marks_read: bool,
 }
 
 /// What the recipient of a deleted message gets.
@@ -71,6 +86,14 @@ pub fn describe_seconds(seconds: u32) -> String {
     format!("{} {unit}{}", seconds / unit_seconds, if seconds == unit_seconds { "" } else { "s" })
 }
 
+/// Returns the text of the message that changes a conversation's lifetime.
+pub(crate) fn format_notice(lifetime_seconds: Option<u32>) -> String {
+    match lifetime_seconds {
+        Some(seconds) => format!("I have set new messages to disappear after {}.", describe_seconds(seconds)),
+        None => "I have turned disappearing messages off.".to_owned(),
+    }
+}
+
 impl Client {
     /// Erases one message and its file, and of a sent one also its copies for other recipients. As with
     /// [`Client::delete_conversation`], one that was never saved is not sent, and a saved one still arrives.
@@ -87,8 +110,8 @@ impl Client {
     /// Returns the time after which new messages with `peer` disappear.
     pub async fn get_lifetime_seconds(&self, peer: ClientId) -> Result<Option<u32>> {
         let load_setting = move |client: &Client| {
-            Contacts::open(client)?.get_contact(peer)?;
-            client.store.read(|records| records.get_timer_setting(peer))
+            let contact = Contacts::open(client)?.get_contact(peer)?;
+            client.store.read(|records| records.get_contact_setting(&contact))
         };
         Ok(self.run_blocking(load_setting).await?.lifetime_seconds)
     }
@@ -96,15 +119,15 @@ impl Client {
     /// Makes later messages with `peer` disappear at both ends after `lifetime_seconds`, or stay. It queues a message that
     /// says so, and returns its outbox identifier.
     pub async fn set_lifetime_seconds(&self, peer: ClientId, lifetime_seconds: Option<u32>) -> Result<u64> {
-        let text = match lifetime_seconds {
-            Some(..MIN_LIFETIME_SECONDS) => return Err(ClientError::ShortLifetime),
-            Some(seconds) => format!("I have set new messages to disappear after {}.", describe_seconds(seconds)),
-            None => "I have turned disappearing messages off.".to_owned(),
-        };
+        if let Some(..MIN_LIFETIME_SECONDS) = lifetime_seconds {
+            return Err(ClientError::ShortLifetime);
+        }
+        let text = format_notice(lifetime_seconds);
         let change_setting = move |client: &Client| {
             let recipients = Contacts::open(client)?.list_recipients(Recipients::Ids(vec![peer]))?;
             let content = CompressedContent::from_text(&text);
             client.store.update(|records| {
+                records.add_contact(&recipients[0])?;
                 records.change_timer_setting(peer, lifetime_seconds)?;
                 Ok(records.queue_copies(recipients, &text, &content, None)?[0])
             })
@@ -121,18 +144,36 @@ impl Client {
         self.run_blocking(erase_messages).await
     }
 
-    /// Starts the timers of the received messages with `indices`, which the caller shows. On a full or read-only disk it
-    /// does nothing, because reading must work there. The next listing then tries again.
-    pub async fn record_shown_messages(&self, indices: Vec<u64>) {
+    /// Starts the timers of the received messages that the caller has shown. On a full or read-only disk it does nothing, because
+    /// reading must work there. The next listing then tries again. Only a failure to mark messages as read is an error.
+    pub async fn record_shown_messages(&self, shown: ShownMessages) -> Result<()> {
         let start_timers = move |Client { store, .. }: &Client| {
-            let references = Vec::from_iter(indices.into_iter().map(MessageReference::Inbox));
-            let references = store.read(|records| records.list_startable_timers(&references))?;
-            match references.is_empty() {
-                true => Ok(()),
-                false => store
-                    .update(|records| references.into_iter().try_for_each(|reference| records.start_timer(reference))),
+            let texts = shown.indices.iter().map(|&index| (index, false));
+            let messages = Vec::from_iter(texts.chain(shown.file_indices.iter().map(|&index| (index, true))));
+            let has_timer = |records: &Records<_>| {
+                messages.iter().try_fold(false, |has_timer, &(index, is_file)| {
+                    Ok(has_timer || records.is_timer_startable(index, is_file)?)
+                })
+            };
+            if !shown.marks_read && !store.read(has_timer)? {
+                return Ok(());
             }
+            let result = store.update(|records| {
+                messages.iter().try_for_each(|&(index, is_file)| records.start_shown_timer(index, is_file))?;
+                if shown.marks_read {
+                    records.mark_messages_read(shown.indices.iter().copied().collect())
+                } else {
+                    Ok(())
+                }
+            });
+            if shown.marks_read { result } else { Ok(()) }
         };
-        let _: Result<()> = self.run_blocking(start_timers).await;
+        self.run_blocking(start_timers).await
+    }
+
+    /// Returns the state of sent message `id`, also for at least an hour after it has disappeared.
+    pub async fn get_message_state(&self, id: u64) -> Result<MessageState> {
+        let load_state = move |client: &Client| client.store.read(|records| records.get_message_state(id).map(Some));
+        self.run_blocking(load_state).await?.ok_or(ClientError::UnknownMessage(id))
     }
 }

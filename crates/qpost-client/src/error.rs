@@ -139,6 +139,18 @@ pub enum ClientError {
     /// Messages would disappear before they are seen.
     #[error("messages cannot disappear after less than {MIN_LIFETIME_SECONDS} seconds")]
     ShortLifetime,
+    /// A copy of a disappearing text would stay longer.
+    #[error(
+        "nothing was queued: the text disappears after {}, but its copy for {names:?} would stay longer; set that time there \
+         with `qpost disappear`, or accept it with --allow-longer-lifetime",
+        crate::describe_seconds(*.lifetime_seconds)
+    )]
+    LongerLifetime {
+        /// The shortest lifetime.
+        lifetime_seconds: u32,
+        /// The recipients whose conversations have a longer one, or none.
+        names: Vec<String>,
+    },
     /// A backup cannot be decoded.
     #[error("cannot read the backup: {0}")]
     DamagedBackup(DecodeError),
@@ -223,6 +235,7 @@ impl ClientError {
             | Self::BlockedRecipient(_)
             | Self::RevokedDevice
             | Self::DraftChanged
+            | Self::LongerLifetime { .. }
             | Self::IncompleteFile { .. }
             | Self::CancelledFile(_)
             | Self::DamagedFile(_)

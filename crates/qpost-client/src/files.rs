@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::error::{ClientError, Result};
-use crate::{Client, MessageReference, Recipients};
+use crate::{Client, MessageReference, NewMessage, Recipients, ShownMessages};
 
 /// The file of a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ pub struct NewFile {
 impl Client {
     /// Like [`Client::queue_messages`], but with `file`, of which the text is the caption. That may be empty.
     pub async fn queue_file(&self, recipients: Recipients, caption: &str, file: NewFile) -> Result<Vec<u64>> {
-        self.queue_text(caption, Some(file), None, recipients).await
+        self.queue_new_message(NewMessage { file: Some(file), ..NewMessage::from_text(recipients, caption) }).await
     }
 
     /// Returns the number of cells that `file` fills.
@@ -79,15 +79,20 @@ impl Client {
         self.run_blocking(find_status).await?.ok_or(ClientError::UnknownFile(reference))
     }
 
-    /// Returns the content of the complete file of a message. It is untrusted.
+    /// Returns the content of the complete file of a message. It is untrusted. A received one counts as shown, which starts its timer.
     pub async fn load_file_content(&self, reference: MessageReference) -> Result<Zeroizing<Vec<u8>>> {
-        let load_content =
-            move |client: &Client| client.store.read(|records| records.load_file_content(reference).map(Some));
-        let content = self.run_blocking(load_content).await?.ok_or(ClientError::UnknownFile(reference))?;
+        let content = self.peek_file_content(reference).await?;
         if let MessageReference::Inbox(index) = reference {
-            self.record_shown_messages(vec![index]).await;
+            self.record_shown_messages(ShownMessages { file_indices: vec![index], ..ShownMessages::default() }).await?;
         }
         Ok(content)
+    }
+
+    /// Like [`Client::load_file_content`], for a caller that reports the file once it has shown or saved it.
+    pub async fn peek_file_content(&self, reference: MessageReference) -> Result<Zeroizing<Vec<u8>>> {
+        let load_content =
+            move |client: &Client| client.store.read(|records| records.load_file_content(reference).map(Some));
+        self.run_blocking(load_content).await?.ok_or(ClientError::UnknownFile(reference))
     }
 }
 

@@ -25,19 +25,19 @@ mod usage;
 
 pub use backup::{
     BackupKeyStatus, BackupStatus, Recovery, Restoration, UndecryptableMail, find_backup_key_id, is_backup_encrypted,
-    restore_backup,
+    replace_backup_snapshot, restore_backup,
 };
 pub use client::{Client, add_bootstrap_server};
 pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust};
 pub use copies::{CopyCancellation, MessageCopy};
 pub use creation::{init_client, init_protected_client};
-pub use erasure::{Deletion, DeletionOutcome, MessageOutcome, MessageTimer, describe_seconds};
+pub use erasure::{Deletion, DeletionOutcome, MessageOutcome, MessageTimer, ShownMessages, describe_seconds};
 pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
 pub use files::{FileStatus, NewFile, check_file_length};
 pub use groups::{ANNOUNCEMENTS_ID, GroupCard, GroupError, GroupMember, GroupSummary, MemberChanges, is_group_id};
 pub use groups::{GroupPurpose, select_group};
-pub use mail::{Draft, ExpectedDraft, Recipients, check_text_length};
+pub use mail::{Draft, ExpectedDraft, NewMessage, Recipients, check_text_length};
 pub use qpost_keystore::{
     IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,
     change_passphrase, file_names, read_protected_identity,

@@ -12,7 +12,7 @@ use crate::error::{ClientError, Result};
 use crate::groups::is_group_id;
 use crate::{
     Client, ConversationMessage, ConversationSummary, Deletion, InboxFilter, InboxMessage, NewFile, OutboxMessage,
-    SearchResult,
+    SearchResult, ShownMessages,
 };
 
 /// The recipients of a message.
@@ -22,6 +22,27 @@ pub enum Recipients {
     Names(Vec<String>),
     /// By their identifiers.
     Ids(Vec<ClientId>),
+}
+
+/// A message to be queued.
+pub struct NewMessage {
+    /// Each gets a copy.
+    pub recipients: Recipients,
+    /// It may be empty if it is the caption of `file`.
+    pub text: String,
+    /// It cannot go to a group.
+    pub file: Option<NewFile>,
+    /// Whether `text` and the further recipients must equal the stored draft for the first.
+    pub is_draft: bool,
+    /// Whether the user accepts that a copy outlasts another that disappears.
+    pub allows_longer_lifetime: bool,
+}
+
+impl NewMessage {
+    /// Returns a message that has only `text`.
+    pub fn from_text(recipients: Recipients, text: &str) -> Self {
+        Self { recipients, text: text.to_owned(), file: None, is_draft: false, allows_longer_lifetime: false }
+    }
 }
 
 /// An unsent text of a conversation.
@@ -62,34 +83,35 @@ impl Client {
         Ok(self.queue_messages(vec![recipient.to_owned()], text).await?[0])
     }
 
-    /// Queues `text` once for each distinct client in `names`, or for none if one is refused. Returns the outbox
-    /// identifiers. No recipient learns of the others.
+    /// Queues `text` once for each distinct client in `names`, as [`Client::queue_new_message`] does.
     pub async fn queue_messages(&self, names: Vec<String>, text: &str) -> Result<Vec<u64>> {
-        self.queue_text(text, None, None, Recipients::Names(names)).await
+        self.queue_new_message(NewMessage::from_text(Recipients::Names(names), text)).await
     }
 
     /// Like [`Client::queue_messages`], for the clients with the identifiers `ids`.
     pub async fn queue_messages_by_id(&self, ids: Vec<ClientId>, text: &str) -> Result<Vec<u64>> {
-        self.queue_text(text, None, None, Recipients::Ids(ids)).await
+        self.queue_new_message(NewMessage::from_text(Recipients::Ids(ids), text)).await
     }
 
     /// Like [`Client::queue_messages_by_id`], but only if `draft` is the stored draft for `peer`, which it removes.
     pub async fn queue_draft(&self, peer: ClientId, draft: &Draft) -> Result<Vec<u64>> {
-        let ids = [&[peer], &draft.also_to[..]].concat();
-        self.queue_text(&draft.text, None, Some(draft.clone()), Recipients::Ids(ids)).await
+        let recipients = Recipients::Ids([&[peer], &draft.also_to[..]].concat());
+        self.queue_new_message(NewMessage { is_draft: true, ..NewMessage::from_text(recipients, &draft.text) }).await
     }
 
-    pub(crate) async fn queue_text(
-        &self,
-        text: &str,
-        file: Option<NewFile>,
-        expected_draft: Option<Draft>,
-        recipients: Recipients,
-    ) -> Result<Vec<u64>> {
+    /// Queues `message` once for each distinct recipient, or for none if one is refused. Returns the outbox identifiers. No
+    /// recipient learns of the others.
+    pub async fn queue_new_message(&self, message: NewMessage) -> Result<Vec<u64>> {
+        let NewMessage { recipients, text, file, is_draft, allows_longer_lifetime } = message;
         if file.is_none() || !text.is_empty() {
             check_text_length(text.len())?;
         }
-        let text = text.to_owned();
+        // An empty text has no stored draft, and thus no stored recipients.
+        let also_to = match &recipients {
+            Recipients::Ids(ids) if !text.is_empty() => ids.iter().skip(1).copied().collect(),
+            _ => Vec::new(),
+        };
+        let expected_draft = is_draft.then(|| Draft { text: text.clone(), also_to });
         let queue_all = move |client: &Client| {
             let recipients = Contacts::open(client)?.list_recipients(recipients)?;
             if file.is_some() && recipients.iter().any(|recipient| is_group_id(recipient.id)) {
@@ -104,13 +126,16 @@ impl Client {
                 {
                     return Err(ClientError::DraftChanged);
                 }
+                if !allows_longer_lifetime {
+                    records.check_copy_lifetimes(None, &recipients)?;
+                }
                 records.queue_copies(recipients, &message.text, &content, file.as_ref())
             })
         };
         self.run_blocking(queue_all).await
     }
 
-    /// Erases message `id`, which must be `queued` or `resending`. Returns whether it may arrive nevertheless,
+    /// Erases message `id`, which must be unsent, and never saved unless it is held. Returns whether it may arrive nevertheless,
     /// because a submission has already left the device. It fails if a later message to the same recipient has left too.
     pub async fn cancel_message(&self, id: u64) -> Result<bool> {
         Ok(self.cancel_messages(id, false).await?.may_arrive)
@@ -124,7 +149,12 @@ impl Client {
                 .store
                 .read(|records| records.get_recipient_id(id).map(Some))?
                 .ok_or(ClientError::UnknownMessage(id))?;
-            client.update_with_withdrawal(peer, |records| records.cancel_messages(id, includes_successors))
+            let directory = client.open_directory()?;
+            client.update_with_withdrawal(peer, |records| {
+                records
+                    .check_cancellation(&directory, id)
+                    .and_then(|()| records.cancel_messages(id, includes_successors))
+            })
         };
         self.run_blocking(cancel_message).await
     }
@@ -156,7 +186,8 @@ impl Client {
                 return Ok(messages);
             }
             // Reading must also work on a full or read-only disk.
-            Ok(client.store.update(|records| records.record_inbox_listing(start_index)).unwrap_or(messages))
+            let result = client.store.update(|records| records.record_inbox_listing(start_index));
+            result.or_else(|_| client.store.read(|records| records.list_inbox_without_record(start_index)))
         };
         self.run_blocking(list_inbox).await
     }
@@ -175,7 +206,7 @@ impl Client {
         let indices =
             Vec::from_iter(messages.iter().filter(|message| message.timer.is_some()).map(|message| message.index));
         if !is_peek && !indices.is_empty() {
-            self.record_shown_messages(indices).await;
+            self.record_shown_messages(ShownMessages { indices, ..ShownMessages::default() }).await?;
         }
         Ok(messages)
     }

@@ -16,7 +16,7 @@ use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 use ureq::http::Request;
 
-use crate::api::{ErrorResponse, ReloadRequest, SendRequest, UnreadRequest};
+use crate::api::{ErrorResponse, ReloadRequest, SendRequest};
 use crate::command::{CancelResponse, Command, OutboxResponse, SendResponse, execute_command};
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
@@ -95,13 +95,24 @@ impl LocalClient {
 
     /// See [`Client::queue_message`].
     pub fn queue_message(&self, recipient: &str, text: &str) -> Result<u64> {
-        Ok(self.queue_messages(recipient, &[], text)?[0])
+        Ok(self.queue_messages(recipient, &[], text, false)?[0])
     }
 
     /// See [`Client::queue_messages`], whose `names` are `recipient` and `also_to`.
-    pub fn queue_messages(&self, recipient: &str, also_to: &[String], text: &str) -> Result<Vec<u64>> {
+    pub fn queue_messages(
+        &self,
+        recipient: &str,
+        also_to: &[String],
+        text: &str,
+        allow_longer_lifetime: bool,
+    ) -> Result<Vec<u64>> {
         check_text_length(text.len())?;
-        let request = SendRequest { to: recipient.to_owned(), also_to: also_to.to_vec(), text: text.to_owned() };
+        let request = SendRequest {
+            to: recipient.to_owned(),
+            also_to: also_to.to_vec(),
+            text: text.to_owned(),
+            allow_longer_lifetime,
+        };
         let body = serde_json::to_vec(&request).map_err(io::Error::from)?;
         let SendResponse { id, other_ids } = self.call("outbox", Some(&body), request.into())?;
         Ok([vec![id], other_ids].concat())
@@ -165,12 +176,6 @@ impl LocalClient {
         query.extend_pairs(filter.is_peek.then_some(("peek", "true")));
         query.extend_pairs(filter.limit.map(|limit| ("limit", limit.to_string())));
         self.call(&format!("inbox?{}", query.finish()), None, Command::FilterInbox(filter))
-    }
-
-    /// See [`Client::take_unread_messages`].
-    pub fn take_unread_messages(&self, from: &str) -> Result<Vec<InboxMessage>> {
-        let body = serde_json::to_vec(&UnreadRequest { from: from.to_owned() }).map_err(io::Error::from)?;
-        self.call("inbox/read", Some(&body), Command::TakeUnreadMessages { from: from.to_owned() })
     }
 
     /// See [`Client::list_outbox`].

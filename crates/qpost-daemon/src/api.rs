@@ -8,7 +8,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use qpost_client::{Client, ErrorKind, Identity, InboxFilter};
+use qpost_client::{Client, ErrorKind, Identity, InboxFilter, NewMessage, Recipients};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
@@ -32,11 +32,14 @@ pub struct SendRequest {
     #[serde(default)]
     pub also_to: Vec<String>,
     pub text: String,
+    #[serde(default)]
+    pub allow_longer_lifetime: bool,
 }
 
 impl From<SendRequest> for Command {
-    fn from(SendRequest { to, also_to, text }: SendRequest) -> Self {
-        Self::QueueMessages { names: [vec![to], also_to].concat(), text }
+    fn from(SendRequest { to, also_to, text, allow_longer_lifetime }: SendRequest) -> Self {
+        let message = NewMessage::from_text(Recipients::Names([vec![to], also_to].concat()), &text);
+        Self::QueueNewMessage(NewMessage { allows_longer_lifetime: allow_longer_lifetime, ..message })
     }
 }
 

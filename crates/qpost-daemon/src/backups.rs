@@ -66,6 +66,7 @@ pub fn create_router() -> Router<Client> {
     };
     Router::new()
         .route("/v1/backup", get(|State(client)| send_backup(client, None)).post(create_backup))
+        .route("/v1/backups/snapshot", get(create_snapshot))
         .route("/v1/backups/forget", post(forget_backups))
         .route("/v1/backups/erase-secret", post(erase_backup_secret))
         .route("/v1/backups/{id}/confirm", run_for_id(Command::ConfirmBackup))
@@ -92,6 +93,10 @@ async fn create_backup(
     Json(request): Json<BackupRequest>,
 ) -> Result<impl IntoResponse> {
     send_backup(client, limiter.wait_for_check(request.passphrase).await?).await
+}
+
+async fn create_snapshot(State(client): State<Client>) -> Result<Output> {
+    execute_command(&client, Command::CreateSnapshot).await
 }
 
 async fn forget_backups(State(client): State<Client>) -> Result<Output> {
@@ -130,6 +135,11 @@ impl LocalClient {
     pub fn create_backup_with_passphrase(&self, passphrase: Option<Passphrase>) -> Result<Vec<u8>> {
         let body = encode_body(&BackupRequest { passphrase: copy_text(passphrase.as_ref()) })?;
         self.run_command("backup", passphrase.is_some().then_some(&body), Command::CreateBackup(passphrase))
+    }
+
+    /// See [`Client::create_snapshot`].
+    pub fn create_snapshot(&self) -> Result<Vec<u8>> {
+        self.run_command("backups/snapshot", None, Command::CreateSnapshot)
     }
 
     /// See [`Client::confirm_backup`].

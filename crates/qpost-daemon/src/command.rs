@@ -2,10 +2,9 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
 use qpost_client::{
     Client, ContactCard, ConversationSummary, Draft, ExpectedDraft, InboxFilter, KeyApproval, MessageCopy,
-    MessageReference, NewFile, OutboxMessage, Passphrase, Recipients,
+    MessageReference, NewMessage, OutboxMessage, Passphrase, ShownMessages,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
@@ -19,6 +18,7 @@ use crate::lock::store_idle_seconds;
 pub enum Command {
     GetStatus,
     CreateBackup(Option<Passphrase>),
+    CreateSnapshot,
     ConfirmBackup(u32),
     WithdrawBackup(u32),
     ForgetBackups,
@@ -27,22 +27,21 @@ pub enum Command {
     ReloadIdentity { key: Option<Secret> },
     FilterInbox(InboxFilter),
     TakeUnreadMessages { from: String },
-    QueueFile { recipients: Recipients, caption: String, file: NewFile },
     GetFileStatus(MessageReference),
     LoadFileContent(MessageReference),
+    PeekFileContent(MessageReference),
     DeleteMessage(MessageReference),
     ReleaseMessage(u64),
     CancelUnsentMessages(ClientId),
     EraseBackupSecret,
-    RecordShownMessages(Vec<u64>),
+    RecordShownMessages(ShownMessages),
+    GetMessageState(u64),
     GetLifetimeSeconds(ClientId),
     SetLifetimeSeconds { peer: ClientId, lifetime_seconds: Option<u32> },
     SetIdleSeconds(Option<u32>),
     ListOutbox,
     GetOutboxMessage(u64),
-    QueueMessages { names: Vec<String>, text: String },
-    QueueMessagesById { ids: Vec<ClientId>, text: String },
-    QueueDraft { peer: ClientId, draft: Draft },
+    QueueNewMessage(NewMessage),
     CancelMessages { id: u64, includes_successors: bool },
     CancelCopies { id: u64, includes_successors: bool },
     ListUnsentMessages(ClientId),
@@ -125,7 +124,9 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::ReleaseMessage(id) => client.release_message(id).await.map(encode_json)?,
         Command::CancelUnsentMessages(peer) => encode_json(client.cancel_unsent_messages(peer).await?),
         Command::EraseBackupSecret => client.erase_backup_secret().await.map(encode_json)?,
-        Command::RecordShownMessages(indices) => client.record_shown_messages(indices).map(encode_json).await,
+        Command::RecordShownMessages(shown) => client.record_shown_messages(shown).await.map(encode_json)?,
+        Command::GetMessageState(id) => encode_json(client.get_message_state(id).await?),
+        Command::PeekFileContent(reference) => Ok(Output::Binary(client.peek_file_content(reference).await?.to_vec())),
         Command::GetLifetimeSeconds(peer) => {
             encode_json(Lifetime { lifetime_seconds: client.get_lifetime_seconds(peer).await? })
         }
@@ -137,6 +138,7 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::CreateBackup(passphrase) => {
             Ok(Output::Binary(client.create_backup_with_passphrase(passphrase).await?))
         }
+        Command::CreateSnapshot => Ok(Output::Binary(client.create_snapshot().await?)),
         Command::ConfirmBackup(id) => client.confirm_backup(id).await.map(encode_json)?,
         Command::WithdrawBackup(id) => client.withdraw_backup(id).await.map(encode_json)?,
         Command::ForgetBackups => client.forget_backups().await.map(encode_json)?,
@@ -145,9 +147,6 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::ReloadIdentity { key } => client.reload_identity(key).await.map(encode_json)?,
         Command::FilterInbox(filter) => encode_json(client.filter_inbox(filter).await?),
         Command::TakeUnreadMessages { from } => encode_json(client.take_unread_messages(from).await?),
-        Command::QueueFile { recipients, caption, file } => {
-            encode_json(SendResponse::from_ids(client.queue_file(recipients, &caption, file).await?))
-        }
         Command::GetFileStatus(reference) => encode_json(client.get_file_status(reference).await?),
         Command::LoadFileContent(reference) => Ok(Output::Binary(client.load_file_content(reference).await?.to_vec())),
         Command::ListOutbox => encode_json(client.list_outbox().await?),
@@ -155,14 +154,8 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
             let (message, copies) = (client.get_outbox_message(id).await?, client.list_copies(id).await?);
             encode_json(OutboxResponse { message, copy_ids: copies.iter().map(|copy| copy.id).collect(), copies })
         }
-        Command::QueueMessages { names, text } => {
-            encode_json(SendResponse::from_ids(client.queue_messages(names, &text).await?))
-        }
-        Command::QueueMessagesById { ids, text } => {
-            encode_json(SendResponse::from_ids(client.queue_messages_by_id(ids, &text).await?))
-        }
-        Command::QueueDraft { peer, draft } => {
-            encode_json(SendResponse::from_ids(client.queue_draft(peer, &draft).await?))
+        Command::QueueNewMessage(message) => {
+            encode_json(SendResponse::from_ids(client.queue_new_message(message).await?))
         }
         Command::CancelMessages { id, includes_successors } => {
             let mut cancellation = client.cancel_messages(id, includes_successors).await?;

@@ -3,7 +3,7 @@
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use qpost_client::{Client, CopyCancellation, Draft, ExpectedDraft, KeyApproval};
+use qpost_client::{Client, CopyCancellation, Draft, ExpectedDraft, KeyApproval, NewMessage, Recipients};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ struct TextRequest {
     /// Whether `text` and `also_to` must equal the stored draft.
     #[serde(default)]
     is_draft: bool,
+    #[serde(default)]
+    allow_longer_lifetime: bool,
 }
 
 #[derive(Deserialize)]
@@ -174,13 +176,11 @@ async fn release_message(State(client): State<Client>, Path(id): Path<u64>) -> R
 async fn queue_message(
     State(client): State<Client>,
     Path(peer): Path<ClientId>,
-    Json(TextRequest { text, also_to, is_draft }): Json<TextRequest>,
+    Json(TextRequest { text, also_to, is_draft, allow_longer_lifetime }): Json<TextRequest>,
 ) -> Result<Output> {
-    let command = match is_draft {
-        true => Command::QueueDraft { peer, draft: Draft { text, also_to } },
-        false => Command::QueueMessagesById { ids: [vec![peer], also_to].concat(), text },
-    };
-    execute_command(&client, command).await
+    let recipients = Recipients::Ids([vec![peer], also_to].concat());
+    let message = NewMessage { recipients, text, file: None, is_draft, allows_longer_lifetime: allow_longer_lifetime };
+    execute_command(&client, Command::QueueNewMessage(message)).await
 }
 
 async fn mark_read(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Extension, Json, Router};
-use qpost_client::{Client, Deletion, MessageReference};
+use qpost_client::{Client, Deletion, MessageReference, MessageState, ShownMessages};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -42,12 +42,6 @@ pub struct Lifetime {
     pub lifetime_seconds: Option<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ShownRequest {
-    indices: Vec<u64>,
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ReportQuery {
@@ -69,6 +63,7 @@ pub fn create_router() -> Router<Client> {
     Router::new()
         .route("/v1/inbox/{id}", delete(delete_message(MessageReference::Inbox)))
         .route("/v1/outbox/{id}", delete(delete_message(MessageReference::Outbox)))
+        .route("/v1/outbox/{id}/state", get(get_message_state))
         .route("/v1/inbox/shown", post(record_shown_messages))
         .route("/v1/conversations/{id}/lifetime", get(get_lifetime).post(set_lifetime))
 }
@@ -78,8 +73,12 @@ pub fn create_open_router() -> Router<Client> {
     Router::new().route("/v1/stop", post(stop_daemon)).route("/v1/wipe", post(wipe_daemon))
 }
 
-async fn record_shown_messages(State(client): State<Client>, Json(request): Json<ShownRequest>) -> Result<Output> {
-    execute_command(&client, Command::RecordShownMessages(request.indices)).await
+async fn record_shown_messages(State(client): State<Client>, Json(shown): Json<ShownMessages>) -> Result<Output> {
+    execute_command(&client, Command::RecordShownMessages(shown)).await
+}
+
+async fn get_message_state(State(client): State<Client>, Path(id): Path<u64>) -> Result<Output> {
+    execute_command(&client, Command::GetMessageState(id)).await
 }
 
 async fn get_lifetime(State(client): State<Client>, Path(peer): Path<ClientId>) -> Result<Output> {
@@ -132,9 +131,13 @@ impl LocalClient {
     }
 
     /// See [`Client::record_shown_messages`].
-    pub fn record_shown_messages(&self, indices: Vec<u64>) -> Result<()> {
-        let body = encode_body(&ShownRequest { indices: indices.clone() })?;
-        self.call("inbox/shown", Some(&body), Command::RecordShownMessages(indices))
+    pub fn record_shown_messages(&self, shown: ShownMessages) -> Result<()> {
+        self.call("inbox/shown", Some(&encode_body(&shown)?), Command::RecordShownMessages(shown))
+    }
+
+    /// See [`Client::get_message_state`].
+    pub fn get_message_state(&self, id: u64) -> Result<MessageState> {
+        self.call(&format!("outbox/{id}/state"), None, Command::GetMessageState(id))
     }
 
     /// See [`Client::get_lifetime_seconds`].

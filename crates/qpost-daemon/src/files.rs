@@ -2,14 +2,16 @@
 
 use std::io;
 
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::header;
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use qpost_client::{Client, FileStatus, MessageReference, NewFile, Recipients, check_file_length, sanitize_file_name};
+use qpost_client::{
+    Client, FileStatus, MessageReference, NewFile, NewMessage, Recipients, check_file_length, sanitize_file_name,
+};
 use qpost_photo::{MAX_INPUT_BYTES, reduce_photo};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
@@ -83,6 +85,8 @@ struct SendFileRequest {
     #[serde(default)]
     text: String,
     file: FileUpload,
+    #[serde(default)]
+    allow_longer_lifetime: bool,
 }
 
 #[derive(Deserialize)]
@@ -90,9 +94,21 @@ struct SendFileRequest {
 struct ConversationFileRequest {
     #[serde(default)]
     also_to: Vec<ClientId>,
+    /// Whether `text` and `also_to` must equal the stored draft.
+    #[serde(default)]
+    is_draft: bool,
+    #[serde(default)]
+    allow_longer_lifetime: bool,
     #[serde(default)]
     text: String,
     file: FileUpload,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ContentQuery {
+    #[serde(default)]
+    peek: bool,
 }
 
 #[derive(Serialize)]
@@ -112,7 +128,7 @@ pub fn create_router() -> Router<Client> {
         };
         router.route(&format!("/v1/{route}/{{id}}/file"), get(get_status)).route(
             &format!("/v1/{route}/{{id}}/file/content"),
-            get(move |State(client), Path(id)| send_content(client, create_reference(id))),
+            get(move |State(client), Path(id), Query(query)| send_content(client, create_reference(id), query)),
         )
     };
     let routes: [(_, fn(_) -> _); 2] = [("inbox", MessageReference::Inbox), ("outbox", MessageReference::Outbox)];
@@ -130,9 +146,10 @@ pub fn create_upload_router() -> Router<Client> {
 }
 
 /// The type and the disposition keep a browser from interpreting the content.
-async fn send_content(client: Client, reference: MessageReference) -> Result<impl IntoResponse> {
+async fn send_content(client: Client, reference: MessageReference, query: ContentQuery) -> Result<impl IntoResponse> {
+    let command = if query.peek { Command::PeekFileContent(reference) } else { Command::LoadFileContent(reference) };
     let headers = [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, "attachment")];
-    Ok((headers, execute_command(&client, Command::LoadFileContent(reference)).await?))
+    Ok((headers, execute_command(&client, command).await?))
 }
 
 async fn preview_file(State(client): State<Client>, Json(upload): Json<FileUpload>) -> Result<Json<PreviewResponse>> {
@@ -142,21 +159,27 @@ async fn preview_file(State(client): State<Client>, Json(upload): Json<FileUploa
     Ok(Json(PreviewResponse { name, content, bytes, part_count, is_reduced: reduced_size.is_some() }))
 }
 
-async fn queue_upload(client: &Client, recipients: Recipients, caption: String, upload: FileUpload) -> Result<Output> {
-    execute_command(client, Command::QueueFile { recipients, caption, file: upload.prepare_file().await?.file }).await
+async fn queue_upload(client: &Client, message: NewMessage, upload: FileUpload) -> Result<Output> {
+    let file = Some(upload.prepare_file().await?.file);
+    execute_command(client, Command::QueueNewMessage(NewMessage { file, ..message })).await
 }
 
 async fn queue_file(State(client): State<Client>, Json(request): Json<SendFileRequest>) -> Result<Output> {
-    queue_upload(&client, Recipients::Names([vec![request.to], request.also_to].concat()), request.text, request.file)
+    let message = NewMessage::from_text(Recipients::Names([vec![request.to], request.also_to].concat()), &request.text);
+    queue_upload(&client, NewMessage { allows_longer_lifetime: request.allow_longer_lifetime, ..message }, request.file)
         .await
 }
 
 async fn queue_conversation_file(
     State(client): State<Client>,
     Path(peer): Path<ClientId>,
-    Json(request): Json<ConversationFileRequest>,
+    Json(ConversationFileRequest { also_to, is_draft, allow_longer_lifetime, text, file }): Json<
+        ConversationFileRequest,
+    >,
 ) -> Result<Output> {
-    queue_upload(&client, Recipients::Ids([vec![peer], request.also_to].concat()), request.text, request.file).await
+    let recipients = Recipients::Ids([vec![peer], also_to].concat());
+    let message = NewMessage { recipients, text, file: None, is_draft, allows_longer_lifetime: allow_longer_lifetime };
+    queue_upload(&client, message, file).await
 }
 
 /// Returns the route of the message `reference`.
@@ -169,15 +192,31 @@ pub fn format_route(reference: MessageReference) -> String {
 
 impl LocalClient {
     /// See [`Client::queue_file`]. `file` is a result of [`prepare_file`].
-    pub fn queue_file(&self, recipient: &str, also_to: &[String], caption: &str, file: NewFile) -> Result<Vec<u64>> {
+    pub fn queue_file(
+        &self,
+        recipient: &str,
+        also_to: &[String],
+        caption: &str,
+        file: NewFile,
+        allow_longer_lifetime: bool,
+    ) -> Result<Vec<u64>> {
         let content = BASE64_STANDARD.encode(&*file.content).into();
         let upload = FileUpload { name: file.name.clone(), content, keeps_original: true };
-        let request =
-            SendFileRequest { to: recipient.into(), also_to: also_to.into(), text: caption.into(), file: upload };
+        let request = SendFileRequest {
+            to: recipient.into(),
+            also_to: also_to.into(),
+            text: caption.into(),
+            file: upload,
+            allow_longer_lifetime,
+        };
         let body = Zeroizing::new(serde_json::to_vec(&request).map_err(io::Error::from)?);
         let recipients = Recipients::Names([vec![request.to], request.also_to].concat());
-        let SendResponse { id, other_ids } =
-            self.call("files", Some(&body), Command::QueueFile { recipients, caption: request.text, file })?;
+        let message = NewMessage {
+            file: Some(file),
+            allows_longer_lifetime: allow_longer_lifetime,
+            ..NewMessage::from_text(recipients, caption)
+        };
+        let SendResponse { id, other_ids } = self.call("files", Some(&body), Command::QueueNewMessage(message))?;
         Ok([vec![id], other_ids].concat())
     }
 
@@ -186,10 +225,10 @@ impl LocalClient {
         self.call(&format!("{}/file", format_route(reference)), None, Command::GetFileStatus(reference))
     }
 
-    /// See [`Client::load_file_content`].
-    pub fn load_file_content(&self, reference: MessageReference) -> Result<Zeroizing<Vec<u8>>> {
-        let route = format!("{}/file/content", format_route(reference));
-        Ok(self.run_command(&route, None, Command::LoadFileContent(reference))?.into())
+    /// See [`Client::peek_file_content`].
+    pub fn peek_file_content(&self, reference: MessageReference) -> Result<Zeroizing<Vec<u8>>> {
+        let route = format!("{}/file/content?peek=true", format_route(reference));
+        Ok(self.run_command(&route, None, Command::PeekFileContent(reference))?.into())
     }
 }
 

@@ -6,8 +6,8 @@ use axum::extract::{Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use qpost_client::{
-    ANNOUNCEMENTS_ID, Client, ClientError, GroupCard, GroupPurpose, GroupSummary, MemberChanges, check_text_length,
-    select_group,
+    ANNOUNCEMENTS_ID, Client, ClientError, GroupCard, GroupPurpose, GroupSummary, MemberChanges, NewMessage,
+    Recipients, check_text_length, select_group,
 };
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
@@ -65,6 +65,8 @@ pub struct ForwardRequest {
     to_id: ClientId,
     #[serde(default)]
     is_anonymous: bool,
+    #[serde(default)]
+    allow_longer_lifetime: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,8 +79,10 @@ impl GroupCommand {
     pub async fn execute_on(self, client: &Client) -> Result<Output> {
         encode_json(match self {
             Self::ListGroups => return encode_json(client.list_groups().await?),
-            Self::ForwardMessage(index, ForwardRequest { to_id, is_anonymous }) => {
-                return encode_json(SendResponse::from_ids(client.forward_message(index, to_id, is_anonymous).await?));
+            Self::ForwardMessage(index, ForwardRequest { to_id, is_anonymous, allow_longer_lifetime }) => {
+                return encode_json(SendResponse::from_ids(
+                    client.forward_message(index, to_id, is_anonymous, allow_longer_lifetime).await?,
+                ));
             }
             Self::GetGroup(id) => client.get_group(id).await,
             Self::CreateGroup(CreateRequest { name, add, add_read_only }) => {
@@ -137,7 +141,11 @@ async fn apply_action(
 }
 
 async fn queue_announcement(State(client): State<Client>, Json(request): Json<TextRequest>) -> Result<Output> {
-    execute_command(&client, Command::QueueMessagesById { ids: vec![ANNOUNCEMENTS_ID], text: request.text }).await
+    execute_command(
+        &client,
+        Command::QueueNewMessage(NewMessage::from_text(Recipients::Ids(vec![ANNOUNCEMENTS_ID]), &request.text)),
+    )
+    .await
 }
 
 async fn forward_message(
@@ -193,14 +201,20 @@ impl LocalClient {
     /// Queues `text` for group `id`, which may be [`ANNOUNCEMENTS_ID`], and returns its outbox identifier.
     pub fn queue_group_text(&self, id: ClientId, text: &str) -> Result<u64> {
         check_text_length(text.len())?;
-        let command = Command::QueueMessagesById { ids: vec![id], text: text.to_owned() };
+        let command = Command::QueueNewMessage(NewMessage::from_text(Recipients::Ids(vec![id]), text));
         let request = TextRequest { text: text.to_owned() };
         Ok(self.post_json::<SendResponse>(&format!("conversations/{}/messages", id.0), &request, command)?.id)
     }
 
     /// See [`Client::forward_message`].
-    pub fn forward_message(&self, index: u64, to_id: ClientId, is_anonymous: bool) -> Result<Vec<u64>> {
-        let request = ForwardRequest { to_id, is_anonymous };
+    pub fn forward_message(
+        &self,
+        index: u64,
+        to_id: ClientId,
+        is_anonymous: bool,
+        allow_longer_lifetime: bool,
+    ) -> Result<Vec<u64>> {
+        let request = ForwardRequest { to_id, is_anonymous, allow_longer_lifetime };
         let command = Command::Group(GroupCommand::ForwardMessage(index, request));
         let SendResponse { id, other_ids } = self.post_json(&format!("inbox/{index}/forward"), &request, command)?;
         Ok([vec![id], other_ids].concat())

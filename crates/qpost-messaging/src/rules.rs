@@ -140,7 +140,7 @@ pub enum Rule {
     IgnoreListOfStaticPrekey,
     /// A retry is encrypted again if either list has changed.
     RetryWithCurrentLists,
-    /// Unconfirmed keys never displace the newest confirmed one.
+    /// Unconfirmed keys never displace a confirmed one.
     KeepConfirmedKey,
     /// A cell that only the backup secret decrypts causes a session request.
     RequestSessionDespiteSecret,

@@ -187,3 +187,19 @@ async fn block_that_fails_on_a_damaged_directory_is_not_stored() {
     let is_blocked = client.store.read(|records| records.get_peer_flags(id)).unwrap().is_blocked;
     assert_eq!(is_blocked, result.is_ok());
 }
+
+#[tokio::test]
+async fn lifetime_and_deletion_of_a_conversation_cover_both_devices_of_a_contact() {
+    let fixture = Fixture::new(&["kiona", "ana", "Ana"]);
+    let client = &fixture.client;
+    fixture.write_directory(2, &[]);
+    client.set_lifetime_seconds(ClientId(1), Some(60)).await.unwrap();
+    fixture.write_directory(3, &[1]);
+    assert_eq!(client.get_lifetime_seconds(ClientId(2)).await.unwrap(), Some(60), "S457");
+    let fingerprint = client.get_contact(ClientId(2)).await.unwrap().fingerprint;
+    client.approve_key(ClientId(2), KeyApproval { fingerprint, is_verified: false }).await.unwrap();
+    let id = client.queue_message("ana", "text").await.unwrap();
+    assert_eq!(client.get_outbox_message(id).await.unwrap().timer.and_then(|timer| timer.lifetime_seconds), Some(60));
+    client.delete_conversation(ClientId(2), u64::MAX).await.unwrap();
+    assert!(client.list_conversations().await.unwrap().is_empty(), "S456");
+}

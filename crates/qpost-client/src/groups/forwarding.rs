@@ -38,11 +38,20 @@ impl Client {
     /// Queues the text of the inbox message with `index` for the contact or the group `to`, and returns the outbox
     /// identifiers. Unless `is_anonymous`, a line with its sender and its time precedes it, which the recipient cannot verify. A
     /// note about its file follows it. Each of those is a message of its own if it would exceed the limit. All are queued, or none.
-    pub async fn forward_message(&self, index: u64, to: ClientId, is_anonymous: bool) -> Result<Vec<u64>> {
+    /// It refuses a copy that would outlast a disappearing message, unless `allows_longer_lifetime`.
+    pub async fn forward_message(
+        &self,
+        index: u64,
+        to: ClientId,
+        is_anonymous: bool,
+        allows_longer_lifetime: bool,
+    ) -> Result<Vec<u64>> {
         let message =
             self.run_blocking(move |client| client.store.read(|records| records.find_inbox_message(index))).await?;
         let message = message.ok_or(GroupError::UnknownInboxIndex(index))?;
         let origin = describe_origin(&message, &self.get_contact(message.from_id).await?);
+        let lifetime_seconds =
+            message.timer.and_then(|timer| timer.lifetime_seconds).filter(|_| !allows_longer_lifetime);
         let note = message.file.map(|file| format!("[The file {:?} is not forwarded.]", file.name));
         let note_separator = if message.text.is_empty() { "\n\n" } else { "\n" };
         let pieces = [("", (!is_anonymous).then_some(origin)), ("\n\n", Some(message.text)), (note_separator, note)];
@@ -52,6 +61,7 @@ impl Client {
             let recipients = Contacts::open(client)?.list_recipients(Recipients::Ids(vec![to]))?;
             let contents = Vec::from_iter(texts.iter().map(|text| CompressedContent::from_text(text)));
             client.store.update(|records| {
+                records.check_copy_lifetimes(lifetime_seconds, &recipients)?;
                 let mut ids = Vec::new();
                 for (text, content) in texts.iter().zip(&contents) {
                     ids.extend(records.queue_copies(recipients.clone(), text, content, None)?);

@@ -53,6 +53,10 @@ impl Backlog {
         self.cells.blocked_senders = senders;
     }
 
+    pub fn is_blocked(&self, sender: ClientId) -> bool {
+        self.cells.blocked_senders.contains(sender)
+    }
+
     /// Records the client of each mailbox with recent cells in `round`, and the chunks of the latest files of those with many.
     pub fn update_senders(
         &mut self,

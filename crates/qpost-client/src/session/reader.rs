@@ -286,6 +286,16 @@ impl Reader {
         self.read_messages(records, view, id.round)?;
         if has_reading {
             let watermark = records.compute_watermark(id.round, view.get_parameters().retention_rounds)?;
+            // The cells of a blocked contact are never fetched, so they must not delay the erasure.
+            if records.is_secret_erasure_due()?
+                && self
+                    .backlog
+                    .extend_watermark(watermark, |sender| !self.backlog.is_blocked(sender))
+                    .lowest_pending_row
+                    .is_none()
+            {
+                records.erase_exposing_secret()?;
+            }
             let watermark = self.backlog.extend_watermark(watermark, |_| true);
             records.expire_backup_ratchets(&self.backlog, watermark, has_lost_rows)?;
         }

@@ -165,6 +165,7 @@ impl Worker {
                 }
                 let Some(status) = status else { return Ok(None) };
                 self.reader.record_status(status);
+                records.synchronize_timer_clock(status.unix_millis)?;
                 // A fast clock must end no timeout.
                 let id =
                     SubmissionId { round: id.round.min(view.get_parameters().get_round_at(status.unix_millis)), ..id };

@@ -3,16 +3,20 @@
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
 
+use super::receiving::PENDING_INDEX_RAISE;
 use super::task_index::PeerState;
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, INBOX, PEER_STATES, PEERS, RATCHETS, Readable, Records, TIMELINE, Table, Transaction};
+use super::{
+    ALL_KEYS, COUNTERS, INBOX, PEER_STATES, PEERS, RATCHETS, Readable, Records, SINGLE_KEY, TIMELINE, Table,
+    Transaction,
+};
 use crate::KeyApproval;
 use crate::contacts::IdHolder;
 use crate::error::{ClientError, Result};
 
 /// By peer. Each has a record in [`PEERS`], which pins the approved key.
 const APPROVALS: Table<KeyApproval> = Table::new(63);
-/// By blocked peer: the inbox index of the first message that arrived during the block, or that a follower has passed.
+/// By peer that is blocked, or whose messages are not listed again yet: the inbox index of the first message that arrived during the block, or that a follower has passed.
 pub(super) const FIRST_HIDDEN_INDICES: Table<u64> = Table::new(24);
 /// By identifier that has a block setting but had no pinned key: the name to which the setting belongs.
 const BLOCKED_NAMES: Table<String> = Table::new(96);
@@ -128,14 +132,31 @@ impl Transaction<'_> {
 
     pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
         let key = (contact.id.0.into(), 0, 0);
-        if !is_blocked && let Some(first_index) = self.get(FIRST_HIDDEN_INDICES, key)? {
-            self.move_to_inbox_end(contact.id, first_index)?;
-            self.remove(FIRST_HIDDEN_INDICES, key)?;
+        // A follower can pass the unlisted messages while the disk is too full to record that.
+        let first_index = self.get(FIRST_HIDDEN_INDICES, key)?.unwrap_or(u64::MAX).min(self.get_listed_end_index()?);
+        if is_blocked && first_index < self.get_single(COUNTERS)?.next_inbox_index {
+            self.insert(FIRST_HIDDEN_INDICES, key, &first_index)?;
         }
         if !is_blocked && self.get_peer_state(contact.id)?.is_blocked {
             self.handle_group_event(|group| group.handle_reachable_client(contact.id))?;
         }
-        self.update_peer_state(contact, |state| state.is_blocked = is_blocked)
+        self.update_peer_state(contact, |state| state.is_blocked = is_blocked)?;
+        // The first new index after a restore needs the corrected clock of a client that is online.
+        if self.get(PENDING_INDEX_RAISE, SINGLE_KEY)?.is_none() { self.relist_unblocked_messages() } else { Ok(()) }
+    }
+
+    /// Applies [`Self::move_to_inbox_end`] to the messages that a block no longer hides.
+    pub(super) fn relist_unblocked_messages(&mut self) -> Result<()> {
+        for key in self.tables.list_keys(FIRST_HIDDEN_INDICES)? {
+            let peer = ClientId(key.0 as u32);
+            if !self.get_peer_state(peer)?.is_blocked
+                && let Some(first_index) = self.get(FIRST_HIDDEN_INDICES, key)?
+            {
+                self.move_to_inbox_end(peer, first_index)?;
+                self.remove(FIRST_HIDDEN_INDICES, key)?;
+            }
+        }
+        Ok(())
     }
 
     /// Like [`Self::set_blocked`], but pins no key: all mail from `id` may still be in the backlog.

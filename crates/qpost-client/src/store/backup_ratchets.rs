@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::ratchets::RESTORED_RATCHETS;
-use super::{Readable, Records, SINGLE_KEY, Table, Transaction};
+use super::{Key, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
 use crate::polling::Backlog;
 
@@ -18,6 +18,8 @@ use crate::polling::Backlog;
 pub(super) const BACKUP_RATCHETS: Table<Erasable<Vec<Ratchet>>> = Table::new(130);
 /// Present from a restore until [`BACKUP_RATCHETS`] is erased.
 const BACKUP_RATCHET_EXPIRY: Table<BackupRatchetExpiry> = Table::new(131);
+/// The key of the expiry of the latest backup's ratchets, while the first record is that of an earlier backup's.
+const LATEST_EXPIRY_KEY: Key = (1, 0, 0);
 
 /// The original may have read and deleted the text of a cell that the restored client can no longer fetch. The ratchets are
 /// erased once such a cell can exist, and the waiting mail has been read.
@@ -53,12 +55,10 @@ impl Transaction<'_> {
         }
         self.migrate_backlogs()?;
         let backlog = self.load_backlog()?;
-        let unread_row = match self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? {
-            // The backup is that of a restored client, and has the ratchets of the earlier backup too.
-            Some(expiry) => expiry.unread_row,
-            None => backlog.find_lowest_pending_row(|_| true).unwrap_or(backlog.get_newest_version()),
-        };
-        self.insert(BACKUP_RATCHET_EXPIRY, SINGLE_KEY, &BackupRatchetExpiry { unread_row, end_row: None })
+        let unread_row = backlog.find_lowest_pending_row(|_| true).unwrap_or(backlog.get_newest_version());
+        // The backup of a restored client has the ratchets of the earlier backup too, which keep their expiry.
+        let key = self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)?.map_or(SINGLE_KEY, |_| LATEST_EXPIRY_KEY);
+        self.insert(BACKUP_RATCHET_EXPIRY, key, &BackupRatchetExpiry { unread_row, end_row: None })
     }
 
     /// Removes the key of `message` from each backup ratchet of `peer`, and returns the plaintext if one had it. The caller then
@@ -89,26 +89,43 @@ impl Transaction<'_> {
         has_lost_rows: bool,
     ) -> Result<()> {
         self.expire_backup_secret(watermark)?;
-        let Some(mut expiry) = self.get(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)? else { return Ok(()) };
-        if expiry.end_row.is_none() && (has_lost_rows || expiry.unread_row < backlog.get_first_row()) {
-            expiry.end_row = Some(backlog.get_newest_version());
-            self.insert(BACKUP_RATCHET_EXPIRY, SINGLE_KEY, &expiry)?;
-        }
-        let pending_row = watermark.lowest_pending_row.map_or(u64::MAX, |row| row.max(backlog.get_first_row()));
-        if expiry.end_row.is_none_or(|end_row| pending_row < end_row) {
+        let is_expired = self.poll_ratchet_expiry(SINGLE_KEY, backlog, watermark, has_lost_rows)?;
+        let is_latest_expired = self.poll_ratchet_expiry(LATEST_EXPIRY_KEY, backlog, watermark, has_lost_rows)?;
+        if !is_expired {
             return Ok(());
         }
+        let next_expiry = self.get(BACKUP_RATCHET_EXPIRY, LATEST_EXPIRY_KEY)?.filter(|_| !is_latest_expired);
         for peer in self.list_known_contacts()? {
             let key = (peer.0.into(), 0, 0);
             if self.get(BACKUP_RATCHETS, key)?.is_some() {
                 let restored_ratchet = self.get_unless_damaged(RESTORED_RATCHETS, key)?;
+                let latest_ratchet = self.load_backup_ratchets(peer)?.pop().filter(|_| next_expiry.is_some());
                 self.remove(BACKUP_RATCHETS, key)?;
+                self.store_backup_ratchets(peer, latest_ratchet.into_iter().collect())?;
                 self.store_ratchet(peer, &self.load_ratchet(peer)?)?;
                 if let Some(ratchet) = restored_ratchet {
                     self.insert_erasable(RESTORED_RATCHETS, key, peer, KeyKind::Ratchet, &ratchet)?;
                 }
             }
         }
-        self.remove(BACKUP_RATCHET_EXPIRY, SINGLE_KEY)
+        self.remove_values(BACKUP_RATCHET_EXPIRY, SINGLE_KEY..=LATEST_EXPIRY_KEY)?;
+        next_expiry.map_or(Ok(()), |expiry| self.insert(BACKUP_RATCHET_EXPIRY, SINGLE_KEY, &expiry))
+    }
+
+    /// Advances the [`BackupRatchetExpiry`] at `key`, and returns whether it has ended.
+    fn poll_ratchet_expiry(
+        &mut self,
+        key: Key,
+        backlog: &Backlog,
+        watermark: Watermark,
+        has_lost_rows: bool,
+    ) -> Result<bool> {
+        let Some(mut expiry) = self.get(BACKUP_RATCHET_EXPIRY, key)? else { return Ok(false) };
+        if expiry.end_row.is_none() && (has_lost_rows || expiry.unread_row < backlog.get_first_row()) {
+            expiry.end_row = Some(backlog.get_newest_version());
+            self.insert(BACKUP_RATCHET_EXPIRY, key, &expiry)?;
+        }
+        let pending_row = watermark.lowest_pending_row.map_or(u64::MAX, |row| row.max(backlog.get_first_row()));
+        Ok(expiry.end_row.is_some_and(|end_row| pending_row >= end_row))
     }
 }

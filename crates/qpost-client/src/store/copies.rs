@@ -84,17 +84,19 @@ impl Transaction<'_> {
     /// Cancels message `id` and its copies where that is possible, and adds their recipients to `peers`.
     pub fn cancel_copies(
         &mut self,
+        directory: &Directory,
         id: u64,
         includes_successors: bool,
         peers: &mut BTreeSet<ClientId>,
     ) -> Result<Vec<CopyCancellation>> {
         let copies = [vec![self.get_outbox_record(id)?], self.list_copy_records(id)?].concat();
-        copies.into_iter().map(|copy| self.try_cancel_message(copy, includes_successors, peers)).collect()
+        copies.into_iter().map(|copy| self.try_cancel_message(directory, copy, includes_successors, peers)).collect()
     }
 
     /// Cancels each unsent message to `peer` where that is possible, the newest first, and adds `peer` to `peers`.
     pub fn cancel_unsent_messages(
         &mut self,
+        directory: &Directory,
         peer: ClientId,
         peers: &mut BTreeSet<ClientId>,
     ) -> Result<Vec<CopyCancellation>> {
@@ -107,17 +109,18 @@ impl Transaction<'_> {
         let messages = messages.iter().flat_map(|peer| peer.conversation.outgoing.list_progress());
         let ids = BTreeMap::from_iter(messages.map(|message| (message.outbox_id, message.id)));
         records.sort_by_key(|record| Reverse(ids.get(&Some(record.id))));
-        records.into_iter().map(|record| self.try_cancel_message(record, false, peers)).collect()
+        records.into_iter().map(|record| self.try_cancel_message(directory, record, false, peers)).collect()
     }
 
     /// Like [`Self::cancel_messages`], but a refusal is part of the result.
     fn try_cancel_message(
         &mut self,
+        directory: &Directory,
         OutboxRecord { id, to, to_id, .. }: OutboxRecord,
         includes_successors: bool,
         peers: &mut BTreeSet<ClientId>,
     ) -> Result<CopyCancellation> {
-        match self.cancel_messages(id, includes_successors) {
+        match self.check_cancellation(directory, id).and_then(|()| self.cancel_messages(id, includes_successors)) {
             Ok(crate::Cancellation { outbox_ids, may_arrive, is_caption_saved }) => {
                 peers.insert(to_id);
                 Ok(CopyCancellation { id, to, outbox_ids, may_arrive, is_caption_saved, error: None })

@@ -64,6 +64,7 @@ impl Transaction<'_> {
     fn delete_entries(&mut self, peer: ClientId, entries: &[TimelineEntry], includes_received: bool) -> Result<()> {
         let outbox_ids = BTreeSet::from_iter(entries.iter().filter_map(TimelineEntry::get_outbox_id));
         let highest_id = self.update_peer(peer, |records, peer| {
+            records.detach_setting_notices(peer, &outbox_ids)?;
             records.detach_messages(peer, |id| outbox_ids.contains(&id))?;
             records.remove_entries(peer, entries).map(|()| peer.conversation.incoming.get_highest_id().0)
         })?;
@@ -80,6 +81,22 @@ impl Transaction<'_> {
     /// unblocking must not send a deleted text.
     pub(super) fn keeps_deleted_messages(&self, peer: &Peer) -> bool {
         peer.contact.id != self.mailbox_ids[0] && !crate::is_group_id(peer.contact.id) && !peer.state.is_blocked
+    }
+
+    /// Keeps sending the notices of a new lifetime among `outbox_ids`, because the setting outlasts the deletion.
+    fn detach_setting_notices(&mut self, peer: &mut Peer, outbox_ids: &BTreeSet<u64>) -> Result<()> {
+        if !self.keeps_deleted_messages(peer) {
+            return Ok(());
+        }
+        let unsaved = peer.conversation.outgoing.list_progress().into_iter().filter(|message| !message.was_saved);
+        for id in unsaved.filter_map(|message| message.outbox_id).filter(|id| outbox_ids.contains(id)) {
+            let timer = self.find_message_timer(MessageReference::Outbox(id))?.filter(|timer| timer.is_change);
+            let notice = timer.map(|timer| crate::erasure::format_notice(timer.lifetime_seconds));
+            if notice.is_some() && notice == self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))? {
+                peer.conversation.outgoing.detach_message(id);
+            }
+        }
+        Ok(())
     }
 
     /// A text to a group keeps its state without its sealed form, because a floor cell replaces each of its resends.

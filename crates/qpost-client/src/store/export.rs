@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use qpost_messaging::conversation::{Ratchet, push_bounded};
 use qpost_protocol::ClientId;
+use qpost_protocol::codec::encode_record;
 use qpost_rounds::RequestFile;
 use qpost_store::{Erasable, KeyKind, LOCAL_TABLES, RawKey, StoreError, decode_value, encode_value};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use super::ratchets::{
     ANNOUNCEMENTS, FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES,
 };
 use super::restores::{BACKUP_SECRET, DUE_SECRET_ERASURE, FILE_IDENTITY, Restore};
-use super::sealed_messages::{CIPHERTEXTS, ENCAPSULATED_KEYS};
+use super::sealed_messages::{CIPHERTEXT_VERSION, CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
 use super::v1_conversations::{V1_EPHEMERAL_KEYS, V1_SEALED_TEXTS};
@@ -73,6 +74,17 @@ impl<Raw: Readable> Records<Raw> {
                 exported.push(ExportedRecord { key, peer: Some(erasable.peer), record: record.to_vec() });
             } else if !OMITTED_TABLES.contains(&key.0) && !LOCAL_TABLES.contains(&key.0) {
                 exported.push(ExportedRecord { key, peer: None, record });
+            }
+        }
+        for (peer, id) in self.list_disappeared_ids()? {
+            let key = (peer.0.into(), id.0, 0);
+            if let Some((ciphertext, encapsulated_key)) =
+                self.get(CIPHERTEXTS, key)?.zip(self.get_unless_damaged(ENCAPSULATED_KEYS, key)?)
+            {
+                let record = encode_record(CIPHERTEXT_VERSION, &ciphertext);
+                exported.push(ExportedRecord { key: CIPHERTEXTS.to_raw_key(key), peer: None, record });
+                let record = encode_value(&encapsulated_key);
+                exported.push(ExportedRecord { key: ENCAPSULATED_KEYS.to_raw_key(key), peer: Some(peer), record });
             }
         }
         for peer in self.list_known_contacts()? {

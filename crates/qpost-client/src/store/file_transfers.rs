@@ -276,6 +276,12 @@ impl Transaction<'_> {
             self.remove_values(FILE_CHUNKS, address.get_chunk_keys())?;
             return self.insert(FILE_ENTRIES, address.get_key(), &FileEntry::Damaged);
         };
+        // The timer of a caption runs while its file is stalled or no longer being sent.
+        for key in self.tables.list_keys(FILE_ADDRESSES)? {
+            if self.get(FILE_ADDRESSES, key)?.is_some_and(|other| other.get_key() == address.get_key()) {
+                self.stop_timer(MessageReference::Inbox(key.1))?;
+            }
+        }
         self.events.push(Event::FileRead { from: address.peer, name: manifest.name, content });
         self.insert(FILE_ENTRIES, address.get_key(), &FileEntry::Closed)
     }

@@ -100,14 +100,18 @@ impl Transaction<'_> {
     /// Returns the unread messages of the senders whose names contain the words of `from`, and marks them as read.
     pub fn take_unread_messages(&mut self, from: String) -> Result<Vec<InboxMessage>> {
         let messages = self.filter_inbox(&InboxFilter { from, is_unread: true, ..InboxFilter::default() })?;
-        let mut indices = BTreeSet::from_iter(messages.iter().map(|message| message.index));
-        indices.iter().try_for_each(|&index| self.start_timer(MessageReference::Inbox(index)))?;
+        messages.iter().try_for_each(|message| self.start_shown_timer(message.index, false))?;
+        self.mark_messages_read(messages.iter().map(|message| message.index).collect()).map(|()| messages)
+    }
+
+    /// Marks the messages with `indices` as read, as far as they are the first unread ones of their conversations.
+    pub fn mark_messages_read(&mut self, mut indices: BTreeSet<u64>) -> Result<()> {
         // A conversation is read up to one position, so a message of another sender in a group ends the marking.
         for entries in self.list_unread_entries()?.chunk_by(|left, right| left.peer == right.peer) {
             if let Some(last) = entries.iter().take_while(|entry| indices.remove(&entry.index)).last() {
                 self.mark_read(last.peer, last.position + 1)?;
             }
         }
-        Ok(messages)
+        Ok(())
     }
 }

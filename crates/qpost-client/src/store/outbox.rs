@@ -66,6 +66,17 @@ impl<Raw: Readable> Records<Raw> {
         self.get(OUTBOX, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id))
     }
 
+    /// Refuses the cancellation of message `id` if it is resent after it was saved. Its earlier cells can still arrive.
+    pub fn check_cancellation(&self, directory: &Directory, id: u64) -> Result<()> {
+        let record = self.get_outbox_record(id)?;
+        let Delivery { cancel_scope, resend_count, .. } =
+            self.compute_delivery(&mut ProgressCache::new(directory), &record)?;
+        match record.state.is_unsent() && cancel_scope == CancelScope::None && resend_count > 0 {
+            true => Err(ClientError::NotCancellable { id, state: MessageState::Saved }),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn compute_delivery(&self, cache: &mut ProgressCache, record: &OutboxRecord) -> Result<Delivery> {
         let PeerProgress { is_held, messages, files } = match cache.peers.entry(record.to_id) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -108,7 +119,15 @@ impl<Raw: Readable> Records<Raw> {
                 }),
             is_awaiting_receipts: false,
         };
-        let Some(manifest) = self.find_manifest(MessageReference::Outbox(record.id))? else { return Ok(caption) };
+        // Only a message that is not sent anyway can be cancelled after it was saved.
+        let is_final = |was_saved: bool| was_saved && !*is_held;
+        let Some(manifest) = self.find_manifest(MessageReference::Outbox(record.id))? else {
+            let is_final = is_final(progress.is_some_and(|progress| progress.was_saved));
+            return Ok(Delivery {
+                cancel_scope: if is_final { CancelScope::None } else { caption.cancel_scope },
+                ..caption
+            });
+        };
         let (chunk_count, file) = (usize::from(manifest.chunk_count), files.get(&record.id));
         let has_flag = |get_flag: fn(&FileProgress) -> bool| file.is_some_and(get_flag);
         let is_caption_saved = progress.map_or(!is_text_held, |progress| progress.is_saved);
@@ -125,7 +144,11 @@ impl<Raw: Readable> Records<Raw> {
             is_held: caption.is_held || (*is_held && has_flag(|file| file.queued_chunk_count > 0)),
             is_unconfirmed: caption.is_unconfirmed || has_flag(|file| file.is_suspended),
             is_receipt_overdue: caption.is_receipt_overdue || has_flag(|file| file.has_timed_out),
-            cancel_scope: if is_caption_saved && record.state.is_unsent() {
+            cancel_scope: if is_final(
+                has_flag(|file| file.was_saved) && progress.is_none_or(|progress| progress.was_saved),
+            ) {
+                CancelScope::None
+            } else if is_caption_saved && record.state.is_unsent() {
                 CancelScope::Single
             } else {
                 caption.cancel_scope

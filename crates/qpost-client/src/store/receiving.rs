@@ -55,6 +55,15 @@ impl<Raw: Readable> Records<Raw> {
             && self.find_passed_indices(start_index, messages)?.is_empty())
     }
 
+    /// Like [`Self::list_inbox`], but a follower's list ends before a hidden message that an unblocking would not list again.
+    pub fn list_inbox_without_record(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
+        let mut messages = self.list_inbox(start_index)?;
+        let end_index =
+            self.find_passed_indices(start_index, &messages)?.into_values().min().filter(|_| start_index > 0);
+        messages.retain(|message| end_index.is_none_or(|end_index| message.index < end_index));
+        Ok(messages)
+    }
+
     /// Returns the number of messages that wait for an earlier one, without those of blocked contacts.
     pub fn count_withheld_messages(&self) -> Result<usize> {
         let ids = self.list_due_peers(Task::CheckGaps, u64::MAX)?;
@@ -66,7 +75,7 @@ impl<Raw: Readable> Records<Raw> {
         Ok(count)
     }
 
-    fn get_listed_end_index(&self) -> Result<u64> {
+    pub(super) fn get_listed_end_index(&self) -> Result<u64> {
         Ok(self.get(LISTED_END_INDEX, SINGLE_KEY)?.unwrap_or(u64::MAX))
     }
 
@@ -140,6 +149,7 @@ impl Transaction<'_> {
         self.record_notice(sender, payload.get_notice(), arrival.row)?;
         payload.find_timer_setting().map_or(Ok(()), |setting| self.recover_timer_setting(sender, setting))?;
         self.confirm_held_messages(sender, &payload)?;
+        self.confirm_disappeared_messages(sender, &payload)?;
         let mut history = History::new();
         for id in payload.iter_named_ids() {
             history.extend(self.get(HISTORY, (sender.0.into(), id.0, 0))?.map(|entry| (id, entry)));
@@ -162,6 +172,7 @@ impl Transaction<'_> {
         unread_cells: impl UnreadCells,
         is_revoked: impl Fn(ClientId) -> Result<bool>,
     ) -> Result<()> {
+        self.relist_unblocked_messages()?;
         for id in self.list_due_peers(Task::CheckGaps, u64::MAX)? {
             self.update_peer_in_scope(
                 id,
@@ -261,6 +272,7 @@ impl Transaction<'_> {
         }
         let position = self.append_to_timeline(peer, MessageReference::Inbox(index))?;
         self.record_timer((peer.id, sender.id), position, MessageReference::Inbox(index), timer)?;
+        self.apply_current_setting(peer.id, position, MessageReference::Inbox(index), sent_unix_millis)?;
         let (from, from_id) = (sender.name.clone(), sender.id);
         let message = InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert_text(INBOX, (index, 0, 0), peer.id, &message)?;

@@ -1,6 +1,6 @@
 //! The sealed form of each message without a receipt. It is separate from the text, so that a deletion does not stop a resend.
 //!
-//! A backup omits both tables, and so has no trace of a deleted text.
+//! A backup has only the sealed messages that have disappeared, and so no trace of a text that the user has deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,8 @@ use super::{MessageReference, OUTBOX_TEXTS, Readable, Records, Table, Transactio
 use crate::error::{ClientError, Result};
 
 /// By peer and message identifier: the recipient's message key, and the ciphertext.
-pub(super) const CIPHERTEXTS: Table<([u8; 32], Vec<u8>)> = Table::with_version(153, 1);
+pub(super) const CIPHERTEXTS: Table<([u8; 32], Vec<u8>)> = Table::with_version(153, CIPHERTEXT_VERSION);
+pub(super) const CIPHERTEXT_VERSION: u8 = 1;
 /// By peer and message identifier, under the peer's text key. Erasing one erases its ciphertext, which a deletion thus need not
 /// encrypt again.
 pub(super) const ENCAPSULATED_KEYS: Table<Erasable<(MessageId, EncapsulatedKey)>> = Table::new(154);

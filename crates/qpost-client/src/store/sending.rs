@@ -278,9 +278,7 @@ impl Transaction<'_> {
                 counters.unsent_count =
                     (counters.unsent_count + u64::from(state.is_unsent())).saturating_sub(was_unsent.into());
             })?;
-            if !state.is_unsent() && state != MessageState::Saved {
-                self.start_timer(MessageReference::Outbox(id))?;
-            }
+            self.start_sent_timer(id, state)?;
             if state.is_unsent() && !was_unsent {
                 self.update_resend_record(id, |record| record.resend_count += 1)?;
             }

@@ -146,12 +146,13 @@ impl<Raw: Readable> Records<Raw> {
 
 impl Transaction<'_> {
     /// Starts a conversation with `contact` unless there is one. The first verified key stays in use.
-    pub(super) fn add_contact(&mut self, contact: &Contact) -> Result<()> {
+    pub fn add_contact(&mut self, contact: &Contact) -> Result<()> {
         if self.find_contact(contact.id)?.is_some() {
             return Ok(());
         }
         let peer =
             Peer { contact: contact.clone(), conversation: Conversation::default(), state: PeerState::default() };
+        self.inherit_timer_setting(contact)?;
         self.insert(HIGHEST_DELETED_IDS, (contact.id.0.into(), 0, 0), &0)?;
         self.insert(PEERS, (contact.id.0.into(), 0, 0), &peer)
     }

@@ -1,19 +1,20 @@
 //! Disappearing messages: each conversation's setting, each message's timer, and the erasure at its end.
 //!
-//! A timer starts once a sent message is delivered, or a received one has been shown completely. No message thus disappears
-//! before it has had its effect.
+//! A timer starts once a sent message is delivered, or a received one has been shown with its file. No message thus disappears
+//! before it has had its effect. Timers count the time of the [`TimerClock`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_messaging::messages::TimerSetting;
 use qpost_protocol::ClientId;
+use qpost_protocol::contact::{Contact, compute_name_key};
 use serde::{Deserialize, Serialize};
 
-use super::restores::RESTORE;
 use super::timeline::MessageReference;
+use super::timer_clock::{MIN_ERROR_MILLIS, TimerClock, TimerShift};
 use super::{ALL_KEYS, Key, Readable, Records, SINGLE_KEY, Table, Transaction};
-use crate::MessageTimer;
-use crate::error::Result;
+use crate::error::{ClientError, Result};
+use crate::{FileStatus, MessageState, MessageTimer};
 
 /// By peer, once it has been changed.
 const TIMER_SETTINGS: Table<TimerSetting> = Table::with_version(216, 1);
@@ -21,10 +22,11 @@ const TIMER_SETTINGS: Table<TimerSetting> = Table::with_version(216, 1);
 const TIMERS: Table<StoredTimer> = Table::with_version(217, 1);
 /// By the expiry and the key of the reference, for each timer that has started.
 const EXPIRIES: Table<MessageReference> = Table::with_version(218, 1);
-/// By peer, from [`Transaction::recover_timer_setting`] until a message has the recovered setting.
+/// By peer, from a change of its setting that no message has caused, until a message has that setting.
 const UNMARKED_CHANGES: Table<()> = Table::with_version(221, 1);
-/// A timer that ends this much later than a new one would was started before the clock was set back.
-const CLOCK_TOLERANCE_MILLIS: u64 = 60_000;
+const TIMER_CLOCK: Table<TimerClock> = Table::with_version(222, 1);
+/// The corrected time counts as the servers' if their status differs by at most this.
+const MAX_STATUS_AGE_MILLIS: u64 = 5000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct StoredTimer {
@@ -34,6 +36,7 @@ struct StoredTimer {
     setting: TimerSetting,
     /// Whether the message has changed the lifetime of its conversation.
     is_change: bool,
+    /// By the [`TimerClock`].
     expiry_unix_millis: Option<u64>,
     /// Whether the message arrived while the store had a backup's secret, which may decrypt its cells.
     is_exposed_to_backup: bool,
@@ -49,6 +52,46 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self.get(TIMER_SETTINGS, (peer.0.into(), 0, 0))?.unwrap_or_default())
     }
 
+    /// Returns the setting of `contact`. A new conversation has the latest one of the earlier devices with its name.
+    pub fn get_contact_setting(&self, contact: &Contact) -> Result<TimerSetting> {
+        if crate::is_group_id(contact.id) || self.find_contact(contact.id)?.is_some() {
+            return self.get_timer_setting(contact.id);
+        }
+        let (mut setting, name_key) = (TimerSetting::default(), compute_name_key(&contact.name));
+        for id in self.tables.list_keys(TIMER_SETTINGS)?.into_iter().map(|key| ClientId(key.0 as u32)) {
+            if !crate::is_group_id(id)
+                && self.find_contact(id)?.is_some_and(|other| compute_name_key(&other.name) == name_key)
+            {
+                setting = setting.merge_setting(self.get_timer_setting(id)?);
+            }
+        }
+        Ok(setting)
+    }
+
+    /// Refuses a text for `recipients` if a copy would outlast another, or the source that disappears after `source_seconds`.
+    pub fn check_copy_lifetimes(&self, source_seconds: Option<u32>, recipients: &[Contact]) -> Result<()> {
+        let get_lifetime = |recipient| Ok(self.get_contact_setting(recipient)?.lifetime_seconds);
+        let lifetimes = recipients.iter().map(get_lifetime).collect::<Result<Vec<_>>>()?;
+        let Some(lifetime_seconds) = lifetimes.iter().flatten().copied().chain(source_seconds).min() else {
+            return Ok(());
+        };
+        let longer = recipients.iter().zip(lifetimes).filter(|&(_, seconds)| seconds != Some(lifetime_seconds));
+        match Vec::from_iter(longer.map(|(recipient, _)| recipient.name.clone())) {
+            names if names.is_empty() => Ok(()),
+            names => Err(ClientError::LongerLifetime { lifetime_seconds, names }),
+        }
+    }
+
+    /// Returns the current reading of the timers' clock, and the shift that storing it requires.
+    fn read_timer_clock(&self) -> Result<(TimerClock, Option<TimerShift>)> {
+        let initial_clock = TimerClock::new(self.local_unix_millis, self.unix_millis);
+        Ok(self.get(TIMER_CLOCK, SINGLE_KEY)?.unwrap_or(initial_clock).advance_to(self.local_unix_millis))
+    }
+
+    fn is_timer_clock_stale(&self) -> Result<bool> {
+        Ok(self.get(TIMER_CLOCK, SINGLE_KEY)?.is_none_or(|clock| clock.is_stale(self.local_unix_millis)))
+    }
+
     /// Returns the setting that sent message `outbox_id` carries.
     pub(super) fn get_sent_setting(&self, outbox_id: u64) -> Result<TimerSetting> {
         Ok(self
@@ -58,48 +101,61 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     pub(super) fn find_message_timer(&self, reference: MessageReference) -> Result<Option<MessageTimer>> {
-        let describe_timer = |StoredTimer { setting, is_change, expiry_unix_millis, .. }| MessageTimer {
-            lifetime_seconds: setting.lifetime_seconds,
-            expiry_unix_millis,
-            is_change,
-        };
-        let timer = self.get(TIMERS, reference.get_key())?.map(describe_timer);
-        Ok(timer.filter(|timer| timer.is_change || timer.lifetime_seconds.is_some()))
-    }
-
-    /// Returns the timer of a message and its lifetime, unless it has none, that has started, or its file is still arriving.
-    fn find_startable_timer(&self, reference: MessageReference) -> Result<Option<(StoredTimer, u32)>> {
-        let Some(timer) = self.get(TIMERS, reference.get_key())? else { return Ok(None) };
-        let (Some(seconds), None) = (timer.setting.lifetime_seconds, timer.expiry_unix_millis) else { return Ok(None) };
-        Ok(self.find_file_status(reference)?.is_none_or(|file| !file.is_arriving()).then_some((timer, seconds)))
-    }
-
-    /// Returns those of `references` for which [`Transaction::start_timer`] has an effect.
-    pub fn list_startable_timers(&self, references: &[MessageReference]) -> Result<Vec<MessageReference>> {
-        let select_reference = |&reference| Ok(self.find_startable_timer(reference)?.map(|_| reference));
-        references.iter().map(select_reference).filter_map(Result::transpose).collect()
-    }
-
-    fn list_expired_messages(&self, limit: usize) -> Result<Vec<MessageReference>> {
-        self.list_values(EXPIRIES, (0, 0, 0)..=(self.unix_millis, u64::MAX, u64::MAX), limit)
-    }
-
-    /// Returns the message whose timer ends last, if the clock has been set back since its start.
-    fn find_delayed_message(&self) -> Result<Option<MessageReference>> {
-        let Some(reference) = self.tables.iter_values(EXPIRIES, ALL_KEYS)?.next_back().transpose()? else {
+        let timer = self.get(TIMERS, reference.get_key())?;
+        let Some(StoredTimer { setting: TimerSetting { lifetime_seconds, .. }, is_change, expiry_unix_millis, .. }) =
+            timer
+        else {
             return Ok(None);
         };
-        let is_delayed = |timer: &StoredTimer| {
-            let lifetime_millis = 1000 * u64::from(timer.setting.lifetime_seconds.unwrap_or(0));
-            timer.expiry_unix_millis > Some(self.unix_millis + lifetime_millis + CLOCK_TOLERANCE_MILLIS)
+        let error_millis = self.unix_millis as i64 - self.read_timer_clock()?.0.timer_millis as i64;
+        let error_millis = if error_millis.unsigned_abs() < MIN_ERROR_MILLIS { 0 } else { error_millis };
+        let expiry_unix_millis = expiry_unix_millis.map(|millis| millis.saturating_add_signed(error_millis));
+        Ok((is_change || lifetime_seconds.is_some()).then_some(MessageTimer {
+            lifetime_seconds,
+            expiry_unix_millis,
+            is_change,
+        }))
+    }
+
+    /// Returns the timer of a message and its lifetime, unless it has none or that has started. A received file must have been
+    /// shown, unless no further part of it is expected.
+    fn find_startable_timer(
+        &self,
+        reference: MessageReference,
+        is_file_shown: bool,
+    ) -> Result<Option<(StoredTimer, u32)>> {
+        let Some(timer) = self.get(TIMERS, reference.get_key())? else { return Ok(None) };
+        let (Some(seconds), None) = (timer.setting.lifetime_seconds, timer.expiry_unix_millis) else { return Ok(None) };
+        let is_startable = match (reference, self.find_file_status(reference)?) {
+            (MessageReference::Inbox(_), Some(file)) if file.is_complete => is_file_shown,
+            (_, file) => !file.as_ref().is_some_and(is_progressing),
         };
-        Ok(self.get(TIMERS, reference.get_key())?.filter(is_delayed).map(|_| reference))
+        Ok(is_startable.then_some((timer, seconds)))
+    }
+
+    /// Returns whether [`Transaction::start_shown_timer`] has an effect.
+    pub fn is_timer_startable(&self, index: u64, is_file_shown: bool) -> Result<bool> {
+        Ok(self.find_startable_timer(MessageReference::Inbox(index), is_file_shown)?.is_some())
+    }
+
+    fn list_expired_messages(&self, timer_millis: u64, limit: usize) -> Result<Vec<MessageReference>> {
+        self.list_values(EXPIRIES, (0, 0, 0)..=(timer_millis, u64::MAX, u64::MAX), limit)
+    }
+
+    fn has_running_timer(&self) -> Result<bool> {
+        Ok(!self.list_expired_messages(u64::MAX, 1)?.is_empty())
     }
 
     /// Returns whether [`Transaction::erase_expired_messages`] has an effect.
     pub fn has_due_timer(&self) -> Result<bool> {
-        Ok(!self.list_expired_messages(1)?.is_empty() || self.find_delayed_message()?.is_some())
+        Ok(self.has_running_timer()?
+            && (self.is_timer_clock_stale()?
+                || !self.list_expired_messages(self.read_timer_clock()?.0.timer_millis, 1)?.is_empty()))
     }
+}
+
+fn is_progressing(file: &FileStatus) -> bool {
+    file.is_arriving() && !file.is_stalled
 }
 
 impl Transaction<'_> {
@@ -115,19 +171,68 @@ impl Transaction<'_> {
             })?;
         }
         let setting = self.get_timer_setting(peer)?.create_successor(lifetime_seconds, self.unix_millis);
-        self.remove(UNMARKED_CHANGES, (peer.0.into(), 0, 0))?;
+        self.store_unmarked_setting(peer, setting)
+    }
+
+    fn store_unmarked_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+        self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
         self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &setting)
     }
 
-    /// Adopts a `setting` that `peer`, or the owner of that group, has stated without a message, if a restore can have lost it. Only a
-    /// message, which the user sees, extends a lifetime.
+    /// Gives the new `contact` the result of [`Self::get_contact_setting`].
+    pub(super) fn inherit_timer_setting(&mut self, contact: &Contact) -> Result<()> {
+        let setting = self.get_contact_setting(contact)?;
+        if setting.lifetime_seconds.is_some() { self.store_unmarked_setting(contact.id, setting) } else { Ok(()) }
+    }
+
+    /// Adopts a `setting` that `peer`, or the owner of that group, has stated without a message, if it is shorter. This client may
+    /// be new or restored, or may not have the message yet. Only a message, which the user sees, extends a lifetime.
     pub(super) fn recover_timer_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
-        let (setting, key) = (setting.clamp_fields(self.unix_millis), (peer.0.into(), 0, 0));
-        if !setting.shortens_lifetime(self.get_timer_setting(peer)?) || self.get(RESTORE, SINGLE_KEY)?.is_none() {
+        let setting = setting.clamp_fields();
+        if !setting.shortens_lifetime(self.get_timer_setting(peer)?) {
             return Ok(());
         }
-        self.insert(UNMARKED_CHANGES, key, &())?;
-        self.insert(TIMER_SETTINGS, key, &setting)
+        self.store_unmarked_setting(peer, setting)?;
+        self.apply_setting_to_outbox(peer)
+    }
+
+    /// Gives the message at `position` the conversation's setting, if that is shorter and was set before `written_unix_millis`. Its
+    /// writer had not learned of it.
+    pub(super) fn apply_current_setting(
+        &mut self,
+        peer: ClientId,
+        position: u64,
+        reference: MessageReference,
+        written_unix_millis: u64,
+    ) -> Result<()> {
+        let (setting, old_timer) = (self.get_timer_setting(peer)?, self.get(TIMERS, reference.get_key())?);
+        if !setting.precedes_time(written_unix_millis)
+            || !setting.shortens_lifetime(old_timer.map(|timer| timer.setting).unwrap_or_default())
+        {
+            return Ok(());
+        }
+        self.remove_timer(reference)?;
+        let is_exposed_to_backup = self.has_backup_secret()?;
+        let timer =
+            StoredTimer { peer, position, setting, is_change: false, expiry_unix_millis: None, is_exposed_to_backup };
+        self.store_timer(reference, &timer)
+    }
+
+    /// Applies [`Self::apply_current_setting`] to the messages to `peer` without a receipt. The peer chooses the time of its
+    /// setting, so that must not reach the rest of the history.
+    fn apply_setting_to_outbox(&mut self, peer: ClientId) -> Result<()> {
+        if self.find_contact(peer)?.is_none() {
+            return Ok(());
+        }
+        let messages = self.load_complete_peer(peer)?.conversation.outgoing.list_progress();
+        let ids = BTreeSet::from_iter(messages.into_iter().filter_map(|message| message.outbox_id));
+        for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
+            let Some(id) = entry.get_outbox_id().filter(|id| ids.contains(id)) else { continue };
+            let record = self.get_outbox_record(id)?;
+            self.apply_current_setting(peer, entry.position, entry.reference, record.queued_unix_millis)?;
+            self.start_sent_timer(id, record.state)?;
+        }
+        Ok(())
     }
 
     /// Gives the new message of `writer` at `position` its timer, and adopts the setting that it carries if that is later. In a
@@ -141,7 +246,7 @@ impl Transaction<'_> {
     ) -> Result<()> {
         let old_setting = self.get_timer_setting(peer)?;
         let carried_setting = match reference {
-            MessageReference::Inbox(_) => carried_setting.clamp_fields(self.unix_millis),
+            MessageReference::Inbox(_) => carried_setting.clamp_fields(),
             MessageReference::Outbox(_) => carried_setting,
         };
         if [old_setting, carried_setting] == [TimerSetting::default(); 2] {
@@ -150,6 +255,9 @@ impl Transaction<'_> {
         let is_adopted = !crate::is_group_id(peer) || self.get_group(peer)?.owner == Some(writer);
         let new_setting = if is_adopted { old_setting.merge_setting(carried_setting) } else { old_setting };
         self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &new_setting)?;
+        if new_setting.shortens_lifetime(old_setting) {
+            self.apply_setting_to_outbox(peer)?;
+        }
         let is_recovered =
             carried_setting == new_setting && self.get(UNMARKED_CHANGES, (peer.0.into(), 0, 0))?.is_some();
         if is_recovered {
@@ -167,21 +275,72 @@ impl Transaction<'_> {
         self.insert(TIMERS, reference.get_key(), &timer)
     }
 
-    /// Gives the released message `outbox_id` to `peer` the current setting, if that has a shorter lifetime.
+    /// Applies [`Self::apply_current_setting`] to the released message `outbox_id` to `peer`, which counts as written now.
     pub(super) fn update_sent_setting(&mut self, peer: ClientId, outbox_id: u64) -> Result<()> {
-        let (setting, reference) = (self.get_timer_setting(peer)?, MessageReference::Outbox(outbox_id));
-        if !setting.shortens_lifetime(self.get_sent_setting(outbox_id)?) {
-            return Ok(());
-        }
         let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?.into_iter();
-        let entry = entries.find(|entry| entry.reference == reference);
-        entry.map_or(Ok(()), |entry| self.record_timer((peer, self.mailbox_ids[0]), entry.position, reference, setting))
+        let entry = entries.find(|entry| entry.get_outbox_id() == Some(outbox_id));
+        entry.map_or(Ok(()), |entry| self.apply_current_setting(peer, entry.position, entry.reference, u64::MAX))
     }
 
-    pub fn start_timer(&mut self, reference: MessageReference) -> Result<()> {
-        let Some((mut timer, seconds)) = self.find_startable_timer(reference)? else { return Ok(()) };
-        timer.expiry_unix_millis = Some(self.unix_millis.saturating_add(1000 * u64::from(seconds)));
+    /// Starts the timer of sent message `outbox_id` if it has been delivered in `state`.
+    pub(super) fn start_sent_timer(&mut self, outbox_id: u64, state: MessageState) -> Result<()> {
+        if state.is_unsent() || state == MessageState::Saved {
+            Ok(())
+        } else {
+            self.start_timer(MessageReference::Outbox(outbox_id), false)
+        }
+    }
+
+    /// Starts the timer of received message `index`, whose text has been shown.
+    pub fn start_shown_timer(&mut self, index: u64, is_file_shown: bool) -> Result<()> {
+        self.start_timer(MessageReference::Inbox(index), is_file_shown)
+    }
+
+    fn start_timer(&mut self, reference: MessageReference, is_file_shown: bool) -> Result<()> {
+        let Some((mut timer, seconds)) = self.find_startable_timer(reference, is_file_shown)? else { return Ok(()) };
+        timer.expiry_unix_millis =
+            Some(self.update_timer_clock()?.timer_millis.saturating_add(1000 * u64::from(seconds)));
         self.store_timer(reference, &timer)
+    }
+
+    /// Stops the timer of a received message, whose file has resumed after its caption was shown.
+    pub(super) fn stop_timer(&mut self, reference: MessageReference) -> Result<()> {
+        let timer = self.take_timer(reference)?;
+        timer.map_or(Ok(()), |timer| self.store_timer(reference, &StoredTimer { expiry_unix_millis: None, ..timer }))
+    }
+
+    /// Stores the current reading of the timers' clock, and returns it.
+    fn update_timer_clock(&mut self) -> Result<TimerClock> {
+        let (clock, shift) = self.read_timer_clock()?;
+        self.store_timer_clock(clock, shift).map(|()| clock)
+    }
+
+    fn store_timer_clock(&mut self, clock: TimerClock, shift: Option<TimerShift>) -> Result<()> {
+        if let Some(TimerShift { first_start_millis, shift_millis }) = shift {
+            for reference in self.list_values(EXPIRIES, (first_start_millis, 0, 0)..=*ALL_KEYS.end(), usize::MAX)? {
+                let Some(timer) = self.get(TIMERS, reference.get_key())? else { continue };
+                let min_expiry_millis =
+                    first_start_millis + 1000 * u64::from(timer.setting.lifetime_seconds.unwrap_or(0));
+                if let Some(millis) = timer.expiry_unix_millis.filter(|&millis| millis >= min_expiry_millis) {
+                    self.remove_timer(reference)?;
+                    let expiry_unix_millis = Some(millis.saturating_add_signed(shift_millis));
+                    self.store_timer(reference, &StoredTimer { expiry_unix_millis, ..timer })?;
+                }
+            }
+        }
+        self.insert(TIMER_CLOCK, SINGLE_KEY, &clock)
+    }
+
+    /// Sets the timers' clock to the corrected time, if that agrees with the servers' `status_unix_millis`.
+    pub fn synchronize_timer_clock(&mut self, status_unix_millis: u64) -> Result<()> {
+        if self.unix_millis.abs_diff(status_unix_millis) > MAX_STATUS_AGE_MILLIS {
+            return Ok(());
+        }
+        if self.is_timer_clock_stale()? || self.read_timer_clock()?.0.synchronize_with(self.unix_millis).1.is_some() {
+            let (clock, shift) = self.update_timer_clock()?.synchronize_with(self.unix_millis);
+            self.store_timer_clock(clock, shift)?;
+        }
+        Ok(())
     }
 
     fn store_timer(&mut self, reference: MessageReference, timer: &StoredTimer) -> Result<()> {
@@ -209,16 +368,21 @@ impl Transaction<'_> {
         timer.map_or(Ok(()), |timer| self.store_timer(MessageReference::Inbox(new_index), &timer))
     }
 
-    /// Erases each message whose timer has ended, and restarts those that a step of the clock has delayed.
+    /// Erases each message whose timer has ended.
     pub fn erase_expired_messages(&mut self) -> Result<()> {
-        while let Some(reference) = self.find_delayed_message()?
-            && let Some(timer) = self.take_timer(reference)?
-        {
-            self.store_timer(reference, &StoredTimer { expiry_unix_millis: None, ..timer })?;
-            self.start_timer(reference)?;
+        if !self.has_running_timer()? {
+            return Ok(());
         }
         let (mut entries_by_peer, mut is_exposed_to_backup) = (BTreeMap::<_, Vec<_>>::new(), false);
-        for reference in self.list_expired_messages(usize::MAX)? {
+        let (clock, shift) = self.read_timer_clock()?;
+        if shift.is_some() {
+            self.store_timer_clock(clock, shift)?;
+        }
+        for reference in self.list_expired_messages(clock.timer_millis, usize::MAX)? {
+            if self.find_file_status(reference)?.as_ref().is_some_and(is_progressing) {
+                self.stop_timer(reference)?;
+                continue;
+            }
             let Some(StoredTimer { peer, position, is_exposed_to_backup: is_exposed, .. }) =
                 self.take_timer(reference)?
             else {
@@ -227,7 +391,14 @@ impl Transaction<'_> {
             is_exposed_to_backup |= is_exposed && matches!(reference, MessageReference::Inbox(_));
             entries_by_peer.entry(peer).or_default().extend(self.list_last_entries(peer, position..position + 1, 1)?);
         }
-        entries_by_peer.into_iter().try_for_each(|(peer, entries)| self.delete_selected_entries(peer, &entries))?;
+        for (peer, entries) in entries_by_peer {
+            self.record_disappearance(peer, &entries)?;
+            self.delete_selected_entries(peer, &entries)?;
+        }
+        // The clock may be wrong, so it is stored only for a timer that needs it.
+        if self.has_running_timer()? {
+            self.store_timer_clock(clock, None)?;
+        }
         if is_exposed_to_backup { self.schedule_secret_erasure() } else { Ok(()) }
     }
 }

@@ -1,5 +1,7 @@
 //! The public keys of this client's backups, and the two of them that it announces.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use super::{BackupKeyList, BackupPublicKey};
@@ -18,16 +20,19 @@ pub struct BackupKey {
     pub is_confirmed: bool,
 }
 
-/// The announced keys, and the one that an unconfirmed key has displaced. Oldest first.
+/// The announced keys, and at most one other. Oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct OwnBackupKeys(Vec<BackupKey>);
 
 impl OwnBackupKeys {
-    /// Returns the newest key, and the newest other one. A confirmed one takes precedence, so failed backups never displace it.
+    /// Returns two keys, the newer first. Confirmed ones take precedence, so that a failed backup never displaces one, and then newer ones.
     pub fn list_announced_keys(&self) -> [Option<BackupKey>; 2] {
-        let Some((newest, others)) = self.0.split_last() else { return [None; 2] };
-        let second = others.iter().max_by_key(|key| key.is_confirmed && is_rule_enabled!(KeepConfirmedKey));
-        [Some(*newest), second.copied()]
+        let mut indices = Vec::from_iter(0..self.0.len());
+        indices
+            .sort_by_key(|&index| Reverse((self.0[index].is_confirmed && is_rule_enabled!(KeepConfirmedKey), index)));
+        indices.truncate(2);
+        indices.sort_by_key(|&index| Reverse(index));
+        [0, 1].map(|rank| Some(self.0[*indices.get(rank)?]))
     }
 
     /// Returns the public keys of [`Self::list_announced_keys`].
@@ -43,11 +48,8 @@ impl OwnBackupKeys {
 
     /// Records that the file of key `id` is durable. Returns whether that key is announced.
     pub fn confirm_key(&mut self, id: u32) -> bool {
+        self.0.iter_mut().for_each(|key| key.is_confirmed |= key.id == id);
         let is_announced = self.list_announced_keys().iter().flatten().any(|key| key.id == id);
-        if is_announced {
-            self.remove_displaced_key();
-            self.0.iter_mut().for_each(|key| key.is_confirmed |= key.id == id);
-        }
         is_announced
     }
 

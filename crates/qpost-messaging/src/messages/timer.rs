@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 /// The shortest lifetime. A peer's shorter one is raised to it.
 pub const MIN_LIFETIME_SECONDS: u32 = 10;
-/// How far the version of a peer's setting may be ahead of the clock. A higher one could never be replaced.
-const MAX_VERSION_LEAD_SECONDS: u64 = 86_400;
+/// The highest version of a peer's setting, which leaves room for its successors. It does not depend on a clock, so both ends
+/// compare the same versions.
+const MAX_PEER_VERSION: u64 = u64::MAX / 2;
 
 /// The setting of a conversation. Once it has been changed, each message carries its sender's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,10 +23,10 @@ impl TimerSetting {
         Self { version: self.version.saturating_add(1).max(unix_millis / 1000), lifetime_seconds }
     }
 
-    /// Returns a peer's setting, which has arrived at `unix_millis`, within the limits.
-    pub fn clamp_fields(self, unix_millis: u64) -> Self {
+    /// Returns a peer's setting within the limits.
+    pub fn clamp_fields(self) -> Self {
         Self {
-            version: self.version.min(unix_millis / 1000 + MAX_VERSION_LEAD_SECONDS),
+            version: self.version.min(MAX_PEER_VERSION),
             lifetime_seconds: self.lifetime_seconds.map(|seconds| seconds.max(MIN_LIFETIME_SECONDS)),
         }
     }
@@ -38,6 +39,11 @@ impl TimerSetting {
     /// Returns whether this setting is later than `other`, and has a shorter lifetime.
     pub fn shortens_lifetime(self, other: Self) -> bool {
         self.version >= other.version && self.get_lifetime_rank() < other.get_lifetime_rank()
+    }
+
+    /// Returns whether it was set before `unix_millis`.
+    pub fn precedes_time(self, unix_millis: u64) -> bool {
+        self.version < unix_millis / 1000
     }
 
     fn get_lifetime_rank(self) -> u64 {
@@ -60,7 +66,7 @@ mod tests {
 
     #[test]
     fn change_replaces_an_extreme_setting_and_one_that_a_restore_has_lost() {
-        let extreme = TimerSetting { version: u64::MAX, lifetime_seconds: Some(0) }.clamp_fields(5000);
+        let extreme = TimerSetting { version: u64::MAX, lifetime_seconds: Some(0) }.clamp_fields();
         let lost = TimerSetting::default().create_successor(None, 5000).create_successor(None, 6000);
         assert_eq!(extreme.lifetime_seconds, Some(MIN_LIFETIME_SECONDS));
         for (other, known) in [(extreme, extreme), (lost, TimerSetting::default())] {

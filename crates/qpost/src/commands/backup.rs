@@ -7,8 +7,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use qpost_client::{
     BackupStatus, ContactCard, Identity, KeystoreError, Recovery, escape_line, find_backup_key_id, is_backup_encrypted,
-    restore_backup,
+    replace_backup_snapshot, restore_backup,
 };
+use qpost_daemon::LocalClient;
 use qpost_runtime::Environment;
 use qpost_runtime::platform;
 
@@ -30,10 +31,10 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
         Err(error) => return Err(error.into()),
     }
     let (is_encrypted, has_passphrase) = (Identity::is_encrypted(&environment)?, passphrase.is_some());
-    let bytes = client.create_backup_with_passphrase(passphrase)?;
+    let mut bytes = client.create_backup_with_passphrase(passphrase)?;
     let key_id = find_backup_key_id(&bytes)?;
     if let Err(error) = create_durable_file(path, &bytes) {
-        // A key that remains is unconfirmed, and displaces no newest confirmed one.
+        // A key that remains is unconfirmed, and displaces no confirmed one.
         let _ = key_id.map(|id| client.withdraw_backup(id));
         return Err(error).with_context(|| format!("cannot write {}", path.display()));
     }
@@ -41,11 +42,11 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
         true => "Restoring it needs the current passphrase.",
         false => "The client has no passphrase, so whoever has this file can read everything.",
     };
-    let confirmation = key_id.map(|id| client.confirm_backup(id));
+    let confirmation = key_id.map(|id| confirm_backup(&client, id, path, &mut bytes));
     print_line(format!("Wrote {} bytes to {}. {protection}", bytes.len(), path.display()))?;
     let cause = match confirmation {
         Some(Ok(())) => return print_line(LATER_MAIL_DISCLOSURE),
-        Some(Err(error)) => error.to_string(),
+        Some(Err(error)) => format!("{error:#}"),
         None if is_encrypted && !has_passphrase => {
             "a key for later mail needs the passphrase, from a terminal, QPOST_PASSPHRASE or QPOST_PASSPHRASE_FILE"
                 .into()
@@ -56,12 +57,34 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Confirms the key `id` of the file at `path`, which has `bytes`. If only that makes a running client announce the key, the file
+/// gets a later snapshot: the ratchet keys that were sent in between are neither in the first one, nor announced with the key.
+fn confirm_backup(client: &LocalClient, id: u32, path: &Path, bytes: &mut Vec<u8>) -> Result<()> {
+    let is_complete = client
+        .get_status()
+        .is_ok_and(|status| status.network.is_none() || status.backups.keys.iter().any(|key| key.id == id));
+    client.confirm_backup(id)?;
+    if is_complete {
+        return Ok(());
+    }
+    let new_bytes =
+        replace_backup_snapshot(bytes, &client.create_snapshot()?)?.context("the passphrase has changed")?;
+    let mut file = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
+    file.write_all(&new_bytes).and_then(|()| file.as_file().sync_all())?;
+    file.persist(path)?;
+    *bytes = new_bytes;
+    Ok(sync_parent_directory(path)?)
+}
+
+/// The sync of a file does not cover its directory entry.
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    platform::open_directory(&path.with_file_name("."))?.sync_all()
+}
+
 /// Leaves no file if it fails.
 fn create_durable_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = platform::create_private_options().write(true).create_new(true).open(path)?;
-    // The file's sync does not cover its directory entry.
-    let sync_directory = |()| platform::open_directory(&path.with_file_name("."))?.sync_all();
-    let result = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(sync_directory);
+    let result = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| sync_parent_directory(path));
     result.or_else(|error| fs::remove_file(path).and(Err(error)))
 }
 

@@ -23,3 +23,4 @@ mod restart;
 mod stored_formats;
 mod support;
 mod text_input;
+mod withdrawals;

@@ -77,6 +77,27 @@ fn one_honest_answer_holds_queued_mail_for_a_client_that_is_revoked_during_the_d
     assert_eq!([0, 3].map(count_cells), [1, 0]);
 }
 
+#[test]
+fn deleted_message_is_still_resent_after_a_download_that_has_withheld_its_recipient() {
+    let mut network = start_download();
+    network.run_rounds(3.05);
+    queue_text(&network, "client0").unwrap();
+    network.run_rounds(3.0);
+    network.call_client(4, async |client| client.delete_conversation(ClientId(0), u64::MAX).await).unwrap();
+    network.servers.lock().falsely_retired.insert(ClientId(0));
+    // A further revocation makes the client ask for the retired clients again.
+    network.servers.lock().revoked.insert(ClientId(3));
+    for (round_count, is_withheld, round) in [(3.0, true, 1 << 40), (16.0, false, 1 << 41)] {
+        network.run_rounds(round_count);
+        let apply_timeouts = async |client: &Client| {
+            assert_eq!(client.open_directory()?.is_withheld(ClientId(0)), is_withheld);
+            client.store.update(|records| records.apply_timeouts(&client.identity, &client.rounds.files, round, 100))
+        };
+        network.call_client(4, apply_timeouts).unwrap();
+    }
+    assert_eq!(network.get_status(4).undelivered_message_count, 1, "W422");
+}
+
 /// Returns a network whose entry committees state the directory's present length for good.
 fn freeze_directory_length(client_count: usize) -> Network {
     let mut network = Network::new(client_count);

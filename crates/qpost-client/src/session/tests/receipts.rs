@@ -47,3 +47,21 @@ fn rounds_of_answers_depend_neither_on_messages_nor_on_receipts_to_other_contact
     };
     assert_eq!(idle_rounds, list_answer_rounds(receive_other_mail));
 }
+
+#[test]
+fn cell_of_a_blocked_contact_does_not_keep_the_backup_secret_after_a_deletion() {
+    let mut network = Network::new(2);
+    network.run_rounds(3.0);
+    network.call_client(0, async |client| client.set_blocked(ClientId(1), true).await).unwrap();
+    network.queue_message(1, 0, "unfetched");
+    network.run_rounds(5.0);
+    let delete_after_restore = async |client: &Client| {
+        let (secret, _) =
+            qpost_messaging::conversation::BackupSecret::generate(&mut client.environment.entropy.create_rng());
+        client.store.update(|records| records.store_backup_secret(&secret))?;
+        client.delete_conversation(ClientId(1), u64::MAX).await
+    };
+    assert!(network.call_client(0, delete_after_restore).unwrap().keeps_backup_secret);
+    network.run_rounds(3.0);
+    assert!(!network.get_status(0).backups.has_restored_secret, "S517");
+}

@@ -95,6 +95,8 @@ pub struct Servers {
     pub page_length: usize,
     /// The time that each page takes.
     pub page_delay: Duration,
+    /// The clients that servers falsely call retired.
+    pub falsely_retired: ClientSet,
     /// The first servers, which call no client retired.
     pub concealing_server_count: u16,
     pub revoked: ClientSet,
@@ -286,6 +288,7 @@ impl Servers {
             online_revoked: BTreeMap::new(),
             page_length: 2,
             page_delay: Duration::ZERO,
+            falsely_retired: ClientSet::default(),
             concealing_server_count: 0,
             expects_repeats: false,
             forged_status: None,
@@ -440,7 +443,7 @@ impl Servers {
                 Response::Directory { start_index, admissions }
             }
             Request::GetRetiredClients => {
-                let ids = list_replaced_clients(directory.iter()).union(&self.revoked);
+                let ids = list_replaced_clients(directory.iter()).union(&self.revoked).union(&self.falsely_retired);
                 Response::RetiredClients(RetiredClients {
                     ids: if server.0 < self.concealing_server_count { ClientSet::default() } else { ids },
                     directory_length: status.directory_length,

@@ -216,6 +216,40 @@ fn unblocking_repeats_a_listed_message_only_if_a_follower_has_passed_it() {
 }
 
 #[test]
+fn follower_gets_a_hidden_message_although_its_listing_cannot_be_recorded() {
+    for is_listed in [false, true] {
+        let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+        for (round, sender, text) in [(1, &carol, "first"), (2, &bob, "hidden"), (3, &carol, "shown")] {
+            alice.receive_cell(sender, &sender.send_message(&alice, text, round), None);
+        }
+        if is_listed {
+            run_call(alice.client.list_inbox(0));
+        }
+        alice.update(|records| records.set_blocked(&bob.contact, true));
+        let mut messages = alice.client.store.read(|records| records.list_inbox_without_record(1)).unwrap();
+        assert_eq!(messages.len(), usize::from(!is_listed));
+        alice.update(|records| records.set_blocked(&bob.contact, false));
+        messages.extend(run_call(alice.client.list_inbox(messages.last().map_or(1, |message| message.index + 1))));
+        assert!(messages.len() == 2 && messages.iter().any(|message| message.text == "hidden"), "L463");
+    }
+}
+
+#[test]
+fn unblocking_after_a_restore_takes_no_index_from_an_uncorrected_clock() {
+    let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+    alice.update(|records| records.set_blocked(&bob.contact, true));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "hidden", 1), None);
+    let alice = super::ratchets::restore_from_backup(&alice.write_backup(), 7);
+    let unix_millis = alice.update(|records| {
+        records.unix_millis += 86_400_000;
+        records.set_blocked(&bob.contact, false).map(|()| records.unix_millis)
+    });
+    alice.receive_cell(&carol, &carol.send_message(&alice, "new", 2), None);
+    let messages = run_call(alice.client.list_inbox(1));
+    assert!(messages.len() == 2 && messages.iter().all(|message| message.index < unix_millis), "L463");
+}
+
+#[test]
 fn follower_gets_the_first_message_after_the_store_is_removed() {
     let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
     bob.receive_cell(&alice, &alice.send_message(&bob, "old", 0), None);

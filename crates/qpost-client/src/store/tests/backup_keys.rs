@@ -246,7 +246,7 @@ fn key_of_small_order_neither_fails_a_message_nor_gets_its_content_key() {
 }
 
 #[test]
-fn failed_backups_displace_no_newest_confirmed_key_and_a_withdrawal_restores_the_other() {
+fn failed_backups_displace_no_confirmed_key() {
     let bob = Party::create(1);
     let list_announced_ids = || bob.client.store.get_backup_keys().list_announced_keys().map(|key| Some(key?.id));
     let [first_id, second_id] = [(); 2].map(|()| find_backup_key_id(&bob.write_backup()).unwrap());
@@ -255,8 +255,28 @@ fn failed_backups_displace_no_newest_confirmed_key_and_a_withdrawal_restores_the
     run_call(bob.client.withdraw_backup(second_id.unwrap()));
     assert_eq!(list_announced_ids(), [second_id, first_id]);
     let [_, displaced_id, last_id] = [(); 3].map(|()| start_backup());
+    assert_eq!(list_announced_ids(), [second_id, first_id], "L452");
+    let confirm_key =
+        |id: Option<u32>| bob.client.store.update_backup_keys(|keys| keys.confirm_key(id.unwrap())).unwrap();
+    assert!(!confirm_key(displaced_id) && confirm_key(last_id));
     assert_eq!(list_announced_ids(), [last_id, second_id]);
-    assert!(!bob.client.store.update_backup_keys(|keys| keys.confirm_key(displaced_id.unwrap())).unwrap());
+}
+
+#[test]
+fn later_snapshot_reads_the_answer_to_a_key_that_was_sent_before_the_confirmation() {
+    let (alice, bob) = create_answered_pair();
+    (0..2).for_each(|_| _ = bob.write_backup());
+    bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
+    let backup = create_backup(&bob.client, None).unwrap();
+    alice.receive_cell(&bob, &bob.send_message(&alice, "question", 2), None);
+    run_call(bob.client.confirm_backup(find_backup_key_id(&backup).unwrap().unwrap()));
+    let backup = crate::replace_backup_snapshot(&backup, &run_call(bob.client.create_snapshot())).unwrap().unwrap();
+    let first_cell = alice.send_message(&bob, "answer", 3);
+    bob.receive_cell(&alice, &first_cell, None);
+    advance_ratchets(&alice, &bob, 4);
+    let (cells, bob) = ([first_cell, alice.send_message(&bob, "report", 6)], restore_from_backup(&backup, 7));
+    cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    assert_eq!(run_call(bob.client.get_status()).undecryptable_cell_count, 0);
 }
 
 #[test]
@@ -408,7 +428,7 @@ fn removal_of_each_rule_fails_its_test() {
         (Rule::PreferHighestIndex, neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key),
         (Rule::RetryWithCurrentLists, neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key),
         (Rule::RestrictLateList, late_answer_to_a_request_revives_no_withdrawn_key),
-        (Rule::KeepConfirmedKey, failed_backups_displace_no_newest_confirmed_key_and_a_withdrawal_restores_the_other),
+        (Rule::KeepConfirmedKey, failed_backups_displace_no_confirmed_key),
         (Rule::SendWithdrawal, withdrawal_is_repeated_after_a_failure_and_a_rollback),
         (Rule::RepeatWithdrawal, withdrawal_is_repeated_after_a_failure_and_a_rollback),
         (Rule::EraseSecretAtDeletion, restores::deletion_erases_the_backup_secret_also_from_the_mirror),

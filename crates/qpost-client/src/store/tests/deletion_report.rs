@@ -92,3 +92,22 @@ fn cancellation_after_a_block_includes_a_message_whose_cell_has_no_outcome() {
     exchange_cells(&alice, &bob, 2..20);
     assert!(bob.list_texts().is_empty() && alice.list_states().is_empty());
 }
+
+#[test]
+fn message_that_was_once_saved_can_be_cancelled_only_while_it_is_held() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, "text");
+    let (_, record_outcome) = super::outbox::take_cell(&alice, 1);
+    [CellOutcome::Saved, CellOutcome::Failed].into_iter().for_each(record_outcome);
+    let message = run_call(alice.client.list_outbox()).remove(0);
+    assert_eq!(
+        (message.state, message.delivery.cancel_scope),
+        (MessageState::Resending, crate::CancelScope::None),
+        "W507"
+    );
+    let result = run_call(async { Ok(alice.client.cancel_message(message.id).await) });
+    assert!(matches!(result, Err(ClientError::NotCancellable { .. })), "W507");
+    assert!(run_call(alice.client.cancel_copies(message.id, false))[0].error.is_some());
+    run_call(alice.client.set_blocked(bob.contact.id, true));
+    assert!(run_call(alice.client.cancel_message(message.id)));
+}

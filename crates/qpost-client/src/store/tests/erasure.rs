@@ -11,7 +11,7 @@ use super::*;
 const HOUR_SECONDS: u32 = 3600;
 
 /// Returns two clients without messages that have exchanged keys, and whose messages disappear after an hour.
-fn create_timed_pair() -> (Party, Party) {
+pub(super) fn create_timed_pair() -> (Party, Party) {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.accept_contact(&bob);
     bob.accept_contact(&alice);
@@ -24,9 +24,10 @@ fn create_timed_pair() -> (Party, Party) {
 
 impl Party {
     /// Erases what has expired after `minute_count`, and returns the numbers of received and sent messages.
-    fn expire_messages(&self, minute_count: i64) -> (u64, u64) {
+    pub(super) fn expire_messages(&self, minute_count: i64) -> (u64, u64) {
         self.update(|records| {
             records.unix_millis = records.unix_millis.saturating_add_signed(60_000 * minute_count);
+            records.local_unix_millis = records.local_unix_millis.saturating_add_signed(60_000 * minute_count);
             records.erase_expired_messages()
         });
         let status = run_call(self.client.get_status());
@@ -72,7 +73,9 @@ fn deletion_of_one_message_erases_its_keys_and_keeps_the_others() {
 fn deletion_of_a_sent_message_includes_its_copies_and_stops_the_unsaved_ones() {
     let ((alice, bob), carol) = (create_timed_pair(), Party::create(2));
     alice.accept_contact(&carol);
-    let ids = run_call(alice.client.queue_messages_by_id(vec![carol.contact.id, bob.contact.id], "secret"));
+    let message =
+        crate::NewMessage::from_text(crate::Recipients::Ids(vec![carol.contact.id, bob.contact.id]), "secret");
+    let ids = run_call(alice.client.queue_new_message(crate::NewMessage { allows_longer_lifetime: true, ..message }));
     alice.submit_cell(10, DELIVERED).unwrap();
     run_call(alice.client.delete_message(MessageReference::Outbox(ids[0])));
     assert!(alice.list_states().is_empty() && alice.submit_cell(11, DELIVERED).is_none());
@@ -144,12 +147,14 @@ fn restored_client_recovers_a_shorter_lifetime_from_its_contact_and_marks_it() {
 }
 
 #[test]
-fn client_that_is_not_restored_adopts_a_setting_only_from_a_message() {
-    let (alice, bob) = create_timed_pair();
-    bob.update(|records| records.change_timer_setting(alice.contact.id, Some(60)));
-    bob.receive_cell(&alice, &alice.send_message(&bob, "text", 10), None);
-    assert_eq!(exchange_cells(&alice, &bob, 11..40), 1);
-    assert_eq!(run_call(alice.client.get_lifetime_seconds(bob.contact.id)), Some(HOUR_SECONDS));
+fn client_adopts_only_a_shorter_lifetime_without_a_message() {
+    for (seconds, expected_seconds) in [(Some(60), 60), (Some(2 * HOUR_SECONDS), HOUR_SECONDS), (None, HOUR_SECONDS)] {
+        let (alice, bob) = create_timed_pair();
+        bob.update(|records| records.change_timer_setting(alice.contact.id, seconds));
+        bob.receive_cell(&alice, &alice.send_message(&bob, "text", 10), None);
+        assert_eq!(exchange_cells(&alice, &bob, 11..40), 1);
+        assert_eq!(run_call(alice.client.get_lifetime_seconds(bob.contact.id)), Some(expected_seconds), "S457");
+    }
 }
 
 #[test]
@@ -176,10 +181,7 @@ fn marking_as_read_starts_no_timer_and_each_showing_does() {
     run_call(bob.client.mark_read(alice.contact.id, u64::MAX));
     run_call(bob.client.list_messages(alice.contact.id, u64::MAX, 50));
     assert_eq!(bob.expire_messages(1000), (2, 0));
-    run_call(async {
-        bob.client.record_shown_messages(vec![2]).await;
-        Ok(())
-    });
+    run_call(bob.client.record_shown_messages(crate::ShownMessages { indices: vec![2], ..Default::default() }));
     assert_eq!(bob.expire_messages(61), (1, 0));
     receive_text(12);
     assert_eq!(run_call(bob.client.take_unread_messages(String::new())).len(), 1);

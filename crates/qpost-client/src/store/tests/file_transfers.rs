@@ -348,3 +348,28 @@ fn chunks_beyond_the_quota_of_strangers_arrive_after_the_acceptance() {
     exchange_cells(&alice, &bob, 10..70);
     assert!(bob.load_last_file() == content);
 }
+
+#[test]
+fn file_whose_first_chunks_have_expired_during_a_pause_is_delivered_whole() {
+    let ((alice, bob), content) = ((Party::create(0), Party::create(1)), create_random_bytes(0, 20_000));
+    alice.queue_file(&bob, "photo.jpg", &content);
+    (0..4).for_each(|round| _ = alice.submit_cell(round, DELIVERED).unwrap());
+    run_timeouts(&alice, 100..112).iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    assert_eq!((alice.list_states(), bob.get_last_file().is_complete), (vec![MessageState::Delivered], true), "L506");
+}
+
+#[test]
+fn file_is_refused_if_its_caption_or_its_recipients_are_not_those_of_the_draft() {
+    let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
+    alice.accept_contact(&carol);
+    run_call(alice.client.store_draft(bob.contact.id, "caption".into()));
+    for (text, recipient_count, is_queued) in
+        [("caption", 2, false), ("", 1, false), ("caption", 1, true), ("", 2, true)]
+    {
+        let recipients = crate::Recipients::Ids([bob.contact.id, carol.contact.id][..recipient_count].to_vec());
+        let file = Some(crate::NewFile { name: "map.pdf".into(), content: vec![1].into() });
+        let message = crate::NewMessage { file, is_draft: true, ..crate::NewMessage::from_text(recipients, text) };
+        let result = run_call(async { Ok(alice.client.queue_new_message(message).await) });
+        assert_eq!(!matches!(result, Err(ClientError::DraftChanged)), is_queued, "S464");
+    }
+}

@@ -61,9 +61,9 @@ fn forward_of_the_longest_caption_queues_all_of_its_pieces() {
     bob.accept_contact(&alice);
     let caption = "x".repeat(qpost_protocol::parameters::MAX_TEXT_BYTES);
     let file = crate::NewFile { name: "notes".into(), content: b"content".to_vec().into() };
-    run_call(bob.client.queue_text(&caption, Some(file), None, crate::Recipients::Ids(vec![alice.contact.id])));
+    run_call(bob.client.queue_file(crate::Recipients::Ids(vec![alice.contact.id]), &caption, file));
     exchange_cells(&bob, &alice, 0..5);
-    assert_eq!(run_call(alice.client.forward_message(0, bob.contact.id, false)).len(), 3);
+    assert_eq!(run_call(alice.client.forward_message(0, bob.contact.id, false, false)).len(), 3);
     exchange_cells(&alice, &bob, 5..10);
     let texts = bob.list_texts();
     assert!(texts[0].starts_with("Forwarded from client1"));

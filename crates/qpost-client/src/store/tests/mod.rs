@@ -24,6 +24,7 @@ mod resends;
 mod restores;
 mod scale;
 mod sessions;
+mod timers;
 mod v1_conversations;
 
 use std::sync::Arc;

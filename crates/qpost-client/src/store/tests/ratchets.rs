@@ -791,6 +791,35 @@ fn backup_ratchets_are_erased_once_a_cell_may_be_missed_and_the_waiting_mail_is_
 }
 
 #[test]
+fn ratchets_of_each_of_two_restored_backups_have_their_own_expiry() {
+    let (alice, bob) = create_answered_pair();
+    let create_backlog = |first_row, row_count| {
+        let (mut backlog, sums) =
+            (Backlog::default(), vec![qpost_field::Fp::ZERO; qpost_protocol::mailbox::MAILBOX_ELEMENTS]);
+        backlog.record_extent(Extent { first_row, row_count, retention_rounds: 1000 });
+        backlog.apply_reading(
+            bob.contact.id,
+            Some(MailboxReading { sums, rows: 0..row_count, ..MailboxReading::default() }),
+        );
+        backlog
+    };
+    let restored = restore_from_backup(&bob.write_backup(), 7);
+    let missed_cell = alice.send_message(&bob, "missed", 1);
+    restored.queue_message(&alice, "question");
+    exchange_cells(&alice, &restored, 2..3);
+    restored.update(|records| records.store_backlog(&mut create_backlog(0, 5), &mut Default::default()));
+    let (backup, cell) = (restored.write_backup(), alice.send_message(&bob, "waiting", 6));
+    let restored = restore_from_backup(&backup, 9);
+    let list_access = |first_row| {
+        let watermark =
+            Watermark { round: 10, retention_rounds: 1000, lowest_pending_row: None, lowest_scheduled_row: None };
+        restored.update(|records| records.expire_backup_ratchets(&create_backlog(first_row, 10), watermark, false));
+        [&missed_cell, &cell].map(|cell| can_decrypt(&restored, &alice, cell))
+    };
+    assert_eq!([0, 2, 6].map(list_access), [[true, true], [false, true], [false, false]], "L452");
+}
+
+#[test]
 fn restored_client_repeats_no_outbox_identifier_of_the_original() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     let restored = restore_from_backup(&run_call(alice.client.create_backup()), 7);

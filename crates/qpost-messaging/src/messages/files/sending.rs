@@ -93,6 +93,17 @@ impl Transfer {
         self.chunks.iter().position(|&chunk| chunk == Transmission::Queued)
     }
 
+    /// Returns whether the rest of the file is still to be delivered in `round`, although its first chunks may have expired. A
+    /// transfer without a pause is never that slow.
+    fn has_stale_chunks(&self, round: Round, timeouts: ResendTimeouts) -> bool {
+        let timeout_rounds = timeouts.get_timeout_rounds(0).max(2 * self.chunks.len() as u64);
+        // A report has confirmed the chunks with a row count of 0.
+        let mut delivered =
+            self.chunks.iter().filter(|chunk| chunk.may_be_lost(0)).filter_map(|chunk| chunk.get_submission());
+        self.get_state() != MessageState::Delivered
+            && delivered.any(|submission| submission.round.saturating_add(timeout_rounds) <= round)
+    }
+
     /// Returns the round of the latest submission, unless something is queued.
     fn find_timeout_start(&self) -> Option<Round> {
         let mut transmissions = self.chunks.iter().chain(&self.query);
@@ -314,11 +325,19 @@ impl OutgoingFiles {
         }
     }
 
-    /// Queues a query for each file whose timeout has ended in `round`. A deleted file is abandoned after two.
+    /// Queues a query for each file whose timeout has ended in `round`, and up to twice the stale chunks too. A deleted file is abandoned after two.
     pub fn handle_timeouts(&mut self, round: Round, timeouts: ResendTimeouts) {
         for transfer in self.transfers.values_mut().filter(|_| is_rule_enabled!(QueryAfterTimeout)) {
             let timeout_rounds = timeouts.get_timeout_rounds(transfer.timeout_count);
-            if transfer.find_timeout_start().is_some_and(|start| start.saturating_add(timeout_rounds) <= round) {
+            let is_stale = transfer.timeout_count < MAX_AWAITED_RESENDS && transfer.has_stale_chunks(round, timeouts);
+            transfer
+                .chunks
+                .iter_mut()
+                .filter(|chunk| is_stale && chunk.may_be_lost(0))
+                .for_each(|chunk| *chunk = Transmission::Queued);
+            if is_stale
+                || transfer.find_timeout_start().is_some_and(|start| start.saturating_add(timeout_rounds) <= round)
+            {
                 transfer.timeout_count = transfer.timeout_count.saturating_add(1);
                 transfer.queue_query();
             }

@@ -119,6 +119,11 @@ impl Outgoing {
         self.chain_end.last_id.is_some() || !self.messages.is_empty()
     }
 
+    /// Returns whether message `id` has no receipt, and is still sent.
+    pub fn contains_message(&self, id: MessageId) -> bool {
+        self.messages.contains_key(&id)
+    }
+
     /// Returns whether a part waits to be submitted.
     pub fn has_queued_part(&self) -> bool {
         self.messages.values().any(UnconfirmedMessage::is_queued)

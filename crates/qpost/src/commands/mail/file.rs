@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use indicatif::DecimalBytes;
-use qpost_client::{ClientError, FileStatus, MessageReference, NewFile};
+use qpost_client::{ClientError, FileStatus, MessageReference, NewFile, ShownMessages};
 use qpost_daemon::{DaemonError, LocalClient, MAX_PHOTO_BYTES, PreparedFile, prepare_file};
 use zeroize::Zeroizing;
 
@@ -94,7 +94,11 @@ pub fn run_file(FileCommand::Save(args): FileCommand) -> Result<()> {
     // A wrong path must fail before a long wait.
     let output = Output::open(&args.output, &name)?;
     wait_for_file(&client, reference, args.timeout)?;
-    output.write_content(&client.load_file_content(reference)?)
+    let path = output.write_content(&client.peek_file_content(reference)?)?;
+    if !args.sent {
+        client.record_shown_messages(ShownMessages { file_indices: vec![args.id], ..ShownMessages::default() })?;
+    }
+    path.map_or(Ok(()), |path| print_line(escape_line(&path.display().to_string())))
 }
 
 fn wait_for_file(client: &LocalClient, reference: MessageReference, timeout: Option<Duration>) -> Result<()> {
@@ -148,10 +152,15 @@ impl Output {
         Ok(Self::File { path, may_replace })
     }
 
-    fn write_content(self, content: &[u8]) -> Result<()> {
+    /// Returns the path of a new file.
+    fn write_content(self, content: &[u8]) -> Result<Option<PathBuf>> {
         let (path, may_replace) = match self {
-            Self::Stdout => return Ok(io::stdout().write_all(content).and_then(|()| io::stdout().flush())?),
-            Self::Stream(path) => return std::fs::write(&path, content).with_context(|| describe_failure(&path)),
+            Self::Stdout => {
+                return Ok(io::stdout().write_all(content).and_then(|()| io::stdout().flush()).map(|()| None)?);
+            }
+            Self::Stream(path) => {
+                return std::fs::write(&path, content).map(|()| None).with_context(|| describe_failure(&path));
+            }
             Self::File { path, may_replace } => (path, may_replace),
         };
         let mut file = create_temporary_file(&path)?;
@@ -161,7 +170,7 @@ impl Output {
         if io::stderr().is_terminal() {
             print_remark("The saved file is not encrypted, and no deletion, lock or wipe of qpost affects it.");
         }
-        print_line(escape_line(&path.display().to_string()))
+        Ok(Some(path))
     }
 }
 

@@ -11,7 +11,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use qpost_client::{
     ANNOUNCEMENTS_ID, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageReference, MessageTimer,
-    SearchQuery, SearchResult, Trust, is_group_id,
+    SearchQuery, SearchResult, ShownMessages, Trust, is_group_id,
 };
 use qpost_daemon::LocalClient;
 use serde::Serialize;
@@ -156,7 +156,8 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
         Ok((count < expected_count).then(|| format!("the inbox has {count} of {expected_count} messages")))
     })?;
     if args.mark_read {
-        entries = create_entries(&client, &senders, client.take_unread_messages(&args.from)?)?;
+        // Another program can have marked some as read during the wait.
+        entries = read_inbox(&client, &senders, &mut InboxFilter { start_index: 0, ..filter })?;
     }
     entries.drain(..entries.len().saturating_sub(args.limit.unwrap_or(usize::MAX)));
     // A file can have progressed during the wait.
@@ -166,17 +167,24 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
         }
     }
     if args.json { print_json(&entries) } else { print_messages(&entries, args.show_index) }?;
-    record_shown_entries(&client, &entries)
+    record_shown_entries(&client, &entries, args.mark_read)
 }
 
-/// Starts the timers of the disappearing messages among `entries`.
-fn record_shown_entries(client: &LocalClient, entries: &[InboxEntry]) -> Result<()> {
-    let timed =
-        entries.iter().filter(|entry| entry.message.timer.is_some_and(|timer| timer.expiry_unix_millis.is_none()));
-    let indices = Vec::from_iter(timed.map(|entry| entry.message.index));
-    Ok(indices
-        .chunks(MAX_INDICES_PER_REQUEST)
-        .try_for_each(|indices| client.record_shown_messages(indices.to_vec()))?)
+/// Starts the timers of the disappearing messages among the printed `entries`. With `marks_read`, it marks all as read.
+fn record_shown_entries(client: &LocalClient, entries: &[InboxEntry], marks_read: bool) -> Result<()> {
+    let messages =
+        entries.iter().map(|entry| &entry.message).filter(|message| marks_read || has_unstarted_timer(message.timer));
+    record_shown_indices(client, &Vec::from_iter(messages.map(|message| message.index)), marks_read)
+}
+
+fn has_unstarted_timer(timer: Option<MessageTimer>) -> bool {
+    timer.is_some_and(|timer| timer.expiry_unix_millis.is_none())
+}
+
+fn record_shown_indices(client: &LocalClient, indices: &[u64], marks_read: bool) -> Result<()> {
+    Ok(indices.chunks(MAX_INDICES_PER_REQUEST).try_for_each(|indices| {
+        client.record_shown_messages(ShownMessages { indices: indices.to_vec(), file_indices: Vec::new(), marks_read })
+    })?)
 }
 
 fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFilter, args: &InboxArgs) -> Result<()> {
@@ -201,7 +209,7 @@ fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFi
                 .try_for_each(|entry| print_line(qpost_client::escape_json(&serde_json::to_string(entry)?)))?,
             false => print_messages(&entries, args.show_index)?,
         }
-        record_shown_entries(client, &entries)?;
+        record_shown_entries(client, &entries, false)?;
         std::thread::sleep(FOLLOW_INTERVAL);
     }
 }
@@ -275,8 +283,13 @@ pub fn run_search(args: SearchArgs) -> Result<()> {
             *is_sender_revoked |= cards.get(&result.peer_id).is_some_and(|card| card.is_revoked);
         }
     }
+    let find_timed_index = |result: &SearchResult| match result.message.direction {
+        Direction::Incoming { index, .. } if has_unstarted_timer(result.message.timer) => Some(index),
+        _ => None,
+    };
+    let indices = Vec::from_iter(results.iter().filter_map(find_timed_index));
     if args.json {
-        return print_json(&results);
+        return print_json(&results).and_then(|()| record_shown_indices(&client, &indices, false));
     }
     if results.is_empty() {
         return print_line("No message has these words.");
@@ -287,7 +300,8 @@ pub fn run_search(args: SearchArgs) -> Result<()> {
             || result.message.author.as_ref().is_some_and(|author| author.is_key_changed);
         write_search_result(&mut output, result, is_key_changed)?;
     }
-    Ok(output.flush()?)
+    output.flush()?;
+    record_shown_indices(&client, &indices, false)
 }
 
 fn write_search_result(output: &mut impl Write, result: SearchResult, is_key_changed: bool) -> io::Result<()> {

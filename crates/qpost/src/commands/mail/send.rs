@@ -48,6 +48,9 @@ pub struct SendArgs {
     /// Send a copy to this contact too; may be repeated, and no recipient sees the others
     #[arg(long, value_name = "RECIPIENT")]
     also: Vec<String>,
+    /// Send it even if it disappears from one conversation, and stays longer in another
+    #[arg(long, requires = "also")]
+    allow_longer_lifetime: bool,
     /// Send the text to this group, in one cell for all members
     #[arg(long, value_name = "GROUP", conflicts_with_all = ["text", "also", "file"])]
     group: Option<String>,
@@ -84,6 +87,9 @@ pub struct ForwardArgs {
     /// Omit the line that names its sender and its time
     #[arg(long)]
     anonymous: bool,
+    /// Forward a disappearing message even if its copy stays longer
+    #[arg(long)]
+    allow_longer_lifetime: bool,
     #[command(flatten)]
     waiting: WaitArgs,
 }
@@ -119,14 +125,20 @@ pub fn run_send(args: SendArgs) -> Result<()> {
     let ids = match &args.file {
         Some(path) => {
             let (file, remark) = read_new_file(path, args.original)?;
-            let ids = client.queue_file(recipient, &args.also, &read_caption(&client, &args)?, file)?;
+            let ids = client.queue_file(
+                recipient,
+                &args.also,
+                &read_caption(&client, &args)?,
+                file,
+                args.allow_longer_lifetime,
+            )?;
             print_remark(remark);
             ids
         }
         None => {
             let text = read_message_text(&client, &args)?;
             ensure!(!text.trim().is_empty(), ClientError::EmptyText);
-            client.queue_messages(recipient, &args.also, &text)?
+            client.queue_messages(recipient, &args.also, &text, args.allow_longer_lifetime)?
         }
     };
     if args.file.is_none()
@@ -165,7 +177,8 @@ pub fn run_forward(args: ForwardArgs) -> Result<()> {
         (None, name) => client.resolve_contact(name.as_deref().unwrap_or_default())?.id,
     };
     args.waiting.check_recipient(to_id)?;
-    report_queued_messages(&client, &client.forward_message(args.index, to_id, args.anonymous)?, false, &args.waiting)
+    let ids = client.forward_message(args.index, to_id, args.anonymous, args.allow_longer_lifetime)?;
+    report_queued_messages(&client, &ids, false, &args.waiting)
 }
 
 impl WaitArgs {
@@ -219,7 +232,13 @@ fn report_queued_messages(client: &LocalClient, ids: &[u64], are_long: bool, wai
     };
     wait_until(client, waiting.timeout, || {
         for &id in ids {
-            if let Some(description) = describe_pending(client, &client.get_outbox_message(id)?, awaited_state)? {
+            let description = match client.get_outbox_message(id) {
+                Err(error) if error.is_not_found() => {
+                    describe_disappeared(id, client.get_message_state(id)?, awaited_state)
+                }
+                result => describe_pending(client, &result?, awaited_state),
+            };
+            if let Some(description) = description? {
                 return report_pending(description);
             }
         }
@@ -272,6 +291,17 @@ fn read_argument_or_input(
         return read_text(&input.read_bytes()?[..]);
     }
     read_text(io::stdin())
+}
+
+/// Like [`describe_pending`], for message `id`, which has disappeared after its delivery.
+fn describe_disappeared(id: u64, state: MessageState, awaited_state: AwaitedState) -> Result<Option<String>> {
+    match (awaited_state, state) {
+        (AwaitedState::Saved | AwaitedState::Delivered, _) | (_, MessageState::Read) => Ok(None),
+        (_, MessageState::Expired) => {
+            bail!("message {id} was delivered and has disappeared, and is no longer resent for its receipt")
+        }
+        _ => Ok(Some(format!("message {id} was delivered and has disappeared, but has no receipt yet"))),
+    }
 }
 
 /// Returns `None` once `message` has reached `awaited_state`, and an error if the client has stopped sending it.

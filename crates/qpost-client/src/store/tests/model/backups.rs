@@ -36,10 +36,6 @@ impl BackupLog {
         self.current_backups.extend((!self.has_restore).then(|| backup.to_vec()));
     }
 
-    pub fn record_interrupted_backup(&mut self) {
-        self.current_backups.retain(|backup| Some(backup) == self.latest_backup.as_ref());
-    }
-
     pub fn record_move(&mut self) {
         (self.has_moved, self.reading_round) = (true, None);
     }

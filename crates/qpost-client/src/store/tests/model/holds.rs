@@ -97,7 +97,11 @@ impl Simulation<'_> {
             return Ok(());
         }
         records.set_blocked(&contact, true)?;
-        for result in records.cancel_unsent_messages(contact.id, &mut BTreeSet::new())? {
+        for result in records.cancel_unsent_messages(
+            &self.parties[side].client.open_directory()?,
+            contact.id,
+            &mut BTreeSet::new(),
+        )? {
             result.outbox_ids.into_iter().for_each(|id| self.record_cancellation(side, id, result.may_arrive));
         }
         // Only a saved successor keeps a message.

@@ -11,6 +11,7 @@ mod probes;
 mod scenario;
 mod sessions;
 mod simulation;
+mod timers;
 
 use std::panic::catch_unwind;
 
@@ -149,10 +150,14 @@ fn removing_a_rule_of_files_violates_an_invariant() {
     }
 }
 
-fn check_seeds(default_range: &str, generate_scenario: fn(u64) -> Scenario) {
+fn get_seed_range(default_range: &str) -> std::ops::Range<u64> {
     let range = std::env::var("MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("MODEL_SEEDS has the form START..END");
-    let seeds = (start.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+fn check_seeds(default_range: &str, generate_scenario: fn(u64) -> Scenario) {
+    let seeds = get_seed_range(default_range).into_par_iter();
     let failures: Vec<_> =
         seeds.filter_map(|seed| Some((seed, find_violation(&generate_scenario(seed), None)?))).collect();
     for (index, &(seed, invariant)) in failures.iter().enumerate() {
@@ -170,6 +175,11 @@ fn check_seeds(default_range: &str, generate_scenario: fn(u64) -> Scenario) {
 #[test]
 fn recipient_decrypts_every_cell_after_a_move_and_three_restores_of_its_sender() {
     assert_eq!(find_violation(&Scenario::generate(45900), None), None);
+}
+
+#[test]
+fn cell_that_decrypts_in_a_displaced_session_needs_no_request() {
+    assert_eq!(find_violation(&Scenario::generate_with_frequent_restores(100_013), None), None, "T493");
 }
 
 #[test]

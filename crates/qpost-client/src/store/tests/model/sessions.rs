@@ -56,8 +56,15 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Checks the ratchet of `side`, which has just decrypted the cells of `rows`.
-    pub fn check_request(&self, records: &Transaction, side: usize, rows: &[usize], had_secret: bool) -> Result<()> {
+    /// Checks the ratchet of `side`, which has just decrypted the cells of `rows`. `old_ratchet` precedes that, and is present if the
+    /// client had a backup secret.
+    pub fn check_request(
+        &self,
+        records: &Transaction,
+        side: usize,
+        rows: &[usize],
+        old_ratchet: Option<Ratchet>,
+    ) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
@@ -69,15 +76,17 @@ impl Simulation<'_> {
         let newest_row = *log.read_rows.iter().max_by_key(|&&row| self.network.rows[row].cell_index).unwrap();
         let is_replay = log.read_rows.iter().any(|&row| row != newest_row && get_frame(row) == get_frame(newest_row));
         if let Frame::Message(message) = self.network.get_cell(newest_row).decode_frame()
-            && had_secret
+            && let Some(mut old_ratchet) = old_ratchet
             && rows == [newest_row]
             && log.pending_rows.is_empty()
             && !(is_replay || ratchet.has_request() || ratchet.has_receiving_chain(&message))
         {
             let pair_key = self.parties[side].secret.derive_incoming_key(&self.parties[1 - side].contact);
+            // A frame can also have a message in a displaced session, which `has_receiving_chain` ignores.
+            let is_displaced = old_ratchet.decrypt_message(&message, &pair_key).is_some();
             self.check_invariant(
                 Invariant::PromptRequest,
-                Ratchet::default().decrypt_message(&message, &pair_key).is_some(),
+                is_displaced || Ratchet::default().decrypt_message(&message, &pair_key).is_some(),
             );
         }
         Ok(())

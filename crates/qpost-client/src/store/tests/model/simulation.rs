@@ -224,7 +224,6 @@ impl<'a> Simulation<'a> {
             }
             Action::InterruptBackup => {
                 crate::backup::create_backup(&party.client, None).unwrap();
-                self.backup_logs[side].record_interrupted_backup();
             }
             Action::CreateCopy => {
                 let mut log = self.logs[side].clone();
@@ -425,7 +424,9 @@ impl<'a> Simulation<'a> {
         }
         log.pending_rows
             .retain(|&row| !network.rows[row].is_lost && round < network.rows[row].commit_round + retention_rounds);
-        let (mut rows, had_secret) = (Vec::new(), records.has_backup_secret()?);
+        let mut rows = Vec::new();
+        let restored_ratchet =
+            records.has_backup_secret()?.then(|| records.load_ratchet(self.get_peer_id(side))).transpose()?;
         for _ in 0..rng.random_range(0..=3) {
             let log = &mut self.logs[side];
             let Some(&row) = log.pending_rows.iter().choose(rng) else { break };
@@ -456,7 +457,7 @@ impl<'a> Simulation<'a> {
             Watermark { round, retention_rounds, lowest_pending_row: lowest_row, lowest_scheduled_row: lowest_row };
         records.decrypt_cells(&self.parties[side].secret, watermark)?;
         self.check_decryption(records, side)?;
-        self.check_request(records, side, &rows, had_secret)?;
+        self.check_request(records, side, &rows, restored_ratchet)?;
         records.expire_backup_secret(watermark)?;
         self.check_backup_secret(records, side)?;
         records.read_messages(&self.parties[side].secret, watermark, |_| Ok(false))?;

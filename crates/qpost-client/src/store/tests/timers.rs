@@ -1,0 +1,191 @@
+//! When the timers of disappearing messages start and end, and which messages get one.
+
+use super::erasure::create_timed_pair;
+use super::file_transfers::{create_random_bytes, transfer_cells};
+use super::ratchets::{create_answered_pair, restore_after_minutes};
+use super::resends::run_timeouts;
+use super::*;
+use crate::{NewMessage, Recipients, ShownMessages};
+
+const DAY_MINUTES: i64 = 1440;
+
+impl Party {
+    /// Runs `function` while the device's clock and the corrected one are ahead by `minute_counts`.
+    fn update_at(&self, minute_counts: [i64; 2], function: impl FnOnce(&mut Transaction) -> Result<()>) {
+        self.update(|records| {
+            records.local_unix_millis = records.local_unix_millis.saturating_add_signed(60_000 * minute_counts[0]);
+            records.unix_millis = records.unix_millis.saturating_add_signed(60_000 * minute_counts[1]);
+            function(records)
+        });
+    }
+
+    /// Like [`Self::update_at`], for a round in which the servers confirm the corrected clock.
+    fn synchronize_at(&self, minute_counts: [i64; 2]) {
+        self.update_at(minute_counts, |records| records.synchronize_timer_clock(records.unix_millis));
+    }
+
+    /// Erases the due messages as the daemon does, and returns the number of received ones.
+    fn count_inbox_at(&self, minute_counts: [i64; 2]) -> usize {
+        self.update_at(
+            minute_counts,
+            |records| if records.has_due_timer()? { records.erase_expired_messages() } else { Ok(()) },
+        );
+        self.list_texts().len()
+    }
+
+    fn list_lifetimes(&self, peer: &Party) -> Vec<Option<u32>> {
+        let messages = run_call(self.client.list_messages(peer.contact.id, u64::MAX, 50));
+        messages.iter().map(|message| message.timer?.lifetime_seconds).collect()
+    }
+}
+
+/// Returns a client whose message 1 has a lifetime of an hour, and has not been shown.
+fn create_recipient() -> Party {
+    let (alice, bob) = create_timed_pair();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "secret", 10), None);
+    bob
+}
+
+#[test]
+fn correction_of_the_clock_between_two_runs_shortens_no_timer() {
+    for error_minutes in [-58, 58] {
+        let bob = create_recipient();
+        bob.synchronize_at([error_minutes, 0]);
+        bob.update_at([error_minutes, 0], |records| records.start_shown_timer(1, false));
+        // The stored offset is wrong until the first round.
+        assert_eq!(bob.count_inbox_at([3, 3 - error_minutes]), 1, "L451");
+        assert_eq!(bob.count_inbox_at([4, 4]), 1, "L451");
+        bob.synchronize_at([4, 4]);
+        assert_eq!([59, 61].map(|minutes| bob.count_inbox_at([minutes; 2])), [1, 0], "L451");
+    }
+}
+
+#[test]
+fn run_with_a_wrong_date_shortens_no_timer() {
+    let bob = create_recipient();
+    bob.update_at([0; 2], |records| records.start_shown_timer(1, false));
+    let counts =
+        [5 - 60 * DAY_MINUTES, 6 - 60 * DAY_MINUTES, 10, 59, 61].map(|minutes| bob.count_inbox_at([minutes; 2]));
+    assert_eq!(counts, [1, 1, 1, 1, 0], "L451");
+}
+
+#[test]
+fn timer_that_starts_under_a_wrong_date_lasts_its_lifetime() {
+    for error_minutes in [-60 * DAY_MINUTES, 60 * DAY_MINUTES] {
+        let bob = create_recipient();
+        bob.synchronize_at([0; 2]);
+        bob.update_at([DAY_MINUTES + error_minutes; 2], |records| records.start_shown_timer(1, false));
+        assert_eq!(bob.count_inbox_at([DAY_MINUTES; 2]), 1, "L451");
+        bob.synchronize_at([DAY_MINUTES; 2]);
+        assert_eq!([59, 61].map(|minutes| bob.count_inbox_at([DAY_MINUTES + minutes; 2])), [1, 0], "L451");
+    }
+}
+
+#[test]
+fn step_back_prolongs_no_timer_beside_a_longer_one() {
+    let (bob, carol) = (create_recipient(), Party::create(2));
+    carol.accept_contact(&bob);
+    run_call(carol.client.set_lifetime_seconds(bob.contact.id, Some(2_419_200)));
+    transfer_cells(&carol, &bob, 11..12);
+    bob.update_at([0; 2], |records| records.start_shown_timer(2, false));
+    bob.update_at([2 * DAY_MINUTES; 2], |records| records.start_shown_timer(1, false));
+    assert_eq!(bob.count_inbox_at([2 * DAY_MINUTES + 40; 2]), 2);
+    assert_eq!([0, 19, 21].map(|minutes| bob.count_inbox_at([DAY_MINUTES + minutes; 2])), [2, 2, 1], "L451");
+}
+
+#[test]
+fn contact_can_change_a_lifetime_that_was_set_under_a_wrong_date() {
+    let (alice, bob) = create_timed_pair();
+    alice.update_at([30 * DAY_MINUTES; 2], |records| records.change_timer_setting(bob.contact.id, Some(86_400)));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "notice", 10), None);
+    run_call(bob.client.set_lifetime_seconds(alice.contact.id, Some(10)));
+    exchange_cells(&alice, &bob, 11..20);
+    assert_eq!(run_call(alice.client.get_lifetime_seconds(bob.contact.id)), Some(10), "L451");
+}
+
+#[test]
+fn complete_file_disappears_only_after_its_content_was_shown() {
+    let (alice, bob) = create_timed_pair();
+    alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 5000));
+    transfer_cells(&alice, &bob, 10..15);
+    assert!(bob.get_last_file().is_complete);
+    run_call(bob.client.take_unread_messages(String::new()));
+    run_call(bob.client.peek_file_content(MessageReference::Inbox(1)));
+    assert_eq!(bob.expire_messages(1000), (1, 0), "L450");
+    run_call(bob.client.record_shown_messages(ShownMessages { file_indices: vec![1], ..ShownMessages::default() }));
+    assert_eq!(bob.expire_messages(61), (0, 0));
+}
+
+#[test]
+fn caption_of_a_stalled_file_disappears_unless_the_file_resumes() {
+    for (cell_count, expected_count) in [(0, 0), (1, 1), (9, 1)] {
+        let (alice, bob) = create_timed_pair();
+        alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 20_000));
+        transfer_cells(&alice, &bob, 10..13);
+        let watermark =
+            Watermark { round: 99, retention_rounds: 9, lowest_pending_row: None, lowest_scheduled_row: None };
+        bob.update(|records| records.read_messages(&bob.secret, watermark, |_| Ok(false)));
+        assert!(bob.get_last_file().is_stalled);
+        transfer_cells(&alice, &bob, 100..100 + cell_count);
+        assert_eq!(bob.expire_messages(61).0, expected_count, "S457, cell_count is {cell_count}");
+    }
+}
+
+#[test]
+fn contact_learns_of_a_lifetime_whose_notice_is_deleted_before_it_has_left() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, "deleted");
+    run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(60)));
+    alice.queue_message(&bob, "deleted too");
+    alice.delete_conversation(&bob);
+    assert_eq!(run_call(alice.client.get_status()).undelivered_message_count, 1, "S457");
+    transfer_cells(&alice, &bob, 1..2);
+    assert_eq!(bob.list_texts(), [crate::erasure::format_notice(Some(60))]);
+    assert_eq!(run_call(bob.client.get_lifetime_seconds(alice.contact.id)), Some(60));
+}
+
+#[test]
+fn text_that_is_written_after_a_change_disappears_although_its_writer_had_not_fetched_that() {
+    let (alice, bob) = create_answered_pair();
+    exchange_cells(&alice, &bob, 1..2);
+    run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(60)));
+    let notice = alice.submit_cell(2, DELIVERED).unwrap();
+    let content = CompressedContent::from_text("reply");
+    bob.update_at([1; 2], |records| records.queue_message(alice.contact.clone(), "reply".into(), &content).map(drop));
+    transfer_cells(&bob, &alice, 3..4);
+    bob.receive_cell(&alice, &notice, None);
+    assert_eq!([alice.list_lifetimes(&bob), bob.list_lifetimes(&alice)], [[None, Some(60), Some(60)]; 2], "S501");
+    assert_eq!(bob.expire_messages(2), (1, 1));
+}
+
+#[test]
+fn message_that_has_disappeared_is_resent_after_a_restore_and_its_state_is_known() {
+    let (alice, bob) = create_timed_pair();
+    exchange_cells(&alice, &bob, 10..30);
+    alice.send_message(&bob, "expired unread", 30);
+    assert_eq!(alice.expire_messages(61), (0, 0));
+    assert_eq!(run_call(alice.client.get_message_state(1)), MessageState::Delivered, "W466");
+    let alice = restore_after_minutes(&alice.write_backup(), 7, 62);
+    run_timeouts(&alice, 31..50).iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    exchange_cells(&alice, &bob, 50..90);
+    assert_eq!(bob.list_texts(), ["expired unread"], "L462");
+    assert_eq!(run_call(alice.client.get_message_state(1)), MessageState::Read, "W466");
+}
+
+#[test]
+fn copy_that_would_outlast_a_disappearing_text_needs_the_consent_of_the_user() {
+    let ((alice, bob), carol) = (create_timed_pair(), Party::create(2));
+    alice.accept_contact(&carol);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "secret", 10), None);
+    for allows_longer_lifetime in [false, true] {
+        let message = NewMessage::from_text(Recipients::Ids(vec![bob.contact.id, carol.contact.id]), "secret");
+        let results = run_call(async {
+            let copies = alice.client.queue_new_message(NewMessage { allows_longer_lifetime, ..message }).await;
+            Ok([copies, alice.client.forward_message(0, carol.contact.id, true, allows_longer_lifetime).await])
+        });
+        let are_refused = results.map(|result| matches!(result, Err(ClientError::LongerLifetime { .. })));
+        assert_eq!(are_refused, [!allows_longer_lifetime; 2], "S465");
+        assert_eq!(alice.list_states().len(), 3 * usize::from(allows_longer_lifetime));
+    }
+    run_call(alice.client.forward_message(0, bob.contact.id, true, false));
+}

@@ -1,0 +1,67 @@
+//! The time of the timers of disappearing messages. It advances with the device's clock, but never goes back with it.
+//!
+//! A step forward cannot be told from time during which the client was stopped, so it counts. The exception is one that undoes a
+//! step back. The servers' time corrects what remains.
+
+use serde::{Deserialize, Serialize};
+
+/// A smaller difference between two clocks is jitter.
+pub(super) const MIN_ERROR_MILLIS: u64 = 2000;
+/// The interval at which the clock is stored. A step back can hide the time since then.
+const STORE_INTERVAL_MILLIS: u64 = 60_000;
+
+/// One reading of the timers' clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct TimerClock {
+    local_unix_millis: u64,
+    /// It equals the corrected time unless the device's clock has been set.
+    pub timer_millis: u64,
+    /// The `timer_millis` of the latest step back or synchronization. A timer that started later may have a wrong start.
+    unverified_millis: u64,
+}
+
+/// A change of the timers that started at or after `first_start_millis`.
+pub(super) struct TimerShift {
+    pub first_start_millis: u64,
+    pub shift_millis: i64,
+}
+
+impl TimerClock {
+    pub fn new(local_unix_millis: u64, unix_millis: u64) -> Self {
+        Self { local_unix_millis, timer_millis: unix_millis, unverified_millis: unix_millis }
+    }
+
+    /// Returns the reading at `local_unix_millis`, and the shift that keeps a correction from shortening timers.
+    pub fn advance_to(self, local_unix_millis: u64) -> (Self, Option<TimerShift>) {
+        let Some(elapsed_millis) = local_unix_millis.checked_sub(self.local_unix_millis) else {
+            let timer_millis = self.timer_millis + 1;
+            return (Self { local_unix_millis, timer_millis, unverified_millis: timer_millis }, None);
+        };
+        let lag_millis = self.timer_millis.saturating_sub(self.local_unix_millis);
+        if lag_millis < MIN_ERROR_MILLIS || elapsed_millis < lag_millis - lag_millis / 8 {
+            return (Self { local_unix_millis, timer_millis: self.timer_millis + elapsed_millis, ..self }, None);
+        }
+        // The device's clock may have been set forward by its lag.
+        let timer_millis = self.timer_millis.max(local_unix_millis);
+        let shift_millis = (timer_millis - self.timer_millis).min(lag_millis) as i64;
+        let shift = TimerShift { first_start_millis: self.unverified_millis, shift_millis };
+        (Self { local_unix_millis, timer_millis, ..self }, Some(shift))
+    }
+
+    /// Returns this reading at the servers' `unix_millis`, and the shift of the timers that started at a wrong time.
+    pub fn synchronize_with(self, unix_millis: u64) -> (Self, Option<TimerShift>) {
+        if self.timer_millis.abs_diff(unix_millis) < MIN_ERROR_MILLIS {
+            return (Self { unverified_millis: self.timer_millis + 1, ..self }, None);
+        }
+        let shift_millis = unix_millis as i64 - self.timer_millis as i64;
+        let first_start_millis = if shift_millis > 0 { self.unverified_millis } else { unix_millis };
+        let clock = Self { timer_millis: unix_millis, unverified_millis: unix_millis + 1, ..self };
+        (clock, Some(TimerShift { first_start_millis, shift_millis }))
+    }
+
+    /// Returns whether the reading at `local_unix_millis` must be stored instead of this one.
+    pub fn is_stale(self, local_unix_millis: u64) -> bool {
+        !(self.local_unix_millis..self.local_unix_millis + STORE_INTERVAL_MILLIS).contains(&local_unix_millis)
+            || self.advance_to(local_unix_millis).1.is_some()
+    }
+}
