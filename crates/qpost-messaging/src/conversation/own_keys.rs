@@ -49,8 +49,7 @@ impl OwnBackupKeys {
     /// Records that the file of key `id` is durable. Returns whether that key is announced.
     pub fn confirm_key(&mut self, id: u32) -> bool {
         self.0.iter_mut().for_each(|key| key.is_confirmed |= key.id == id);
-        let is_announced = self.list_announced_keys().iter().flatten().any(|key| key.id == id);
-        is_announced
+        self.list_announced_keys().iter().flatten().any(|key| key.id == id)
     }
 
     /// Removes key `id` unless it is confirmed. The key that it has displaced is announced again.
