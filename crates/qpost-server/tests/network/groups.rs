@@ -199,7 +199,9 @@ fn editor_forwards_a_private_message_to_the_group() {
     cluster.assert_all_read(15);
     let id = cluster.find_group(OWNER).unwrap().summary.id;
     for is_anonymous in [true, false] {
-        cluster.call_client(OWNER, |client| async move { client.forward_message(0, id, is_anonymous).await }).unwrap();
+        cluster
+            .call_client(OWNER, |client| async move { client.forward_message(0, id, is_anonymous, false).await })
+            .unwrap();
     }
     cluster.wait_until(20, "the forwarding", |cluster| cluster.list_group_texts(1).len() == 2);
     let texts = cluster.list_group_texts(1);
