@@ -144,7 +144,10 @@ pub(crate) fn create_backup(client: &Client, passphrase: Option<Passphrase>) -> 
         None => matches!(identity, Protected::Plain(_)),
     };
     refuse_replaced_identity(client, &identity)?;
-    let restored_secret = client.store.read(|records| records.load_backup_secret())?;
+    // A file outlasts the scheduled erasure of a secret that decrypts deleted texts.
+    let restored_secret = client
+        .store
+        .read(|records| if records.is_secret_erasure_due()? { Ok(None) } else { records.load_backup_secret() })?;
     let key_pair = may_create_key.then(|| create_key_pair(client, restored_secret)).flatten();
     encrypt_snapshot(client, identity, key_pair.as_ref()).inspect_err(|_| {
         // A key that remains is unconfirmed, and its secret exists nowhere.

@@ -85,11 +85,15 @@ impl Store {
 
     /// Removes all keys, and queues a cell to each contact that can have learned one.
     pub fn forget_backup_keys(&self) -> Result<()> {
-        self.update_backup_keys(|keys| *keys = OwnBackupKeys::default())?;
-        self.update(|records| {
+        let queue_withdrawals = |records: &mut Transaction| {
             let mut peers = records.load_slot_owners()?.into_iter();
             peers.try_for_each(|peer| records.insert(WITHDRAWALS, (peer.0.into(), 0, 0), &(peer, Transmission::Queued)))
-        })
+        };
+        // After a crash, the status must show the keys or the contacts. A full disk must not keep the keys, and a cell that
+        // leaves between the writes still lists them.
+        let _ = self.update(queue_withdrawals);
+        self.update_backup_keys(|keys| *keys = OwnBackupKeys::default())?;
+        self.update(queue_withdrawals)
     }
 }
 

@@ -311,3 +311,15 @@ fn copied_directory_starts_a_session_and_a_reopened_or_renamed_one_does_not() {
     }
     assert_ne!(send_message(&copied, 40), session_id);
 }
+
+#[test]
+fn backup_after_a_deletion_lacks_the_secret_that_waits_for_its_erasure() {
+    let (alice, bob) = create_answered_pair();
+    let backup = bob.write_backup();
+    advance_ratchets(&alice, &bob, 1);
+    let (cell, bob) = (alice.send_message(&bob, "deleted", 3), restore_from_backup(&backup, 7));
+    bob.receive_cell(&alice, &cell, None);
+    assert!(bob.is_wrapped_for(&bob.write_backup(), &alice, &cell));
+    assert!(run_call(bob.client.delete_conversation(alice.contact.id, u64::MAX)).keeps_backup_secret);
+    assert!(!bob.is_wrapped_for(&bob.write_backup(), &alice, &cell));
+}
