@@ -1,9 +1,16 @@
-# W305: a new member misses texts that follow its addition
+# W305: a new member silently missed texts that followed its addition
 
-Found by a model that tested the promises with the lab. It is not fixed.
+**Found** by a model that tested the promises with the lab.
 
-**Cause.** A writer uses the old key until its own snapshot is delivered, about one round for each writer after `group add`. The owner invites the newcomer
-after the writers, so a text from after the invitation has the new key. The lab's checker expects every text from the command on.
+**Cause.** A writer uses the old key until it has read its own snapshot.
 
-**Not tried.** A writer that learns of an epoch with a newcomer could repeat the texts that it has submitted since that epoch's first round. It must go by the
-round: a row count of a late confirmation would give the newcomer a text from before its addition.
+**Fix.** A text has the new key if the epoch had started before its writer's latest mailbox reply. For any other, the writer sends a floor cell under the new key
+with the time of the queueing. The newcomer compares that with the time of its addition, and gives the notice of loss.
+
+Repeating such texts under the new key would let a wrong clock add a reader. A comparison of rounds would give a false notice for each text of the last
+four rounds before an addition.
+
+**Tests.** `new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition`, and the model without `ReportOmittedText`.
+
+**Cost.** One cell of each writer that has written within three rounds before an addition. If a stopped writer's clock is behind by more than the time since the
+addition, the notice is missing.

@@ -389,6 +389,8 @@ pub enum Event {
     FileRead { from: ClientId, name: String, content: zeroize::Zeroizing<Vec<u8>> },
     /// A message to a group is in the inbox.
     GroupRead { group: String, from: ClientId, text: String, missing_count: u64 },
+    /// The text `id` to a group waits for its release.
+    GroupTextHeld { id: u64 },
     /// Messages to a group may have been lost unread.
     GroupCellsMissed { group: String },
     /// The status has counted further expired or undecryptable cells.

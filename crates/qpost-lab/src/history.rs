@@ -60,6 +60,8 @@ pub enum GroupEvent {
     Refused { id: u64, from: usize, group: Option<usize> },
     /// The writer has learned that the ledger has committed every cell of the text.
     Delivered { id: u64 },
+    /// The writer's client sends the text only if its user releases it.
+    Held { id: u64 },
     /// A member's client returned a text with the hash `sha256`.
     Read { from: usize, to: usize, group: Option<usize>, sha256: String },
     /// The next text that client `to` reads of that writer follows a reported gap.

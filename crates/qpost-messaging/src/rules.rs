@@ -110,13 +110,37 @@ pub enum Rule {
     ScanFromEpochStart,
     /// It rejects the cells of a writer that follow the writer's removal.
     RejectRemovedWriter,
-    /// A writer repeats its undelivered messages in a new epoch.
-    RepeatAtEpochChange,
+    /// A text leaves only under a key whose members are all in its audience.
+    LimitAudience,
+    /// A text is held if its writer was excluded before its delivery.
+    HoldAfterExclusion,
+    /// A newcomer is told of a later text that has left under an earlier key.
+    ReportOmittedText,
+    /// A key goes only to the members that its epoch has listed.
+    SendOnlyListedKeys,
+    /// The reply that a member has left ends only the membership for which it was written.
+    BindDepartureToEpoch,
+    /// A removal is pending again if a restart has lost a writer's first snapshot since.
+    ReopenRemovalAfterRollback,
+    /// An epoch ends once a cell that follows its start can have expired.
+    StopAtExpiredStart,
+    /// A writer that was revoked waits for a snapshot.
+    WaitAfterRevocation,
+    /// A text from before a restored owner's confirmation is held.
+    HoldAfterConfirmation,
+    /// An owner uses a new key only once its snapshot to itself is saved.
+    SaveOwnSnapshotFirst,
+    /// A member is told whenever it gives up a key or a row.
+    ReportLoss,
+    /// It does not take a key again that it has erased.
+    IgnoreErasedKey,
+    /// A member that was added again waits for the texts of its earlier membership.
+    AwaitEarlierMembership,
     /// After a restart, a member waits for the resend of a message that the floor had passed.
     LowerFloorAfterRollback,
     /// A newcomer counts no earlier message as missing.
     OmitGapOfNewcomer,
-    /// An excluded writer also repeats its texts in the rows that a later restart has reused.
+    /// A writer's exclusion also applies to the rows that a later restart has reused.
     LowerExclusionRow,
     /// A snapshot states its recipient's earlier exclusions from the writers.
     StateExclusions,

@@ -57,6 +57,11 @@ impl RowWriters {
         self.get_writer(u64::MAX).lineage
     }
 
+    /// Returns the first row whose writer is higher than `lineage`.
+    pub fn find_first_later_row(&self, lineage: Lineage) -> Option<u64> {
+        self.0.iter().find(|(_, writer)| writer.lineage > lineage).map(|(&row, _)| row)
+    }
+
     /// Returns whether a restart by a release up to 0.3.0 counts as the writer of row 0. It has probably kept most rows.
     pub fn has_v3_first_writer(&self) -> bool {
         (1..=u32::MAX.into()).contains(&self.get_writer(0).lineage)

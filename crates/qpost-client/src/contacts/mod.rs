@@ -333,7 +333,12 @@ impl Client {
                 update_card(records, card)
             };
             match is_blocked {
-                true => contacts.client.update_with_withdrawal(id, update_contacts),
+                // The contact can have the key of a group's cell.
+                true => contacts.client.update_with_withdrawals(|records, peers| {
+                    let owned_groups = records.list_groups()?.into_iter().filter(|(_, group)| group.is_owned());
+                    peers.extend(owned_groups.map(|(id, _)| id).chain([id]));
+                    update_contacts(records)
+                }),
                 false => contacts.client.store.update(update_contacts),
             }
         })

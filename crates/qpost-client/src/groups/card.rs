@@ -37,7 +37,11 @@ pub struct GroupSummary {
     pub obstacle: Option<Obstacle>,
     /// The same as a sentence.
     pub obstacle_description: Option<String>,
-    /// For the owner: the clients to which the latest change is not delivered yet.
+    /// Whether the owner is revoked, replaced or blocked, which stops the group.
+    pub is_owner_unreachable: bool,
+    /// This client's texts that wait for their release, because the members have changed or may have rejected them.
+    pub held_message_count: usize,
+    /// The clients to which the owner's latest change, or the reply that this member has left, is not delivered yet.
     pub pending_client_count: usize,
     /// For the owner: whether a removed member can still read what some writer sends.
     pub is_removal_pending: bool,
@@ -107,7 +111,9 @@ impl GroupSummary {
             can_write: obstacle.is_none_or(Obstacle::is_transient),
             obstacle,
             obstacle_description: obstacle.map(|obstacle| describe_obstacle(obstacle).to_owned()),
-            pending_client_count: group.count_pending_snapshots()[1],
+            is_owner_unreachable: group.is_owner_unreachable(),
+            held_message_count: records.count_held_messages(id)?,
+            pending_client_count: group.count_pending_notices()[1],
             is_removal_pending: group.is_removal_pending(),
             is_catching_up: records.find_group_scan(id)?.is_some_and(|scan| scan.has_unread_lines(MAX_CURRENT_LINES)),
             withheld_message_count: records.list_withheld_counts(id)?.into_iter().map(|(_, count)| count).sum(),

@@ -31,6 +31,10 @@ pub enum GroupError {
     TooManyMembers,
     #[error("at most {MAX_WRITERS} members besides the owner may write; add the others as read-only")]
     TooManyWriters,
+    #[error(
+        "this restored client is still reading the changes of the group {0:?} since its backup; keep it running, and confirm the members only if `qpost group show` then asks for that"
+    )]
+    UnreadSnapshots(String),
     #[error("this client has used all identifiers for groups")]
     TooManyGroups,
     #[error("there is no open invitation to the group {0:?}")]
@@ -64,7 +68,9 @@ pub fn describe_obstacle(obstacle: Obstacle) -> &'static str {
         }
         Obstacle::EpochEnded => "its key has expired, so texts wait until its owner is online",
         Obstacle::RevokedMember => "a member is revoked, so texts wait until the owner is online and replaces the key",
-        Obstacle::UndecryptedCell => "mail from its owner was undecryptable, so texts wait until the owner is online",
+        Obstacle::UndecryptedCell => {
+            "mail from its owner was undecryptable, or this device was revoked, so texts wait until the owner is online"
+        }
         Obstacle::PendingChange => "texts wait until this client is online, and has the key for the current members",
     }
 }
@@ -76,6 +82,7 @@ impl GroupError {
             Self::NameInUse(_)
             | Self::NotOwner(_)
             | Self::NotInvited(_)
+            | Self::UnreadSnapshots(_)
             | Self::CannotWrite { .. }
             | Self::ChangesLifetime
             | Self::NotAnnouncer => ErrorKind::Conflict,

@@ -80,6 +80,7 @@ fn convert_error(error: ChangeError, name: &str) -> GroupError {
         ChangeError::NotMember(id) => GroupError::InvalidMembers(vec![format!("client {id} is no member")]),
         ChangeError::TooManyMembers => GroupError::TooManyMembers,
         ChangeError::TooManyWriters => GroupError::TooManyWriters,
+        ChangeError::UnreadSnapshots => GroupError::UnreadSnapshots(name.to_owned()),
     }
 }
 
@@ -87,7 +88,7 @@ fn convert_error(error: ChangeError, name: &str) -> GroupError {
 fn request_changes(
     records: &mut Transaction,
     (id, directory): (ClientId, &Directory),
-    (additions, mut causes): (Additions, Vec<String>),
+    (mut additions, mut causes): (Additions, Vec<String>),
     removed_names: &[String],
 ) -> Result<()> {
     let (GroupCard { mut members, summary }, mut changes) = (GroupCard::load(records, directory, id)?, Vec::new());
@@ -106,6 +107,10 @@ fn request_changes(
         member.is_writer && !changes.iter().any(|change| matches!(*change, Change::Remove(id) if id == member.id))
     });
     let mut writer_ids = Vec::from_iter(members.iter().map(|member| member.id));
+    // A change to read-only frees the role for another member, and decides for a name that is in both lists.
+    let reader_ids = Vec::from_iter(additions.iter().filter(|addition| !addition.1).map(|addition| addition.0.id));
+    additions.retain(|(contact, is_writer)| !is_writer || !reader_ids.contains(&contact.id));
+    writer_ids.retain(|id| !reader_ids.contains(id));
     for (contact, is_writer) in additions {
         writer_ids.retain(|&id| id != contact.id);
         let is_writer = is_writer && writer_ids.len() <= MAX_WRITERS;
@@ -113,8 +118,9 @@ fn request_changes(
         changes.push(Change::Add { id: contact.id, is_writer });
         records.accept_contact(&contact)?;
     }
+    let unix_millis = records.get_unix_millis();
     records.update_group(id, |_, group| {
-        Ok(group.request_changes(&changes).map_err(|error| convert_error(error, &group.name))?)
+        Ok(group.request_changes(&changes, unix_millis).map_err(|error| convert_error(error, &group.name))?)
     })
 }
 
@@ -129,7 +135,7 @@ impl Client {
                 for (id, group) in records.list_groups()? {
                     let is_listed = match (group.membership, group.owner) {
                         (Membership::Invited, Some(owner)) => !records.is_contact_held(&directory, owner)?,
-                        (Membership::Left, _) => records.has_texts(id)? || group.count_pending_snapshots()[1] > 0,
+                        (Membership::Left, _) => records.has_texts(id)? || group.count_pending_notices()[1] > 0,
                         _ => true,
                     };
                     if is_listed {
@@ -242,19 +248,13 @@ impl Client {
         .await
     }
 
-    /// Leaves group `id`, and erases its keys. It declines an invitation without an answer. The owner closes the group.
+    /// Leaves group `id`, and erases its keys. It declines an invitation without an answer. The owner closes the group once its
+    /// queued texts are delivered. Those of another member are held.
     pub async fn leave_group(&self, id: ClientId) -> Result<GroupCard> {
         if id == ANNOUNCEMENTS_ID {
             return Err(GroupError::LeavesAnnouncements.into());
         }
-        self.change_group(id, move |records, _| {
-            records.update_group(id, |records, group| {
-                group.leave_group();
-                records.store_group_scan(id, None)?;
-                records.set_group_loss(id, false)
-            })
-        })
-        .await
+        self.change_group(id, move |records, _| records.leave_group(id)).await
     }
 
     /// Hides the notice that messages of group `id` may have expired unread.

@@ -199,7 +199,7 @@ impl Worker {
                 if let Some(changes) = changes {
                     // The ledger still confirms a cell whose row is voided.
                     if changes.first_voided_row < u64::MAX || changes.first_replaced_row == 0 {
-                        self.fail_unresolved_submissions(records)?;
+                        self.fail_unresolved_submissions(records, |_| true)?;
                     }
                     let first_lost_row = changes.first_replaced_row.min(changes.first_voided_row);
                     self.handle_event(records, MessageEvent::Rollback { first_lost_row })?;
@@ -362,7 +362,8 @@ impl Worker {
     fn replace_pinned_keys(&mut self, records: &mut Transaction, directory: &Directory, round: Round) -> Result<()> {
         for (id, message_key) in self.pin_check.list_replaced_keys(&self.rounds.files, records, directory, round)? {
             records.replace_pinned_key(id, message_key)?;
-            self.fail_unresolved_submissions(records)?;
+            // The repetition of an announcement is public, and would show that the key was pinned.
+            self.fail_unresolved_submissions(records, |peer| peer == id)?;
         }
         Ok(())
     }
@@ -393,13 +394,19 @@ impl Worker {
         Ok(())
     }
 
-    /// Requeues the submitted mail of every mailbox, whose later confirmation could be for a row or a key that a restart has
-    /// discarded.
-    fn fail_unresolved_submissions(&mut self, records: &mut Transaction) -> Result<()> {
+    /// Requeues the mail that any mailbox has submitted to a peer that `is_affected`, because its later confirmation could be for a
+    /// row or a key that a restart has discarded.
+    fn fail_unresolved_submissions(
+        &mut self,
+        records: &mut Transaction,
+        is_affected: impl Fn(ClientId) -> bool,
+    ) -> Result<()> {
         let mut ids = Vec::new();
         for (&client, Submissions { pending, taken_round, is_stored, .. }) in &mut self.mailboxes {
-            *is_stored &= std::mem::take(&mut pending.lost).is_empty();
-            let rounds = pending.unresolved.keys().copied().filter(|&round| *taken_round != Some(round));
+            *is_stored &= pending.lost.extract_if(.., |_, (payload, _)| is_affected(payload.peer)).count() == 0;
+            let cells =
+                pending.unresolved.iter().filter(|(_, cell)| cell.as_ref().is_none_or(|cell| is_affected(cell.peer)));
+            let rounds = cells.map(|(&round, _)| round).filter(|&round| *taken_round != Some(round));
             ids.extend(rounds.map(|round| SubmissionId { round, client }));
         }
         ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellOutcome::Failed))?;

@@ -137,8 +137,8 @@ impl Transaction<'_> {
         if is_blocked && first_index < self.get_single(COUNTERS)?.next_inbox_index {
             self.insert(FIRST_HIDDEN_INDICES, key, &first_index)?;
         }
-        if !is_blocked && self.get_peer_state(contact.id)?.is_blocked {
-            self.handle_group_event(|group| group.handle_reachable_client(contact.id))?;
+        if is_blocked != self.get_peer_state(contact.id)?.is_blocked {
+            self.apply_block_to_groups(contact.id, is_blocked)?;
         }
         self.update_peer_state(contact, |state| state.is_blocked = is_blocked)?;
         // The first new index after a restore needs the corrected clock of a client that is online.

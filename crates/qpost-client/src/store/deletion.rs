@@ -100,7 +100,7 @@ impl Transaction<'_> {
     }
 
     /// A text to a group keeps its state without its sealed form, because a floor cell replaces each of its resends.
-    fn detach_messages(&mut self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) -> Result<()> {
+    pub(super) fn detach_messages(&mut self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) -> Result<()> {
         if !crate::is_group_id(peer.contact.id) {
             peer.conversation.outgoing.unlink_successors(&is_deleted);
         } else {

@@ -40,6 +40,11 @@ impl<Raw: Readable> Records<Raw> {
         self.get(HELD_MESSAGES, get_held_key(peer, outbox_id))
     }
 
+    /// Returns the number of the held messages to `peer`.
+    pub fn count_held_messages(&self, peer: ClientId) -> Result<usize> {
+        Ok(self.tables.iter_values(HELD_MESSAGES, get_peer_keys(peer))?.count())
+    }
+
     /// Returns the number of messages that wait for [`Transaction::release_message`].
     pub fn count_releasable_messages(&self) -> Result<u64> {
         Ok(self.tables.iter_values(HELD_MESSAGES, ALL_KEYS)?.count() as u64)

@@ -161,8 +161,7 @@ impl<Raw: Readable> Records<Raw> {
     pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
         let count = self.count_releasable_messages()?;
         let mut size = QueueSize { held_message_count: count, releasable_message_count: count, ..QueueSize::default() };
-        for [queued_count, pending_count] in
-            self.list_groups()?.iter().map(|(_, group)| group.count_pending_snapshots())
+        for [queued_count, pending_count] in self.list_groups()?.iter().map(|(_, group)| group.count_pending_notices())
         {
             size.cell_count += queued_count as u64;
             size.saved_message_count += u64::from(pending_count > 0);

@@ -91,7 +91,8 @@ impl Transaction<'_> {
 
     /// Returns the identifier of a new or released message to `peer`.
     pub(super) fn allocate_message_id(&mut self, peer: &mut Peer) -> Result<MessageId> {
-        Ok(peer.conversation.outgoing.allocate_id(self.local_unix_millis, self.run_id as u32))
+        let id = peer.conversation.outgoing.allocate_id(self.local_unix_millis, self.run_id as u32);
+        self.record_group_audience(peer.contact.id, id).map(|()| id)
     }
 
     pub(super) fn remove_from_outbox(&mut self, id: u64) -> Result<()> {

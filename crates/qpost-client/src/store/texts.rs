@@ -10,14 +10,14 @@ use zeroize::Zeroizing;
 
 use super::chunks::CHUNKS;
 use super::file_transfers::MANIFESTS;
-use super::groups::{GROUP_CHUNKS, GROUPS};
+use super::groups::{GROUP_CHUNKS, GROUPS, V1_GROUPS};
 use super::v1_conversations::V1_FRAGMENTS;
 use super::{DRAFTS, INBOX, Key, OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::Result;
 
 /// The tables whose records are encrypted again at each rotation of the text key.
 pub(super) const TEXT_TABLES: &[u8] =
-    &[DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, CHUNKS.0, V1_FRAGMENTS.0, MANIFESTS.0, GROUPS.0, GROUP_CHUNKS.0];
+    &[DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, CHUNKS.0, V1_FRAGMENTS.0, MANIFESTS.0, GROUPS.0, V1_GROUPS.0, GROUP_CHUNKS.0];
 
 impl<Raw: Readable> Records<Raw> {
     /// See [`Self::list_erasable`].

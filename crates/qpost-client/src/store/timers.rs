@@ -166,7 +166,7 @@ impl Transaction<'_> {
         }
         if crate::is_group_id(peer) {
             self.update_group(peer, |_, group| {
-                group.requeue_own_snapshot();
+                group.requeue_snapshots();
                 Ok(())
             })?;
         }

@@ -49,6 +49,8 @@ struct Text<'a> {
     first_list: usize,
     /// The round of its latest delivery, and the number of lists by then.
     delivery: Option<(u64, usize)>,
+    /// Whether its writer holds it after a change that allows that.
+    is_held: bool,
     /// The round of each reader's first read.
     reads: BTreeMap<usize, u64>,
 }
@@ -143,6 +145,7 @@ impl<'a> Groups<'a> {
                     queued: round,
                     first_list,
                     delivery,
+                    is_held: false,
                     reads,
                 });
                 verdict.group_texts_queued += 1;
@@ -150,6 +153,11 @@ impl<'a> Groups<'a> {
             GroupEvent::Delivered { id } => {
                 if let Some(text) = self.texts.iter_mut().rfind(|text| text.id == id) {
                     text.delivery = Some((round, self.groups[&text.group].lists.len()));
+                }
+            }
+            GroupEvent::Held { id } => {
+                if let Some(index) = self.texts.iter().rposition(|text| text.id == id) {
+                    self.texts[index].is_held = self.may_hold_text(&self.texts[index]);
                 }
             }
             GroupEvent::Read { from, to, group, ref sha256 } => {
@@ -160,6 +168,21 @@ impl<'a> Groups<'a> {
 
     fn has_restored_owner(&self, group: &Group) -> bool {
         group.lists.first().and_then(|list| list.first()).is_some_and(|owner| self.restored_clients.contains(owner))
+    }
+
+    /// Returns whether no key need fit `text`: a change that its writer may not have known has excluded that writer, has both added and
+    /// removed a member, or is a restored owner's.
+    fn may_hold_text(&self, text: &Text) -> bool {
+        let group = &self.groups[&text.group];
+        // An absent writer can lack even a delivered change.
+        let first_list = if group.lists.last().is_some_and(|list| list[0] == text.from) { text.first_list } else { 0 };
+        let lists = &group.lists[first_list..];
+        let has_change = |[from, to]: [usize; 2]| {
+            lists.windows(2).any(|pair| pair[from].iter().any(|client| !pair[to].contains(client)))
+        };
+        lists.iter().any(|list| !list.contains(&text.from))
+            || (has_change([0, 1]) && has_change([1, 0]))
+            || self.has_restored_owner(group)
     }
 
     fn apply_read(&mut self, round: u64, key: (usize, usize, Option<usize>), sha256: &str, verdict: &mut Verdict) {
@@ -203,7 +226,10 @@ impl<'a> Groups<'a> {
         let is_permanent = |client: &usize| !has_unreliable_owner && lists.iter().all(|list| list.contains(client));
         // The members reject a cell that has followed the removal of its writer.
         let is_removed = lists.iter().any(|list| !list.contains(&text.from));
-        if is_removed || (text.delivery.is_none() && (is_unreliable(&text.from) || has_unreliable_owner)) {
+        if is_removed
+            || text.is_held
+            || (text.delivery.is_none() && (is_unreliable(&text.from) || has_unreliable_owner))
+        {
             return Vec::new();
         }
         let list_count = text.delivery.map_or(lists.len(), |(_, list_count)| list_count - text.first_list);

@@ -306,6 +306,9 @@ impl ClientNode {
             {
                 return;
             }
+            Event::GroupTextHeld { id } if let Some(id) = find_group_text_id(id) => {
+                Observation::Group(GroupEvent::Held { id })
+            }
             Event::GroupRead { group, from, text, missing_count } => {
                 let (from, group) = (from.0 as usize, parse_group_index(&group));
                 if missing_count > 0 {

@@ -26,17 +26,31 @@ use crate::Rng;
 use crate::envelope::{AEAD_TAG_BYTES, PACKED_BYTES};
 use crate::messages::Payload;
 
-const CELL_VERSION: u8 = 1;
+const CELL_VERSION: u8 = 2;
 const NONCE_BYTES: usize = 32;
 const PLAINTEXT_BYTES: usize = PACKED_BYTES - NONCE_BYTES - AEAD_TAG_BYTES;
 
 /// Where a writer's messages of one epoch start.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct EpochStart {
-    /// The latest earlier epoch in which one of its messages was delivered.
+    /// The latest epoch under which an earlier message first left.
     pub previous_epoch: Option<u64>,
     /// The sequence number of its first message in this one.
     pub sequence: u64,
+}
+
+impl EpochStart {
+    /// Lets no reader skip a message.
+    pub(super) const UNKNOWN: Self = Self { previous_epoch: Some(u64::MAX), sequence: 0 };
+}
+
+/// Texts that have left under an epoch although a later one may already have added a member.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Omission {
+    /// The epoch of the texts.
+    pub epoch: u64,
+    /// The time at which the last one was queued.
+    pub unix_millis: u64,
 }
 
 /// What a writer signs.
@@ -46,6 +60,8 @@ pub struct CellContent {
     pub start: EpochStart,
     /// The parts.
     pub payload: Payload,
+    /// Only a floor cell has any. The padding of a cell of version 1 decodes as none.
+    pub omissions: Vec<Omission>,
 }
 
 /// An Ed25519 signature under the scalar of an X25519 key, as in XEdDSA. A client's admission has no other signing key.
@@ -81,7 +97,7 @@ fn create_cipher(key: &Secret, nonce: &[u8; NONCE_BYTES]) -> ChaCha20Poly1305 {
     ChaCha20Poly1305::new(key.derive_secret("group cell key", nonce).expose_bytes().into())
 }
 
-fn compute_digest(key: &Secret, submission: SubmissionId, content: &CellContent) -> Digest {
+fn compute_digest(key: &Secret, submission: SubmissionId, content: &impl Serialize) -> Digest {
     hash_value("group cell", &(key.derive_secret("signed epoch", &()), submission, content))
 }
 
@@ -116,6 +132,10 @@ pub fn open_cell(key: &Secret, submission: SubmissionId, link_key: &ExchangeKey,
     let plaintext = Zeroizing::new(create_cipher(key, nonce).decrypt(&Nonce::default(), ciphertext).ok()?);
     let ((version, signature, content), _padding) =
         postcard::take_from_bytes::<(u8, WriterSignature, CellContent)>(&plaintext).ok()?;
-    let is_authentic = signature.is_valid(link_key, &compute_digest(key, submission, &content));
-    (version == CELL_VERSION && is_authentic && content.payload.is_well_formed()).then_some(content)
+    let digest = match version {
+        1 if content.omissions.is_empty() => compute_digest(key, submission, &(content.start, &content.payload)),
+        CELL_VERSION => compute_digest(key, submission, &content),
+        _ => return None,
+    };
+    (signature.is_valid(link_key, &digest) && content.payload.is_well_formed()).then_some(content)
 }

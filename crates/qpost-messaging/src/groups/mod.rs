@@ -3,14 +3,16 @@
 //! A [`Group`] is a state machine of the members and the keys. The caller keeps one [`Outgoing`](crate::messages::Outgoing)
 //! for its own texts, and one [`Incoming`](crate::messages::Incoming) for each other writer, and finds the cells.
 
+mod audience;
 mod cell;
 mod notice;
 mod owner;
 #[cfg(test)]
 mod tests;
+mod v1;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use qpost_field::Fp;
@@ -20,11 +22,12 @@ use qpost_protocol::confirmation::CONFIRMED_SUBMISSION_COUNT;
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::keys::{ExchangeKey, IdentitySeed, NetworkId, Secret};
 use qpost_protocol::lineage::Lineage;
+use qpost_protocol::row_writers::RowWriters;
 use qpost_protocol::table::{Entry, MAX_SENDER_SUBMISSIONS};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-pub use self::cell::{CellContent, EpochStart, seal_cell};
+pub use self::cell::{CellContent, EpochStart, Omission, seal_cell};
 use self::cell::{derive_entry_key, open_cell};
 pub use self::notice::{
     DropboxSize, GroupId, MAX_GROUP_NAME_BYTES, MAX_MEMBERS, MAX_WRITERS, Member, Notice, Reply, Snapshot,
@@ -32,12 +35,13 @@ pub use self::notice::{
 use self::notice::{GroupEpoch, MAX_EPOCHS};
 use self::owner::Ownership;
 pub use self::owner::{Change, ChangeError};
+pub use self::v1::V1Group;
 use self::writer::Writer;
 pub use self::writer::{Obstacle, OwnerCells, WritePermit};
 use crate::envelope::MessageSecret;
 use crate::messages::{Payload, Transmission};
 use crate::rules::is_rule_enabled;
-use crate::{CellOutcome, Rng};
+use crate::{CellOutcome, Rng, Watermark};
 
 /// The name of the group of all clients.
 pub const ANNOUNCEMENTS_NAME: &str = "Announcements";
@@ -58,7 +62,7 @@ pub enum Membership {
 
 /// What a verified mailbox reply shows.
 #[derive(Clone, Copy)]
-pub struct Reading {
+pub struct Reading<'a> {
     /// The round of its fetch.
     pub round: Round,
     /// The round of its commit.
@@ -67,10 +71,16 @@ pub struct Reading {
     pub size: DropboxSize,
     /// The oldest line within retention.
     pub first_line: u64,
+    /// The oldest row within retention.
+    pub first_row: u64,
+    /// The lineage of each row.
+    pub row_writers: &'a RowWriters,
     /// The shortest retention period, which is the length of an epoch.
     pub epoch_rounds: u64,
-    /// Whether a cell of this client to itself may be unread.
-    pub has_unread_own_cell: bool,
+    /// Whether a cell of the owner to this client may be unread.
+    pub has_unread_owner_cell: bool,
+    /// Whether a cell of this client to the group is not delivered.
+    pub has_undelivered_text: bool,
 }
 
 /// An epoch, and what this client knows about it.
@@ -83,6 +93,17 @@ struct KnownEpoch {
     end_line: Option<u64>,
     /// Whether [`Group::poll_new_epochs`] has returned it.
     is_polled: bool,
+    /// Clients that it has listed.
+    member_ids: BTreeSet<ClientId>,
+    /// Whether it has listed no other client.
+    has_all_member_ids: bool,
+}
+
+impl KnownEpoch {
+    fn new(epoch: GroupEpoch, first_member_epoch: u64) -> Self {
+        let member_ids = BTreeSet::new();
+        Self { epoch, first_member_epoch, end_line: None, is_polled: false, member_ids, has_all_member_ids: false }
+    }
 }
 
 /// An authentic cell.
@@ -95,6 +116,8 @@ pub enum OpenedCell {
         payload: Payload,
         /// Present if its writer's messages before this sequence number were written before this client was added.
         first_sequence: Option<u64>,
+        /// For [`Group::handle_omissions`].
+        omissions: Vec<Omission>,
     },
 }
 
@@ -109,16 +132,38 @@ pub struct Group {
     pub owner: Option<ClientId>,
     /// The user's relation to it.
     pub membership: Membership,
-    /// Whether the owner is revoked, replaced or blocked. The caller keeps it current.
-    pub is_owner_unreachable: bool,
+    is_owner_unreachable: bool,
     own_id: ClientId,
     /// Those of the newest epoch.
     members: Vec<Member>,
     epochs: BTreeMap<u64, KnownEpoch>,
     /// The number of the newest epoch, which outlasts its key.
     newest_epoch: u64,
+    /// This client takes no key of this epoch or an earlier one: it has erased it, has reported its loss, or has never
+    /// accepted that membership.
+    erased_epoch: u64,
+    /// An epoch that has listed this client, and whose key only an unread snapshot can still bring.
+    missing_epoch: Option<u64>,
+    /// See [`notice::RecipientState::confirmed_epoch`]. It is `u64::MAX` from the owner's confirmation until that epoch starts. Its members
+    /// can include a removed one, so no earlier text leaves by itself.
+    confirmed_epoch: u64,
+    /// Whether the user has left the present membership, and the owner has repeated its invitation.
+    has_returned: bool,
+    /// Whether a later epoch can have started, whose snapshot has expired.
     is_epoch_ended: bool,
-    /// The row of the owner's latest undecryptable cell, until a snapshot from a later one.
+    /// That of the latest reading as a member.
+    reading_round: Round,
+    /// The same.
+    reading_row_count: u64,
+    row_writers: RowWriters,
+    /// The highest [`notice::RecipientState::invitation_round`].
+    invitation_round: Round,
+    /// An omitted text from this time on is a loss that has not been reported.
+    addition_unix_millis: u64,
+    /// See [`Self::poll_loss`].
+    #[serde(skip)]
+    has_loss: bool,
+    /// The row of the owner's latest undecryptable cell, or the first one after this client's revocation, until a snapshot from a later one.
     undecrypted_row: Option<u64>,
     /// The latest reply to the owner.
     reply: Option<Transmission>,
@@ -138,7 +183,17 @@ impl Group {
             members: Vec::new(),
             epochs: BTreeMap::new(),
             newest_epoch: 0,
+            erased_epoch: 0,
+            missing_epoch: None,
+            confirmed_epoch: 0,
+            has_returned: false,
             is_epoch_ended: owner.is_some(),
+            reading_round: 0,
+            reading_row_count: 0,
+            row_writers: RowWriters::default(),
+            invitation_round: 0,
+            addition_unix_millis: 0,
+            has_loss: false,
             undecrypted_row: None,
             reply: None,
             writer: Writer::default(),
@@ -159,6 +214,7 @@ impl Group {
     pub fn from_snapshot(own_id: ClientId, owner: ClientId, snapshot: Snapshot) -> Option<Self> {
         let last_epoch = GroupEpoch { key: None, ..snapshot.epochs.last()?.clone() };
         let mut group = Self::new(snapshot.id, snapshot.name.clone(), own_id, Some(owner));
+        group.membership = Membership::Left;
         if owner == own_id {
             (group.membership, group.ownership) = (Membership::Joined, Some(Ownership::default()));
         }
@@ -185,17 +241,64 @@ impl Group {
         MessageSecret::derive(&seed, network, self.own_id)
     }
 
+    /// Returns whether the owner is revoked, replaced or blocked.
+    pub fn is_owner_unreachable(&self) -> bool {
+        self.is_owner_unreachable
+    }
+
+    /// Records whether the user has blocked the owner, and whether that `is_lost`: revoked or replaced. A lost owner can have given
+    /// a new key to a writer, and not to this client.
+    pub fn handle_owner_state(&mut self, is_blocked: bool, is_lost: bool) {
+        self.has_loss |= is_lost && !self.is_owner_unreachable && self.membership == Membership::Joined;
+        self.is_owner_unreachable = is_blocked || is_lost;
+    }
+
+    /// Returns whether this state has given up a key or a row, since the previous call, that can have had an unread text.
+    pub fn poll_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_loss) && is_rule_enabled!(ReportLoss)
+    }
+
+    fn find_own_member(&self) -> Option<&Member> {
+        self.members.iter().find(|member| get_ledger_id(member.id) == self.own_id)
+    }
+
+    fn is_reading(&self) -> bool {
+        matches!(self.membership, Membership::Joined | Membership::Removed)
+    }
+
+    fn has_key(&self, number: u64) -> bool {
+        self.epochs.get(&number).is_some_and(|known| known.epoch.key.is_some())
+    }
+
     fn insert_epoch(&mut self, epoch: GroupEpoch, first_member_epoch: u64) {
-        self.newest_epoch = self.newest_epoch.max(epoch.number);
-        let known = KnownEpoch { epoch, first_member_epoch, end_line: None, is_polled: false };
+        let number = epoch.number;
+        self.newest_epoch = self.newest_epoch.max(number);
         // A removal states the number of an epoch whose key a later invitation can bring.
-        if self.epochs.get(&known.epoch.number).is_none_or(|old| old.epoch.key.is_none() && known.epoch.key.is_some()) {
-            let number = known.epoch.number;
-            self.epochs.insert(number, known);
+        let is_new = match epoch.key {
+            Some(_) => !self.has_key(number) && (number > self.erased_epoch || !is_rule_enabled!(IgnoreErasedKey)),
+            None => !self.epochs.contains_key(&number),
+        };
+        if is_new {
+            self.epochs.insert(number, KnownEpoch::new(epoch, first_member_epoch));
             self.record_exclusions(number);
         }
         if self.epochs.len() > MAX_EPOCHS {
-            self.epochs.pop_first();
+            self.erased_epoch = self.erased_epoch.max(self.epochs.pop_first().map_or(0, |(number, _)| number));
+        }
+    }
+
+    /// Records what `members`, which the last of the epochs with `numbers` has, show about each of those.
+    fn record_member_ids(&mut self, members: &[Member], numbers: &[u64]) {
+        let mut is_complete = true;
+        for number in numbers.iter().rev() {
+            let Some(known) = self.epochs.get_mut(number).filter(|known| known.epoch.key.is_some()) else { continue };
+            if !known.has_all_member_ids && (is_complete || self.ownership.is_some()) {
+                let listed = members.iter().filter(|member| is_complete || member.first_epoch <= *number);
+                known.member_ids.retain(|_| !is_complete);
+                known.member_ids.extend(listed.map(|member| member.id));
+                known.has_all_member_ids = is_complete;
+            }
+            is_complete &= known.epoch.is_renewal;
         }
     }
 
@@ -205,13 +308,18 @@ impl Group {
     }
 
     /// Replaces the epochs of the announcements with the `terms` of a certified epoch of `lineage`. A term's key is public.
-    /// `is_admitted` says whether an identifier belongs to a name.
+    /// `is_admitted` says whether an identifier belongs to a name. No line before `first_unread_line` has an unread text.
     pub fn handle_announcers(
         &mut self,
         (network, lineage): (NetworkId, Lineage),
         terms: &[AnnouncerTerm],
+        first_unread_line: u64,
         is_admitted: impl Fn(ClientId, &str) -> bool,
     ) {
+        let oldest_number = self.epochs.keys().next().copied().unwrap_or(u64::MAX);
+        self.has_loss |= terms
+            .first()
+            .is_some_and(|term| oldest_number < term.announcers.value.version && first_unread_line < term.first_line);
         let mut old_epochs = std::mem::take(&mut self.epochs);
         for &AnnouncerTerm { ref announcers, first_row, first_line } in terms {
             let (number, clients) = (announcers.value.version, announcers.value.clients.iter());
@@ -228,45 +336,106 @@ impl Group {
             };
             let is_polled =
                 old_epochs.remove(&number).is_some_and(|old| old.is_polled && old.epoch.writers == epoch.writers);
-            self.epochs.insert(number, KnownEpoch { epoch, first_member_epoch: 0, end_line: None, is_polled });
+            self.epochs.insert(number, KnownEpoch { is_polled, ..KnownEpoch::new(epoch, 0) });
         }
     }
 
     /// Applies a `snapshot` that the owner has sent in `row`. Snapshots may repeat, and come in any order.
-    pub fn handle_snapshot(&mut self, Snapshot { members, epochs, .. }: Snapshot, row: u64) {
-        let number = epochs.last().map_or(0, |epoch| epoch.number);
+    pub fn handle_snapshot(&mut self, Snapshot { members, epochs, recipient_state, .. }: Snapshot, row: u64) {
+        let numbers = Vec::from_iter(epochs.iter().map(|epoch| epoch.number));
+        let (number, old_members) = (numbers.last().copied().unwrap_or(0), self.members.clone());
         let own_member = members.iter().find(|member| get_ledger_id(member.id) == self.own_id);
         let first_epoch = own_member.map(|member| member.first_epoch);
         if self.ownership.is_none() {
             self.undecrypted_row.take_if(|undecrypted_row| *undecrypted_row <= row);
         }
-        if number > self.newest_epoch {
-            let is_new_invitation = first_epoch.is_some_and(|first_epoch| first_epoch > self.newest_epoch);
-            self.membership = match (self.membership, first_epoch) {
-                (Membership::Left, _) if is_new_invitation => Membership::Invited,
-                (Membership::Left | Membership::Invited, None) => Membership::Left,
-                (_, None) if self.ownership.is_some() => Membership::Left,
-                (_, None) => Membership::Removed,
-                (Membership::Removed, Some(_)) => Membership::Joined,
-                (membership, Some(_)) => membership,
-            };
-            if let Some(ownership) = &mut self.ownership {
-                ownership.adopt_members(&members);
-            } else if self.membership != Membership::Left {
-                self.reply = (self.membership == Membership::Joined).then_some(Transmission::Queued);
-            }
-            (self.members, self.newest_epoch, self.is_epoch_ended) = (members, number, false);
+        let is_repeated_invitation = number >= self.newest_epoch
+            && recipient_state.invitation_round > self.invitation_round
+            && (self.membership == Membership::Left && self.ownership.is_none());
+        let has_new_members =
+            self.epochs.get(&number).is_none_or(|known| known.epoch.key.is_some() && !known.has_all_member_ids);
+        let is_late = number < self.newest_epoch && has_new_members;
+        let is_newest = number > self.newest_epoch || is_repeated_invitation;
+        // A writer can have used a key that the owner no longer knows.
+        let is_confirmed = recipient_state.confirmed_epoch > self.confirmed_epoch && self.is_reading();
+        let unknown_epoch = is_confirmed.then(|| recipient_state.confirmed_epoch - 1);
+        self.confirmed_epoch = self.confirmed_epoch.max(recipient_state.confirmed_epoch);
+        if is_newest {
+            self.update_membership(first_epoch, is_repeated_invitation);
+            self.adopt_members(&members, number);
         }
-        match self.membership {
-            Membership::Left => self.forget_keys(),
-            _ => epochs.into_iter().for_each(|epoch| self.insert_epoch(epoch, first_epoch.unwrap_or(0))),
+        self.invitation_round = self.invitation_round.max(recipient_state.invitation_round);
+        self.addition_unix_millis = self.addition_unix_millis.max(recipient_state.addition_unix_millis);
+        for epoch in epochs {
+            // A former writer needs its exclusions, from which its texts were rejected.
+            if self.membership != Membership::Left || (epoch.key.is_none() && !self.writer.audiences.ranges.is_empty())
+            {
+                self.insert_epoch(epoch, first_epoch.unwrap_or(0));
+            }
+        }
+        self.record_member_ids(&members, &numbers);
+        let missing_epochs = self.missing_epoch.into_iter().chain(unknown_epoch).chain([recipient_state.omitted_epoch]);
+        self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
+        if is_newest {
+            self.inform_former_members(&old_members);
+        } else if is_late {
+            self.handle_late_members(&members, number);
+        }
+        if self.membership == Membership::Left {
+            self.forget_keys();
         }
     }
 
-    /// Returns whether this client was removed before it had the key of its last epoch.
-    pub fn has_missed_last_epoch(&self) -> bool {
-        let is_missed = |known: &KnownEpoch| known.epoch.key.is_none() && !known.epoch.writers.is_empty();
-        self.membership == Membership::Removed && self.epochs.values().nth_back(1).is_some_and(is_missed)
+    /// Applies the newest snapshot, which lists this client if it has a `first_epoch`.
+    fn update_membership(&mut self, first_epoch: Option<u64>, is_repeated_invitation: bool) {
+        let has_answered = self.membership == Membership::Left && self.reply.is_some();
+        self.has_returned =
+            (self.has_returned || has_answered) && first_epoch.is_some_and(|first| first <= self.newest_epoch);
+        self.membership = match (self.membership, first_epoch) {
+            (Membership::Left, Some(first_epoch)) if first_epoch > self.newest_epoch || is_repeated_invitation => {
+                self.erased_epoch = first_epoch.saturating_sub(1);
+                Membership::Invited
+            }
+            (Membership::Left | Membership::Invited, None) => Membership::Left,
+            (_, None) if self.ownership.is_some() => Membership::Left,
+            (_, None) => Membership::Removed,
+            (Membership::Removed, Some(_)) => Membership::Joined,
+            (membership, Some(_)) => membership,
+        };
+        if self.ownership.is_none() && self.membership != Membership::Left {
+            self.reply = (self.membership == Membership::Joined).then_some(Transmission::Queued);
+        }
+    }
+
+    /// Makes `number` the newest epoch. A member that a restored owner lists again counts as new, so no audience includes it.
+    fn adopt_members(&mut self, members: &[Member], number: u64) {
+        let (mut members, old_number) = (members.to_vec(), self.newest_epoch);
+        if let Some(ownership) = &mut self.ownership {
+            ownership.adopt_members(&members, old_number);
+        } else if !self.members.is_empty() {
+            for member in members.iter_mut().filter(|member| member.first_epoch <= old_number) {
+                let old_member = self.members.iter().find(|old_member| old_member.id == member.id);
+                member.first_epoch = member.first_epoch.max(old_member.map_or(number, |old| old.first_epoch));
+            }
+        }
+        (self.members, self.newest_epoch, self.is_epoch_ended) = (members, number, false);
+    }
+
+    /// Returns whether [`Reading::has_unread_owner_cell`] has an effect.
+    pub fn awaits_snapshots(&self) -> bool {
+        self.missing_epoch.is_some()
+            || self.ownership.as_ref().is_some_and(|owner| owner.restored_change_count.is_some())
+    }
+
+    /// Returns `watermark`, which has the unread lines and cells of `writer`, with what the epochs show. A text can still arrive under a
+    /// key whose lines the caller has not been given, but no excluded writer resends one.
+    pub fn adjust_watermark(&self, writer: ClientId, watermark: Watermark) -> Watermark {
+        let is_unpolled = |known: &KnownEpoch| known.epoch.key.is_some() && !known.is_polled;
+        if self.missing_epoch.is_some() || self.epochs.values().any(is_unpolled) {
+            return Watermark { lowest_pending_row: Some(0), ..watermark };
+        }
+        let is_final = watermark.lowest_pending_row.is_none() && !self.list_writers().contains(&writer);
+        Watermark { retention_rounds: if is_final { 0 } else { watermark.retention_rounds }, ..watermark }
     }
 
     /// Returns whether a further epoch displaces the oldest, whose cells may not have expired.
@@ -294,10 +463,11 @@ impl Group {
 
     /// An owner keeps them until its closing epoch, if another member may still need them.
     fn forget_keys(&mut self) {
-        if self.ownership.as_ref().is_some_and(Ownership::has_changes) && self.members.len() > 1 {
+        if self.ownership.as_ref().is_some_and(|ownership| ownership.is_sending_last_texts || self.members.len() > 1) {
             return;
         }
         self.epochs.retain(|_, known| known.epoch.key.is_none());
+        self.missing_epoch = None;
         if self.ownership.is_none() {
             self.members.clear();
         }
@@ -308,15 +478,25 @@ impl Group {
         self.reply == Some(Transmission::Queued)
     }
 
+    /// Returns the cells that must still be submitted, and those that are not delivered: the owner's snapshots, or the reply that
+    /// this member has left.
+    pub fn count_pending_notices(&self) -> [usize; 2] {
+        match self.reply.filter(|_| self.membership == Membership::Left && !self.is_owner_unreachable) {
+            Some(reply) => [self.is_reply_due(), reply.find_row_count().is_none()].map(usize::from),
+            None => self.count_pending_snapshots(),
+        }
+    }
+
     /// Returns the reply for `submission`.
     pub fn poll_reply(&mut self, submission: SubmissionId) -> Notice {
         self.reply = Some(Transmission::Submitted(submission));
         let reply = match self.membership {
             Membership::Left => Reply::Left,
             _ if self.undecrypted_row.is_some() || self.is_epoch_ended => Reply::Outdated,
+            _ if self.has_returned => Reply::Returned,
             _ => Reply::Joined,
         };
-        Notice::Reply { id: self.id, epoch: self.newest_epoch, reply }
+        Notice::Reply { id: self.id, epoch: self.newest_epoch, reply, invitation_round: self.invitation_round }
     }
 
     /// Records what became of `submission`, if it carried a notice of this group.
@@ -325,12 +505,14 @@ impl Group {
         self.ownership.iter_mut().for_each(|ownership| ownership.handle_outcome(submission, outcome));
     }
 
-    /// Queues the notices again that can have been in a row from `first_lost_row` on.
+    /// Queues the notices again that can have been in a row from `first_lost_row` on. The servers of a restart can lack rows that this
+    /// client has never seen, so each one is a possible loss.
     pub fn handle_rollback(&mut self, first_lost_row: u64) {
+        let is_read = |known: &KnownEpoch| known.is_polled && known.epoch.writers.iter().any(|&id| id != self.own_id);
+        self.has_loss |= self.is_reading() && self.epochs.values().any(is_read);
         self.reply =
             self.reply.map(|reply| if reply.may_be_lost(first_lost_row) { Transmission::Queued } else { reply });
         self.undecrypted_row = self.undecrypted_row.map(|row| row.min(first_lost_row));
-        self.writer.handle_rollback(first_lost_row);
         if let Some(ownership) = self.ownership.as_mut().filter(|_| is_rule_enabled!(ResendSnapshotAfterRollback)) {
             ownership.handle_rollback(first_lost_row);
         }
@@ -353,6 +535,13 @@ impl Group {
         }
     }
 
+    /// Records that this client is revoked. If it is reinstated, it writes nothing until the owner has said whether it was removed.
+    pub fn handle_own_revocation(&mut self) {
+        if let Some(owner) = self.owner.filter(|_| self.ownership.is_none() && is_rule_enabled!(WaitAfterRevocation)) {
+            self.handle_undecrypted_cell(owner, self.reading_row_count);
+        }
+    }
+
     /// Records that this state is a copy, whose original may have changed the members since.
     pub fn handle_restore(&mut self) {
         self.ownership.iter_mut().for_each(Ownership::handle_restore);
@@ -360,13 +549,26 @@ impl Group {
 
     /// Ends, erases and starts the epochs that are due at `reading`.
     pub fn handle_reading(&mut self, reading: &Reading, rng: &mut Rng) {
-        self.writer.handle_lineage(reading.size.lineage);
+        self.row_writers.clone_from(reading.row_writers);
+        if self.owner.is_some() && self.membership == Membership::Joined {
+            self.reading_round = self.reading_round.max(reading.round);
+            self.reading_row_count = reading.size.row_count;
+        }
+        let is_final = self.missing_epoch.is_some()
+            && self.is_reading()
+            && !reading.has_unread_owner_cell
+            && !self.is_removal_pending();
+        if let Some(number) = self.missing_epoch.take_if(|_| is_final).filter(|&number| number > self.erased_epoch) {
+            (self.has_loss, self.erased_epoch) = (true, number);
+        }
         for known in self.epochs.values_mut().filter(|known| known.epoch.rounds.end <= reading.commit_round) {
             // Each submission that was pending at the end adds a line at most.
             known.end_line.get_or_insert(reading.size.line_count + CONFIRMED_SUBMISSION_COUNT as u64);
         }
         self.is_epoch_ended = self.owner.is_some()
-            && self.epochs.get(&self.newest_epoch).is_none_or(|known| known.epoch.rounds.end <= reading.round);
+            && self.epochs.get(&self.newest_epoch).is_none_or(|known| {
+                known.epoch.rounds.end <= reading.round || self.has_expired_start(known.epoch.start, reading)
+            });
         // The snapshot of a renewal or of this client's removal may have expired unread.
         if let Some(Transmission::Delivered { submission, .. }) = self.reply
             && submission.round.saturating_add(reading.epoch_rounds) <= reading.round
@@ -375,13 +577,33 @@ impl Group {
         {
             self.reply = Some(Transmission::Queued);
         }
-        // An epoch without a key, or with fewer writers, restricts the earlier ones.
-        while let Some(oldest) = self.epochs.first_entry()
-            && oldest.get().end_line.is_some_and(|end_line| end_line <= reading.first_line)
-        {
-            oldest.remove();
-        }
+        self.erase_expired_epochs(reading.first_line);
         self.start_due_epoch(reading, rng);
+    }
+
+    /// Returns whether a cell that follows `start` can have expired. The retention can have been lowered since.
+    fn has_expired_start(&self, start: DropboxSize, reading: &Reading) -> bool {
+        let has_expired = match start.lineage == reading.size.lineage {
+            true => start.line_count < reading.first_line,
+            false => self.get_start_row(start) < reading.first_row,
+        };
+        has_expired && is_rule_enabled!(StopAtExpiredStart)
+    }
+
+    /// Erases the epochs whose cells precede `first_line`. One without a key, or with fewer writers, restricts the earlier keys.
+    fn erase_expired_epochs(&mut self, first_line: u64) {
+        let (mut follows_key, old_erased_epoch) = (false, self.erased_epoch);
+        self.epochs.retain(|&number, known| {
+            let is_kept = follows_key || known.end_line.is_none_or(|end_line| first_line < end_line);
+            if known.epoch.key.is_some() {
+                follows_key = is_kept;
+                self.erased_epoch = self.erased_epoch.max(if is_kept { 0 } else { number });
+            }
+            is_kept
+        });
+        // The owner can have given its last key to a writer only.
+        let is_last_erased = (old_erased_epoch.saturating_add(1)..=self.erased_epoch).contains(&self.newest_epoch);
+        self.has_loss |= is_last_erased && self.membership == Membership::Joined && self.ownership.is_none();
     }
 
     /// Returns the ledger identifiers of those that may write in the newest epoch.
@@ -396,6 +618,13 @@ impl Group {
         self.list_writers().iter().copied().filter(|&id| is_active && id != self.own_id).collect()
     }
 
+    /// Returns the other writers of all keys.
+    pub fn list_all_writers(&self) -> Vec<ClientId> {
+        let epochs = self.epochs.values().filter(|known| known.epoch.key.is_some());
+        let ids = BTreeSet::from_iter(epochs.flat_map(|known| &known.epoch.writers).filter(|&&id| id != self.own_id));
+        ids.into_iter().copied().collect()
+    }
+
     /// Returns the dropbox before the newest epoch. No earlier cell of the owner has a later epoch.
     pub fn get_newest_start(&self) -> DropboxSize {
         self.epochs.last_key_value().map(|(_, known)| known.epoch.start).unwrap_or_default()
@@ -404,10 +633,10 @@ impl Group {
     /// Returns the lines that the caller must read again, because it now has a further key for them, with their writers.
     pub fn poll_new_epochs(&mut self, reading: &Reading) -> Vec<(ClientId, std::ops::Range<u64>)> {
         let (mut scans, line_count) = (Vec::new(), reading.size.line_count);
-        if !matches!(self.membership, Membership::Joined | Membership::Removed) {
+        if !self.is_reading() {
             return scans;
         }
-        for known in self.epochs.values_mut().filter(|known| !known.is_polled) {
+        for known in self.epochs.values_mut().filter(|known| known.epoch.key.is_some() && !known.is_polled) {
             let GroupEpoch { start, ref rounds, ref writers, is_renewal, .. } = known.epoch;
             let commit_count = reading.commit_round.saturating_add(1).saturating_sub(rounds.start);
             let min_line = line_count.saturating_sub(commit_count.saturating_mul(MAX_SENDER_SUBMISSIONS as u64));
@@ -420,6 +649,7 @@ impl Group {
             let lines = first_line..known.end_line.unwrap_or(line_count).min(line_count);
             scans.extend(writers.iter().filter(|&&id| id != self.own_id).map(|&id| (id, lines.clone())));
             known.is_polled = true;
+            self.has_loss |= start.lineage != reading.size.lineage && !scans.is_empty();
         }
         scans
     }
@@ -443,16 +673,20 @@ impl Group {
     /// Decrypts and authenticates the `body` in `row` that the entry of submission `id` has named. Its writer has `link_key`.
     pub fn open_cell(&self, id: SubmissionId, link_key: &ExchangeKey, row: u64, body: &[Fp]) -> Option<OpenedCell> {
         let writer = id.client;
-        let (known, CellContent { start, payload }) =
+        let (known, CellContent { start, payload, omissions }) =
             self.iter_keys(writer).find_map(|(known, key)| Some((known, open_cell(key, id, link_key, body)?)))?;
         let mut later_epochs = self.epochs.range(known.epoch.number..).map(|(_, later)| &later.epoch);
-        if later_epochs.any(|later| later.start.row_count <= row && !later.writers.contains(&writer))
+        if later_epochs.any(|later| !later.writers.contains(&writer) && self.get_start_row(later.start) <= row)
             && is_rule_enabled!(RejectRemovedWriter)
         {
             return Some(OpenedCell::Rejected);
         }
-        let is_first = start.previous_epoch.is_none_or(|number| number < known.first_member_epoch);
+        // A client that was added again can still read a predecessor from its earlier membership.
+        let keys = self.iter_keys(writer).filter(|_| is_rule_enabled!(AwaitEarlierMembership));
+        let first_epochs = keys.map(|(other, _)| other.first_member_epoch).chain(self.missing_epoch);
+        let first_epoch = first_epochs.fold(known.first_member_epoch, u64::min);
+        let is_first = start.previous_epoch.is_none_or(|number| number < first_epoch);
         let first_sequence = (is_first && is_rule_enabled!(OmitGapOfNewcomer)).then_some(start.sequence);
-        Some(OpenedCell::Accepted { payload, first_sequence })
+        Some(OpenedCell::Accepted { payload, first_sequence, omissions })
     }
 }

@@ -76,6 +76,22 @@ pub struct Snapshot {
     pub epochs: Vec<GroupEpoch>,
     /// The group's setting, which the caller stores. A restored client recovers it from here.
     pub timer: TimerSetting,
+    /// It follows the encoding of the notice.
+    #[serde(skip)]
+    pub recipient_state: RecipientState,
+}
+
+/// What a snapshot states about its recipient. One of release 0.4.0 has the default.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct RecipientState {
+    /// The time at which the user of the owner added it.
+    pub addition_unix_millis: u64,
+    /// The round in which the owner last repeated the invitation at the request of its user, or 0.
+    pub invitation_round: Round,
+    /// The newest epoch that lists the recipient, and whose key the snapshot omits, or 0.
+    pub omitted_epoch: u64,
+    /// The latest epoch that a restored owner has started without knowing all earlier ones, or 0.
+    pub confirmed_epoch: u64,
 }
 
 /// The answer of a member that has accepted the invitation.
@@ -87,6 +103,8 @@ pub enum Reply {
     Outdated,
     /// It has left.
     Left,
+    /// It has left, and has then accepted a repeated invitation to the same membership.
+    Returned,
 }
 
 /// The payload of a cell that carries no message.
@@ -102,6 +120,9 @@ pub enum Notice {
         epoch: u64,
         /// The answer.
         reply: Reply,
+        /// The highest [`RecipientState::invitation_round`] that the member knows. It follows the encoding of the notice.
+        #[serde(skip)]
+        invitation_round: Round,
     },
 }
 
@@ -120,12 +141,20 @@ impl Snapshot {
 }
 
 impl Notice {
-    /// Returns at most [`MAX_NOTICE_BYTES`]. A snapshot omits its oldest epochs if necessary.
+    /// Returns at most [`MAX_NOTICE_BYTES`]. A snapshot omits its oldest keys if necessary.
     pub fn into_bytes(mut self) -> Vec<u8> {
         loop {
-            let bytes = encode(&self);
+            let bytes = match &self {
+                Self::Snapshot(snapshot) => encode(&(&self, snapshot.recipient_state)),
+                Self::Reply { invitation_round, .. } => encode(&(&self, invitation_round)),
+            };
             match &mut self {
-                Self::Snapshot(snapshot) if bytes.len() > MAX_NOTICE_BYTES => drop(snapshot.epochs.remove(0)),
+                Self::Snapshot(Snapshot { epochs, recipient_state, .. })
+                    if bytes.len() > MAX_NOTICE_BYTES || epochs.len() > MAX_EPOCHS =>
+                {
+                    let index = epochs.iter().position(|epoch| epoch.key.is_some()).unwrap_or(0);
+                    recipient_state.omitted_epoch = recipient_state.omitted_epoch.max(epochs.remove(index).number);
+                }
                 _ => return bytes,
             }
         }
@@ -133,6 +162,17 @@ impl Notice {
 
     /// Returns the notice of `bytes`, if it is well-formed.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        decode(bytes).ok().filter(|notice| !matches!(notice, Self::Snapshot(snapshot) if !snapshot.is_well_formed()))
+        let (mut notice, rest) = postcard::take_from_bytes(bytes).ok()?;
+        match &mut notice {
+            // Release 0.4.0 listed the last epoch of a removed client without its key.
+            Self::Snapshot(Snapshot { epochs, recipient_state, .. }) if rest.is_empty() => {
+                let omitted = epochs.extract_if(.., |epoch| epoch.key.is_none() && !epoch.writers.is_empty());
+                recipient_state.omitted_epoch = omitted.last().map_or(0, |epoch| epoch.number);
+            }
+            Self::Snapshot(snapshot) => snapshot.recipient_state = decode(rest).ok()?,
+            Self::Reply { .. } if rest.is_empty() => {}
+            Self::Reply { invitation_round, .. } => *invitation_round = decode(rest).ok()?,
+        }
+        Some(notice).filter(|notice| !matches!(notice, Self::Snapshot(snapshot) if !snapshot.is_well_formed()))
     }
 }

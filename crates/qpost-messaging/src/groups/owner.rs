@@ -8,14 +8,20 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::notice::{DropboxSize, GroupEpoch, MAX_MEMBERS, MAX_WRITERS, Member, Notice, Reply, Snapshot};
-use super::{Group, Membership, Reading};
-use crate::messages::Transmission;
+use super::notice::{
+    DropboxSize, GroupEpoch, MAX_MEMBERS, MAX_WRITERS, Member, Notice, RecipientState, Reply, Snapshot,
+};
+use super::{Group, KnownEpoch, Membership, Reading};
+use crate::messages::{MessageId, Transmission};
 use crate::rules::is_rule_enabled;
 use crate::{CellOutcome, Rng};
 
-/// The most epochs that a member can lack. A snapshot has room for as many.
-pub(super) const MAX_UNDELIVERED_EPOCHS: usize = 8;
+/// The epochs with [`MAX_WRITERS`] for which a snapshot has room.
+pub(super) const MIN_SNAPSHOT_EPOCHS: usize = 8;
+/// The size of an epoch without its writers, in units of one writer.
+const EPOCH_OVERHEAD_WRITERS: usize = 25;
+/// The room of a snapshot that only the epochs of removals use.
+pub(super) const RESERVED_EPOCHS: usize = 2;
 /// The exclusions of one writer that an owner keeps: the latest that it knows, the next one, and the newest ones.
 pub(super) const MAX_EXCLUSIONS: usize = 4;
 
@@ -46,42 +52,91 @@ pub enum ChangeError {
     TooManyMembers,
     /// It would exceed [`MAX_WRITERS`].
     TooManyWriters,
+    /// This restored owner has yet to read the snapshots of its original, which can have the members.
+    UnreadSnapshots,
+}
+
+/// What waits for the next epoch.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum QueuedChange {
+    /// The user has requested it, or a client is revoked, replaced or blocked.
+    Request(Change),
+    /// The membership that the client `id` had in `epoch` has ended. A later one continues.
+    Departure { id: ClientId, epoch: u64 },
+    /// The client `id` has left after `epoch`, but the user has invited it again. The new membership is in the owner's snapshots, so that
+    /// the reply cannot remove that client after a restore.
+    Return { id: ClientId, epoch: u64 },
+    /// The owner has queued a text, whose audience has the earlier changes and no later addition.
+    Text(MessageId),
+}
+
+/// The latest request of the user to add a member.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Invitation {
+    /// The time of the request that has started the membership.
+    unix_millis: u64,
+    /// The round in which the latest further request was first sent, or [`Round::MAX`] until then.
+    round: Round,
 }
 
 /// The newest snapshot on its way to one member, or to a removed client.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Delivery {
-    transmission: Transmission,
+pub(super) struct Delivery {
+    pub transmission: Transmission,
     /// The round of its latest submission.
-    round: Option<Round>,
-    /// Whether the client may otherwise write under a key that a removed one has.
-    is_urgent: bool,
-    has_joined: bool,
+    pub round: Option<Round>,
+    pub has_joined: bool,
     /// The dropbox at the client's removal.
-    removal: Option<DropboxSize>,
+    pub removal: Option<DropboxSize>,
+    /// The last epoch that had listed it by then, or 0.
+    pub last_epoch: u64,
+    /// A snapshot in an earlier row has the latest removal of a member, or that of the client itself.
+    pub informed_row_count: Option<u64>,
+    /// Whether no cell may be sent to the client at present.
+    pub is_suspended: bool,
 }
 
 impl Delivery {
-    const NEW: Self =
-        Self { transmission: Transmission::Queued, round: None, is_urgent: false, has_joined: false, removal: None };
+    pub const NEW: Self = Self {
+        transmission: Transmission::Queued,
+        round: None,
+        has_joined: false,
+        removal: None,
+        last_epoch: 0,
+        informed_row_count: None,
+        is_suspended: false,
+    };
+    /// For a client to which the original of a restored owner has sent a snapshot.
+    const REPEATED: Self = Self { round: Some(0), ..Self::NEW };
 
-    fn is_delivered(&self) -> bool {
-        matches!(self.transmission, Transmission::Delivered { .. })
+    fn is_pending(&self) -> bool {
+        !self.is_suspended && self.transmission.find_row_count().is_none()
+    }
+
+    fn is_queued(&self) -> bool {
+        !self.is_suspended && self.transmission == Transmission::Queued
     }
 }
 
 /// What only the owner knows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Ownership {
-    changes: Vec<Change>,
-    deliveries: BTreeMap<ClientId, Delivery>,
+    pub changes: Vec<QueuedChange>,
+    pub deliveries: BTreeMap<ClientId, Delivery>,
+    pub invitations: BTreeMap<ClientId, Invitation>,
     /// By ledger identifier: the number and the start of each epoch that has ended a client's right to write, oldest first. They
     /// outlast the epochs, because that client can return at any time, and must learn which of its texts were rejected.
-    exclusions: BTreeMap<ClientId, Vec<(u64, DropboxSize)>>,
+    pub exclusions: BTreeMap<ClientId, Vec<(u64, DropboxSize)>>,
     /// The epochs since all snapshots were last delivered.
-    undelivered_epoch_count: usize,
+    pub undelivered_epoch_count: usize,
+    /// A removed client can have the keys of the epochs before this one.
+    pub removal_epoch: u64,
     /// Present while the original of this restored store may have started an unknown epoch: the changes from the backup.
     pub restored_change_count: Option<usize>,
+    /// Whether a snapshot of that original may be unread.
+    pub has_unread_snapshot: bool,
+    /// Whether the user has closed the group, and the texts that were queued by then still leave.
+    pub is_sending_last_texts: bool,
 }
 
 impl Ownership {
@@ -89,50 +144,119 @@ impl Ownership {
         !self.changes.is_empty()
     }
 
-    pub fn handle_restore(&mut self) {
-        self.restored_change_count = Some(self.changes.len()).filter(|_| is_rule_enabled!(AwaitOwnSnapshots));
+    /// Returns whether the text `id` follows a queued change.
+    pub fn record_text(&mut self, id: MessageId) -> bool {
+        self.changes.extend(self.has_changes().then_some(QueuedChange::Text(id)));
+        self.has_changes()
     }
 
-    /// Replaces the state of the backup with that of a snapshot which the original has sent to itself.
-    pub fn adopt_members(&mut self, members: &[Member]) {
-        self.changes.drain(..self.restored_change_count.replace(0).unwrap_or(0));
-        self.deliveries.retain(|id, _| members.iter().all(|member| member.id != *id));
-        self.deliveries.extend(
-            members
-                .iter()
-                .map(|member| (member.id, Delivery { round: Some(0), is_urgent: member.is_writer, ..Delivery::NEW })),
-        );
+    /// Returns the time at which the user added the member `id`, or 0 if that is unknown.
+    pub fn get_addition_time(&self, id: ClientId) -> u64 {
+        self.invitations.get(&id).map_or(0, |invitation| invitation.unix_millis)
+    }
+
+    pub fn handle_restore(&mut self) {
+        self.restored_change_count = Some(self.changes.len()).filter(|_| is_rule_enabled!(AwaitOwnSnapshots));
+        (self.has_unread_snapshot, self.is_sending_last_texts) = (true, false);
+    }
+
+    /// Replaces the state of the backup, whose newest epoch is `old_number`, with that of a snapshot which the original has sent to
+    /// itself. Of the backup's changes, only the removals remain, which the original may not have reached.
+    pub fn adopt_members(&mut self, members: &[Member], old_number: u64) {
+        let old_changes = self.changes.drain(..self.restored_change_count.unwrap_or(0));
+        let departures = Vec::from_iter(old_changes.filter_map(|change| match change {
+            QueuedChange::Request(Change::Remove(id)) => Some(QueuedChange::Departure { id, epoch: old_number }),
+            QueuedChange::Departure { .. } => Some(change),
+            _ => None,
+        }));
+        (self.restored_change_count, self.has_unread_snapshot) = (Some(departures.len()), true);
+        self.changes.splice(..0, departures);
+        self.deliveries.extend(members.iter().map(|member| (member.id, Delivery::REPEATED)));
     }
 
     pub fn handle_outcome(&mut self, submission: SubmissionId, outcome: CellOutcome) {
-        for Delivery { transmission, .. } in self.deliveries.values_mut() {
+        for Delivery { transmission, informed_row_count, .. } in self.deliveries.values_mut() {
             *transmission = transmission.apply_outcome(submission, outcome);
+            *informed_row_count = informed_row_count.or(transmission.find_row_count());
         }
     }
 
     pub fn handle_rollback(&mut self, first_lost_row: u64) {
-        let lost = self.deliveries.values_mut().filter(|delivery| delivery.transmission.may_be_lost(first_lost_row));
-        lost.for_each(|delivery| delivery.transmission = Transmission::Queued);
+        for Delivery { transmission, informed_row_count, .. } in self.deliveries.values_mut() {
+            if transmission.may_be_lost(first_lost_row) {
+                *transmission = Transmission::Queued;
+            }
+            informed_row_count.take_if(|count| *count > first_lost_row && is_rule_enabled!(ReopenRemovalAfterRollback));
+        }
     }
 
     pub fn requeue_snapshot(&mut self, id: ClientId) {
         self.deliveries.entry(id).and_modify(|delivery| delivery.transmission = Transmission::Queued);
     }
+
+    /// Queues the snapshots of epoch `number`, which has `members`, and follows epoch `old_number` at `reading`.
+    fn queue_snapshots(&mut self, members: &[Member], [old_number, number]: [u64; 2], reading: &Reading) {
+        self.undelivered_epoch_count += 1;
+        // A restart can lose the notice of a removal for as long as it is retained.
+        self.deliveries.retain(|_, delivery| match (delivery.removal, delivery.transmission.find_row_count()) {
+            (Some(_), Some(row_count)) => row_count > reading.first_row,
+            (Some(_), None) => !delivery.is_suspended || delivery.round.is_some(),
+            (None, _) => true,
+        });
+        for member in members.iter().filter(|member| member.first_epoch == number) {
+            // The client can have a key from an earlier membership.
+            let round = self.deliveries.get(&member.id).and_then(|delivery| delivery.round);
+            self.deliveries.insert(member.id, Delivery { round, ..Delivery::NEW });
+        }
+        for (&id, delivery) in self.deliveries.iter_mut().filter(|(_, delivery)| delivery.removal.is_none()) {
+            (delivery.transmission, delivery.is_suspended) = (Transmission::Queued, false);
+            delivery.informed_row_count.take_if(|_| self.removal_epoch == number);
+            delivery.removal = members.iter().all(|member| member.id != id).then_some(reading.size);
+            delivery.last_epoch = delivery.removal.map_or(0, |_| old_number);
+        }
+        if self.changes.is_empty() {
+            self.invitations.retain(|&id, _| members.iter().any(|member| member.id == id));
+        }
+    }
+
+    /// Removes the changes of the next epoch from the queue. An addition that follows a text waits for a further one.
+    fn take_changes(&mut self) -> Vec<QueuedChange> {
+        let text_index = self.changes.iter().position(|change| matches!(change, QueuedChange::Text(_)));
+        let is_addition = |&index: &usize| matches!(self.changes[index], QueuedChange::Request(Change::Add { .. }));
+        let count = text_index.and_then(|index| (index..self.changes.len()).find(is_addition));
+        self.changes.drain(..count.unwrap_or(self.changes.len())).collect()
+    }
 }
 
 /// Returns `members` after `changes`, which epoch `number` applies.
-fn apply_changes(members: &[Member], changes: &[Change], number: u64) -> Vec<Member> {
+fn apply_changes(members: &[Member], changes: &[QueuedChange], number: u64) -> Vec<Member> {
     let mut members = members.to_vec();
     for &change in changes {
         match change {
-            Change::Remove(id) => members.retain(|member| member.id != id),
-            Change::Add { id, is_writer } => match members.iter_mut().find(|member| member.id == id) {
-                Some(member) => member.is_writer = is_writer,
-                None => members.push(Member { id, is_writer, first_epoch: number }),
-            },
+            QueuedChange::Request(Change::Remove(id)) => members.retain(|member| member.id != id),
+            QueuedChange::Request(Change::Add { id, is_writer }) => {
+                match members.iter_mut().find(|member| member.id == id) {
+                    Some(member) => member.is_writer = is_writer,
+                    None => members.push(Member { id, is_writer, first_epoch: number }),
+                }
+            }
+            QueuedChange::Departure { id, epoch } => members.retain(|member| {
+                member.id != id || (member.first_epoch > epoch && is_rule_enabled!(BindDepartureToEpoch))
+            }),
+            QueuedChange::Return { id, epoch } => {
+                let member = members.iter_mut().find(|member| member.id == id && member.first_epoch <= epoch);
+                member.into_iter().for_each(|member| member.first_epoch = number);
+            }
+            QueuedChange::Text(_) => {}
         }
     }
     members
+}
+
+/// Returns whether a membership of `old_members` is not among `new_members`.
+fn has_removal(old_members: &[Member], new_members: &[Member]) -> bool {
+    let is_kept = |old: &Member| new_members.iter().any(|new| (new.id, new.first_epoch) == (old.id, old.first_epoch));
+    !old_members.iter().all(is_kept)
 }
 
 /// Returns what a client learns of an epoch that excludes it.
@@ -143,7 +267,8 @@ fn create_removal_epoch(number: u64, start: DropboxSize) -> GroupEpoch {
 impl Group {
     /// Returns a group that has only its owner, this client. Its first epoch starts at the next [`Self::handle_reading`].
     pub fn create_group(own_id: ClientId, name: String, rng: &mut Rng) -> Self {
-        let ownership = Ownership { changes: vec![Change::Add { id: own_id, is_writer: true }], ..Default::default() };
+        let changes = vec![QueuedChange::Request(Change::Add { id: own_id, is_writer: true })];
+        let ownership = Ownership { changes, ..Default::default() };
         let group = Self::new(rng.random(), name, own_id, Some(own_id));
         Self { membership: Membership::Joined, ownership: Some(ownership), ..group }
     }
@@ -159,8 +284,10 @@ impl Group {
         Some(id) == self.owner || delivery.is_some_and(|delivery| delivery.has_joined)
     }
 
-    /// Records all of `changes` for the next epoch, or none.
-    pub fn request_changes(&mut self, changes: &[Change]) -> Result<(), ChangeError> {
+    /// Records all of `changes` for the next epoch, or none. The user has requested them at `unix_millis`.
+    ///
+    /// The addition of a member repeats its invitation, because it may have left or declined.
+    pub fn request_changes(&mut self, changes: &[Change], unix_millis: u64) -> Result<(), ChangeError> {
         let (old_members, own_id) = (self.list_members(), self.own_id);
         let ownership = self.ownership.as_mut().filter(|_| self.membership == Membership::Joined);
         let ownership = ownership.ok_or(ChangeError::NotOwner)?;
@@ -175,99 +302,193 @@ impl Group {
                 _ => {}
             }
         }
-        let members = apply_changes(&old_members, changes, u64::MAX);
+        let requests = Vec::from_iter(changes.iter().copied().map(QueuedChange::Request));
+        let members = apply_changes(&old_members, &requests, u64::MAX);
         if members.len() > MAX_MEMBERS + 1 {
             return Err(ChangeError::TooManyMembers);
         }
         if members.iter().filter(|member| member.is_writer).count() > MAX_WRITERS + 1 {
             return Err(ChangeError::TooManyWriters);
         }
-        ownership.changes.extend(changes.iter().filter(|_| members != old_members));
+        ownership.changes.extend(requests.into_iter().filter(|_| members != old_members));
+        let is_added =
+            |id| changes.iter().any(|change| matches!(*change, Change::Add { id: other, .. } if other == id));
+        for &Member { id, first_epoch, .. } in
+            members.iter().filter(|member| member.id != own_id && is_added(member.id))
+        {
+            if old_members.iter().all(|old| (old.id, old.first_epoch) != (id, first_epoch)) {
+                ownership.invitations.insert(id, Invitation { unix_millis, round: 0 });
+            } else {
+                ownership.invitations.entry(id).or_default().round = Round::MAX;
+                if !ownership.has_changes() {
+                    ownership.requeue_snapshot(id);
+                }
+            }
+        }
         Ok(())
     }
 
-    /// Removes the client `id`, to which no cell may be sent any more.
-    pub fn handle_unreachable_client(&mut self, id: ClientId) {
-        _ = self.request_changes(&[Change::Remove(id)]);
-        self.ownership.iter_mut().for_each(|ownership| _ = ownership.deliveries.remove(&id));
-    }
-
-    /// Sends the notice of its removal to the former writer `id`, which may get cells again.
-    pub fn handle_reachable_client(&mut self, id: ClientId) {
-        let has_written = self.epochs.values().any(|known| known.epoch.writers.contains(&get_ledger_id(id)));
-        if has_written && self.members.iter().all(|member| member.id != id) {
-            self.handle_reply(id, 0, Reply::Outdated);
+    /// Queues `change` if it ends a membership. A restored owner can learn of that membership later.
+    fn queue_removal(&mut self, change: QueuedChange) {
+        let members = self.list_members();
+        let Some(ownership) = &mut self.ownership else { return };
+        let is_unknown = ownership.restored_change_count.is_some() && matches!(change, QueuedChange::Departure { .. });
+        if is_unknown || apply_changes(&members, &[change], u64::MAX) != members {
+            ownership.changes.push(change);
         }
     }
 
-    /// Sends the owner's snapshot to itself again, because the caller's part of it has changed.
-    pub fn requeue_own_snapshot(&mut self) {
-        self.ownership.iter_mut().for_each(|ownership| ownership.requeue_snapshot(self.own_id));
+    /// Removes the client `id`, because it is revoked, replaced or blocked.
+    pub fn handle_unreachable_client(&mut self, id: ClientId) {
+        if id != self.own_id {
+            self.queue_removal(QueuedChange::Request(Change::Remove(id)));
+        }
     }
 
-    /// Removes every member, the owner too.
+    /// Records whether the snapshot to the client `id` waits until cells may be sent to it again.
+    pub fn set_delivery_suspended(&mut self, id: ClientId, is_suspended: bool) {
+        let delivery = self.ownership.as_mut().and_then(|ownership| ownership.deliveries.get_mut(&id));
+        delivery.into_iter().for_each(|delivery| delivery.is_suspended = is_suspended);
+    }
+
+    /// Returns the clients whose snapshots are suspended.
+    pub fn list_suspended_ids(&self) -> Vec<ClientId> {
+        let deliveries = self.ownership.iter().flat_map(|ownership| &ownership.deliveries);
+        deliveries.filter(|(_, delivery)| delivery.is_suspended).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns whether the client `id` is a removed writer that can have a key. It gets the notice of its removal even if the user has
+    /// blocked it, because it would otherwise take its rejected texts for delivered.
+    pub fn is_removed_writer(&self, id: ClientId) -> bool {
+        self.ownership.as_ref().is_some_and(|Ownership { deliveries, exclusions, .. }| {
+            deliveries.get(&id).is_some_and(|delivery| delivery.removal.is_some() && delivery.round.is_some())
+                && exclusions.contains_key(&get_ledger_id(id))
+        })
+    }
+
+    fn is_writer_before(&self, id: ClientId, number: u64) -> bool {
+        self.epochs.range(..number).any(|(_, known)| known.epoch.writers.contains(&get_ledger_id(id)))
+    }
+
+    /// Sends each member its snapshot again, because the caller's part of it has changed.
+    pub fn requeue_snapshots(&mut self) {
+        for ownership in self.ownership.iter_mut() {
+            self.members.iter().for_each(|member| ownership.requeue_snapshot(member.id));
+        }
+    }
+
+    /// Lets the queued texts leave before the closing epoch, unless this restored owner may lack a removal.
     pub(super) fn close_group(&mut self) {
-        let changes = self.list_members().into_iter().map(|member| Change::Remove(member.id));
+        let has_readers = self.list_members().len() > 1;
         let Some(ownership) = &mut self.ownership else { return };
-        ownership.changes.extend(changes);
-        ownership.restored_change_count = None;
+        let is_restored = ownership.restored_change_count.take().is_some();
+        ownership.is_sending_last_texts = has_readers && !is_restored;
+        if is_restored {
+            self.confirmed_epoch = u64::MAX;
+        }
     }
 
     /// Lets a restored owner continue with the members that it knows. Their next epoch supersedes any unknown one.
     pub fn confirm_members(&mut self) -> Result<(), ChangeError> {
         let ownership = self.ownership.as_mut().filter(|_| self.membership == Membership::Joined);
         let ownership = ownership.ok_or(ChangeError::NotOwner)?;
-        ownership.changes.push(Change::Add { id: self.own_id, is_writer: true });
+        if ownership.restored_change_count.is_some() {
+            if ownership.has_unread_snapshot {
+                return Err(ChangeError::UnreadSnapshots);
+            }
+            // The writers can know an epoch with further members.
+            self.confirmed_epoch = u64::MAX;
+            ownership.changes.retain(|change| !matches!(change, QueuedChange::Text(_)));
+        }
+        ownership.changes.push(QueuedChange::Request(Change::Add { id: self.own_id, is_writer: true }));
         (ownership.restored_change_count, self.undecrypted_row) = (None, None);
         Ok(())
     }
 
-    /// Starts an epoch if the members have changed, or half of the newest one has passed. The closing one waits until every member
-    /// has the keys of the earlier ones.
+    /// Sends the notice of its removal to each of `members` that the newest epoch lacks, because the original of this restored owner
+    /// may not have done so.
+    pub(super) fn inform_former_members(&mut self, members: &[Member]) {
+        let former = members.iter().filter(|former| self.members.iter().all(|member| member.id != former.id));
+        let create_delivery = |id| Delivery { removal: Some(self.get_removal_start(id)), ..Delivery::REPEATED };
+        let deliveries = Vec::from_iter(former.map(|member| (member.id, create_delivery(member.id))));
+        if let Some(ownership) = &mut self.ownership {
+            ownership.deliveries.extend(deliveries);
+            ownership.removal_epoch = ownership.removal_epoch.max(self.newest_epoch);
+        }
+    }
+
+    /// Applies the `members` of the original's epoch `number`, which this restored owner has read after a later one. That one can be
+    /// its own, and must not undo a removal.
+    pub(super) fn handle_late_members(&mut self, members: &[Member], number: u64) {
+        for Member { id, first_epoch, .. } in self.members.clone() {
+            if first_epoch <= number && id != self.own_id && members.iter().all(|member| member.id != id) {
+                self.queue_removal(QueuedChange::Departure { id, epoch: number });
+            }
+        }
+        self.inform_former_members(members);
+        self.requeue_snapshots();
+    }
+
+    /// Returns the start of the epochs up to the newest that are known not to list `id`.
+    fn get_removal_start(&self, id: ClientId) -> DropboxSize {
+        let is_unlisted = |known: &&KnownEpoch| {
+            known.epoch.key.is_none() || (known.has_all_member_ids && !known.member_ids.contains(&id))
+        };
+        self.epochs.values().rev().take_while(is_unlisted).last().map(|known| known.epoch.start).unwrap_or_default()
+    }
+
+    /// Starts an epoch if the members have changed, or half of the newest one has passed. The closing one waits until the owner's
+    /// texts are delivered, and every member has their keys.
+    ///
+    /// Only a removal starts an epoch that can displace an undelivered key from the snapshots.
     pub(super) fn start_due_epoch(&mut self, reading: &Reading, rng: &mut Rng) {
+        let is_removal = self.is_change_pending() && has_removal(&self.members, &self.list_members());
+        let writer_count = self.epochs.values().map(|known| known.epoch.writers.len()).fold(0, usize::max);
+        let capacity = MIN_SNAPSHOT_EPOCHS * (MAX_WRITERS + 1 + EPOCH_OVERHEAD_WRITERS);
+        let max_epoch_count = capacity / (writer_count + EPOCH_OVERHEAD_WRITERS) - RESERVED_EPOCHS;
         let Some(ownership) = &mut self.ownership else { return };
+        ownership.is_sending_last_texts &= reading.has_undelivered_text;
+        let is_closing = self.membership == Membership::Left && !ownership.is_sending_last_texts;
+        ownership.has_unread_snapshot = ownership.restored_change_count.is_some() && reading.has_unread_owner_cell;
         // The original's snapshots expire later than the epoch before them ends.
-        let is_closing = self.membership == Membership::Left;
-        if is_closing || (!reading.has_unread_own_cell && !self.is_epoch_ended && self.undecrypted_row.is_none()) {
+        if is_closing || (!ownership.has_unread_snapshot && !self.is_epoch_ended && self.undecrypted_row.is_none()) {
             ownership.restored_change_count = None;
         }
-        let is_all_delivered = ownership.deliveries.values().all(Delivery::is_delivered);
+        if is_closing {
+            ownership.changes.clear();
+        }
+        let is_all_delivered = !ownership.deliveries.values().any(Delivery::is_pending);
         if is_all_delivered {
             ownership.undelivered_epoch_count = 0;
         }
-        let (round, epoch_rounds) = (reading.round, reading.epoch_rounds);
-        let end_round = self.epochs.last_key_value().map_or(0, |(_, known)| known.epoch.rounds.end);
-        let is_renewal = ownership.changes.is_empty();
+        let (round, epoch_rounds) = (reading.round.max(self.reading_round), reading.epoch_rounds);
+        // The retention can have been lowered since the start of the newest epoch.
+        let end_round = self.epochs.get(&self.newest_epoch).filter(|_| !self.is_epoch_ended);
+        let end_round = end_round.map_or(0, |known| known.epoch.rounds.end.min(known.epoch.number + epoch_rounds));
+        let is_renewal = ownership.changes.is_empty() && !is_closing;
         if ownership.restored_change_count.is_some()
-            || ownership.undelivered_epoch_count >= MAX_UNDELIVERED_EPOCHS
-            || (is_closing && !is_all_delivered)
-            || (is_renewal && (self.members.is_empty() || round + epoch_rounds / 2 < end_round))
+            || (ownership.undelivered_epoch_count.min(self.epochs.len()) >= max_epoch_count && !is_removal)
+            || (is_closing && !is_all_delivered && self.epochs.contains_key(&self.newest_epoch))
+            || (self.members.is_empty() && ownership.changes.is_empty())
+            || (is_renewal && round + epoch_rounds / 2 < end_round)
         {
             return;
         }
         // The round exceeds the number of any epoch that the original of a restored owner has started.
-        let number = round.max(self.newest_epoch + 1);
-        let mut members = apply_changes(&self.members, &std::mem::take(&mut ownership.changes), number);
-        // A restored owner can learn of further members after it has left.
-        members.retain(|_| !is_closing);
-        let is_kept = |old: &Member| members.iter().any(|new| (new.id, new.first_epoch) == (old.id, old.first_epoch));
-        let has_removal = !self.members.iter().all(is_kept);
-        ownership.undelivered_epoch_count += 1;
-        // A restart can lose the notice of a removal for as long as it is retained.
-        let is_retained = |removal: DropboxSize| removal.line_count >= reading.first_line;
-        ownership.deliveries.retain(|_, delivery| !delivery.is_delivered() || delivery.removal.is_none_or(is_retained));
-        for member in members.iter().filter(|member| member.first_epoch == number) {
-            ownership.deliveries.insert(member.id, Delivery::NEW);
-        }
-        for (&id, delivery) in &mut ownership.deliveries {
-            // A removed writer that has not been told also uses the old key.
-            let has_written = self.epochs.values().any(|known| known.epoch.writers.contains(&get_ledger_id(id)));
-            delivery.is_urgent = (has_removal && has_written) || (delivery.is_urgent && !delivery.is_delivered());
-            if delivery.removal.is_none() {
-                delivery.transmission = Transmission::Queued;
-                delivery.removal = members.iter().all(|member| member.id != id).then_some(reading.size);
+        let (number, changes) = (round.max(self.newest_epoch + 1), ownership.take_changes());
+        for change in &changes {
+            if let &QueuedChange::Text(id) = change {
+                self.writer.audiences.unsent.insert(id, number);
             }
         }
+        let members = if is_closing { Vec::new() } else { apply_changes(&self.members, &changes, number) };
+        if self.confirmed_epoch > number {
+            (self.confirmed_epoch, self.missing_epoch) = (number, Some(number - 1));
+        }
+        if has_removal(&self.members, &members) || self.confirmed_epoch == number {
+            ownership.removal_epoch = number;
+        }
+        ownership.queue_snapshots(&members, [self.newest_epoch, number], reading);
         // Writers switch to a renewal once the members have had time to read it.
         let first_round = if is_renewal { round.max(end_round.saturating_sub(epoch_rounds / 4)) } else { round };
         let epoch = GroupEpoch {
@@ -278,27 +499,51 @@ impl Group {
             is_renewal,
             writers: members.iter().filter(|member| member.is_writer).map(|member| get_ledger_id(member.id)).collect(),
         };
-        self.members = members;
         self.insert_epoch(epoch, 0);
-        self.is_epoch_ended = false;
+        self.record_member_ids(&members, &[number]);
+        (self.members, self.is_epoch_ended) = (members, false);
         if is_closing {
             self.forget_keys();
         }
     }
 
+    /// Returns whether the client `id` may write under a key that a removed client has, until `delivery` is complete.
+    fn is_urgent(&self, id: ClientId, delivery: &Delivery) -> bool {
+        let removal_epoch = self.ownership.as_ref().map_or(0, |ownership| ownership.removal_epoch);
+        delivery.informed_row_count.is_none() && !delivery.is_suspended && self.is_writer_before(id, removal_epoch)
+    }
+
+    /// Returns whether a restore of this client would learn of its newest epoch. No other cell has that key until then.
+    pub(super) fn is_own_snapshot_saved(&self) -> bool {
+        let delivery = self.ownership.as_ref().and_then(|ownership| ownership.deliveries.get(&self.own_id));
+        let is_unsaved =
+            |delivery: &Delivery| matches!(delivery.transmission, Transmission::Queued | Transmission::Submitted(_));
+        delivery.is_none_or(|delivery| {
+            delivery.is_suspended || !is_unsaved(delivery) || !is_rule_enabled!(SaveOwnSnapshotFirst)
+        })
+    }
+
     /// Returns the client that gets the next snapshot, and whether that precedes other mail.
     ///
-    /// The owner is first, so that a restored one knows each epoch that a member does. Newcomers follow the writers, whose
+    /// The owner is first. Newcomers follow the writers, whose
     /// messages they can then read from their acceptance on.
     pub fn find_snapshot_recipient(&self) -> Option<(ClientId, bool)> {
         let ownership = self.ownership.as_ref().filter(|ownership| ownership.restored_change_count.is_none())?;
-        let queued = ownership.deliveries.iter().filter(|(_, delivery)| delivery.transmission == Transmission::Queued);
+        // After a long absence, the next epoch comes first.
+        if !self.members.is_empty() && !self.has_key(self.newest_epoch) {
+            return None;
+        }
+        let is_saved = self.is_own_snapshot_saved();
+        let queued = ownership
+            .deliveries
+            .iter()
+            .filter(|&(&id, delivery)| delivery.is_queued() && (is_saved || id == self.own_id));
         let get_rank = |&(&id, delivery): &(&ClientId, &Delivery)| {
             let is_writer = self.members.iter().find(|member| member.id == id).map(|member| member.is_writer);
             let is_late = (is_writer.is_none(), delivery.round.is_none(), is_writer == Some(false));
-            (id != self.own_id, !delivery.is_urgent, is_late, delivery.round)
+            (id != self.own_id, !self.is_urgent(id, delivery), is_late, delivery.round)
         };
-        queued.min_by_key(get_rank).map(|(&id, delivery)| (id, delivery.is_urgent))
+        queued.min_by_key(get_rank).map(|(&id, delivery)| (id, self.is_urgent(id, delivery)))
     }
 
     /// Records the writers that the new epoch `number` or its successor has excluded. A restored owner learns of epochs in any order.
@@ -319,90 +564,95 @@ impl Group {
         }
     }
 
-    /// Returns `epochs` after each earlier exclusion of `recipient`, whose notice this snapshot may replace.
-    fn prepend_exclusions(&self, recipient: ClientId, epochs: Vec<GroupEpoch>) -> Vec<GroupEpoch> {
-        let exclusions = self.ownership.iter().filter_map(|owner| owner.exclusions.get(&get_ledger_id(recipient)));
-        let first_number = epochs.first().map_or(0, |epoch| epoch.number);
-        let earlier =
-            exclusions.flatten().filter(|exclusion| exclusion.0 < first_number && is_rule_enabled!(StateExclusions));
-        earlier.map(|&(number, start)| create_removal_epoch(number, start)).chain(epochs).collect()
-    }
-
-    /// Returns the snapshot for the result of [`Self::find_snapshot_recipient`].
+    /// Returns the snapshot for the result of [`Self::find_snapshot_recipient`]. It also states each exclusion of `recipient`, whose
+    /// notice it may replace.
     pub fn poll_snapshot(&mut self, recipient: ClientId, submission: SubmissionId) -> Notice {
-        let mut removal = None;
-        if let Some(delivery) = self.ownership.as_mut().and_then(|ownership| ownership.deliveries.get_mut(&recipient)) {
-            removal = delivery.removal;
-            (delivery.transmission, delivery.round) = (Transmission::Submitted(submission), Some(submission.round));
+        let (mut removal, mut recipient_state, mut epochs) = (None, RecipientState::default(), BTreeMap::new());
+        let member = self.members.iter().find(|member| member.id == recipient);
+        if let Some(ownership) = &mut self.ownership {
+            if let Some(delivery) = ownership.deliveries.get_mut(&recipient) {
+                (removal, recipient_state.omitted_epoch) = (delivery.removal, delivery.last_epoch);
+                (delivery.transmission, delivery.round) = (Transmission::Submitted(submission), Some(submission.round));
+            }
+            if let Some(invitation) = ownership.invitations.get_mut(&recipient).filter(|_| member.is_some()) {
+                invitation.round = invitation.round.min(submission.round);
+                recipient_state.invitation_round = invitation.round;
+                recipient_state.addition_unix_millis = invitation.unix_millis;
+            }
+            let exclusions = ownership.exclusions.get(&get_ledger_id(recipient)).into_iter().flatten();
+            let exclusions = exclusions.filter(|_| is_rule_enabled!(StateExclusions));
+            epochs.extend(exclusions.map(|&(number, start)| (number, create_removal_epoch(number, start))));
         }
-        let (members, epochs) = match self.members.iter().find(|member| member.id == recipient) {
-            Some(member) => {
-                let first_epoch = if is_rule_enabled!(WithholdEarlierKeys) { member.first_epoch } else { 0 };
-                let epochs = self.epochs.range(first_epoch..).map(|(_, known)| known.epoch.clone());
-                (self.members.clone(), epochs.collect())
+        for (&number, known) in self.epochs.iter().filter(|(_, known)| known.epoch.key.is_some()) {
+            let is_listed = known.member_ids.contains(&recipient);
+            let is_sent = member.is_some_and(|member| {
+                let is_allowed = member.first_epoch <= number && (is_listed || !is_rule_enabled!(SendOnlyListedKeys));
+                is_allowed || !is_rule_enabled!(WithholdEarlierKeys)
+            });
+            if is_sent {
+                epochs.insert(number, known.epoch.clone());
+            } else if is_listed || known.epoch.writers.contains(&get_ledger_id(recipient)) {
+                recipient_state.omitted_epoch = recipient_state.omitted_epoch.max(number);
             }
-            None => {
-                let start = removal.or(self.find_exclusion_start(recipient)).unwrap_or_default();
-                // Its last epoch shows the client whether it has missed a key.
-                let epochs = self.epochs.values().map(|known| &known.epoch);
-                let pair = epochs.clone().zip(epochs.skip(1)).find(|(_, next)| Some(next.start) == removal);
-                let last_epoch = pair.map(|(last, _)| GroupEpoch {
-                    key: None,
-                    writers: vec![get_ledger_id(recipient)],
-                    ..last.clone()
-                });
-                (Vec::new(), last_epoch.into_iter().chain([create_removal_epoch(self.newest_epoch, start)]).collect())
-            }
-        };
-        let epochs = self.prepend_exclusions(recipient, epochs);
-        Notice::Snapshot(Snapshot { id: self.id, name: self.name.clone(), members, epochs, timer: Default::default() })
+        }
+        recipient_state.confirmed_epoch =
+            if self.confirmed_epoch <= self.newest_epoch { self.confirmed_epoch } else { 0 };
+        if member.is_none() {
+            let start = removal.unwrap_or_else(|| self.get_removal_start(recipient));
+            epochs.entry(self.newest_epoch).or_insert(create_removal_epoch(self.newest_epoch, start));
+        }
+        let (members, epochs) = (member.map_or(Vec::new(), |_| self.members.clone()), epochs.into_values().collect());
+        let (name, timer) = (self.name.clone(), Default::default());
+        Notice::Snapshot(Snapshot { id: self.id, name, members, epochs, timer, recipient_state })
     }
 
-    /// Applies the `reply` of `sender`, whose newest epoch has `number`.
-    pub fn handle_reply(&mut self, sender: ClientId, number: u64, reply: Reply) {
-        let first_epoch = self.members.iter().find(|member| member.id == sender).map(|member| member.first_epoch);
+    /// Applies the `reply` of `sender`, which knows epoch `number` and the invitation of `invitation_round`.
+    pub fn handle_reply(&mut self, sender: ClientId, (number, invitation_round): (u64, Round), reply: Reply) {
+        let member = self.members.iter().find(|member| member.id == sender).copied();
         // The reply can precede a removal and a new invitation.
-        let is_current = first_epoch.is_some_and(|first_epoch| first_epoch <= number);
-        let removal = self.find_exclusion_start(sender).filter(|_| first_epoch.is_none());
-        let Some(ownership) = &mut self.ownership else { return };
+        let is_current = member.is_some_and(|member| member.first_epoch <= number);
+        let removal = member.is_none().then(|| self.get_removal_start(sender));
+        let Some(ownership) = self.ownership.as_mut().filter(|_| sender != self.own_id) else { return };
         // The sender has applied every exclusion up to its newest epoch. A removed one can be restored from before the latest.
         if let Some(exclusions) = ownership.exclusions.get_mut(&get_ledger_id(sender)) {
             exclusions.drain(..exclusions.partition_point(|exclusion| exclusion.0 <= number).saturating_sub(1));
         }
         // A removed client that answers an invitation has not applied the notice of its removal.
-        let is_uninformed = first_epoch.is_none() || !ownership.deliveries.contains_key(&sender);
-        if reply == Reply::Outdated || (reply == Reply::Joined && is_uninformed) {
-            let delivery = ownership.deliveries.entry(sender).or_insert(Delivery { removal, ..Delivery::NEW });
+        let is_uninformed = member.is_none() || !ownership.deliveries.contains_key(&sender);
+        if reply == Reply::Outdated || (reply != Reply::Left && is_uninformed) {
+            let delivery = ownership.deliveries.entry(sender).or_insert(Delivery { removal, ..Delivery::REPEATED });
             delivery.transmission = Transmission::Queued;
         }
         if is_current {
             ownership.deliveries.entry(sender).and_modify(|delivery| delivery.has_joined = reply != Reply::Left);
         }
-        if is_current && reply == Reply::Left {
-            _ = self.request_changes(&[Change::Remove(sender)]);
+        let is_invited_again = ownership.invitations.get(&sender).is_some_and(|latest| latest.round > invitation_round);
+        match reply {
+            Reply::Joined | Reply::Outdated => {}
+            Reply::Left if !is_invited_again => {
+                self.queue_removal(QueuedChange::Departure { id: sender, epoch: number })
+            }
+            Reply::Left | Reply::Returned => self.queue_removal(QueuedChange::Return { id: sender, epoch: number }),
         }
     }
 
     /// Returns the snapshots that must still be submitted, and those that are not delivered.
-    pub fn count_pending_snapshots(&self) -> [usize; 2] {
-        match &self.ownership {
-            Some(Ownership { restored_change_count: None, changes, deliveries, .. }) if changes.is_empty() => {
-                let pending = deliveries.values().filter(|delivery| !delivery.is_delivered());
-                let queued = pending.clone().filter(|delivery| delivery.transmission == Transmission::Queued);
-                [queued.count(), pending.count()]
-            }
-            Some(Ownership { restored_change_count: None, .. }) => {
-                [self.list_members().len().max(self.members.len()); 2]
-            }
-            _ => [0; 2],
+    pub(super) fn count_pending_snapshots(&self) -> [usize; 2] {
+        let Some(ownership) = &self.ownership else { return [0; 2] };
+        if ownership.has_changes() || (self.membership == Membership::Left && !self.members.is_empty()) {
+            return [self.list_members().len().max(self.members.len()); 2];
         }
+        [Delivery::is_queued, Delivery::is_pending]
+            .map(|is_counted| ownership.deliveries.values().filter(|delivery| is_counted(delivery)).count())
     }
 
     /// Returns whether a writer may still write under a key that a removed client has.
     pub fn is_removal_pending(&self) -> bool {
         self.ownership.as_ref().is_some_and(|ownership| {
-            ownership.changes.iter().any(|change| matches!(change, Change::Remove(_)))
-                || ownership.deliveries.values().any(|delivery| delivery.is_urgent && !delivery.is_delivered())
+            let is_removal = |change: &QueuedChange| matches!(change, QueuedChange::Request(Change::Remove(_)));
+            ownership.changes.iter().any(is_removal)
+                || has_removal(&self.members, &self.list_members())
+                || ownership.deliveries.iter().any(|(&id, delivery)| self.is_urgent(id, delivery))
         })
     }
 }

@@ -7,9 +7,24 @@ use qpost_protocol::SubmissionId;
 use super::receipts::Receipts;
 use super::transmission::{Stage, Transmission};
 use super::unconfirmed::{HeaderState, UnconfirmedMessage};
-use super::{Action, History, HistoryEntry, Incoming, MessageId, Outgoing, Payload, SealedMessage, ShownMessage};
+use super::{
+    Action, History, HistoryEntry, Incoming, MessageId, Outgoing, Payload, SealedMessage, ShownMessage, Transition,
+};
 use crate::rules::is_rule_enabled;
 use crate::{Arrival, Watermark};
+
+/// What the choice of a key needs of a message.
+pub(crate) struct GroupText {
+    pub id: MessageId,
+    /// `None` if it is deleted or held.
+    pub outbox_id: Option<u64>,
+    /// Present once its header has left.
+    pub sequence: Option<u64>,
+    pub sent_unix_millis: u64,
+    pub is_queued: bool,
+    /// Its delivered parts are in earlier rows.
+    pub row_count: u64,
+}
 
 impl UnconfirmedMessage {
     fn is_expired(&self, first_row: u64) -> bool {
@@ -32,24 +47,55 @@ impl Outgoing {
         self.messages.iter().find(|(_, message)| message.is_queued()).map(|(&id, _)| id)
     }
 
-    /// Queues every message again from the first one that is not delivered, and returns the sequence number of that one.
-    /// Returns `None` while a cell has no outcome.
-    pub(crate) fn start_group_epoch(&mut self) -> Option<u64> {
-        let mut stages = self.messages.values().flat_map(|message| &message.parts).map(|part| part.get_stage());
-        if !is_rule_enabled!(RepeatAtEpochChange) {
-            return Some(self.chain_end.next_sequence);
-        }
-        if stages.any(|stage| matches!(stage, Stage::Submitted | Stage::Saved)) {
-            return None;
-        }
-        let mut sequence = self.chain_end.next_sequence;
-        for message in self.messages.values_mut().filter(|message| message.reported_stage < Stage::Delivered) {
-            message.reset_parts();
-            if let HeaderState::Sent(header) = &message.header {
-                sequence = sequence.min(header.sequence);
-            }
-        }
-        Some(sequence)
+    /// Returns the sequence number of the next header.
+    pub(crate) fn get_next_sequence(&self) -> u64 {
+        self.chain_end.next_sequence
+    }
+
+    /// Iterates oldest first.
+    pub(crate) fn iter_group_texts(&self) -> impl Iterator<Item = GroupText> {
+        self.messages.iter().map(|(&id, message)| {
+            let (sequence, sent_unix_millis) = match message.header {
+                HeaderState::Sent(ref header) => (Some(header.sequence), header.sent_unix_millis),
+                HeaderState::Unsent { sent_unix_millis } | HeaderState::Restored { sent_unix_millis } => {
+                    (None, sent_unix_millis)
+                }
+            };
+            let row_count = message.parts.iter().filter_map(|part| part.find_row_count()).fold(0, u64::max);
+            let (outbox_id, is_queued) = (message.outbox_id, message.is_queued());
+            GroupText { id, outbox_id, sequence, sent_unix_millis, is_queued, row_count }
+        })
+    }
+
+    /// Reports the texts with `outbox_ids` as not sent. The caller then detaches them like deleted ones, so that no later text
+    /// waits for them.
+    pub fn hold_group_texts(&mut self, outbox_ids: &[u64]) -> Vec<Transition> {
+        let is_held = |message: &&mut UnconfirmedMessage| {
+            message.outbox_id.is_some_and(|id| outbox_ids.contains(&id)) && !message.is_queued()
+        };
+        self.messages.values_mut().filter(is_held).filter_map(UnconfirmedMessage::requeue_parts).collect()
+    }
+
+    /// Appends a deleted message without a header, unless the last one is such. A floor cell is sent for it.
+    pub(crate) fn queue_floor_cell(&mut self) {
+        let Some(last) = self.messages.values().next_back().filter(|last| !last.is_deleted_and_queued()) else {
+            return;
+        };
+        let message = UnconfirmedMessage {
+            outbox_id: None,
+            header: HeaderState::Unsent { sent_unix_millis: 0 },
+            parts: vec![Transmission::Queued],
+            lost_parts: Vec::new(),
+            reported_stage: Stage::Queued,
+            ..last.clone()
+        };
+        self.highest_id.0 = self.highest_id.0.saturating_add(1);
+        self.messages.insert(self.highest_id, message);
+    }
+
+    /// Returns whether a message is not delivered.
+    pub fn has_undelivered_message(&self) -> bool {
+        self.find_first_undelivered().is_some()
     }
 
     fn find_first_undelivered(&self) -> Option<(&MessageId, &UnconfirmedMessage)> {

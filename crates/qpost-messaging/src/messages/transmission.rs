@@ -47,6 +47,11 @@ impl Transmission {
         }
     }
 
+    /// Returns the row count of its confirmation, if it is delivered.
+    pub fn find_row_count(self) -> Option<u64> {
+        if let Self::Delivered { row_count, .. } = self { Some(row_count) } else { None }
+    }
+
     /// Returns whether it was delivered in a row that can be `first_lost_row` or a later one.
     pub fn may_be_lost(self, first_lost_row: u64) -> bool {
         matches!(self, Self::Delivered { row_count, .. } if row_count > first_lost_row)

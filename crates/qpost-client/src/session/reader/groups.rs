@@ -4,6 +4,7 @@ use qpost_field::Fp;
 use qpost_messaging::groups::{DropboxSize, Group, Membership, OpenedCell, OwnerCells, Reading};
 use qpost_messaging::{Arrival, Watermark};
 use qpost_protocol::contact::{Contact, get_ledger_id};
+use qpost_protocol::keys::NetworkId;
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::reply::MailboxFormat;
 use qpost_protocol::row_writers::RowChanges;
@@ -32,8 +33,34 @@ pub struct LatestReading {
     round: Round,
     commit_round: Round,
     row_count: u64,
+    /// That of the first reply of this process, or of the first one after a restart.
+    first_row_count: u64,
     table: TableExtent,
     pub(super) directory_length: usize,
+}
+
+/// Gives `group` the announcers of `view`, if it is the announcements. A partial `directory` has none of them.
+fn update_announcers(
+    group: &mut Group,
+    scan: Option<&GroupScan>,
+    (network, view): (NetworkId, &View),
+    directory: &Directory,
+    first_line: u64,
+) {
+    if group.owner.is_some() || directory.is_partial() {
+        return;
+    }
+    let is_admitted = |id, name: &str| {
+        directory.contains_contact(&Contact { id, name: name.to_owned(), message_key: [0; 32] }).unwrap_or(false)
+    };
+    let first_unread_line = scan.filter(|scan| !scan.has_backlog()).and_then(GroupScan::get_end_line);
+    let first_unread_line = first_unread_line.map_or(first_line, |line| line.max(first_line));
+    group.handle_announcers(
+        (network, view.epoch.ancestry.lineage),
+        &view.epoch.announcers,
+        first_unread_line,
+        is_admitted,
+    );
 }
 
 impl Reader {
@@ -60,6 +87,10 @@ impl Reader {
             round: id.round,
             commit_round: format.commit_round,
             row_count: format.version,
+            first_row_count: self
+                .latest_reading
+                .filter(|_| changes.is_none())
+                .map_or(format.version, |old| old.first_row_count),
             table: format.table,
             directory_length: format.directory_length as usize,
         };
@@ -83,22 +114,36 @@ impl Reader {
             return Ok(());
         }
         let directory = self.files.open_directory()?;
-        let reading = Reading {
-            round: id.round,
-            commit_round: latest.commit_round,
-            size: DropboxSize { lineage: view.epoch.ancestry.lineage, row_count: latest.row_count, line_count },
-            first_line,
-            epoch_rounds: view.get_parameters().get_min_retention_rounds(),
-            has_unread_own_cell: self.find_unread_row(records, own_id, 0)?.is_some(),
-        };
+        let rows = self.backlog.get_first_row()..latest.row_count;
         let (mut expired_ids, rng) = (Vec::new(), &mut entropy.create_rng());
         records.update_groups(|records, id, group| {
             let scan = records.find_group_scan(id)?;
-            // An announcer of an earlier term can have written since the previous reading.
-            let writers = group.list_active_writers(scan.as_ref().and_then(GroupScan::get_end_line).unwrap_or(0));
-            self.update_members(records, view, &directory, reading.round, group)?;
+            let writers = match changes {
+                // A restart lets the scan repeat earlier lines.
+                Some(_) => group.list_all_writers(),
+                // An announcer of an earlier term can have written since the previous reading.
+                None => group.list_active_writers(scan.as_ref().and_then(GroupScan::get_end_line).unwrap_or(0)),
+            };
+            update_announcers(group, scan.as_ref(), (self.identity.network, view), &directory, first_line);
+            let is_checked = |id: ClientId| (latest.round + u64::from(id.0)).is_multiple_of(MEMBER_CHECK_ROUNDS);
+            records.update_group_contacts(&directory, group, is_checked)?;
+            let reading = Reading {
+                round: latest.round,
+                commit_round: latest.commit_round,
+                size: DropboxSize { lineage: view.epoch.ancestry.lineage, row_count: latest.row_count, line_count },
+                first_line,
+                first_row: rows.start,
+                row_writers: &self.row_writers,
+                epoch_rounds: view.get_parameters().get_min_retention_rounds(),
+                has_unread_owner_cell: match group.owner.filter(|_| group.awaits_snapshots()) {
+                    Some(owner) => self.has_unread_cell(records, owner, latest.first_row_count)?,
+                    None => false,
+                },
+                has_undelivered_text: records.has_undelivered_group_text(id)?,
+            };
             let had_recent_removal = group.has_recent_removal();
             group.handle_reading(&reading, rng);
+            records.hold_group_texts(id, group, reading.round)?;
             if !matches!(group.membership, Membership::Joined | Membership::Removed) {
                 let is_expired = (group.membership == Membership::Invited && group.list_key_numbers().is_empty())
                     || (had_recent_removal && !group.has_recent_removal());
@@ -107,54 +152,26 @@ impl Reader {
             }
             let mut scan = scan.unwrap_or_default();
             changes.inspect(|changes| scan.truncate_rows(changes.first_replaced_row));
-            let rows = self.backlog.get_first_row()..latest.row_count;
             let has_expiry = scan.record_extent((rows.clone(), first_line..line_count), &writers, &self.backlog);
             group.poll_new_epochs(&reading).into_iter().for_each(|(writer, lines)| scan.add_lines(writer, lines));
             scan.awaited_writers = records.list_withheld_counts(id)?.into_iter().map(|(writer, _)| writer).collect();
             records.store_group_scan(id, Some(&scan))?;
             records.open_group_conversation(id, group, self.identity.network)?;
-            if has_expiry || changes.is_some_and(|changes| changes.first_voided_row < u64::MAX) {
+            if has_expiry {
                 records.set_group_loss(id, true)?;
             }
-            group.find_exclusion_row().map_or(Ok(()), |row| records.requeue_group_texts(id, row))?;
             records.expire_group_texts(id, group.get_settled_row(rows.start))
         })?;
         expired_ids.into_iter().try_for_each(|id| records.remove_invitation(id))
     }
 
-    /// Gives `group` the announcers of `view`, or what `directory` says of its owner and its members.
-    fn update_members(
-        &self,
-        records: &Transaction,
-        view: &View,
-        directory: &Directory,
-        round: Round,
-        group: &mut Group,
-    ) -> Result<()> {
-        match group.owner {
-            None => {
-                let is_admitted = |id, name: &str| {
-                    directory
-                        .contains_contact(&Contact { id, name: name.to_owned(), message_key: [0; 32] })
-                        .unwrap_or(false)
-                };
-                let network = (self.identity.network, view.epoch.ancestry.lineage);
-                group.handle_announcers(network, &view.epoch.announcers, is_admitted);
-            }
-            Some(_) if directory.is_partial() => {}
-            Some(owner) if owner == self.secret.get_id() => {
-                for id in group.list_members().into_iter().skip(1).map(|member| member.id) {
-                    let is_checked = (round + u64::from(id.0)).is_multiple_of(MEMBER_CHECK_ROUNDS);
-                    if directory.get_revoked().contains(get_ledger_id(id))
-                        || (is_checked && records.is_contact_held(directory, id)?)
-                    {
-                        group.handle_unreachable_client(id);
-                    }
-                }
-            }
-            Some(owner) => group.is_owner_unreachable = records.is_contact_held(directory, owner)?,
-        }
-        Ok(())
+    /// Returns whether a cell of `sender` is known to be unread, or may be in a row before `row_count`. Of several mailboxes, only
+    /// the one of the latest reply has the newest rows, so those do not count.
+    fn has_unread_cell(&self, records: &Transaction, sender: ClientId, row_count: u64) -> Result<bool> {
+        let Some(row) = self.find_unread_row(records, sender, 0)? else { return Ok(false) };
+        let is_sender = |mailbox| mailbox == get_ledger_id(sender);
+        let known_row = self.backlog.extend_watermark(records.compute_watermark(0, 0)?, is_sender).lowest_scheduled_row;
+        Ok(row < row_count || known_row.is_some() || self.identity.iter_admissions().nth(1).is_none())
     }
 
     /// Returns the lowest row from `min_row` on that may have an unread cell of `sender` to this client's mailboxes.
@@ -241,10 +258,14 @@ impl Reader {
             match records.get_group(id)?.open_cell(SubmissionId { round, client }, &link_key, arrival.row, body) {
                 None => continue,
                 Some(OpenedCell::Rejected) => {}
-                Some(OpenedCell::Accepted { payload, first_sequence }) => {
+                Some(OpenedCell::Accepted { payload, first_sequence, omissions }) => {
                     let listed = Contact::from(admission);
                     let writer = Contact { id: resolve_local_id(&listed, |id| records.find_id_holder(id))?, ..listed };
                     records.record_group_payload((id, &writer), payload, first_sequence, arrival)?;
+                    records.update_group(id, |_, group| {
+                        group.handle_omissions(&omissions);
+                        Ok(())
+                    })?;
                 }
             }
             return Ok(CellVerdict::Accepted);
@@ -256,9 +277,11 @@ impl Reader {
     pub(super) fn read_group_messages(&self, records: &mut Transaction, common: Watermark) -> Result<()> {
         for id in records.list_waiting_groups()? {
             let scan = records.find_group_scan(id)?.unwrap_or_default();
+            let group = records.get_group(id)?;
             records.read_group_messages(id, (self.identity.network, &self.files.open_directory()?), |writer| {
                 let scheduled = self.backlog.extend_watermark(common, |mailbox| mailbox == writer);
-                Some(Watermark { lowest_pending_row: scan.find_lowest_pending_row(writer, &self.backlog), ..scheduled })
+                let lowest_pending_row = scan.find_lowest_pending_row(writer, &self.backlog);
+                Some(group.adjust_watermark(writer, Watermark { lowest_pending_row, ..scheduled }))
             })?;
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod fetches;
+mod groups;
 mod isolation;
 mod local_faults;
 mod mailboxes;

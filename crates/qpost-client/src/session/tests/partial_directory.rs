@@ -11,7 +11,7 @@ const DIRECTORY_LENGTH: usize = 1500;
 const SUCCESSOR_ID: ClientId = ClientId(DIRECTORY_LENGTH as u32 - 1);
 
 /// Returns a network whose client 4 is new. Client 1 is revoked, and the last admission has the name of client 2.
-fn start_download() -> Network {
+pub(super) fn start_download() -> Network {
     let round_duration = create_parameters().get_round_duration();
     let mut network = Network::with_parameters(4, Parameters::derive_defaults(10, 2000, round_duration, 0));
     let mut directory = network.servers.lock().directory.clone();

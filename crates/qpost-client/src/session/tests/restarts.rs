@@ -59,7 +59,7 @@ fn delivered_message_is_resent_and_read_after_a_rollback_reuses_its_row() {
 }
 
 /// Restarts the network at the current row count.
-fn restart_network(servers: &mut Servers) {
+pub(super) fn restart_network(servers: &mut Servers) {
     servers.start_lineage(servers.rows.len());
 }
 
@@ -497,6 +497,19 @@ fn replace_key_of_saved_message() -> Network {
     network.run_rounds(3.0);
     network.accept_contact(0, 1);
     network
+}
+
+#[test]
+fn replacement_of_a_pinned_key_repeats_no_cell_to_another_peer() {
+    let mut network = Network::new(2);
+    network.accept_contact(0, 1);
+    network.run_rounds(3.0);
+    discard_join(&mut network);
+    (0..8).for_each(|index| network.queue_message(0, 0, &qpost_fixtures::create_random_text(index, 8000)));
+    start_new_device(&mut network, "client1");
+    network.run_rounds(4.0);
+    assert_eq!(network.call_client(0, Client::list_notices).unwrap()[0].trust, crate::Trust::Changed);
+    assert_eq!(network.count_events(0, |event| matches!(event, Event::Resend { .. })), 0, "S312");
 }
 
 #[test]

@@ -5,13 +5,17 @@ mod notices;
 mod receiving;
 mod sending;
 
-use qpost_messaging::groups::{Group, Obstacle};
+use std::ops::RangeInclusive;
+
+use qpost_messaging::groups::{Group, Membership, V1Group};
+use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
 use qpost_protocol::keys::NetworkId;
-use qpost_protocol::{ClientId, ClientSet};
 use qpost_store::{Erasable, KeyKind};
 use zeroize::Zeroizing;
 
+#[cfg(test)]
+pub(super) use self::notices::MAX_INVITATIONS;
 pub(super) use self::receiving::{GROUP_CHUNKS, INBOX_GROUPS};
 use super::{ALL_KEYS, Key, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
@@ -19,7 +23,9 @@ use crate::groups::{ANNOUNCEMENTS_ID, GroupError, create_group_contact};
 use crate::polling::GroupScan;
 
 /// By group, under the text key of [`KEY_OWNER`].
-pub(super) const GROUPS: Table<Erasable<(ClientId, Group)>> = Table::new(190);
+pub(super) const GROUPS: Table<Erasable<(ClientId, Group)>> = Table::new(200);
+/// The same of release 0.4.0, until the group's first change.
+pub(super) const V1_GROUPS: Table<Erasable<(ClientId, V1Group)>> = Table::new(190);
 /// By each group whose texts wait for the user, and not only for the owner.
 const HELD_GROUPS: Table<()> = Table::with_version(191, 1);
 /// By each group that this client reads.
@@ -36,12 +42,24 @@ fn get_group_key(id: ClientId) -> Key {
 }
 
 impl<Raw: Readable> Records<Raw> {
+    fn load_groups(&self, keys: RangeInclusive<Key>) -> Result<Vec<(ClientId, Group)>> {
+        let mut groups = self.list_erasable(GROUPS, keys.clone())?;
+        groups.extend(self.list_erasable(V1_GROUPS, keys)?.into_iter().map(|(id, group)| (id, group.into())));
+        groups.sort_by_key(|&(id, _)| id);
+        Ok(groups)
+    }
+
     pub fn list_groups(&self) -> Result<Vec<(ClientId, Group)>> {
-        self.list_erasable(GROUPS, ALL_KEYS)
+        self.load_groups(ALL_KEYS)
+    }
+
+    pub fn list_group_ids(&self) -> Result<Vec<ClientId>> {
+        let keys = [self.tables.list_keys(GROUPS)?, self.tables.list_keys(V1_GROUPS)?].concat();
+        Ok(keys.into_iter().map(|key| ClientId(key.0 as u32)).collect())
     }
 
     pub fn find_group(&self, id: ClientId) -> Result<Option<Group>> {
-        Ok(self.get_erasable(GROUPS, get_group_key(id))?.map(|(_, group)| group))
+        Ok(self.load_groups(get_group_key(id)..=get_group_key(id))?.pop().map(|(_, group)| group))
     }
 
     pub fn get_group(&self, id: ClientId) -> Result<Group> {
@@ -58,6 +76,11 @@ impl<Raw: Readable> Records<Raw> {
 
     pub fn find_group_scan(&self, id: ClientId) -> Result<Option<GroupScan>> {
         Ok(self.get(SCANS, get_group_key(id))?.map(|(_, scan)| scan))
+    }
+
+    /// Returns the corrected time at which the transaction began.
+    pub fn get_unix_millis(&self) -> u64 {
+        self.unix_millis
     }
 
     pub fn find_group_loss_time(&self, id: ClientId) -> Result<Option<u64>> {
@@ -86,10 +109,11 @@ impl Transaction<'_> {
     }
 
     fn store_group(&mut self, id: ClientId, group: &Group) -> Result<()> {
-        match group.find_obstacle(&ClientSet::default()).is_none_or(Obstacle::is_transient) {
-            true => self.remove(HELD_GROUPS, get_group_key(id))?,
-            false => self.insert(HELD_GROUPS, get_group_key(id), &())?,
+        match group.is_sending_stopped() {
+            true => self.insert(HELD_GROUPS, get_group_key(id), &())?,
+            false => self.remove(HELD_GROUPS, get_group_key(id))?,
         }
+        self.remove(V1_GROUPS, get_group_key(id))?;
         self.insert_text(Table::new(GROUPS.0), get_group_key(id), KEY_OWNER, &(id, group))
     }
 
@@ -100,7 +124,8 @@ impl Transaction<'_> {
         groups.iter().try_for_each(|(id, group)| self.store_group(*id, group))
     }
 
-    /// Runs `function` on group `id`, and stores that if it has changed.
+    /// Runs `function` on group `id`, and stores that if it has changed. Gives the notice of loss if the group has given up a key or
+    /// a row.
     pub fn update_group<T>(
         &mut self,
         id: ClientId,
@@ -109,12 +134,19 @@ impl Transaction<'_> {
         let mut group = self.get_group(id)?;
         let (old_bytes, old_numbers) = (Zeroizing::new(encode(&group)), group.list_key_numbers());
         let output = function(self, &mut group)?;
+        let numbers = group.list_key_numbers();
+        let has_dropped_key = !old_numbers.iter().all(|number| numbers.contains(number));
+        let is_displaced = has_dropped_key && group.is_at_epoch_limit();
+        if group.poll_loss() || (is_displaced && self.find_group_scan(id)?.is_none_or(|scan| scan.has_backlog())) {
+            self.set_group_loss(id, true)?;
+        }
         if old_bytes != Zeroizing::new(encode(&group)) {
             self.store_group(id, &group)?;
-            let numbers = group.list_key_numbers();
-            if !old_numbers.iter().all(|number| numbers.contains(number)) {
-                self.erase_group_states()?;
-            }
+        }
+        if has_dropped_key {
+            self.erase_group_states()?;
+            let owner = group.owner.filter(|_| group.membership == Membership::Left);
+            owner.map_or(Ok(()), |owner| self.erase_snapshot_keys(owner))?;
         }
         Ok(output)
     }
@@ -124,10 +156,24 @@ impl Transaction<'_> {
         &mut self,
         mut function: impl FnMut(&mut Self, ClientId, &mut Group) -> Result<()>,
     ) -> Result<()> {
-        for id in self.tables.list_keys(GROUPS)?.into_iter().map(|key| ClientId(key.0 as u32)) {
+        for id in self.list_group_ids()? {
             self.update_group(id, |records, group| function(records, id, group))?;
         }
         Ok(())
+    }
+
+    /// Leaves or closes group `id`, and holds the texts that can no longer leave.
+    pub fn leave_group(&mut self, id: ClientId) -> Result<()> {
+        self.update_group(id, |records, group| {
+            if group.membership != Membership::Invited {
+                // It decrypts the snapshots.
+                records.schedule_secret_erasure()?;
+            }
+            group.leave_group();
+            if group.may_send_texts() { Ok(()) } else { records.hold_group_texts(id, group, 0) }
+        })?;
+        self.store_group_scan(id, None)?;
+        self.set_group_loss(id, false)
     }
 
     /// Removes an invitation that the user has not accepted.
@@ -140,6 +186,8 @@ impl Transaction<'_> {
             });
         }
         self.remove(GROUPS, get_group_key(id))?;
+        self.remove(V1_GROUPS, get_group_key(id))?;
+        self.remove(LOSS_TIMES, get_group_key(id))?;
         self.remove(HELD_GROUPS, get_group_key(id))?;
         self.erase_group_states()
     }

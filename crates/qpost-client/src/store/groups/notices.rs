@@ -1,22 +1,22 @@
 //! The snapshots and replies that owners and members send each other through their ratchets.
 
+use std::collections::BTreeMap;
+
 use qpost_messaging::SubmittedPayload;
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::groups::{ANNOUNCEMENTS_NAME, Group, Membership, Notice, Snapshot};
 use qpost_messaging::messages::Payload;
-use qpost_protocol::contact::{Contact, compute_name_key};
+use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_protocol::{ClientId, SubmissionId};
 use qpost_rounds::Directory;
 
 use super::super::{Readable, Records, Transaction};
 use crate::contacts::list_id_holders;
-use crate::error::{ClientError, Result};
+use crate::error::Result;
 
-/// The most open or recently withdrawn invitations of one owner. A further one is ignored until its next snapshot.
-const MAX_OWNER_INVITATIONS: usize = 32;
-/// The most open invitations, unless their owner is an accepted contact.
-const MAX_INVITATIONS: usize = 128;
+/// The most open or recently withdrawn invitations. A further one displaces another until that one's next snapshot.
+pub(in crate::store) const MAX_INVITATIONS: usize = 256;
 
 type NoticeCell = (Contact, Frame, SubmittedPayload);
 
@@ -25,11 +25,40 @@ impl<Raw: Readable> Records<Raw> {
     pub fn is_contact_held(&self, directory: &Directory, id: ClientId) -> Result<bool> {
         self.find_peer(id)?.map_or(Ok(false), |peer| peer.is_held(directory))
     }
+
+    /// Returns whether the user has blocked the pinned contact `id`, and whether that is revoked or replaced. `directory` must be
+    /// complete.
+    pub fn get_contact_state(&self, directory: &Directory, id: ClientId) -> Result<(bool, bool)> {
+        let Some(mut peer) = self.find_peer(id)? else { return Ok((false, false)) };
+        Ok((std::mem::take(&mut peer.state.is_blocked), peer.is_held(directory)?))
+    }
+
+    /// Returns the invitation among `groups` that a further one displaces, if they have [`MAX_INVITATIONS`]. One that the user cannot
+    /// see is first, and otherwise the oldest of the owner with the most, where strangers precede accepted contacts.
+    fn find_displaced_invitation(&self, groups: &[(ClientId, Group)]) -> Result<Option<ClientId>> {
+        let mut invitations = BTreeMap::<_, Vec<_>>::new();
+        for (id, group) in groups {
+            let is_open = group.membership == Membership::Invited;
+            if is_open || (group.has_recent_removal() && self.find_contact(*id)?.is_none()) {
+                group.owner.inspect(|&owner| invitations.entry((owner, is_open)).or_default().push(*id));
+            }
+        }
+        if invitations.values().map(Vec::len).sum::<usize>() < MAX_INVITATIONS {
+            return Ok(None);
+        }
+        let mut candidates = Vec::new();
+        for ((owner, is_open), ids) in invitations {
+            let peer = self.get_peer(owner)?;
+            let rank = (peer.state.is_blocked, !is_open, ids.len() > 1, !peer.is_accepted(), ids.len());
+            candidates.push((rank, std::cmp::Reverse(ids[0])));
+        }
+        Ok(candidates.into_iter().max().map(|(_, id)| id.0))
+    }
 }
 
 impl Transaction<'_> {
     /// Applies `function` to each group.
-    pub(in crate::store) fn handle_group_event(&mut self, function: impl Fn(&mut Group)) -> Result<()> {
+    pub fn handle_group_event(&mut self, function: impl Fn(&mut Group)) -> Result<()> {
         self.update_groups(|_, _, group| {
             function(group);
             Ok(())
@@ -40,9 +69,9 @@ impl Transaction<'_> {
     pub(in crate::store) fn record_notice(&mut self, sender: ClientId, bytes: &[u8], row: u64) -> Result<()> {
         match Notice::from_bytes(bytes) {
             Some(Notice::Snapshot(snapshot)) => self.record_snapshot(sender, snapshot, row),
-            Some(Notice::Reply { id, epoch, reply }) => self.handle_group_event(|group| {
+            Some(Notice::Reply { id, epoch, reply, invitation_round }) => self.handle_group_event(|group| {
                 if group.id == id {
-                    group.handle_reply(sender, epoch, reply);
+                    group.handle_reply(sender, (epoch, invitation_round), reply);
                 }
             }),
             None => Ok(()),
@@ -55,30 +84,65 @@ impl Transaction<'_> {
             groups.iter().find(|(_, group)| (group.owner, group.id) == (Some(owner), snapshot.id))
         {
             self.recover_timer_setting(*id, snapshot.timer)?;
-            let membership = self.update_group(*id, |records, group| {
+            let has_key = snapshot.epochs.iter().any(|epoch| epoch.key.is_some());
+            let membership = self.update_group(*id, |_, group| {
                 group.handle_snapshot(snapshot, row);
-                let has_unread_cells =
-                    || Ok::<_, ClientError>(records.find_group_scan(*id)?.is_none_or(|scan| scan.has_backlog()));
-                if (group.has_missed_last_epoch() && known.membership == Membership::Joined)
-                    || (group.is_at_epoch_limit() && has_unread_cells()?)
-                {
-                    records.set_group_loss(*id, true)?;
-                }
                 Ok(group.membership)
             })?;
+            if has_key && membership == Membership::Left {
+                self.erase_snapshot_keys(owner)?;
+            }
             let is_withdrawn = (known.membership, membership) == (Membership::Invited, Membership::Left);
             return if is_withdrawn { self.remove_invitation(*id) } else { Ok(()) };
         }
-        let invitations =
-            groups.iter().filter(|(_, group)| group.membership == Membership::Invited || group.has_recent_removal());
-        let is_refused = invitations.clone().filter(|(_, group)| group.owner == Some(owner)).count()
-            >= MAX_OWNER_INVITATIONS
-            || (invitations.count() >= MAX_INVITATIONS && !self.get_peer(owner)?.is_accepted())
-            || compute_name_key(&snapshot.name) == compute_name_key(ANNOUNCEMENTS_NAME);
-        let timer = snapshot.timer;
-        let group = Group::from_snapshot(self.mailbox_ids[0], owner, snapshot).filter(|_| !is_refused);
-        let id = group.map(|group| self.insert_group(&group)).transpose()?;
-        id.map_or(Ok(()), |id| self.recover_timer_setting(id, timer))
+        let (timer, is_reserved) =
+            (snapshot.timer, compute_name_key(&snapshot.name) == compute_name_key(ANNOUNCEMENTS_NAME));
+        let Some(group) = Group::from_snapshot(self.mailbox_ids[0], owner, snapshot).filter(|_| !is_reserved) else {
+            return Ok(());
+        };
+        self.find_displaced_invitation(&groups)?.map_or(Ok(()), |id| self.remove_invitation(id))?;
+        let id = self.insert_group(&group)?;
+        self.recover_timer_setting(id, timer)
+    }
+
+    /// Erases the ratchet states that decrypt the snapshots which `owner` has sent.
+    pub(super) fn erase_snapshot_keys(&mut self, owner: ClientId) -> Result<()> {
+        self.find_contact(owner)?.map_or(Ok(()), |_| self.rotate_text_key(owner))
+    }
+
+    /// Removes the contact `id` from this client's groups if the user has blocked it, and otherwise resumes its snapshots.
+    pub(in crate::store) fn apply_block_to_groups(&mut self, id: ClientId, is_blocked: bool) -> Result<()> {
+        self.handle_group_event(|group| match is_blocked {
+            true => group.handle_unreachable_client(id),
+            false => group.set_delivery_suspended(id, false),
+        })
+    }
+
+    /// Gives `group` the state of its owner, or if that is this client, of each member that is revoked or for which `is_checked`
+    /// holds. A partial `directory` withholds every client, and shows nothing.
+    pub fn update_group_contacts(
+        &self,
+        directory: &Directory,
+        group: &mut Group,
+        is_checked: impl Fn(ClientId) -> bool,
+    ) -> Result<()> {
+        let Some(owner) = group.owner.filter(|_| !directory.is_partial()) else { return Ok(()) };
+        if !group.is_owned() {
+            let (is_blocked, is_lost) = self.get_contact_state(directory, owner)?;
+            group.handle_owner_state(is_blocked, is_lost);
+            return Ok(());
+        }
+        let is_revoked = |id| directory.get_revoked().contains(get_ledger_id(id));
+        for id in group.list_members().into_iter().map(|member| member.id) {
+            if is_revoked(id) || (is_checked(id) && self.is_contact_held(directory, id)?) {
+                group.handle_unreachable_client(id);
+            }
+        }
+        for id in group.list_suspended_ids().into_iter().filter(|&id| !is_revoked(id)) {
+            let (is_blocked, is_lost) = self.get_contact_state(directory, id)?;
+            group.set_delivery_suspended(id, is_lost || (is_blocked && !group.is_removed_writer(id)));
+        }
+        Ok(())
     }
 
     /// Pins `contact`, and lets it get receipts and session requests.
@@ -126,7 +190,8 @@ impl Transaction<'_> {
         submission: SubmissionId,
         is_urgent: bool,
     ) -> Result<Option<NoticeCell>> {
-        loop {
+        // The rest of the download may revoke a member.
+        while !directory.is_partial() {
             let groups = self.list_groups()?;
             let candidates = groups.iter().filter_map(|(id, group)| Some((*id, group.find_snapshot_recipient()?)));
             let next = candidates.min_by_key(|&(_, (_, is_urgent))| !is_urgent);
@@ -138,12 +203,14 @@ impl Transaction<'_> {
             let holders = list_id_holders(directory, recipient, |id| self.find_id_holder(id))?;
             let contact = holders.into_iter().find(|holder| holder.id == recipient);
             contact.iter().try_for_each(|contact| self.accept_contact(contact))?;
-            let contact = if self.is_contact_held(directory, recipient)? { None } else { contact };
+            let (is_blocked, is_lost) = self.get_contact_state(directory, recipient)?;
             let notice = self.update_group(id, |_, group| {
-                if contact.is_none() {
+                if is_blocked || is_lost {
                     group.handle_unreachable_client(recipient);
                 }
-                Ok(contact.is_some().then(|| group.poll_snapshot(recipient, submission)))
+                let may_send = contact.is_some() && !is_lost && (!is_blocked || group.is_removed_writer(recipient));
+                group.set_delivery_suspended(recipient, !may_send);
+                Ok(may_send.then(|| group.poll_snapshot(recipient, submission)))
             })?;
             if let Some((contact, mut notice)) = contact.zip(notice) {
                 // A removed client learns nothing of the group's present.
@@ -155,5 +222,6 @@ impl Transaction<'_> {
                 return self.encrypt_notice(secret, contact, submission, notice).map(Some);
             }
         }
+        Ok(None)
     }
 }

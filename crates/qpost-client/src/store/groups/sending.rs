@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qpost_messaging::SubmittedPayload;
 use qpost_messaging::groups::{CellContent, Group, OwnerCells, WritePermit};
-use qpost_messaging::messages::IdleScope;
+use qpost_messaging::messages::{IdleScope, MessageId};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::Directory;
 
@@ -19,9 +19,47 @@ impl<Raw: Readable> Records<Raw> {
     pub fn list_sending_groups(&self) -> Result<Vec<ClientId>> {
         Ok(self.list_due_peers(Task::SendPart, u64::MAX)?.into_iter().filter(|&id| is_group_id(id)).collect())
     }
+
+    /// Returns whether a cell to group `id` is not delivered.
+    pub fn has_undelivered_group_text(&self, id: ClientId) -> Result<bool> {
+        Ok(self.find_peer(id)?.is_some_and(|peer| peer.conversation.outgoing.has_undelivered_message()))
+    }
 }
 
 impl Transaction<'_> {
+    /// Fixes who may read the new message `message_id`, if `peer` is a group.
+    pub(in crate::store) fn record_group_audience(&mut self, peer: ClientId, message_id: MessageId) -> Result<()> {
+        if !is_group_id(peer) {
+            return Ok(());
+        }
+        self.update_group(peer, |_, group| {
+            group.record_audience(message_id);
+            Ok(())
+        })
+    }
+
+    /// Holds the texts to `group` that no key fits in `round`, or that its members may have rejected, until the user releases them.
+    pub fn hold_group_texts(&mut self, id: ClientId, group: &mut Group, round: Round) -> Result<()> {
+        let may_hold = self.find_peer(id)?.is_some_and(|peer| group.may_hold_texts(&peer.conversation.outgoing, round));
+        let scope = if may_hold { IdleScope::All } else { IdleScope::Neighbors(Vec::new()) };
+        self.update_peer_in_scope(id, scope, |records, peer| {
+            let held_ids =
+                if may_hold { group.list_held_texts(&peer.conversation.outgoing, round) } else { Vec::new() };
+            if !held_ids.is_empty() {
+                let is_held = |outbox_id| held_ids.contains(&outbox_id);
+                let mut messages = peer.conversation.outgoing.list_progress();
+                messages.retain(|message| message.outbox_id.is_some_and(is_held));
+                records.apply_transitions(peer.conversation.outgoing.hold_group_texts(&held_ids))?;
+                messages.iter().try_for_each(|message| records.record_held_message(id, message, None))?;
+                records.detach_messages(peer, is_held)?;
+                records.events.extend(held_ids.iter().map(|&id| crate::Event::GroupTextHeld { id }));
+            }
+            group.update_audiences(&mut peer.conversation.outgoing);
+            Ok(())
+        })
+        .map(drop)
+    }
+
     /// Returns the permit for the queued parts of group `id` in `round`, unless they must wait.
     pub fn poll_group_permit(
         &mut self,
@@ -35,14 +73,11 @@ impl Transaction<'_> {
             return Ok(None);
         }
         self.update_group(id, |records, group| {
-            group.find_exclusion_row().map_or(Ok(()), |row| records.requeue_group_texts(id, row))?;
-            let cells = find_owner_cells(records, group)?;
-            let scope =
-                if group.is_epoch_change_due(round) { IdleScope::All } else { IdleScope::Neighbors(Vec::new()) };
-            let permit = records.update_peer_in_scope(id, scope, |_, peer| {
-                Ok(group.poll_permit(&mut peer.conversation.outgoing, round, cells, directory.get_revoked()))
-            });
-            permit.map(Option::flatten)
+            records.update_group_contacts(directory, group, |_| true)?;
+            records.hold_group_texts(id, group, round)?;
+            let (cells, mut peer) = (find_owner_cells(records, group)?, records.get_peer(id)?);
+            records.load_idle_messages(&mut peer, IdleScope::Neighbors(Vec::new()))?;
+            Ok(group.poll_permit(&peer.conversation.outgoing, round, cells, directory.get_revoked()))
         })
     }
 
@@ -60,13 +95,8 @@ impl Transaction<'_> {
                 if is_floor_cell { BTreeMap::new() } else { records.load_next_messages(peer, permit.last_id)? };
             let payload = peer.conversation.outgoing.poll_group_payload(submission, &sealed_messages);
             let submitted = SubmittedPayload { peer: id, part_keys: payload.list_part_keys(), is_request: false };
-            Ok((CellContent { start: permit.start, payload }, submitted))
+            Ok((CellContent { start: permit.start, payload, omissions: permit.omissions.clone() }, submitted))
         })
-    }
-
-    /// Queues the texts to group `id` again that can have been in a row from `first_row` on.
-    pub fn requeue_group_texts(&mut self, id: ClientId, first_row: u64) -> Result<()> {
-        self.update_conversation(id, |conversation| conversation.outgoing.handle_rollback(first_row))
     }
 
     /// Resends the texts and the notices that can have been in a row from `first_lost_row` on.
@@ -74,7 +104,7 @@ impl Transaction<'_> {
         self.lower_group_floors(first_lost_row)?;
         self.update_groups(|records, id, group| {
             group.handle_rollback(first_lost_row);
-            records.requeue_group_texts(id, first_lost_row)
+            records.update_conversation(id, |conversation| conversation.outgoing.handle_rollback(first_lost_row))
         })
     }
 

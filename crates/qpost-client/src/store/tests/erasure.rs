@@ -258,7 +258,8 @@ fn send_group_text(
 /// Returns the payload of a cell of `writer` to `group` that is delivered in `round`.
 fn take_group_payload(records: &mut Transaction, writer: &Party, group: &Contact, round: Round) -> Result<Payload> {
     let start = EpochStart { previous_epoch: None, sequence: 0 };
-    let permit = WritePermit { key: Secret::from_bytes([0; 32]), start, last_id: MessageId(u64::MAX) };
+    let permit =
+        WritePermit { key: Secret::from_bytes([0; 32]), start, omissions: Vec::new(), last_id: MessageId(u64::MAX) };
     let submission = SubmissionId { round, client: writer.contact.id };
     let (content, submitted_payload) = records.take_group_content(group.id, &permit, submission)?.unwrap();
     records.record_outcome(submission, &submitted_payload, DELIVERED).map(|_| content.payload)
@@ -286,13 +287,19 @@ fn one_floor_cell_replaces_the_lost_cells_of_deleted_group_texts_also_after_a_re
     (10..14).for_each(|round| send_group_text(&parties, (&group, 0), round, None));
     (0..3).for_each(|id| _ = run_call(parties[0].client.delete_message(MessageReference::Outbox(id))));
     let writer = restore_after_minutes(&parties[0].write_backup(), 7, 0);
-    writer.update(|records| records.requeue_group_texts(group.id, 0));
+    writer.update(|records| {
+        records.update_conversation(group.id, |conversation| conversation.outgoing.handle_rollback(0))
+    });
     let part_counts = [20, 21].map(|round| {
         assert_eq!(writer.list_states(), [MessageState::Resending]);
         writer.update(|records| take_group_payload(records, &writer, &group, round)).list_part_keys().len()
     });
     assert_eq!((part_counts, writer.list_states()), ([0, 1], vec![MessageState::Delivered]));
-    assert_eq!(run_call(writer.client.get_status()).undelivered_message_count, 0);
+    // Only the creation of the group is pending, as it was before the restore.
+    assert_eq!(
+        [&parties[0], &writer].map(|party| run_call(party.client.get_status()).undelivered_message_count),
+        [1; 2]
+    );
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! The stored keys of groups.
 
-use qpost_messaging::groups::{Change, DropboxSize, Group, Reading};
+use std::sync::LazyLock;
 
-use super::super::groups::GROUPS;
+use qpost_messaging::groups::{Change, DropboxSize, Group, Reading};
+use qpost_protocol::row_writers::RowWriters;
+
+use super::super::groups::{GROUPS, MAX_INVITATIONS};
 use super::*;
 
 #[test]
@@ -12,7 +15,7 @@ fn invited_client_gets_a_notice_once_its_oldest_key_is_displaced() {
     let (rng, submission) = (&mut Rng::seed_from_u64(0), SubmissionId { round: 0, client: owner.contact.id });
     let mut group = Group::create_group(owner.contact.id, "desk".into(), rng);
     for round in 1..=65 {
-        group.request_changes(&[Change::Add { id: member.contact.id, is_writer: round % 2 == 0 }]).unwrap();
+        group.request_changes(&[Change::Add { id: member.contact.id, is_writer: round % 2 == 0 }], 0).unwrap();
         group.handle_reading(&create_reading(round), rng);
         for id in [owner.contact.id, member.contact.id] {
             let bytes = group.poll_snapshot(id, submission).into_bytes();
@@ -22,13 +25,24 @@ fn invited_client_gets_a_notice_once_its_oldest_key_is_displaced() {
             }
         }
         let has_notice = run_call(member.client.list_groups())[0].loss_unix_millis.is_some();
-        assert_eq!(has_notice, round >= 64, "round {round}");
+        assert_eq!(has_notice, round > 64, "round {round}");
     }
 }
 
-fn create_reading(round: Round) -> Reading {
+fn create_reading(round: Round) -> Reading<'static> {
+    static ROW_WRITERS: LazyLock<RowWriters> = LazyLock::new(RowWriters::default);
     let (size, first_line) = (DropboxSize { line_count: round, ..DropboxSize::default() }, round.saturating_sub(100));
-    Reading { round, commit_round: round, size, first_line, epoch_rounds: 100, has_unread_own_cell: false }
+    Reading {
+        round,
+        commit_round: round,
+        size,
+        first_line,
+        first_row: 0,
+        row_writers: &ROW_WRITERS,
+        epoch_rounds: 100,
+        has_unread_owner_cell: false,
+        has_undelivered_text: false,
+    }
 }
 
 fn apply_reading(party: &Party, round: Round) {
@@ -47,7 +61,7 @@ fn invitation_that_is_read_after_its_withdrawal_is_not_listed_but_a_new_one_is()
     let addition = Change::Add { id: member.contact.id, is_writer: true };
     let [invitation, removal, new_invitation] = [(1, addition), (2, Change::Remove(member.contact.id)), (3, addition)]
         .map(|(round, change)| {
-            group.request_changes(&[change]).unwrap();
+            group.request_changes(&[change], 0).unwrap();
             group.handle_reading(&create_reading(round), rng);
             group.poll_snapshot(member.contact.id, submission).into_bytes()
         });
@@ -88,7 +102,7 @@ fn member_that_leaves_erases_its_keys_at_once_and_an_owner_with_its_closing_epoc
     member.accept_contact(&owner);
     let (rng, submission) = (&mut Rng::seed_from_u64(0), SubmissionId { round: 0, client: owner.contact.id });
     let mut group = Group::create_group(owner.contact.id, "desk".into(), rng);
-    group.request_changes(&[Change::Add { id: member.contact.id, is_writer: true }]).unwrap();
+    group.request_changes(&[Change::Add { id: member.contact.id, is_writer: true }], 0).unwrap();
     group.handle_reading(&create_reading(1), rng);
     let [_, bytes] = [&owner, &member].map(|party| group.poll_snapshot(party.contact.id, submission).into_bytes());
     member.update(|records| records.record_notice(owner.contact.id, &bytes, 1));
@@ -130,4 +144,50 @@ fn key_of_an_epoch_is_erased_once_its_cells_have_expired_or_the_user_has_left() 
         assert!(!can_decrypt());
         assert_eq!(owner.update(|records| records.list_groups()).len(), 2);
     }
+}
+
+/// Returns the snapshot that invites `member` to a new group of `owner`.
+fn create_invitation(owner: &Party, member: &Party, seed: u64) -> qpost_messaging::groups::Notice {
+    let rng = &mut Rng::seed_from_u64(seed);
+    let mut group = Group::create_group(owner.contact.id, format!("desk {seed}"), rng);
+    group.request_changes(&[Change::Add { id: member.contact.id, is_writer: true }], 0).unwrap();
+    group.handle_reading(&create_reading(1), rng);
+    group.poll_snapshot(member.contact.id, SubmissionId { round: 0, client: owner.contact.id })
+}
+
+#[test]
+fn invitations_of_a_blocked_or_flooding_stranger_suppress_no_other() {
+    for is_blocked in [false, true] {
+        let [stranger, editor, member] = [0, 1, 2].map(Party::create);
+        member.update(|records| {
+            for (owner, seeds) in [(&stranger, 0..MAX_INVITATIONS as u64), (&editor, 1000..1040)] {
+                records.set_blocked(&owner.contact, is_blocked && seeds.start == 0)?;
+                for seed in seeds {
+                    records.record_notice(
+                        owner.contact.id,
+                        &create_invitation(owner, &member, seed).into_bytes(),
+                        0,
+                    )?;
+                }
+            }
+            Ok(())
+        });
+        let groups = member.update(|records| records.list_groups());
+        let editor_count = groups.iter().filter(|(_, group)| group.owner == Some(editor.contact.id)).count();
+        assert_eq!((groups.len(), editor_count), (MAX_INVITATIONS, 40), "L415");
+    }
+}
+
+#[test]
+fn member_that_leaves_erases_the_ratchet_states_that_decrypt_its_snapshots() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    member.accept_contact(&owner);
+    member.receive_cell(&owner, &owner.send_message(&member, "text", 1), None);
+    member.update(|records| {
+        records.record_notice(owner.contact.id, &create_invitation(&owner, &member, 0).into_bytes(), 1)
+    });
+    let count_states = || member.update(|records| records.load_snapshots(owner.contact.id)).len();
+    assert_eq!(count_states(), 1);
+    run_call(member.client.leave_group(run_call(member.client.list_groups())[0].id));
+    assert_eq!((count_states(), member.list_texts()), (0, vec!["text".to_owned()]), "S513");
 }

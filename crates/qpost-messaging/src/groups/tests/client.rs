@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 
-use super::model::{Cell, Commit, EPOCH_ROUNDS, Network};
+use super::model::{Cell, Commit, Network};
 use super::*;
 use crate::messages::{Action, ChunkSet, Conversation, History, TransitionKind};
 use crate::{MessageState, Watermark};
@@ -53,9 +53,21 @@ pub struct Client {
     sealed_messages: BTreeMap<MessageId, SealedMessage>,
     /// By the index of the text.
     pub outbox: BTreeMap<usize, (MessageId, MessageState)>,
+    /// The texts that have left `outbox`, and wait for their release.
+    pub held_indices: BTreeSet<usize>,
     pub inbox: Vec<ShownText>,
+    /// The texts with a cell that follows the start of an epoch in which their writer is excluded.
+    pub rejected_indices: BTreeSet<usize>,
+    /// The round of each notice of loss.
+    pub loss_rounds: Vec<Round>,
+    /// The latest round in which a line or a cell has expired unread.
+    pub expiry_round: Option<Round>,
+    /// The keys that it has had.
+    pub keys: BTreeSet<[u8; 32]>,
+    pub blocked_ids: BTreeSet<ClientId>,
     streams: BTreeMap<ClientId, Stream>,
-    reading: Option<Reading>,
+    /// What the latest mailbox reply has shown.
+    reading: Option<OwnerCells>,
     /// The size of the dropbox at the latest reading, which outlasts a restore.
     size: DropboxSize,
     /// The rows of the unread notices.
@@ -72,7 +84,13 @@ impl Client {
             run_tag: 0,
             sealed_messages: BTreeMap::new(),
             outbox: BTreeMap::new(),
+            held_indices: BTreeSet::new(),
             inbox: Vec::new(),
+            rejected_indices: BTreeSet::new(),
+            loss_rounds: Vec::new(),
+            expiry_round: None,
+            keys: BTreeSet::new(),
+            blocked_ids: BTreeSet::new(),
             streams: BTreeMap::new(),
             reading: None,
             size: DropboxSize::default(),
@@ -94,11 +112,13 @@ impl Client {
 
     /// Queues the text with `index`, unless the client refuses that. Every fifth one takes two cells.
     pub fn queue_text(&mut self, index: usize, network: &Network, rng: &mut Rng) -> bool {
-        let is_writable = |group: &&Group| group.find_obstacle(&network.revoked_ids).is_none_or(Obstacle::is_transient);
-        let Some(group) = self.group.as_ref().filter(is_writable) else { return false };
+        let is_writable =
+            |group: &&mut Group| group.find_obstacle(&network.revoked_ids).is_none_or(Obstacle::is_transient);
+        let Some(group) = self.group.as_mut().filter(is_writable) else { return false };
         let (unix_millis, outgoing) = (network.round * 60_000, &mut self.conversation.outgoing);
         let padding = qpost_fixtures::create_random_text(index, if index % 5 == 4 { 5000 } else { 1 });
         let id = outgoing.allocate_id(unix_millis, self.run_tag);
+        group.record_audience(id);
         let sealed = seal_text(group, id, &format!("{index} {padding}"), rng);
         outgoing.handle_new_message(id, index as u64, unix_millis, &sealed);
         self.sealed_messages.insert(id, sealed);
@@ -113,6 +133,12 @@ impl Client {
         self.sealed_messages.remove(&id);
         self.outbox.remove(&index);
         self.apply_transitions(Vec::new());
+    }
+
+    pub fn leave_group(&mut self, round: Round) {
+        self.group.iter_mut().for_each(Group::leave_group);
+        self.streams.values_mut().for_each(|stream| (stream.unread_lines, stream.unread_cells) = Default::default());
+        self.hold_texts(round);
     }
 
     fn apply_transitions(&mut self, transitions: Vec<crate::messages::Transition>) {
@@ -137,19 +163,19 @@ impl Client {
     /// Returns the cell of the current round.
     pub fn take_cell(&mut self, network: &Network, rng: &mut Rng) -> Option<Cell> {
         let id = SubmissionId { round: network.round, client: self.id };
-        self.requeue_rejected_texts();
-        let cells = self.reading.map(|Reading { round, commit_round, size, .. }| OwnerCells {
-            reading_round: round,
-            commit_round,
-            row_count: size.row_count,
-            lowest_unread_row: self.find_unread_row(network, OWNER),
-        });
+        self.hold_texts(network.round);
+        let cells =
+            self.reading.map(|cells| OwnerCells { lowest_unread_row: self.find_unread_row(network, OWNER), ..cells });
         let (group, outgoing) = (self.group.as_mut()?, &mut self.conversation.outgoing);
         let may_write = outgoing.has_queued_part() && self.size.lineage == network.get_size().lineage;
         let permit = may_write.then(|| group.poll_permit(outgoing, id.round, cells, &network.revoked_ids)).flatten();
         let cell = match (group.find_snapshot_recipient(), permit) {
-            (Some((recipient, _)), _) if network.revoked_ids.contains(recipient) => {
+            (Some((recipient, _)), _)
+                if network.revoked_ids.contains(recipient)
+                    || (self.blocked_ids.contains(&recipient) && !group.is_removed_writer(recipient)) =>
+            {
                 group.handle_unreachable_client(recipient);
+                group.set_delivery_suspended(recipient, true);
                 return None;
             }
             (Some((recipient, is_urgent)), permit) if is_urgent || permit.is_none() || id.round % 2 == 1 => {
@@ -159,10 +185,10 @@ impl Client {
                 Cell::Notice { recipient: OWNER, bytes: group.poll_reply(id).into_bytes() }
             }
             (_, permit) => {
-                let WritePermit { key, start, last_id } = permit?;
+                let WritePermit { key, start, omissions, last_id } = permit?;
                 let allowed =
                     self.sealed_messages.range(..=last_id).map(|(&id, sealed)| (id, sealed.clone())).collect();
-                let content = CellContent { start, payload: outgoing.poll_group_payload(id, &allowed) };
+                let content = CellContent { start, omissions, payload: outgoing.poll_group_payload(id, &allowed) };
                 let has_part = |id: MessageId| content.payload.list_part_keys().iter().any(|key| key.0 == id.0);
                 let texts = self.outbox.iter().filter(|(_, (id, _))| has_part(*id)).map(|(&index, _)| index).collect();
                 let body = seal_cell(&key, &get_link_secret(self.id), id, &content, rng);
@@ -171,6 +197,12 @@ impl Client {
         };
         self.unresolved_rounds.insert(id.round);
         Some(cell)
+    }
+
+    pub fn handle_outcome(&mut self, id: SubmissionId, outcome: CellOutcome) {
+        self.group.iter_mut().for_each(|group| group.handle_outcome(id, outcome));
+        let transitions = self.conversation.handle_outcome(id, outcome);
+        self.apply_transitions(transitions);
     }
 
     fn handle_rollback(&mut self, size: DropboxSize) {
@@ -202,45 +234,65 @@ impl Client {
                 false => CellOutcome::Failed,
             };
             self.unresolved_rounds.remove(&round);
-            self.group.iter_mut().for_each(|group| group.handle_outcome(id, outcome));
-            let transitions = self.conversation.handle_outcome(id, outcome);
-            self.apply_transitions(transitions);
+            self.handle_outcome(id, outcome);
         }
         let is_own =
             |&row: &u64| matches!(network.rows[row as usize].1, Cell::Notice { recipient, .. } if recipient == self.id);
         self.unread_notices.extend((self.size.row_count..size.row_count).filter(is_own));
         self.unread_notices.retain(|&row| row >= network.get_first_row());
-        let (commit_round, has_unread_own_cell) =
-            (network.commits.last().map_or(0, |commit| commit.round), self.find_unread_row(network, self.id).is_some());
         let reading = Reading {
             round: network.round,
-            commit_round,
+            commit_round: network.commits.last().map_or(0, |commit| commit.round),
             size,
             first_line,
-            epoch_rounds: EPOCH_ROUNDS,
-            has_unread_own_cell,
+            first_row: network.get_first_row(),
+            row_writers: &network.row_writers,
+            epoch_rounds: network.retention_rounds,
+            has_unread_owner_cell: self.find_unread_row(network, OWNER).is_some(),
+            has_undelivered_text: self.conversation.outgoing.has_undelivered_message(),
         };
         let new_lines = std::mem::replace(&mut self.size, size).line_count..size.line_count;
-        self.reading = Some(reading);
+        let Reading { round: reading_round, commit_round, .. } = reading;
+        self.reading =
+            Some(OwnerCells { reading_round, commit_round, row_count: size.row_count, lowest_unread_row: None });
         let Some(group) = &mut self.group else { return };
         let mut scans =
             Vec::from_iter(group.list_active_writers(new_lines.start).into_iter().map(|id| (id, new_lines.clone())));
-        let revoked = group.list_members().into_iter().filter(|member| network.revoked_ids.contains(member.id));
-        revoked.for_each(|member| group.handle_unreachable_client(member.id));
+        let is_held = |id| network.revoked_ids.contains(id) || self.blocked_ids.contains(&id);
+        let held = group.list_members().into_iter().filter(|member| is_held(member.id));
+        held.for_each(|member| group.handle_unreachable_client(member.id));
+        for id in group.list_suspended_ids() {
+            let is_notified = !network.revoked_ids.contains(id) && group.is_removed_writer(id);
+            group.set_delivery_suspended(id, is_held(id) && !is_notified);
+        }
         group.handle_reading(&reading, rng);
         scans.extend(group.poll_new_epochs(&reading));
         scans
             .into_iter()
             .for_each(|(writer, lines)| self.streams.entry(writer).or_default().unread_lines.extend(lines));
+        for (id, cell) in network.rows.iter().skip(group.get_newest_start().row_count as usize) {
+            let is_excluded = !group.list_writers().contains(&id.client);
+            if let (true, Cell::Group { texts, .. }) = (is_excluded, cell) {
+                self.rejected_indices.extend(texts);
+            }
+        }
         let settled_row = group.get_settled_row(network.get_first_row());
-        self.requeue_rejected_texts();
+        self.hold_texts(network.round);
         self.conversation.outgoing.remove_expired_messages(settled_row);
     }
 
-    fn requeue_rejected_texts(&mut self) {
-        let exclusion_row = self.group.as_ref().and_then(Group::find_exclusion_row);
-        let transitions = exclusion_row.map(|row| self.conversation.outgoing.handle_rollback(row));
-        self.apply_transitions(transitions.unwrap_or_default());
+    fn hold_texts(&mut self, round: Round) {
+        let (Some(group), outgoing) = (&mut self.group, &mut self.conversation.outgoing) else { return };
+        let outbox_ids = group.list_held_texts(outgoing, round);
+        assert!(outbox_ids.is_empty() || group.may_hold_texts(outgoing, round));
+        outgoing.hold_group_texts(&outbox_ids);
+        outgoing.handle_deletion(|id| outbox_ids.contains(&id));
+        group.update_audiences(outgoing);
+        for index in outbox_ids.into_iter().map(|id| id as usize) {
+            self.sealed_messages.remove(&self.outbox.remove(&index).unwrap().0);
+            self.held_indices.insert(index);
+        }
+        self.apply_transitions(Vec::new());
     }
 
     /// Reads some notices in any order. Returns the senders of those that it could not decrypt, which `has_faults` allows.
@@ -257,8 +309,8 @@ impl Client {
                 }
                 (Notice::Snapshot(snapshot), Some(group)) => group.handle_snapshot(snapshot, row),
                 (Notice::Snapshot(snapshot), group) => *group = Group::from_snapshot(self.id, OWNER, snapshot),
-                (Notice::Reply { epoch, reply, .. }, group) => {
-                    group.as_mut().unwrap().handle_reply(*sender, epoch, reply)
+                (Notice::Reply { epoch, reply, invitation_round, .. }, group) => {
+                    group.as_mut().unwrap().handle_reply(*sender, (epoch, invitation_round), reply)
                 }
             }
         }
@@ -267,15 +319,21 @@ impl Client {
 
     /// Reads some lines and cells in any order. Returns the row of each accepted cell.
     pub fn read_cells(&mut self, network: &Network, rng: &mut Rng) -> Vec<u64> {
-        let (Some(group), round, mut rows) = (&self.group, network.round, Vec::new()) else { return Vec::new() };
+        let (Some(group), round, mut rows) = (&mut self.group, network.round, Vec::new()) else { return Vec::new() };
+        let keys = group.epochs.values().filter_map(|known| known.epoch.key.as_ref());
+        self.keys.extend(keys.map(|key| *key.expose_bytes()));
         for (&writer, stream) in &mut self.streams {
+            let expired_count = stream.unread_lines.extract_if(..network.get_first_line(), |_| true).count()
+                + stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true).count();
+            self.expiry_round = self.expiry_round.max((expired_count > 0).then_some(round));
             for (row, cell_round) in Vec::from_iter(stream.unread_cells.extract_if(.., |_, _| rng.random_bool(0.6))) {
                 let Cell::Group { body, .. } = &network.rows[row as usize].1 else { panic!("row {row} has a notice") };
                 let (id, link_key) =
                     (SubmissionId { round: cell_round, client: writer }, network.link_keys[writer.0 as usize]);
-                if let Some(OpenedCell::Accepted { payload, first_sequence }) =
+                if let Some(OpenedCell::Accepted { payload, first_sequence, omissions }) =
                     group.open_cell(id, &link_key, row, body)
                 {
+                    group.handle_omissions(&omissions);
                     let find_entry = |id| Ok::<_, ()>(stream.history.get(&id).copied());
                     let actions = stream.incoming.handle_group_payload(
                         payload,
@@ -287,7 +345,6 @@ impl Client {
                     rows.push(row);
                 }
             }
-            stream.unread_lines.retain(|&line| line >= network.get_first_line());
             for line in Vec::from_iter(stream.unread_lines.extract_if(.., |_| rng.random_bool(0.5))) {
                 let entries = network.list_entries(line, writer);
                 let cells = group.open_entries(writer, &entries, 0..=round).into_iter();
@@ -298,7 +355,8 @@ impl Client {
                 stream.unread_lines.first().map(get_row).into_iter().chain(stream.unread_cells.keys().copied()).min();
             let watermark =
                 Watermark { round, retention_rounds: u64::MAX, lowest_pending_row, lowest_scheduled_row: None };
-            let (messages, actions) = stream.incoming.poll_group_messages(Some(watermark));
+            let (messages, actions) =
+                stream.incoming.poll_group_messages(Some(group.adjust_watermark(writer, watermark)));
             for message in messages {
                 let bytes = Vec::from_iter(stream.chunks.remove(&message.chunks).unwrap().into_values().flatten());
                 let sender = qpost_protocol::contact::Contact { id: writer, name: String::new(), message_key: [0; 32] };
@@ -313,6 +371,7 @@ impl Client {
             }
             stream.apply_actions(actions);
         }
+        self.loss_rounds.extend((group.poll_loss() || self.expiry_round == Some(round)).then_some(round));
         rows
     }
 }

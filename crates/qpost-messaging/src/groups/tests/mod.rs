@@ -1,14 +1,18 @@
-//! The formats of groups. The [`model`] has the rules.
+//! The formats of groups. The [`model`] and [`rules`] have the rules.
 
 mod client;
 mod model;
+mod rules;
+
+use std::sync::LazyLock;
 
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed};
 use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_simulation::{fuzz_parser, fuzz_values};
 use rand::SeedableRng;
 
-use super::owner::{MAX_EXCLUSIONS, MAX_UNDELIVERED_EPOCHS};
+use super::notice::RecipientState;
+use super::owner::{MAX_EXCLUSIONS, MIN_SNAPSHOT_EPOCHS, RESERVED_EPOCHS};
 use super::*;
 use crate::messages::{
     CompressedContent, Conversation, Incoming, MAX_NOTICE_BYTES, MessageId, Outgoing, SealedMessage,
@@ -36,7 +40,11 @@ fn create_full_content(rng: &mut Rng) -> CellContent {
     outgoing.handle_new_message(id, 0, u64::MAX, &sealed);
     let payload = outgoing.poll_group_payload(SUBMISSION, &[(id, sealed)].into());
     assert!(!outgoing.has_queued_part(), "a random text of 4,096 bytes takes one cell");
-    CellContent { start: EpochStart { previous_epoch: Some(u64::MAX), sequence: u64::MAX }, payload }
+    CellContent {
+        start: EpochStart { previous_epoch: Some(u64::MAX), sequence: u64::MAX },
+        payload,
+        omissions: Vec::new(),
+    }
 }
 
 #[test]
@@ -75,74 +83,109 @@ fn every_bit_of_a_cell_is_as_balanced_as_that_of_a_dummy() {
     assert!(one_counts.iter().all(|count| count.abs_diff(BODY_COUNT / 2) < 96));
 }
 
-fn create_reading(round: Round) -> Reading {
+fn create_reading(round: Round) -> Reading<'static> {
+    static ROW_WRITERS: LazyLock<RowWriters> = LazyLock::new(RowWriters::default);
     let size = DropboxSize { lineage: 1 << 41, row_count: 1 << 32, line_count: 1 << 27 };
-    Reading { round, commit_round: round, size, first_line: 0, epoch_rounds: 1 << 20, has_unread_own_cell: false }
+    Reading {
+        round,
+        commit_round: round,
+        size,
+        first_line: 0,
+        first_row: 0,
+        row_writers: &ROW_WRITERS,
+        epoch_rounds: 1 << 20,
+        has_unread_owner_cell: false,
+        has_undelivered_text: false,
+    }
 }
 
 /// Returns the owner's state of a group of the maximum size, whose members have the identifiers from `first_id` on.
 fn create_largest_group(first_id: u32, rng: &mut Rng) -> Group {
     let mut group = Group::create_group(ClientId(first_id), "x".repeat(MAX_GROUP_NAME_BYTES), rng);
     let add_member = |index| Change::Add { id: ClientId(first_id + index as u32), is_writer: index <= MAX_WRITERS };
-    group.request_changes(&Vec::from_iter((1..=MAX_MEMBERS).map(add_member))).unwrap();
-    assert_eq!(group.request_changes(&[add_member(MAX_MEMBERS + 1)]), Err(ChangeError::TooManyMembers));
+    group.request_changes(&Vec::from_iter((1..=MAX_MEMBERS).map(add_member)), 0).unwrap();
+    assert_eq!(group.request_changes(&[add_member(MAX_MEMBERS + 1)], 0), Err(ChangeError::TooManyMembers));
     let promotion = Change::Add { id: ClientId(first_id + MAX_MEMBERS as u32), is_writer: true };
-    assert_eq!(group.request_changes(&[promotion]), Err(ChangeError::TooManyWriters));
+    assert_eq!(group.request_changes(&[promotion], 0), Err(ChangeError::TooManyWriters));
     group
 }
 
 #[test]
-fn snapshot_of_the_largest_group_has_every_epoch_that_a_member_can_lack() {
-    let rng = &mut Rng::seed_from_u64(2);
-    let mut group = create_largest_group(60_000, rng);
-    for round in (1 << 27)..(1 << 27) + 20 {
-        group.confirm_members().unwrap();
-        group.handle_reading(&create_reading(round), rng);
+fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_removals() {
+    for writer_count in [1, 10, 25, MAX_WRITERS as u32] {
+        let rng = &mut Rng::seed_from_u64(2);
+        let (mut group, mut rounds) = (create_largest_group(60_000, rng), (1 << 27)..);
+        let demote_member = |index| Change::Add { id: ClientId(60_001 + index), is_writer: false };
+        group.request_changes(&Vec::from_iter((writer_count..MAX_WRITERS as u32).map(demote_member)), 0).unwrap();
+        for round in rounds.by_ref().take(40) {
+            group.confirm_members().unwrap();
+            group.handle_reading(&create_reading(round), rng);
+        }
+        let epoch_count = group.epochs.len() + RESERVED_EPOCHS;
+        for (index, round) in (0..RESERVED_EPOCHS as u32).zip(rounds) {
+            group.request_changes(&[Change::Remove(ClientId(60_100 + index))], 0).unwrap();
+            group.handle_reading(&create_reading(round), rng);
+        }
+        assert_eq!(group.epochs.len(), epoch_count, "H508: a removal waits");
+        assert!((MIN_SNAPSHOT_EPOCHS..40).contains(&epoch_count));
+        let Notice::Snapshot(mut largest) = group.poll_snapshot(ClientId(60_001), SUBMISSION) else { unreachable!() };
+        largest.timer = largest.timer.create_successor(Some(u32::MAX), 1 << 42);
+        let exclusion = GroupEpoch { key: None, rounds: 0..0, writers: Vec::new(), ..largest.epochs[0].clone() };
+        largest.epochs.extend(vec![exclusion; MAX_EXCLUSIONS]);
+        largest.members.extend_from_within(..RESERVED_EPOCHS);
+        let state = RecipientState {
+            addition_unix_millis: 1 << 41,
+            invitation_round: 1 << 27,
+            omitted_epoch: 1 << 27,
+            confirmed_epoch: 1 << 27,
+        };
+        assert!(qpost_protocol::codec::encode(&(Notice::Snapshot(largest), state)).len() <= MAX_NOTICE_BYTES);
+        let bytes = group.poll_snapshot(ClientId(60_001), SUBMISSION).into_bytes();
+        let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(&bytes) else { panic!("the snapshot is malformed") };
+        assert_eq!((snapshot.members.len() + RESERVED_EPOCHS, snapshot.epochs.len()), (MAX_MEMBERS + 1, epoch_count));
     }
-    assert_eq!(group.epochs.len(), MAX_UNDELIVERED_EPOCHS);
-    let Notice::Snapshot(mut largest) = group.poll_snapshot(ClientId(60_001), SUBMISSION) else { unreachable!() };
-    largest.timer = largest.timer.create_successor(Some(u32::MAX), 1 << 42);
-    let exclusion = GroupEpoch { key: None, rounds: 0..0, writers: Vec::new(), ..largest.epochs[0].clone() };
-    largest.epochs.extend(vec![exclusion; MAX_EXCLUSIONS]);
-    assert!(qpost_protocol::codec::encode(&Notice::Snapshot(largest)).len() <= MAX_NOTICE_BYTES);
-    let bytes = group.poll_snapshot(ClientId(60_001), SUBMISSION).into_bytes();
-    let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(&bytes) else { panic!("the snapshot is malformed") };
-    assert!(bytes.len() <= MAX_NOTICE_BYTES);
-    assert_eq!((snapshot.members.len(), snapshot.epochs.len()), (MAX_MEMBERS + 1, MAX_UNDELIVERED_EPOCHS));
+}
+
+/// Queues a text of `writer`, and returns its key if it leaves in `round`. It is delivered before `row_count`.
+fn send_text(writer: &mut Group, conversation: &mut Conversation, round: Round, row_count: u64) -> Option<WritePermit> {
+    let id = conversation.outgoing.allocate_id(0, 0);
+    writer.record_audience(id);
+    let sealed = seal_text(writer, id, "text", &mut Rng::seed_from_u64(round));
+    conversation.outgoing.handle_new_message(id, round, round * 60_000, &sealed);
+    let (permit, submission) = (poll_permit(writer, conversation, round)?, SubmissionId { round, ..SUBMISSION });
+    conversation.outgoing.poll_group_payload(submission, &[(id, sealed)].into());
+    conversation.handle_outcome(submission, CellOutcome::Delivered { row_count });
+    conversation.outgoing.poll_transitions();
+    Some(permit)
+}
+
+fn poll_permit(writer: &mut Group, conversation: &Conversation, round: Round) -> Option<WritePermit> {
+    let cells = OwnerCells { reading_round: round, commit_round: round, row_count: 0, lowest_unread_row: None };
+    writer.poll_permit(&conversation.outgoing, round, Some(cells), &Default::default())
 }
 
 #[test]
-fn writer_that_is_added_again_before_it_learns_of_its_removal_repeats_the_rejected_texts() {
-    let (rng, [owner_id, id]) = (&mut Rng::seed_from_u64(3), [0, 1].map(ClientId));
-    let mut owner = Group::create_group(owner_id, "desk".into(), rng);
-    let mut create_snapshot = |change, round| {
-        apply_change(&mut owner, change, round);
-        let Notice::Snapshot(snapshot) = owner.poll_snapshot(id, SUBMISSION) else { unreachable!() };
-        snapshot
-    };
-    let addition = Change::Add { id, is_writer: true };
-    let (mut writer, mut outgoing) =
-        (Group::from_snapshot(id, owner_id, create_snapshot(addition, 1)).unwrap(), Outgoing::default());
-    let mut start_epoch = |writer: &mut Group, round| {
-        let cells = OwnerCells { reading_round: round, commit_round: round, row_count: 0, lowest_unread_row: None };
-        assert!(writer.poll_permit(&mut outgoing, round, Some(cells), &Default::default()).is_some());
-    };
-    writer.accept_invitation();
-    start_epoch(&mut writer, 1);
-    create_snapshot(Change::Remove(id), 2);
-    writer.handle_snapshot(create_snapshot(addition, 3), 30);
-    assert_eq!((writer.find_exclusion_row(), writer.list_key_numbers()), (Some(20), vec![1, 3]));
-    start_epoch(&mut writer, 4);
-    assert_eq!(writer.find_exclusion_row(), None);
+fn writer_that_is_added_again_before_it_learns_of_its_removal_holds_only_the_rejected_texts() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(3));
+    let (mut conversation, id) = (Conversation::default(), ClientId(1));
+    for (round, row_count) in [(2, 30), (3, 31)] {
+        send_text(&mut writer, &mut conversation, round, row_count).unwrap();
+    }
+    apply_change(&mut owner, Change::Remove(id), 3);
+    apply_change(&mut owner, Change::Add { id, is_writer: true }, 4);
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 40);
+    send_text(&mut writer, &mut conversation, 5, 50).unwrap();
+    assert_eq!((writer.list_held_texts(&conversation.outgoing, 6), writer.list_key_numbers()), (vec![3], vec![1, 4]));
 }
 
-/// Returns the row from which a writer resends, if it has missed `removal_count` removals and returns after their epochs have
-/// expired.
-fn find_exclusion_row_after_absence(removal_count: u64, is_added_again: bool) -> Option<u64> {
-    let (rng, id) = (&mut Rng::seed_from_u64(7), ClientId(1));
+/// Returns the held texts of a writer that has missed `removal_count` removals, and returns after their epochs have expired. Text 2
+/// precedes the first removal, and text 3 follows it.
+fn list_held_texts_after_absence(removal_count: u64, is_added_again: bool) -> Vec<u64> {
+    let (rng, id, mut conversation) = (&mut Rng::seed_from_u64(7), ClientId(1), Conversation::default());
     let (mut owner, mut writer) = create_lagging_member(rng);
-    let cells = OwnerCells { reading_round: 2, commit_round: 2, row_count: 0, lowest_unread_row: None };
-    writer.poll_permit(&mut Outgoing::default(), 2, Some(cells), &Default::default()).unwrap();
+    for (round, row_count) in [(2, 30), (3, 31)] {
+        send_text(&mut writer, &mut conversation, round, row_count).unwrap();
+    }
     writer.poll_reply(SUBMISSION);
     writer.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 1 });
     let changes = [Change::Remove(id), Change::Add { id, is_writer: true }].repeat(removal_count as usize);
@@ -152,7 +195,8 @@ fn find_exclusion_row_after_absence(removal_count: u64, is_added_again: bool) ->
     }
     let create_late_reading = |count: u64| {
         let size = DropboxSize { lineage: 0, row_count: 1000 * count, line_count: 1000 * count };
-        Reading { size, first_line: size.line_count - 100, ..create_reading(count << 20) }
+        let first_line = size.line_count - 100;
+        Reading { size, first_line, first_row: first_line, ..create_reading(count << 20) }
     };
     for count in 2..6 {
         owner.handle_reading(&create_late_reading(count), rng);
@@ -161,20 +205,29 @@ fn find_exclusion_row_after_absence(removal_count: u64, is_added_again: bool) ->
     assert!(!owner.epochs.contains_key(&3));
     writer.handle_reading(&create_late_reading(5), rng);
     assert_eq!(writer.get_settled_row(4900), 10, "the writer forgets a text that may be rejected");
-    if let (true, Notice::Reply { epoch, reply, .. }) = (writer.is_reply_due(), writer.poll_reply(SUBMISSION)) {
-        owner.handle_reply(id, epoch, reply);
+    if writer.is_reply_due() {
+        deliver_reply(&mut writer, &mut owner);
     }
     deliver_snapshots(&mut owner).into_iter().for_each(|snapshot| writer.handle_snapshot(snapshot, 5000));
-    writer.find_exclusion_row()
+    writer.list_held_texts(&conversation.outgoing, 5 << 20)
+}
+
+fn deliver_reply(member: &mut Group, owner: &mut Group) {
+    let Some(Notice::Reply { epoch, reply, invitation_round, .. }) =
+        Notice::from_bytes(&member.poll_reply(SUBMISSION).into_bytes())
+    else {
+        panic!("the reply is malformed")
+    };
+    owner.handle_reply(member.own_id, (epoch, invitation_round), reply);
 }
 
 #[test]
 fn writer_learns_of_its_first_removal_after_its_notices_and_epochs_have_expired() {
     for removed_rule in [None, Some(Rule::StateExclusions), Some(Rule::RequestSnapshotAtEpochEnd)] {
         REMOVED_RULE.set(removed_rule);
-        let rows = [(1, false), (1, true), (2, false), (9, true)]
-            .map(|(removal_count, is_added_again)| find_exclusion_row_after_absence(removal_count, is_added_again));
-        assert_eq!(rows == [Some(30); 4], removed_rule.is_none(), "{removed_rule:?}: {rows:?}");
+        let held_ids = [(1, false), (1, true), (2, false), (9, true)]
+            .map(|(removal_count, is_added_again)| list_held_texts_after_absence(removal_count, is_added_again));
+        assert_eq!(held_ids == [[3]; 4], removed_rule.is_none(), "{removed_rule:?}: {held_ids:?}");
     }
     REMOVED_RULE.set(None);
 }
@@ -195,7 +248,7 @@ fn apply_reading(owner: &mut Group, round: Round) {
 }
 
 fn apply_change(owner: &mut Group, change: Change, round: Round) {
-    owner.request_changes(&[change]).unwrap();
+    owner.request_changes(&[change], round * 60_000).unwrap();
     apply_reading(owner, round);
 }
 
@@ -203,30 +256,18 @@ fn apply_change(owner: &mut Group, change: Change, round: Round) {
 fn deliver_snapshots(owner: &mut Group) -> Option<Snapshot> {
     let mut result = None;
     while let Some((id, _)) = owner.find_snapshot_recipient() {
-        let Notice::Snapshot(snapshot) = owner.poll_snapshot(id, SUBMISSION) else { unreachable!() };
-        owner.handle_outcome(SUBMISSION, crate::CellOutcome::Delivered { row_count: 1 });
+        let bytes = owner.poll_snapshot(id, SUBMISSION).into_bytes();
+        let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(&bytes) else { panic!("the snapshot is malformed") };
+        owner.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: owner.get_newest_start().row_count + 1 });
         result = result.or((id == ClientId(1)).then_some(snapshot));
     }
     result
 }
 
-#[test]
-#[should_panic(expected = "W305")]
-fn new_member_reads_a_text_that_follows_its_addition() {
-    let rng = &mut Rng::seed_from_u64(10);
-    let ((mut owner, mut writer), mut conversation) = (create_lagging_member(rng), Conversation::default());
-    let id = conversation.outgoing.allocate_id(0, 0);
-    let sealed = seal_text(&writer, id, "text", rng);
-    conversation.outgoing.handle_new_message(id, 0, 0, &sealed);
-    let cells = OwnerCells { reading_round: 7, commit_round: 7, row_count: 0, lowest_unread_row: None };
-    writer.poll_permit(&mut conversation.outgoing, 7, Some(cells), &Default::default()).unwrap();
-    conversation.outgoing.poll_group_payload(SUBMISSION, &[(id, sealed)].into());
-    conversation.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 70 });
-    conversation.outgoing.poll_transitions();
-    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
-    _ = writer.find_exclusion_row().map(|row| conversation.outgoing.handle_rollback(row));
-    writer.poll_permit(&mut conversation.outgoing, 8, Some(cells), &Default::default()).unwrap();
-    assert!(conversation.outgoing.has_queued_part(), "W305: the text is not repeated under the new member's key");
+/// Returns whether `member` gives the notice of loss at a reading in `round`.
+fn poll_loss(member: &mut Group, round: Round) -> bool {
+    apply_reading(member, round);
+    member.poll_loss()
 }
 
 #[test]
@@ -237,7 +278,7 @@ fn closing_waits_until_the_members_have_the_last_key_and_then_erases_it() {
         apply_reading(&mut owner, round);
         member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
     }
-    assert!(member.membership == Membership::Removed && !member.has_missed_last_epoch());
+    assert!(member.membership == Membership::Removed && !poll_loss(&mut member, 5));
     assert_eq!([&owner, &member].map(Group::list_key_numbers), [vec![], vec![1, 2]]);
 }
 
@@ -251,19 +292,22 @@ fn removed_member_gets_no_further_key_and_learns_whether_it_has_missed_one() {
         let key_numbers = member.list_key_numbers();
         apply_change(&mut owner, Change::Remove(ClientId(1)), 3);
         member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
-        assert_eq!((member.has_missed_last_epoch(), member.list_key_numbers()), (has_missed_key, key_numbers));
+        assert_eq!((poll_loss(&mut member, 4), member.list_key_numbers()), (has_missed_key, key_numbers));
     }
 }
 
 #[test]
-fn only_a_former_writer_gets_a_snapshot_once_it_is_unblocked() {
+fn removed_client_that_has_had_a_snapshot_is_told_once_it_is_reachable() {
     let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(6));
-    owner.handle_unreachable_client(ClientId(1));
+    let ids = [1, 2].map(ClientId);
+    ids.into_iter().for_each(|id| owner.handle_unreachable_client(id));
     apply_reading(&mut owner, 3);
-    assert!(deliver_snapshots(&mut owner).is_none());
-    [2, 9].into_iter().for_each(|id| owner.handle_reachable_client(ClientId(id)));
-    assert_eq!(owner.find_snapshot_recipient(), None);
-    owner.handle_reachable_client(ClientId(1));
+    assert_eq!(ids.map(|id| owner.is_removed_writer(id)), [true, false]);
+    ids.into_iter().for_each(|id| owner.set_delivery_suspended(id, true));
+    assert!(deliver_snapshots(&mut owner).is_none() && owner.count_pending_notices() == [0; 2]);
+    apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
+    assert_eq!(owner.list_suspended_ids(), [ClientId(1)]);
+    owner.set_delivery_suspended(ClientId(1), false);
     member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
     assert_eq!(member.membership, Membership::Removed);
 }
@@ -372,7 +416,7 @@ fn text_whose_predecessor_has_expired_in_an_absence_waits_only_for_the_unread_ce
 fn fuzz_notices_of_a_deviating_owner_cause_no_panic_and_no_membership() {
     let rng = &mut Rng::seed_from_u64(3);
     let mut owner = Group::create_group(ClientId(0), "desk".into(), rng);
-    owner.request_changes(&[Change::Add { id: ClientId(1), is_writer: true }]).unwrap();
+    owner.request_changes(&[Change::Add { id: ClientId(1), is_writer: true }], 0).unwrap();
     owner.handle_reading(&create_reading(5), rng);
     let Notice::Snapshot(first) = owner.poll_snapshot(ClientId(1), SUBMISSION) else { panic!("it is a reply") };
     let mut invited = Group::from_snapshot(ClientId(1), ClientId(0), first).unwrap();
@@ -394,9 +438,11 @@ fn fuzz_notices_of_a_deviating_owner_cause_no_panic_and_no_membership() {
                 group.handle_reading(&create_reading(9), rng);
                 group.poll_new_epochs(&create_reading(9));
                 group.open_entries(ClientId(0), &[Entry::default()], 0..=9);
-                group.poll_permit(&mut Outgoing::default(), 9, None, &Default::default());
+                group.poll_permit(&Outgoing::default(), 9, None, &Default::default());
             }
-            Some(Notice::Reply { epoch, reply, .. }) => owner.clone().handle_reply(ClientId(1), epoch, reply),
+            Some(Notice::Reply { epoch, reply, invitation_round, .. }) => {
+                owner.clone().handle_reply(ClientId(1), (epoch, invitation_round), reply)
+            }
             None => return false,
         }
         true
@@ -411,7 +457,8 @@ fn fuzz_cells_of_a_deviating_writer_cause_no_panic() {
             return;
         }
         let body = seal_cell(&key, &secret, SUBMISSION, &content, rng);
-        let Some(CellContent { start, payload }) = open_cell(&key, SUBMISSION, &secret.get_public_key(), &body) else {
+        let Some(CellContent { start, payload, .. }) = open_cell(&key, SUBMISSION, &secret.get_public_key(), &body)
+        else {
             return;
         };
         let (mut incoming, arrival) = (Incoming::default(), Arrival { round: 0, row: 0 });

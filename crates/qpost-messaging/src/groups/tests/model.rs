@@ -1,4 +1,5 @@
-//! Five clients of one group under seeded loss, reordering, stalls, absences, rollbacks, restores and revocations.
+//! Five clients of one group under seeded loss, reordering, stalls, absences, rollbacks, restores, revocations, reinstatements,
+//! blocks, departures, changes of the members, their roles and the retention, and a closing.
 //!
 //! `GROUP_MODEL_SEEDS=START..END` runs other seeds.
 
@@ -13,11 +14,12 @@ use super::client::{Client, OWNER};
 use super::*;
 use crate::{MessageState, REMOVED_RULE, Rule};
 
-/// It is also the retention, in commits.
-pub const EPOCH_ROUNDS: u64 = 80;
+/// In commits. It is also the length of an epoch.
+const RETENTION_ROUNDS: u64 = 80;
+const LOWERED_RETENTION_ROUNDS: u64 = 40;
 const CLIENT_COUNT: u32 = 5;
 const FAULTY_ROUNDS: Round = 170;
-const TOTAL_ROUNDS: Round = 240;
+const TOTAL_ROUNDS: Round = 260;
 const DELETION_RATE: f64 = 0.4;
 
 pub enum Cell {
@@ -50,6 +52,10 @@ pub struct Network {
     pub rollbacks: Vec<DropboxSize>,
     pub revoked_ids: ClientSet,
     pub link_keys: Vec<ExchangeKey>,
+    pub row_writers: RowWriters,
+    pub retention_rounds: u64,
+    /// No restart brings an earlier line back.
+    first_line: u64,
 }
 
 impl Network {
@@ -60,7 +66,7 @@ impl Network {
     }
 
     pub fn get_first_line(&self) -> u64 {
-        (self.commits.len() as u64).saturating_sub(EPOCH_ROUNDS)
+        self.first_line
     }
 
     pub fn get_first_row(&self) -> u64 {
@@ -81,28 +87,36 @@ impl Network {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Invariant {
-    /// No client has the key of a text that was written after its removal was complete, or before it was added, or sent after
+    /// No client has the key of a text that was queued after its removal was complete, or before it was added, or sent after
     /// its revocation.
     Secrecy,
+    /// No text leaves whose writer has been unable to write since its queueing.
+    HeldTextStays,
     /// A member shows no cell that follows its writer's removal, once it knows of that.
     RemovedWriterIsSilent,
-    /// Each text is shown once, and those of one writer in their order.
+    /// The owner removes only the members for which it has a cause.
+    NoFalseRemoval,
+    /// Each text is shown once, and those of one writer in their order, unless one was reported as missing.
     Order,
-    /// A member shows each text that its writer reports as delivered.
+    /// A member shows each text that its writer reports as delivered. Only if it lacks a key or a row, a notice suffices.
     NoLoss,
-    /// It reports no gap, and withholds nothing, if it has lost nothing.
+    /// It reports no gap or loss, and withholds nothing, if it has lost nothing.
     NoFalseGap,
-    /// Once the faults end, each member has the owner's epoch, and each writer's texts are delivered.
+    /// Once the faults end, each member has the owner's epoch, and each writer's texts are delivered, or held after a change.
     Progress,
 }
 
 struct Text {
     writer: ClientId,
-    /// The clients that must never have the key of a later cell of it.
+    round: Round,
+    /// The clients that had never been added.
+    stranger_ids: BTreeSet<ClientId>,
+    /// The clients that must never have the key of a cell of it.
     excluded_ids: BTreeSet<ClientId>,
     /// The members that must show it.
     reader_ids: BTreeSet<ClientId>,
     is_sent: bool,
+    is_stopped: bool,
 }
 
 struct Model {
@@ -110,22 +124,38 @@ struct Model {
     network: Network,
     clients: Vec<Client>,
     backups: Vec<Option<Client>>,
-    /// The round in which each client is online again.
-    return_rounds: Vec<Round>,
+    absences: Vec<(ClientId, Range<Round>)>,
+    /// The round, the client and the kind of each event that an earlier one has scheduled.
+    scheduled_events: Vec<(Round, ClientId, u64)>,
     stall_end_round: Round,
     /// The probability that a client deletes one of its latest texts in a round of a burst.
     deletion_rate: f64,
-    /// The clients that the owner has never added, or whose removal it has reported as complete.
+    /// The clients that the owner has never added.
+    stranger_ids: BTreeSet<ClientId>,
+    /// Those, and the clients whose removal it has reported as complete.
     excluded_ids: BTreeSet<ClientId>,
-    /// The clients that have been removed, restored, revoked or absent for a period. They may cause or report a gap.
-    disrupted_ids: BTreeSet<ClientId>,
+    /// The clients whose addition it has reported as complete, and that have had no cause for a removal since.
+    member_ids: BTreeSet<ClientId>,
+    /// The clients that have had such a cause since their latest addition.
+    removed_ids: BTreeSet<ClientId>,
+    /// The clients that have ever had one, or were added after the start.
+    changed_ids: BTreeSet<ClientId>,
+    /// The clients that have been revoked.
+    revoked_ids: BTreeSet<ClientId>,
+    /// Those that cannot know it, because they were absent throughout, or have been restored since.
+    unaware_ids: BTreeSet<ClientId>,
+    /// The round of each client's latest restore.
+    restore_rounds: BTreeMap<ClientId, Round>,
     texts: Vec<Text>,
     /// The keys that were sent to each client.
     keys: BTreeSet<(ClientId, [u8; 32])>,
-    forbidden_keys: BTreeSet<(ClientId, [u8; 32])>,
+    /// Each has the index of a text that it decrypts.
+    forbidden_keys: BTreeMap<(ClientId, [u8; 32]), usize>,
     /// Each session request that is on its way, from a recipient to a sender.
     requests: Vec<(ClientId, ClientId)>,
     violations: BTreeSet<Invariant>,
+    /// The events and the violations, for the output of a failed seed.
+    log: Vec<String>,
 }
 
 fn iter_ids() -> impl Iterator<Item = ClientId> {
@@ -139,104 +169,224 @@ impl Model {
         let mut model = Self {
             clients: iter_ids().map(|id| Client::new(id, &mut rng)).collect(),
             rng,
-            network: Network { link_keys, ..Network::default() },
+            network: Network { link_keys, retention_rounds: RETENTION_ROUNDS, ..Network::default() },
             backups: iter_ids().map(|_| None).collect(),
-            return_rounds: iter_ids().map(|_| 0).collect(),
+            absences: Vec::new(),
+            scheduled_events: Vec::new(),
             stall_end_round: 0,
             deletion_rate,
+            stranger_ids: iter_ids().skip(1).collect(),
             excluded_ids: iter_ids().skip(1).collect(),
-            disrupted_ids: BTreeSet::new(),
+            member_ids: [OWNER].into(),
+            removed_ids: BTreeSet::new(),
+            changed_ids: BTreeSet::new(),
+            revoked_ids: BTreeSet::new(),
+            unaware_ids: BTreeSet::new(),
+            restore_rounds: BTreeMap::new(),
             texts: Vec::new(),
             keys: BTreeSet::new(),
-            forbidden_keys: BTreeSet::new(),
+            forbidden_keys: BTreeMap::new(),
             requests: Vec::new(),
             violations: BTreeSet::new(),
+            log: Vec::new(),
         };
-        (1..4).for_each(|id| model.add_member(ClientId(id)));
+        (1..4).for_each(|id| model.add_member(ClientId(id), true));
+        model.changed_ids.clear();
         model
+    }
+
+    fn log_event(&mut self, event: String) {
+        self.log.push(format!("round {}: {event}", self.network.round));
+    }
+
+    fn check_invariant(&mut self, invariant: Invariant, is_met: bool, describe_case: impl FnOnce() -> String) {
+        if !is_met && self.violations.insert(invariant) {
+            self.log_event(format!("{invariant:?} is violated: {}", describe_case()));
+        }
     }
 
     fn get_owner_group(&mut self) -> &mut Group {
         self.clients[0].group.as_mut().unwrap()
     }
 
-    fn list_member_ids(&self) -> BTreeSet<ClientId> {
-        self.clients[0].group.iter().flat_map(Group::list_members).map(|member| member.id).collect()
+    fn list_member_ids(&self, client: ClientId) -> BTreeSet<ClientId> {
+        self.clients[client.0 as usize].group.iter().flat_map(Group::list_members).map(|member| member.id).collect()
     }
 
-    fn admit_client(&mut self, id: ClientId) {
-        self.excluded_ids.remove(&id);
-        self.texts.iter_mut().for_each(|text| _ = text.excluded_ids.remove(&id));
+    fn request_change(&mut self, change: Change) -> bool {
+        let unix_millis = self.network.round * 60_000;
+        self.get_owner_group().request_changes(&[change], unix_millis).is_ok()
     }
 
-    fn add_member(&mut self, id: ClientId) {
-        if !self.network.revoked_ids.contains(id) {
-            self.get_owner_group().request_changes(&[Change::Add { id, is_writer: true }]).unwrap();
-            self.admit_client(id);
+    fn add_member(&mut self, id: ClientId, is_writer: bool) {
+        let is_held = self.network.revoked_ids.contains(id) || self.clients[0].blocked_ids.contains(&id);
+        if !is_held && self.request_change(Change::Add { id, is_writer }) {
+            self.log_event(format!("add {id}, is_writer={is_writer}"));
+            [&mut self.stranger_ids, &mut self.excluded_ids, &mut self.removed_ids]
+                .into_iter()
+                .for_each(|ids| _ = ids.remove(&id));
+            self.changed_ids.insert(id);
         }
     }
 
-    /// The client need not show the texts that are on their way.
-    fn disrupt_client(&mut self, id: ClientId) {
-        self.disrupted_ids.insert(id);
-        self.texts.iter_mut().for_each(|text| _ = text.reader_ids.remove(&id));
+    /// Records a cause for the removal of `id`. It need not show the texts that are not delivered yet, nor any unless it has joined.
+    fn record_removal(&mut self, id: ClientId, cause: &str) {
+        self.log_event(format!("{cause} {id}"));
+        self.member_ids.remove(&id);
+        [&mut self.removed_ids, &mut self.changed_ids].into_iter().for_each(|ids| _ = ids.insert(id));
+        let has_joined =
+            self.clients[id.0 as usize].group.as_ref().is_some_and(|group| group.membership == Membership::Joined);
+        for (index, text) in self.texts.iter_mut().enumerate() {
+            let state = self.clients[text.writer.0 as usize].outbox.get(&index).map(|&(_, state)| state);
+            if !has_joined || state != Some(MessageState::Delivered) {
+                text.reader_ids.remove(&id);
+            }
+        }
+    }
+
+    fn remove_member(&mut self, id: ClientId) {
+        if self.request_change(Change::Remove(id)) {
+            self.record_removal(id, "remove");
+        }
     }
 
     fn write_text(&mut self, writer: ClientId) {
         if !self.clients[writer.0 as usize].queue_text(self.texts.len(), &self.network, &mut self.rng) {
             return;
         }
-        // A member reads a writer from the epoch on that the writer knows.
-        let members =
-            self.clients[writer.0 as usize].group.iter().flat_map(Group::list_members).map(|member| member.id);
-        let reader_ids = members.filter(|&id| id != writer && !self.disrupted_ids.contains(&id)).collect();
-        self.texts.push(Text { writer, excluded_ids: self.excluded_ids.clone(), reader_ids, is_sent: false });
+        // The owner's own texts use a new key at once.
+        let listed_ids = self.list_member_ids(OWNER);
+        let is_excluded = |id: &ClientId| {
+            self.excluded_ids.contains(id)
+                || (writer == OWNER
+                    && self.removed_ids.contains(id)
+                    && !listed_ids.contains(id)
+                    && !self.restore_rounds.contains_key(&OWNER))
+        };
+        self.texts.push(Text {
+            writer,
+            round: self.network.round,
+            stranger_ids: self.stranger_ids.clone(),
+            excluded_ids: iter_ids().filter(is_excluded).collect(),
+            reader_ids: self.member_ids.iter().copied().filter(|&id| id != writer).collect(),
+            is_sent: false,
+            is_stopped: false,
+        });
     }
 
     fn roll_back_commits(&mut self, count: usize) {
+        self.log_event(format!("roll back {count} commits"));
         let network = &mut self.network;
         network.commits.truncate(network.commits.len().saturating_sub(count));
         let lost = network.rows.split_off(network.commits.last().map_or(0, |commit| commit.rows.end as usize));
         network.pending.clear();
         network.rollbacks.push(DropboxSize { lineage: network.rollbacks.len() as u64 + 1, ..network.get_size() });
-        // The removals are incomplete again, until the owner has seen the restart.
+        network.row_writers.start_lineage(network.rollbacks.len() as u64, network.rows.len() as u64);
+        // The changes are incomplete again until the owner has seen the restart, for each writer that has not read them.
         if lost.iter().any(|(id, cell)| id.client == OWNER && matches!(cell, Cell::Notice { .. })) {
-            let removed_ids = Vec::from_iter(self.excluded_ids.intersection(&self.disrupted_ids).copied());
-            removed_ids.into_iter().for_each(|id| self.admit_client(id));
+            self.excluded_ids.clone_from(&self.stranger_ids);
+            let lists = Vec::from_iter(iter_ids().map(|id| self.list_member_ids(id)));
+            self.member_ids.retain(|id| lists.iter().all(|list| list.is_empty() || list.contains(id)));
+            for text in self.texts.iter_mut().filter(|text| !text.is_sent) {
+                let list = &lists[text.writer.0 as usize];
+                text.excluded_ids.retain(|id| text.stranger_ids.contains(id) || !list.contains(id));
+                text.reader_ids.retain(|id| list.contains(id));
+            }
         }
     }
 
-    fn inject_event(&mut self, kinds: u64) {
-        let (id, round) = (ClientId(self.rng.random_range(0..CLIENT_COUNT)), self.network.round);
-        let (index, kind) = (id.0 as usize, self.rng.random_range(0..60));
-        match kind {
-            20.. => {}
-            // Each seed has some kinds of events only, so that the others do not excuse its losses.
-            _ if kinds >> (kind / 2) & 1 == 0 => {}
-            0 | 1 => self.add_member(id),
-            2 | 3 if self.get_owner_group().request_changes(&[Change::Remove(id)]).is_ok() => self.disrupt_client(id),
-            4..=7 => self.return_rounds[index] = self.return_rounds[index].max(round + self.rng.random_range(1..12)),
-            8 | 9 => self.stall_end_round = round + self.rng.random_range(1..6),
-            10 | 11 => self.backups[index] = Some(self.clients[index].clone()),
-            12 | 13 => {
-                let Some(backup) = &self.backups[index] else { return };
-                self.clients[index] = backup.restore_backup(&mut self.rng);
-                // A restored owner can lack an addition that its original has not completed.
-                iter_ids().filter(|&other| other == id || id == OWNER).for_each(|other| self.disrupt_client(other));
+    fn restore_client(&mut self, id: ClientId) {
+        let Some(backup) = &self.backups[id.0 as usize] else { return };
+        self.clients[id.0 as usize] = backup.restore_backup(&mut self.rng);
+        self.restore_rounds.insert(id, self.network.round);
+        self.unaware_ids.extend(self.revoked_ids.get(&id));
+        self.log_event(format!("restore {id}"));
+        for blocked_id in self.clients[id.0 as usize].blocked_ids.clone() {
+            self.record_removal(blocked_id, "the backup blocks");
+        }
+        // No snapshot to the owner has a repeated invitation until the reply to it has arrived.
+        for other in iter_ids().filter(|_| id == OWNER) {
+            if self.clients[other.0 as usize]
+                .group
+                .as_ref()
+                .is_some_and(|group| group.has_returned || group.membership == Membership::Left)
+            {
+                self.record_removal(other, "the restore loses the invitation of");
             }
+        }
+        // A client that is restored from before its acceptance is a newcomer again.
+        if self.clients[id.0 as usize].group.as_ref().is_none_or(|group| group.membership != Membership::Joined) {
+            self.texts.iter_mut().for_each(|text| _ = text.reader_ids.remove(&id));
+        }
+    }
+
+    fn inject_events(&mut self, kinds: u64) {
+        let (id, kind) = (ClientId(self.rng.random_range(0..CLIENT_COUNT)), self.rng.random_range(0..70));
+        // Each seed has some kinds of events only, so that the others do not excuse its losses.
+        self.scheduled_events.extend((kinds >> (kind / 2) & 1 == 1).then_some((self.network.round, id, kind)));
+        let due_events = self.scheduled_events.extract_if(.., |event| event.0 <= self.network.round);
+        Vec::from_iter(due_events).into_iter().for_each(|(_, id, kind)| self.apply_event(id, kind));
+    }
+
+    fn apply_event(&mut self, id: ClientId, kind: u64) {
+        let (index, round) = (id.0 as usize, self.network.round);
+        match kind {
+            0 | 1 | 20 => self.add_member(id, true),
+            21 => self.add_member(id, false),
+            2 | 3 => self.remove_member(id),
+            4..=7 => self.absences.push((id, round..round + self.rng.random_range(1..12))),
+            8 | 9 => self.stall_end_round = round + self.rng.random_range(1..6),
+            10 | 11 => {
+                self.log_event(format!("back up {id}"));
+                self.backups[index] = Some(self.clients[index].clone());
+            }
+            12 | 13 => self.restore_client(id),
             14 => {
                 let count = self.rng.random_range(1..6);
                 self.roll_back_commits(count);
             }
             16 if id != OWNER => {
                 self.network.revoked_ids.insert(id);
-                self.disrupt_client(id);
+                [&mut self.revoked_ids, &mut self.unaware_ids].into_iter().for_each(|ids| _ = ids.insert(id));
+                self.record_removal(id, "revoke");
             }
+            17 => self.network.revoked_ids = ClientSet::default(),
             18 if round < 60 => {
-                // The member's snapshots expire, and the owner sends no further one.
-                self.return_rounds[index] = round + EPOCH_ROUNDS + 20;
-                self.return_rounds[0] = self.return_rounds[0].max(round + 1);
-                iter_ids().for_each(|id| self.disrupt_client(id));
+                self.log_event(format!("{id} is absent for the retention"));
+                self.absences.push((id, round..round + RETENTION_ROUNDS + 20));
+            }
+            22 if id != OWNER && self.clients[0].blocked_ids.insert(id) => {
+                self.get_owner_group().handle_unreachable_client(id);
+                self.record_removal(id, "block");
+            }
+            23 => self.clients[0].blocked_ids.clear(),
+            24 | 25 if self.clients[index].group.is_some() && id != OWNER => {
+                self.clients[index].leave_group(round);
+                self.record_removal(id, "leave");
+            }
+            26 if round < 110 && self.network.retention_rounds == RETENTION_ROUNDS => {
+                // The snapshot of the removal expires before the epoch ends, and the owner sends no further one.
+                self.log_event(format!("lower the retention while {id} is absent"));
+                self.network.retention_rounds = LOWERED_RETENTION_ROUNDS;
+                self.absences.extend([(id, round..round + 52), (OWNER, round + 12..round + 58)]);
+                self.remove_member(ClientId(id.0 % (CLIENT_COUNT - 1) + 1));
+            }
+            30 if id != OWNER => {
+                self.absences.push((id, round..round + 12));
+                self.scheduled_events.extend([(round + 4, id, 2), (round + 6, id, 0)]);
+            }
+            32 if round < 120 => {
+                let events = [(1, OWNER, 10), (2, id, 24), (20, id, 0), (45, OWNER, 12)];
+                self.scheduled_events.extend(events.map(|(delay, id, kind)| (round + delay, id, kind)));
+            }
+            28 if round > 140 => {
+                self.write_text(OWNER);
+                self.clients[0].leave_group(round);
+                self.log_event("close".into());
+                self.removed_ids.extend(iter_ids());
+                self.changed_ids.extend(iter_ids());
+                self.member_ids.remove(&OWNER);
+                self.texts.iter_mut().for_each(|text| _ = text.reader_ids.remove(&OWNER));
             }
             _ => {}
         }
@@ -246,92 +396,110 @@ impl Model {
         let Some(cell) = self.clients[id.0 as usize].take_cell(&self.network, &mut self.rng) else { return };
         match &cell {
             Cell::Notice { recipient, bytes } => {
-                let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(bytes) else {
-                    return self.submit_to_network(id, cell, has_faults);
-                };
-                let keys = snapshot.epochs.iter().filter_map(|epoch| epoch.key.as_ref());
-                self.keys.extend(keys.map(|key| (*recipient, *key.expose_bytes())));
+                if let Notice::Snapshot(snapshot) = Notice::from_bytes(bytes).unwrap() {
+                    let keys = snapshot.epochs.iter().filter_map(|epoch| epoch.key.as_ref());
+                    self.keys.extend(keys.map(|key| (*recipient, *key.expose_bytes())));
+                }
             }
             Cell::Group { key, texts, .. } => {
-                let excluded = texts.iter().flat_map(|&index| self.texts[index].excluded_ids.iter().copied());
-                self.forbidden_keys.extend(excluded.filter(|&other| other != id).map(|id| (id, *key)));
+                for &index in texts {
+                    let text = &mut self.texts[index];
+                    // No cell can tell a revoked writer of a removal.
+                    let excluded_ids =
+                        if self.unaware_ids.contains(&id) { &text.stranger_ids } else { &text.excluded_ids };
+                    let excluded_ids = excluded_ids.iter().filter(|&&other| other != id);
+                    self.forbidden_keys.extend(excluded_ids.map(|&id| ((id, *key), index)));
+                    // A resend leaves out the members that have been removed since.
+                    text.reader_ids.retain(|reader| !self.removed_ids.contains(reader));
+                    text.is_sent = true;
+                    let is_stopped = text.is_stopped && !self.restore_rounds.contains_key(&id);
+                    self.check_invariant(Invariant::HeldTextStays, !is_stopped, || format!("text {index}"));
+                }
                 let is_leaked = self.network.revoked_ids.iter().any(|id| self.keys.contains(&(id, *key)));
-                self.violations.extend(is_leaked.then_some(Invariant::Secrecy));
-                texts.iter().for_each(|&index| self.texts[index].is_sent = true);
+                self.check_invariant(Invariant::Secrecy, !is_leaked, || format!("a revoked client reads {id}"));
             }
         }
-        self.submit_to_network(id, cell, has_faults);
-    }
-
-    fn submit_to_network(&mut self, client: ClientId, cell: Cell, has_faults: bool) {
         if !(has_faults && self.rng.random_bool(0.12)) {
-            self.network.pending.push((SubmissionId { round: self.network.round, client }, cell));
+            let submission = SubmissionId { round: self.network.round, client: id };
+            self.network.pending.push((submission, cell));
+            self.clients[id.0 as usize].handle_outcome(submission, CellOutcome::Saved);
         }
     }
 
     fn read_replies(&mut self, id: ClientId, has_faults: bool) {
         let (client, network, rng) = (&mut self.clients[id.0 as usize], &self.network, &mut self.rng);
         client.read_mailbox(network, rng);
-        self.requests.extend(client.read_notices(network, has_faults, rng).into_iter().map(|sender| (id, sender)));
-        for row in client.read_cells(network, rng) {
-            let (SubmissionId { client: writer, .. }, group) =
-                (network.rows[row as usize].0, client.group.as_ref().unwrap());
-            let is_removed = !group.list_writers().contains(&writer) && row >= group.get_newest_start().row_count;
-            self.violations.extend(is_removed.then_some(Invariant::RemovedWriterIsSilent));
+        let is_stopped = client.group.as_ref().is_some_and(|group| !group.may_send_texts());
+        for (&index, _) in client.outbox.iter().filter(|(_, (_, state))| is_stopped && *state == MessageState::Queued) {
+            self.texts[index].is_stopped |= !self.texts[index].is_sent;
         }
-        let Some(group) = &mut client.group else { return };
+        self.requests.extend(client.read_notices(network, has_faults, rng).into_iter().map(|sender| (id, sender)));
+        let (rows, Some(group)) = (client.read_cells(network, rng), &mut client.group) else { return };
+        let start = group.get_newest_start();
+        let later_restarts = network.rollbacks.iter().filter(|size| size.lineage > start.lineage);
+        let start_row = later_restarts.map(|size| size.row_count).fold(start.row_count, u64::min);
+        let is_removed = |&row: &u64| !group.list_writers().contains(&network.rows[row as usize].0.client);
+        let late_row = rows.into_iter().find(|row| *row >= start_row && is_removed(row));
         if rng.random_bool(0.3) {
             group.accept_invitation();
         }
         for (peer, _) in self.requests.extract_if(.., |&mut (_, sender)| sender == id && rng.random_bool(0.2)) {
             group.handle_session_request(peer);
         }
+        // A client that has left reads nothing, and one that has not accepted need not.
+        if group.membership == Membership::Left {
+            self.texts.iter_mut().for_each(|text| _ = text.reader_ids.remove(&id));
+        }
+        self.check_invariant(Invariant::RemovedWriterIsSilent, late_row.is_none(), || {
+            format!("{id} reads {late_row:?}")
+        });
         if id == OWNER {
             self.record_owner_report();
         }
     }
 
-    /// Lets the user confirm the members of a restored owner, and records the removals that the owner reports as complete.
+    /// Lets the user confirm the members of a restored owner, and records the changes that the owner reports as complete.
     fn record_owner_report(&mut self) {
-        let member_ids = self.list_member_ids();
-        match self.get_owner_group().find_obstacle(&ClientSet::default()) {
-            Some(Obstacle::UnconfirmedMembers) if self.rng.random_bool(0.1) => {
-                self.get_owner_group().confirm_members().unwrap();
-                member_ids.into_iter().for_each(|id| self.admit_client(id));
+        let listed_ids = self.list_member_ids(OWNER);
+        let owner = self.clients[0].group.as_ref().unwrap();
+        let (obstacle, is_removal_pending) = (owner.find_obstacle(&ClientSet::default()), owner.is_removal_pending());
+        let is_complete = owner.count_pending_notices()[1] == 0;
+        // The user also tries it before the client asks for it.
+        let rate = if obstacle == Some(Obstacle::UnconfirmedMembers) { 0.2 } else { 0.02 };
+        let is_restored = owner.ownership.as_ref().unwrap().restored_change_count.is_some();
+        if is_restored && self.rng.random_bool(rate) && self.get_owner_group().confirm_members().is_ok() {
+            self.log_event(format!("confirm {listed_ids:?} at {obstacle:?}"));
+            if obstacle == Some(Obstacle::UnconfirmedMembers) {
+                self.excluded_ids.retain(|id| !listed_ids.contains(id));
+                self.changed_ids.extend(iter_ids());
             }
-            None if !self.get_owner_group().is_removal_pending() && self.backups[0].is_none() => {
-                self.excluded_ids.extend(iter_ids().filter(|id| !member_ids.contains(id)));
-            }
+            let unlisted_ids = Vec::from_iter(self.member_ids.difference(&listed_ids).copied());
+            unlisted_ids.into_iter().for_each(|id| self.record_removal(id, "the confirmation omits"));
+        } else if obstacle.is_none() {
             // A restored owner may not know that its original has begun to add a client.
-            None if !self.get_owner_group().is_removal_pending() => {
-                let has_no_key = |group: &Group, id| {
-                    let key = group.epochs.last_key_value().and_then(|(_, known)| known.epoch.key.as_ref());
-                    key.is_some_and(|key| !self.keys.contains(&(id, *key.expose_bytes())))
-                };
-                let newest = self
-                    .clients
-                    .iter()
-                    .filter_map(|client| client.group.as_ref())
-                    .map(|group| group.newest_epoch)
-                    .max();
-                let owner = self.clients[0].group.as_ref().unwrap();
-                let is_newest = newest == Some(owner.newest_epoch) && owner.count_pending_snapshots()[1] == 0;
-                let ids = Vec::from_iter(
-                    iter_ids().filter(|&id| is_newest && !member_ids.contains(&id) && has_no_key(owner, id)),
-                );
-                self.excluded_ids.extend(ids);
-            }
-            _ => {}
+            let newest = self.clients.iter().flat_map(|client| &client.group).map(|group| group.newest_epoch).max();
+            let is_newest = newest == Some(self.get_owner_group().newest_epoch);
+            let is_final =
+                !is_removal_pending && (!self.restore_rounds.contains_key(&OWNER) || (is_newest && is_complete));
+            self.excluded_ids.extend(iter_ids().filter(|id| is_final && !listed_ids.contains(id)));
+            let missing_id = self.member_ids.difference(&listed_ids).next().copied();
+            self.check_invariant(Invariant::NoFalseRemoval, missing_id.is_none(), || format!("{missing_id:?}"));
+            let has_joined = |id: &ClientId| {
+                let group = self.clients[id.0 as usize].group.as_ref();
+                group.is_none_or(|group| group.membership != Membership::Left) && !self.removed_ids.contains(id)
+            };
+            self.member_ids.extend(listed_ids.into_iter().filter(|id| is_complete && has_joined(id)));
         }
     }
 
     fn run_round(&mut self, kinds: u64) {
-        let has_faults = self.network.round < FAULTY_ROUNDS;
+        let round = self.network.round;
+        let has_faults = round < FAULTY_ROUNDS;
         if has_faults {
-            self.inject_event(kinds);
+            self.inject_events(kinds);
         }
         // A deletion matters most in a burst of texts whose outcomes are late.
-        let is_burst = has_faults && self.deletion_rate > 0.0 && (FAULTY_ROUNDS - self.network.round) % 40 < 6;
+        let is_burst = has_faults && self.deletion_rate > 0.0 && (FAULTY_ROUNDS - round) % 40 < 6;
         for id in iter_ids().filter(|_| has_faults) {
             if self.rng.random_bool(if is_burst { 0.7 } else { 0.08 }) {
                 self.write_text(id);
@@ -340,16 +508,24 @@ impl Model {
                 self.clients[id.0 as usize].delete_text(self.rng.random_range(0..4));
             }
         }
-        let is_online = |&id: &ClientId| {
-            self.return_rounds[id.0 as usize] <= self.network.round && !self.network.revoked_ids.contains(id)
-        };
-        let online_ids = Vec::from_iter(iter_ids().filter(is_online));
+        let is_running =
+            |&id: &ClientId| self.absences.iter().all(|(other, rounds)| *other != id || !rounds.contains(&round));
+        let (refused_ids, online_ids): (Vec<_>, Vec<_>) =
+            iter_ids().filter(is_running).partition(|&id| self.network.revoked_ids.contains(id));
+        for id in refused_ids {
+            if let Some(group) = &mut self.clients[id.0 as usize].group {
+                group.handle_own_revocation();
+                self.unaware_ids.remove(&id);
+            }
+        }
         online_ids.iter().for_each(|&id| self.submit_cell(id, has_faults));
         let network = &mut self.network;
-        if network.round >= self.stall_end_round {
+        if round >= self.stall_end_round {
             let first_row = network.rows.len() as u64;
             network.rows.append(&mut network.pending);
-            network.commits.push(Commit { round: network.round, rows: first_row..network.rows.len() as u64 });
+            network.commits.push(Commit { round, rows: first_row..network.rows.len() as u64 });
+            let first_line = (network.commits.len() as u64).saturating_sub(network.retention_rounds);
+            network.first_line = network.first_line.max(first_line);
         }
         for id in online_ids {
             if !(has_faults && self.rng.random_bool(if is_burst { 0.6 } else { 0.1 })) {
@@ -359,59 +535,108 @@ impl Model {
         self.network.round += 1;
     }
 
-    /// Returns the committed cells, and each client's inbox with the missing counts.
+    /// Returns the events, the committed cells, and each client's inbox with the missing counts.
     fn describe_run(&self) -> String {
         let describe_cell = |(SubmissionId { round, client }, cell): &(SubmissionId, Cell)| match cell {
-            Cell::Notice { recipient, .. } => format!("{round}:{client}>{recipient}"),
+            Cell::Notice { recipient, bytes } => match Notice::from_bytes(bytes).unwrap() {
+                Notice::Snapshot(Snapshot { epochs, members, .. }) => {
+                    format!("{round}:{client}>{recipient}e{}m{}", epochs.last().unwrap().number, members.len())
+                }
+                Notice::Reply { reply, .. } => format!("{round}:{client}{reply:?}"),
+            },
             Cell::Group { key, texts, .. } => format!("{round}:{client}{texts:?}k{}", key[0]),
         };
+        let describe_client = |client: &Client| {
+            let texts = Vec::from_iter(client.inbox.iter().map(|shown| (shown.index, shown.missing_count)));
+            format!("{texts:?}, held {:?}, notices in rounds {:?}", client.held_indices, client.loss_rounds)
+        };
         let cells = Vec::from_iter(self.network.rows.iter().map(describe_cell)).join(" ");
-        let list_texts =
-            |client: &Client| Vec::from_iter(client.inbox.iter().map(|shown| (shown.index, shown.missing_count)));
-        let inboxes = Vec::from_iter(self.clients.iter().map(|client| format!("{:?}", list_texts(client)))).join("\n");
-        let lines = Vec::from_iter(self.network.rollbacks.iter().map(|size| size.line_count));
-        format!("{cells}\n{inboxes}\ndisrupted: {:?}, rollbacks to lines {lines:?}", self.disrupted_ids)
+        [self.log.clone(), vec![cells], self.clients.iter().map(describe_client).collect()].concat().join("\n")
+    }
+
+    /// Returns whether `client` has lacked a key or a row of the text with `index`.
+    fn is_unavailable(&self, client: &Client, index: usize) -> bool {
+        let has_key = |(_, cell): &(_, Cell)| match cell {
+            Cell::Group { key, texts, .. } if texts.contains(&index) => Some(client.keys.contains(key)),
+            _ => None,
+        };
+        let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
+        keys.is_empty() || keys.contains(&false) || client.expiry_round > Some(self.texts[index].round)
+    }
+
+    fn check_inbox(&mut self, id: ClientId, writer: ClientId) {
+        let (client, texts) = (self.clients[id.0 as usize].clone(), &self.texts);
+        let shown = Vec::from_iter(client.inbox.iter().filter(|shown| texts[shown.index].writer == writer));
+        let outbox = self.clients[writer.0 as usize].outbox.clone();
+        let restore_round = self.restore_rounds.get(&writer).copied();
+        for (position, text) in shown.iter().enumerate() {
+            let (index, earlier) = (text.index, &shown[..position]);
+            let describe_case = || format!("{id} shows text {index}");
+            self.check_invariant(Invariant::Order, earlier.iter().all(|other| other.index != index), describe_case);
+            // The texts of a restored writer fork from those of its original.
+            if restore_round.is_some() {
+                continue;
+            }
+            let may_be_late = !self.texts[index].reader_ids.contains(&id) || self.is_unavailable(&client, index);
+            let successor = earlier.iter().filter(|other| other.index > index).min_by_key(|other| other.index);
+            self.check_invariant(
+                Invariant::Order,
+                successor.is_none_or(|other| other.missing_count > 0 && may_be_late),
+                describe_case,
+            );
+            let first_index = earlier.last().map_or(0, |other| other.index + 1);
+            let skipped = Vec::from_iter((first_index..index).filter(|&other| self.texts[other].writer == writer));
+            let is_missing = |&other: &usize| {
+                !self.texts[other].stranger_ids.contains(&id)
+                    && (!outbox.contains_key(&other)
+                        || client.rejected_indices.contains(&other)
+                        || !self.texts[other].reader_ids.contains(&id)
+                        || self.is_unavailable(&client, other))
+            };
+            // A newcomer that misses its first texts cannot know how many have preceded its addition.
+            let missing_count = skipped.iter().filter(|other| is_missing(other)).count();
+            let max_count = if earlier.is_empty() && missing_count > 0 { skipped.len() } else { missing_count };
+            self.check_invariant(Invariant::NoFalseGap, text.missing_count <= max_count as u64, describe_case);
+        }
+        for (index, (_, state)) in outbox {
+            let is_due = state == MessageState::Delivered && self.texts[index].reader_ids.contains(&id);
+            if !is_due || self.network.revoked_ids.contains(writer) || shown.iter().any(|text| text.index == index) {
+                continue;
+            }
+            let has_gap = shown.iter().find(|text| text.index > index).is_some_and(|text| text.missing_count > 0);
+            let has_notice = has_gap || client.loss_rounds.last() >= Some(&self.texts[index].round);
+            // A restored owner can lack the removal that has caused a rejection, so the writer cannot learn of it.
+            let is_rejected = client.rejected_indices.contains(&index) && self.restore_rounds.contains_key(&OWNER);
+            let is_excused = has_notice && (is_rejected || self.is_unavailable(&client, index));
+            self.check_invariant(Invariant::NoLoss, is_excused, || format!("{id} lacks text {index}"));
+        }
     }
 
     fn check_client(&mut self, id: ClientId) {
-        let (client, member_ids) = (&self.clients[id.0 as usize], self.list_member_ids());
-        let is_intact = |id| !self.disrupted_ids.contains(&id);
-        let mut check = |invariant, is_met: bool| self.violations.extend((!is_met).then_some(invariant));
-        for writer in iter_ids().filter(|&writer| is_intact(writer) && is_intact(id)) {
-            let shown = Vec::from_iter(client.inbox.iter().filter(|shown| self.texts[shown.index].writer == writer));
-            check(Invariant::Order, shown.is_sorted_by(|left, right| left.index < right.index));
-            let is_deleted = |&index: &usize| {
-                self.texts[index].writer == writer && !self.clients[writer.0 as usize].outbox.contains_key(&index)
-            };
-            let mut start_index = 0;
-            for shown in shown {
-                let deleted_count = (start_index..shown.index).filter(is_deleted).count();
-                check(Invariant::NoFalseGap, shown.missing_count <= deleted_count as u64);
-                start_index = shown.index + 1;
-            }
+        if !self.network.revoked_ids.contains(id) {
+            iter_ids().for_each(|writer| self.check_inbox(id, writer));
         }
-        check(
-            Invariant::Order,
-            BTreeSet::from_iter(client.inbox.iter().map(|shown| shown.index)).len() == client.inbox.len(),
-        );
-        check(
-            Invariant::NoFalseGap,
-            client.count_withheld_messages() == 0
-                || !self.disrupted_ids.is_empty()
-                || !self.network.rollbacks.is_empty(),
-        );
-        for (index, text) in self.texts.iter().enumerate().filter(|(_, text)| text.reader_ids.contains(&id)) {
-            let state = self.clients[text.writer.0 as usize].outbox.get(&index).map(|&(_, state)| state);
-            let is_due = state == Some(MessageState::Delivered) && !self.network.revoked_ids.contains(text.writer);
-            let is_excused = !is_intact(text.writer) && self.backups[text.writer.0 as usize].is_some();
-            check(Invariant::NoLoss, !is_due || is_excused || client.inbox.iter().any(|shown| shown.index == index));
-        }
-        if member_ids.contains(&id) {
-            let [number, owner_number] =
-                [client, &self.clients[0]].map(|client| client.group.as_ref().map_or(0, |group| group.newest_epoch));
-            let is_renewing = owner_number + 15 > self.network.round;
-            check(Invariant::Progress, number == owner_number || is_renewing);
-            check(Invariant::Progress, client.outbox.values().all(|&(_, state)| state == MessageState::Delivered));
+        let client = self.clients[id.0 as usize].clone();
+        let has_long_absence = self.absences.iter().any(|(_, rounds)| rounds.end - rounds.start > 12);
+        let has_lost_rows = !self.network.rollbacks.is_empty() || has_long_absence;
+        let is_unchanged = self.changed_ids.is_empty() && self.restore_rounds.is_empty();
+        let may_lose = has_lost_rows || self.changed_ids.contains(&id) || !self.restore_rounds.is_empty();
+        let has_no_notice = client.loss_rounds.is_empty() || may_lose;
+        self.check_invariant(Invariant::NoFalseGap, has_no_notice, || format!("{id} has a notice"));
+        let withholds_nothing = client.count_withheld_messages() == 0 || has_lost_rows || !is_unchanged;
+        self.check_invariant(Invariant::NoFalseGap, withholds_nothing, || format!("{id} withholds a text"));
+        let holds_nothing = client.held_indices.is_empty() || !is_unchanged;
+        self.check_invariant(Invariant::Progress, holds_nothing, || format!("{id} holds a text"));
+        let owner = self.clients[0].group.clone().unwrap();
+        let is_closed = owner.membership != Membership::Left || owner.count_pending_notices() == [0; 2];
+        self.check_invariant(Invariant::Progress, is_closed, || "the closing is incomplete".into());
+        if self.list_member_ids(OWNER).contains(&id) {
+            let number = client.group.as_ref().map_or(0, |group| group.newest_epoch);
+            let is_current = number == owner.newest_epoch || owner.newest_epoch + 15 > self.network.round;
+            self.check_invariant(Invariant::Progress, is_current, || format!("{id} has epoch {number}"));
+            let is_delivered = client.outbox.values().all(|&(_, state)| state == MessageState::Delivered);
+            let may_send = client.group.as_ref().is_some_and(Group::may_send_texts);
+            self.check_invariant(Invariant::Progress, is_delivered || !may_send, || format!("{id} has an unsent text"));
         }
     }
 }
@@ -427,53 +652,46 @@ fn list_violations_with_deletions(seed: u64, removed_rule: Option<Rule>, deletio
     (0..TOTAL_ROUNDS).for_each(|_| model.run_round(kinds));
     REMOVED_RULE.set(None);
     iter_ids().for_each(|id| model.check_client(id));
-    model.violations.extend(model.keys.intersection(&model.forbidden_keys).next().map(|_| Invariant::Secrecy));
+    let leak = model.keys.iter().find_map(|entry| Some((entry.0, *model.forbidden_keys.get(entry)?)));
+    let leak = leak.map(|(id, index)| format!("{id} can read text {index} of round {}", model.texts[index].round));
+    model.check_invariant(Invariant::Secrecy, leak.is_none(), || leak.unwrap_or_default());
     if !model.violations.is_empty() && removed_rule.is_none() {
         println!("seed {seed}: {:?}\n{}", model.violations, model.describe_run());
     }
-    assert!(model.texts.iter().any(|text| text.is_sent), "seed {seed} has sent nothing");
+    assert!(model.network.rows.len() > 10, "seed {seed} has sent nothing");
     model.violations
 }
 
 #[test]
 fn seeds_violate_no_invariant() {
-    check_seeds("0..60", 0.0);
+    check_seeds(read_seeds("0..60"), 0.0);
 }
 
 #[test]
 fn seeds_with_deletions_violate_no_invariant() {
-    check_seeds("0..30", DELETION_RATE);
+    check_seeds(read_seeds("0..30"), DELETION_RATE);
 }
 
+/// Each has failed in some version of the model or of the rules.
 #[test]
-fn client_that_reads_its_removal_before_its_invitation_writes_nothing() {
-    assert_eq!(list_violations_with_deletions(167, None, DELETION_RATE), BTreeSet::new());
+fn formerly_failing_seeds_violate_no_invariant() {
+    let seeds = [
+        59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
+        1859,
+    ];
+    check_seeds(seeds.into_iter(), 0.0);
+    check_seeds([167].into_iter(), DELETION_RATE);
 }
 
-/// S313
-#[test]
-#[should_panic(expected = "Secrecy")]
-fn excluded_client_has_no_later_key_after_three_rollbacks() {
-    assert_eq!(list_violations(1345, None), BTreeSet::new());
-}
-
-fn check_seeds(default_range: &str, deletion_rate: f64) {
+fn read_seeds(default_range: &str) -> Range<u64> {
     let range = std::env::var("GROUP_MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("GROUP_MODEL_SEEDS has the form START..END");
-    let seeds = start.parse().unwrap()..end.parse().unwrap();
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+fn check_seeds(seeds: impl Iterator<Item = u64>, deletion_rate: f64) {
     let results = seeds.map(|seed| (seed, list_violations_with_deletions(seed, None, deletion_rate)));
     assert_eq!(Vec::from_iter(results.filter(|(_, violations)| !violations.is_empty())), []);
-}
-
-#[test]
-fn second_removal_is_pending_until_the_first_removed_writer_is_told() {
-    [1080, 1081, 1292].into_iter().for_each(|seed| assert_eq!(list_violations(seed, None), BTreeSet::new()));
-}
-
-#[test]
-fn rejected_text_of_a_writer_that_is_added_again_after_its_epoch_has_ended_is_not_shown_as_delivered() {
-    assert!(!list_violations(1588, None).contains(&Invariant::NoLoss));
-    assert!(list_violations(1588, Some(Rule::LowerExclusionRow)).contains(&Invariant::NoLoss));
 }
 
 /// If a change has outdated the seed of a rule, this searches for another and prints it.
@@ -481,22 +699,38 @@ fn rejected_text_of_a_writer_that_is_added_again_after_its_epoch_has_ended_is_no
 fn removing_any_rule_violates_an_invariant() {
     let mutations = [
         (Rule::WithholdEarlierKeys, Invariant::Secrecy, 12),
-        (Rule::WaitForOwnerCells, Invariant::Secrecy, 5),
-        (Rule::WaitAfterUndecryptedCell, Invariant::Secrecy, 86),
+        (Rule::WaitForOwnerCells, Invariant::Secrecy, 6),
+        (Rule::WaitAfterUndecryptedCell, Invariant::Secrecy, 8),
         (Rule::WaitForRevokedMember, Invariant::Secrecy, 2),
-        (Rule::StopAtEpochEnd, Invariant::Secrecy, 148),
-        (Rule::AwaitOwnSnapshots, Invariant::Secrecy, 232),
-        (Rule::ResendSnapshotAfterRollback, Invariant::Secrecy, 217),
-        (Rule::ScanFromEpochStart, Invariant::NoLoss, 2),
+        (Rule::StopAtEpochEnd, Invariant::Secrecy, 1),
+        (Rule::AwaitOwnSnapshots, Invariant::Secrecy, 76),
+        (Rule::ResendSnapshotAfterRollback, Invariant::Secrecy, 4),
+        (Rule::ScanFromEpochStart, Invariant::NoLoss, 1),
         (Rule::RejectRemovedWriter, Invariant::RemovedWriterIsSilent, 7),
-        (Rule::RepeatAtEpochChange, Invariant::NoFalseGap, 103),
-        (Rule::OmitGapOfNewcomer, Invariant::NoFalseGap, 18),
-        (Rule::LowerFloorAfterRollback, Invariant::Order, 640),
+        (Rule::LowerExclusionRow, Invariant::RemovedWriterIsSilent, 22),
+        (Rule::LimitAudience, Invariant::Secrecy, 0),
+        (Rule::HoldAfterExclusion, Invariant::NoLoss, 15),
+        (Rule::ReportOmittedText, Invariant::NoLoss, 179),
+        (Rule::BindDepartureToEpoch, Invariant::NoFalseRemoval, 16),
+        (Rule::ReopenRemovalAfterRollback, Invariant::Secrecy, 6),
+        (Rule::StopAtExpiredStart, Invariant::Secrecy, 42),
+        (Rule::WaitAfterRevocation, Invariant::Secrecy, 22),
+        (Rule::HoldAfterConfirmation, Invariant::Secrecy, 12),
+        (Rule::SaveOwnSnapshotFirst, Invariant::NoLoss, 918),
+        (Rule::ReportLoss, Invariant::NoLoss, 57),
+        (Rule::IgnoreErasedKey, Invariant::NoFalseGap, 97),
+        (Rule::AwaitEarlierMembership, Invariant::Order, 30),
+        (Rule::OmitGapOfNewcomer, Invariant::NoFalseGap, 1),
+        (Rule::LowerFloorAfterRollback, Invariant::Order, 528),
     ];
     let is_undetected = |&(rule, invariant, known_seed): &(Rule, Invariant, u64)| {
         let is_detected = |&seed: &u64| list_violations(seed, Some(rule)).contains(&invariant);
-        let seed = std::iter::once(known_seed).chain(0..400).find(is_detected);
+        let seed = std::iter::once(known_seed).chain(read_seeds("0..400")).find(is_detected);
         seed.inspect(|seed| println!("(Rule::{rule:?}, Invariant::{invariant:?}, {seed}),")).is_none()
     };
-    assert_eq!(Vec::from_iter(mutations.into_iter().filter(is_undetected)), []);
+    let undetected = std::thread::scope(|scope| {
+        let searches = mutations.map(|mutation| scope.spawn(move || Some(mutation).filter(is_undetected)));
+        Vec::from_iter(searches.into_iter().filter_map(|search| search.join().unwrap()))
+    });
+    assert_eq!(undetected, []);
 }

@@ -23,7 +23,7 @@ pub enum GroupCommand {
     ///
     /// A group has up to 200 members, of which 50 may write. Servers learn neither the members nor that it exists.
     Create(AddArgs),
-    /// Invite members to your group, or change whether they may write; they may miss messages until their invitation arrives, and get no earlier one
+    /// Invite members to your group, or change whether they may write; they get no earlier message, and one that has left or declined is invited again
     Add(AddArgs),
     /// Remove members from your group, and replace its key
     Remove {
@@ -44,6 +44,8 @@ pub enum GroupCommand {
         timeout: Option<Duration>,
     },
     /// Leave a group, decline its invitation, or close it if you own it; its messages stay on this device
+    ///
+    /// The owner's queued texts are sent first. Those of another member are held.
     Leave(GroupArgs),
     /// Continue your group with the members that this client knows, after a restore from an old backup
     Confirm(GroupArgs),
@@ -151,16 +153,6 @@ pub fn run_group(command: GroupCommand) -> Result<()> {
 
 fn change_members(client: &LocalClient, name: &str, changes: MemberChanges) -> Result<GroupCard> {
     let id = client.resolve_group(name, GroupPurpose::Manage)?.id;
-    // A new membership could make a member that has accepted miss texts, so it is never started implicitly.
-    for member in client.get_group(id)?.members.into_iter().filter(|member| member.has_joined == Some(false)) {
-        let added_names = if member.is_writer { &changes.add } else { &changes.add_read_only };
-        if added_names.iter().any(|name| compute_name_key(name) == compute_name_key(&member.name)) {
-            print_remark(format!(
-                "{:?} is already invited, and gets no new invitation. If it has declined, remove it, and then add it.",
-                member.name
-            ));
-        }
-    }
     Ok(client.change_members(id, changes)?)
 }
 
@@ -274,6 +266,14 @@ fn print_summary(group: &GroupSummary) -> Result<()> {
     let is_obstacle_shown =
         group.owner.is_some() && !matches!(group.obstacle, Some(Obstacle::NotMember | Obstacle::PendingChange));
     let remarks = [
+        (group.is_owner_unreachable && group.obstacle == Some(Obstacle::NotWriter))
+            .then(|| "The group has stopped: its owner is revoked, replaced or blocked.".into()),
+        (group.held_message_count > 0).then(|| {
+            format!(
+                "{} of your texts are held, because the members have changed. `qpost outbox` lists them, `qpost release` sends one to the present members, and `qpost cancel` erases it.",
+                group.held_message_count
+            )
+        }),
         group
             .obstacle_description
             .as_ref()
@@ -284,8 +284,10 @@ fn print_summary(group: &GroupSummary) -> Result<()> {
             .then(|| "Removal pending: until it is delivered, a removed member can read what others write.".into()),
         (group.membership == Membership::Left && group.is_owner && *pending_client_count > 0)
             .then(|| "Stay online until the group is closed. This device keeps its keys until then.".into()),
-        (*pending_client_count > 0)
-            .then(|| format!("The latest change is not delivered to {pending_client_count} client(s) yet.")),
+        (*pending_client_count > 0).then(|| match group.is_owner {
+            true => format!("The latest change is not delivered to {pending_client_count} client(s) yet."),
+            false => "Stay online until the owner is told.".into(),
+        }),
         group.is_catching_up.then(|| "The client is still searching for earlier messages.".into()),
     ];
     remarks

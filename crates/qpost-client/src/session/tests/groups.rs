@@ -1,0 +1,182 @@
+//! Groups of whole clients. Client 0 is the owner, unless a test names another.
+
+use super::mailboxes::create_mailboxes;
+use super::restarts::restart_network;
+use super::*;
+use crate::{GroupSummary, MemberChanges, Membership, Passphrase, restore_backup};
+
+fn format_names(ids: &[usize]) -> Vec<String> {
+    ids.iter().map(|id| format!("client{id}")).collect()
+}
+
+/// Returns `client_count` clients, of which `members` have joined the group of client 0.
+fn start_group(client_count: usize, members: &[usize]) -> Network {
+    let mut network = Network::new(client_count);
+    network.create_group(0, members);
+    network
+}
+
+impl Network {
+    fn create_group(&mut self, owner: usize, members: &[usize]) {
+        let changes = MemberChanges { add: format_names(members), ..Default::default() };
+        self.call_client(owner, async |client| client.create_group("desk", changes).await).unwrap();
+        self.run_rounds(10.0);
+        members.iter().for_each(|&index| self.accept_group(index));
+        self.run_rounds(2.0);
+    }
+
+    fn get_group(&self, index: usize) -> GroupSummary {
+        self.call_client(index, Client::list_groups).unwrap().pop().unwrap()
+    }
+
+    fn accept_group(&self, index: usize) {
+        let id = self.get_group(index).id;
+        self.call_client(index, async |client| client.accept_group(id).await).unwrap();
+    }
+
+    fn leave_group(&self, index: usize) {
+        let id = self.get_group(index).id;
+        self.call_client(index, async |client| client.leave_group(id).await).unwrap();
+    }
+
+    fn change_members(&self, owner: usize, add: &[usize], remove: &[usize]) {
+        let changes = MemberChanges { add: format_names(add), remove: format_names(remove), ..Default::default() };
+        let id = self.get_group(owner).id;
+        self.call_client(owner, async |client| client.change_members(id, changes).await).unwrap();
+    }
+
+    fn queue_group_text(&self, index: usize, text: &str) -> u64 {
+        let id = self.get_group(index).id;
+        self.call_client(index, async |client| client.queue_messages_by_id(vec![id], text).await).unwrap()[0]
+    }
+
+    fn list_held_flags(&self, index: usize) -> Vec<bool> {
+        self.call_client(index, Client::list_outbox).unwrap().iter().map(|message| message.delivery.is_held).collect()
+    }
+
+    fn has_loss_notice(&self, index: usize) -> bool {
+        self.get_group(index).loss_unix_millis.is_some()
+    }
+}
+
+#[test]
+fn block_removes_a_member_at_once_and_its_rejected_text_is_held() {
+    let mut network = start_group(3, &[1, 2]);
+    network.call_client(0, async |client| client.set_blocked(ClientId(1), true).await).unwrap();
+    assert!(network.get_group(0).is_removal_pending && network.get_status(0).undelivered_message_count > 0, "S400");
+    network.queue_group_text(0, "after the block");
+    network.run_rounds(1.0);
+    network.queue_group_text(1, "rejected");
+    network.run_rounds(16.0);
+    assert_eq!([1, 2].map(|index| network.list_texts(index)), [vec![], vec!["after the block"]]);
+    assert_eq!((network.get_group(1).membership, network.list_held_flags(1)), (Membership::Removed, vec![true]));
+}
+
+#[test]
+fn text_from_before_a_departure_leaves_only_at_its_release_and_blocks_no_later_one() {
+    let mut network = start_group(3, &[1]);
+    let id = network.queue_group_text(1, "old");
+    network.leave_group(1);
+    assert!(network.get_status(1).undelivered_message_count > 0, "W417: the owner is not told yet");
+    network.change_members(0, &[1, 2], &[]);
+    network.run_rounds(20.0);
+    [1, 2].into_iter().for_each(|index| network.accept_group(index));
+    network.run_rounds(20.0);
+    network.queue_group_text(1, "new");
+    network.run_rounds(12.0);
+    assert_eq!([0, 2].map(|index| network.list_texts(index)), [["new"]; 2], "S401");
+    assert_eq!(network.list_held_flags(1), [true, false]);
+    network.call_client(1, async |client| client.release_message(id).await).unwrap();
+    network.run_rounds(12.0);
+    assert_eq!([0, 2].map(|index| network.list_texts(index)), [["new", "old"]; 2]);
+}
+
+#[test]
+fn new_member_reads_no_queued_text_and_is_told_only_of_one_that_follows_its_addition() {
+    for is_text_later in [false, true] {
+        let mut network = start_group(3, &[1]);
+        [0, 1].into_iter().for_each(|index| _ = network.queue_group_text(index, "earlier"));
+        network.run_rounds(0.01);
+        network.change_members(0, &[2], &[]);
+        network.run_rounds(0.01);
+        if is_text_later {
+            network.queue_group_text(1, "later");
+        }
+        network.run_rounds(12.0);
+        network.accept_group(2);
+        network.queue_group_text(1, "last");
+        network.run_rounds(14.0);
+        assert_eq!([network.list_texts(1), network.list_texts(2)], [["earlier"], ["last"]], "S402");
+        assert_eq!(network.has_loss_notice(2), is_text_later, "W305");
+    }
+}
+
+#[test]
+fn closing_follows_the_queued_texts_of_the_owner() {
+    let mut network = start_group(2, &[1]);
+    network.queue_group_text(0, "farewell");
+    network.leave_group(0);
+    network.run_rounds(16.0);
+    assert_eq!(network.list_texts(1), ["farewell"], "W417");
+    assert_eq!((network.list_states(0), network.list_held_flags(0)), (vec![MessageState::Delivered], vec![false]));
+    assert_eq!(
+        (network.get_group(1).membership, network.get_status(0).undelivered_message_count),
+        (Membership::Removed, 0)
+    );
+}
+
+#[test]
+fn restored_owner_with_two_mailboxes_applies_a_removal_and_reports_it_as_pending() {
+    let mut network = Network::new(1);
+    network.start_client(|environment| create_mailboxes(environment, 2));
+    network.run_rounds(4.0);
+    network.create_group(1, &[0]);
+    let backup = network.call_client(1, Client::create_backup).unwrap();
+    network.simulation.crash_host(network.clients[1].host);
+    network.start_client(|environment| restore_backup(environment, &backup, Passphrase::refuse_request).unwrap());
+    network.run_rounds(0.1);
+    network.change_members(2, &[], &[0]);
+    assert!(network.get_status(2).undelivered_message_count > 0, "S403: the removal is not counted");
+    network.run_rounds(20.0);
+    assert_eq!(network.get_group(0).membership, Membership::Removed, "S403");
+}
+
+#[test]
+fn restart_gives_the_notice_of_loss() {
+    let mut network = start_group(2, &[1]);
+    assert!(!network.has_loss_notice(1));
+    restart_network(&mut network.servers.lock());
+    network.run_rounds(6.0);
+    assert!(network.has_loss_notice(1), "L408");
+}
+
+#[test]
+fn partial_directory_removes_no_member() {
+    let mut network = super::partial_directory::start_download();
+    network.run_rounds(3.0);
+    let changes = MemberChanges { add: format_names(&[0, 3]), ..Default::default() };
+    network.call_client(4, async |client| client.create_group("desk", changes).await).unwrap();
+    // Servers can call a client retired until the directory is complete.
+    network.servers.lock().revoked.insert(ClientId(3));
+    network.run_rounds(6.0);
+    assert!(network.get_status(4).directory_length < 1500);
+    assert_eq!(network.get_group(4).member_count, 3, "W422");
+    network.servers.lock().revoked = [ClientId(1)].into_iter().collect();
+    network.run_rounds(22.0);
+    assert_eq!([0, 3].map(|index| network.get_group(index).member_count), [3; 2]);
+}
+
+#[test]
+fn replacement_of_a_writer_at_the_limit_applies_both_roles() {
+    let network = Network::new(1);
+    let admissions = create_clients(crate::MAX_GROUP_WRITERS + 2).1;
+    let environment = network.simulation.get_environment(network.clients[0].host);
+    let directory = [&network.servers.lock().directory[..], &admissions[1..]].concat();
+    qpost_rounds::Directory::replace(&environment, &directory, Default::default()).unwrap();
+    let changes = MemberChanges { add: format_names(&Vec::from_iter(1..=50)), ..Default::default() };
+    let id = network.call_client(0, async |client| client.create_group("desk", changes).await).unwrap().summary.id;
+    let changes = MemberChanges { add: format_names(&[51]), add_read_only: format_names(&[1]), remove: Vec::new() };
+    let card = network.call_client(0, async |client| client.change_members(id, changes).await).unwrap();
+    let readers = card.members.into_iter().filter(|member| !member.is_writer);
+    assert_eq!(Vec::from_iter(readers.map(|member| member.name)), ["client1"], "W518");
+}

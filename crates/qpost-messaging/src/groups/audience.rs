@@ -1,0 +1,236 @@
+//! Who may read each text of this client, and which texts no key fits.
+//!
+//! The *audience* of a text is an epoch number: the members that were added up to it. It is fixed when the text is queued, and
+//! narrows to the epoch under which the text first leaves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_protocol::Round;
+use qpost_protocol::keys::Secret;
+use serde::{Deserialize, Serialize};
+
+use super::cell::{EpochStart, Omission};
+use super::notice::MAX_EPOCHS;
+use super::{Group, GroupEpoch, KnownEpoch, Member, WritePermit};
+use crate::messages::{GroupText, MessageId, Outgoing};
+use crate::rules::is_rule_enabled;
+
+/// The most rounds from an addition on an online owner to the start of its epoch.
+const MAX_ADDITION_ROUNDS: u64 = 3;
+
+/// The consecutive texts that have first left under one epoch.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct TextRange {
+    pub epoch: u64,
+    pub first_sequence: u64,
+    /// The round in which the last one first left.
+    pub last_round: Round,
+    /// The time at which that one was queued.
+    pub last_unix_millis: u64,
+    /// The members that were added up to this epoch get an [`Omission`] for these texts.
+    pub notified_epoch: u64,
+}
+
+/// The audience of each text.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Audiences {
+    /// For the texts whose header has not left. An entry applies up to the next one.
+    pub unsent: BTreeMap<MessageId, u64>,
+    /// For the other texts, oldest first.
+    pub ranges: Vec<TextRange>,
+}
+
+impl Audiences {
+    fn find_range_index(&self, sequence: u64) -> Option<usize> {
+        self.ranges.iter().rposition(|range| range.first_sequence <= sequence)
+    }
+
+    fn get_audience(&self, text: &GroupText) -> u64 {
+        let audience = match text.sequence {
+            Some(sequence) => self.find_range_index(sequence).map(|index| self.ranges[index].epoch),
+            None => self.unsent.range(..=text.id).next_back().map(|(_, &audience)| audience),
+        };
+        audience.unwrap_or(0)
+    }
+
+    fn get_start(&self, sequence: u64) -> EpochStart {
+        let Some(index) = self.find_range_index(sequence) else { return EpochStart::UNKNOWN };
+        let previous_epoch = self.ranges[..index].iter().map(|range| range.epoch).max();
+        EpochStart { previous_epoch, sequence: self.ranges[index].first_sequence }
+    }
+
+    /// Records that the unsent texts up to `last_text` leave under `epoch` from `round` on. The first one gets `sequence`.
+    fn record_departure(&mut self, last_text: &GroupText, (epoch, round): (u64, Round), sequence: u64) {
+        self.unsent.retain(|&id, _| id > last_text.id);
+        self.unsent.insert(MessageId::default(), epoch);
+        // A cancellation returns its sequence numbers.
+        self.ranges.retain(|range| range.first_sequence < sequence);
+        let previous = self.ranges.pop_if(|range| range.epoch == epoch);
+        self.ranges.push(TextRange {
+            epoch,
+            first_sequence: previous.map_or(sequence, |range| range.first_sequence),
+            last_round: round,
+            last_unix_millis: last_text.sent_unix_millis,
+            notified_epoch: 0,
+        });
+    }
+}
+
+impl Group {
+    /// Fixes the audience of the text `id`, which is being queued.
+    ///
+    /// An epoch that has started before the latest reading precedes the text, even if its snapshot is still unread.
+    pub fn record_audience(&mut self, id: MessageId) {
+        let audience = match self.owner {
+            Some(_) => self.newest_epoch.max(self.reading_round.saturating_sub(1)),
+            None => self.epochs.keys().next_back().copied().unwrap_or(0),
+        };
+        let follows_change = self.ownership.as_mut().is_some_and(|ownership| ownership.record_text(id));
+        let unsent = &mut self.writer.audiences.unsent;
+        // The epoch of that change replaces the entry.
+        if follows_change || unsent.values().next_back() != Some(&audience) {
+            unsent.insert(id, audience);
+        }
+    }
+
+    /// Returns the first epoch after `audience` in which this client may not write.
+    fn find_exclusion(&self, audience: u64) -> Option<&GroupEpoch> {
+        let mut later_epochs = self.epochs.range(audience.saturating_add(1)..).map(|(_, known)| &known.epoch);
+        later_epochs.find(|epoch| !epoch.writers.contains(&self.own_id) && is_rule_enabled!(HoldAfterExclusion))
+    }
+
+    /// Returns whether no confirmation of a restored owner has followed epoch `number`.
+    fn is_confirmed(&self, number: u64) -> bool {
+        self.confirmed_epoch <= number || !is_rule_enabled!(HoldAfterConfirmation)
+    }
+
+    /// Returns whether every member, or everybody for the announcements, is in `audience`.
+    fn includes_all_members(&self, audience: u64) -> bool {
+        match self.owner {
+            Some(_) => self.is_confirmed(audience) && self.members.iter().all(|member| member.first_epoch <= audience),
+            // A term that is no longer listed can have dismissed this announcer.
+            None => self.epochs.keys().next().is_some_and(|&number| number <= audience),
+        }
+    }
+
+    /// Returns the newest epoch that runs in `round`, and lists exactly the present members within `audience`.
+    fn find_key(&self, audience: u64, round: Round) -> Option<(u64, &Secret)> {
+        let audience = if is_rule_enabled!(LimitAudience) { audience } else { u64::MAX };
+        let readers = self.members.iter().filter(|member| member.first_epoch <= audience);
+        // A member that was added again rejects the later cells of its earlier keys.
+        let first_number = readers.clone().map(|member| member.first_epoch).fold(0, u64::max);
+        let reader_ids = BTreeSet::from_iter(readers.map(|member| member.id));
+        let epochs = self.epochs.range(first_number..).rev().map(|(_, known)| known);
+        let epochs = epochs.take_while(|known| known.epoch.writers.contains(&self.own_id));
+        for KnownEpoch { epoch, member_ids, has_all_member_ids, .. } in epochs {
+            let is_running =
+                epoch.rounds.start <= round && (round < epoch.rounds.end || !is_rule_enabled!(StopAtEpochEnd));
+            let is_fitting = match self.owner {
+                Some(_) => {
+                    self.is_confirmed(audience.min(epoch.number)) && *has_all_member_ids && *member_ids == reader_ids
+                }
+                None => self.includes_all_members(audience),
+            };
+            if let Some(key) = epoch.key.as_ref().filter(|_| is_running && is_fitting) {
+                return Some((epoch.number, key));
+            }
+        }
+        None
+    }
+
+    fn must_hold_text(&self, text: &GroupText, round: Round) -> bool {
+        let audience = self.writer.audiences.get_audience(text);
+        let exclusion = self.find_exclusion(audience);
+        if !text.is_queued {
+            // The audience of an old text of release 0.4.0 is unknown, and so are the exclusions that have preceded it.
+            return audience > 0 && exclusion.is_some_and(|epoch| text.row_count > self.get_start_row(epoch.start));
+        }
+        let lacks_key = || !self.includes_all_members(audience) && self.find_key(audience, round).is_none();
+        exclusion.is_some() || !self.may_send_texts() || (!self.is_change_pending() && lacks_key())
+    }
+
+    /// Returns whether [`Self::list_held_texts`] can have a result. It needs no idle message of `outgoing`, because audiences never
+    /// decrease from one text to the next.
+    pub fn may_hold_texts(&self, outgoing: &Outgoing, round: Round) -> bool {
+        let mut texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_some()).peekable();
+        texts.peek().is_some_and(|text| self.find_exclusion(self.writer.audiences.get_audience(text)).is_some())
+            || texts.any(|text| self.must_hold_text(&text, round))
+    }
+
+    /// Returns the outbox identifiers of the texts that no key fits in `round`, or that the members may have rejected. The caller
+    /// passes them to [`Outgoing::hold_group_texts`], at each reading and before [`Self::poll_permit`].
+    pub fn list_held_texts(&self, outgoing: &Outgoing, round: Round) -> Vec<u64> {
+        let texts = outgoing.iter_group_texts().filter(|text| self.must_hold_text(text, round));
+        texts.filter_map(|text| text.outbox_id).collect()
+    }
+
+    /// Returns the newest epoch that has added a member which lacks the key of `range`, perhaps before a text of it was queued.
+    fn find_omitted_epoch(&self, range: &TextRange) -> Option<u64> {
+        let is_omitted = |member: &&Member| {
+            (range.epoch.saturating_add(1)..=range.last_round.saturating_add(MAX_ADDITION_ROUNDS))
+                .contains(&member.first_epoch)
+                && self
+                    .ownership
+                    .as_ref()
+                    .is_none_or(|owner| owner.get_addition_time(member.id) <= range.last_unix_millis)
+        };
+        self.members.iter().filter(is_omitted).map(|member| member.first_epoch).max()
+    }
+
+    /// Queues a floor cell if a newcomer must learn of an omitted text, and forgets the audiences of the texts that have expired.
+    pub fn update_audiences(&mut self, outgoing: &mut Outgoing) {
+        if !self.may_send_texts() {
+            // No floor cell can leave for them, and the members stop waiting once they know of the exclusion.
+            outgoing.abandon_deleted_messages();
+        }
+        let next_sequence = outgoing.get_next_sequence();
+        let first_sequence = outgoing.iter_group_texts().find_map(|text| text.sequence).unwrap_or(next_sequence);
+        // The cells of a range name the epoch of its predecessor.
+        let expired_count = self.writer.audiences.find_range_index(first_sequence).unwrap_or(0).saturating_sub(1);
+        self.writer.audiences.ranges.drain(..expired_count);
+        for index in 0..self.writer.audiences.ranges.len() {
+            let range = &self.writer.audiences.ranges[index];
+            let epoch = self.find_omitted_epoch(range).filter(|&epoch| epoch > range.notified_epoch);
+            if let Some(epoch) = epoch.filter(|_| range.first_sequence < next_sequence && self.may_send_texts()) {
+                self.writer.audiences.ranges[index].notified_epoch = epoch;
+                outgoing.queue_floor_cell();
+            }
+        }
+    }
+
+    /// Returns the permit for the next cell of `outgoing` in `round`, which has no text after `last_id`.
+    pub(super) fn select_key(&mut self, outgoing: &Outgoing, round: Round, last_id: MessageId) -> Option<WritePermit> {
+        let audiences = &self.writer.audiences;
+        if outgoing.is_floor_cell_due() {
+            let ranges = audiences.ranges.iter().rev().filter(|range| self.find_omitted_epoch(range).is_some());
+            let omissions = ranges.map(|range| Omission { epoch: range.epoch, unix_millis: range.last_unix_millis });
+            let (key, omissions) = (self.find_key(u64::MAX, round)?.1.clone(), omissions.take(MAX_EPOCHS).collect());
+            return Some(WritePermit { key, start: EpochStart::UNKNOWN, omissions, last_id });
+        }
+        let get_key_and_start = |text: &GroupText| {
+            let number = self.find_key(audiences.get_audience(text), round).map(|(number, _)| number);
+            (number, text.sequence.map(|sequence| audiences.get_start(sequence)))
+        };
+        let mut texts = outgoing.iter_group_texts().filter(|text| text.is_queued && text.id <= last_id).peekable();
+        let (number, key) = self.find_key(audiences.get_audience(texts.peek()?), round)?;
+        let (key, first_choice) = (key.clone(), get_key_and_start(texts.peek()?));
+        let last_text = texts.take_while(|text| get_key_and_start(text) == first_choice).last()?;
+        let start = first_choice.1.unwrap_or_else(|| {
+            let (audiences, sequence) = (&mut self.writer.audiences, outgoing.get_next_sequence());
+            audiences.record_departure(&last_text, (number, round), sequence);
+            audiences.get_start(sequence)
+        });
+        Some(WritePermit { key, start, omissions: Vec::new(), last_id: last_text.id })
+    }
+
+    /// Reports a loss if one of a writer's `omissions` has a text that was queued after this client's addition.
+    pub fn handle_omissions(&mut self, omissions: &[Omission]) {
+        let first_epoch = self.find_own_member().map_or(0, |member| member.first_epoch);
+        for &Omission { epoch, unix_millis } in omissions.iter().filter(|_| is_rule_enabled!(ReportOmittedText)) {
+            if epoch < first_epoch && unix_millis >= self.addition_unix_millis {
+                // Later cells repeat the omission.
+                (self.has_loss, self.addition_unix_millis) = (true, unix_millis.saturating_add(1));
+            }
+        }
+    }
+}

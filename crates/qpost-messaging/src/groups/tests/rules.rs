@@ -1,0 +1,243 @@
+//! Directed tests of the audiences, the keys, the removals and the notices of loss.
+
+use super::*;
+
+const MEMBER: ClientId = ClientId(1);
+const OTHER: ClientId = ClientId(2);
+
+fn get_key(group: &Group, number: u64) -> &[u8; 32] {
+    group.epochs[&number].epoch.key.as_ref().unwrap().expose_bytes()
+}
+
+fn take_snapshot(owner: &mut Group, id: ClientId) -> Snapshot {
+    let bytes = owner.poll_snapshot(id, SUBMISSION).into_bytes();
+    let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(&bytes) else { panic!("the snapshot is malformed") };
+    snapshot
+}
+
+fn list_key_numbers(snapshot: &Snapshot) -> Vec<u64> {
+    snapshot.epochs.iter().filter(|epoch| epoch.key.is_some()).map(|epoch| epoch.number).collect()
+}
+
+#[test]
+fn new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition() {
+    // Client 2 is added in round 2.
+    for (round, is_told) in [(1, false), (2, true)] {
+        let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(10));
+        let mut conversation = Conversation::default();
+        send_text(&mut writer, &mut conversation, round, 70).unwrap();
+        writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
+        writer.update_audiences(&mut conversation.outgoing);
+        let permit = poll_permit(&mut writer, &conversation, 8).expect("W305: no cell follows the addition");
+        assert_eq!(permit.key.expose_bytes(), get_key(&owner, 2));
+        let mut newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
+        let notices = [(); 2].map(|()| {
+            newcomer.handle_omissions(&permit.omissions);
+            newcomer.poll_loss()
+        });
+        assert_eq!(notices, [is_told, false]);
+    }
+}
+
+#[test]
+fn queued_text_keeps_the_old_key_after_an_addition_and_is_held_after_a_further_removal() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(11));
+    let mut conversation = Conversation::default();
+    deliver_snapshots(&mut owner);
+    send_text(&mut owner, &mut conversation, 3, 30).unwrap();
+    conversation.outgoing.handle_rollback(0);
+    apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
+    deliver_snapshots(&mut owner);
+    assert_eq!(poll_permit(&mut owner, &conversation, 5).unwrap().key.expose_bytes(), get_key(&owner, 2));
+    assert_eq!(owner.list_held_texts(&conversation.outgoing, 5), [0; 0]);
+    apply_change(&mut owner, Change::Remove(MEMBER), 5);
+    deliver_snapshots(&mut owner);
+    assert!(poll_permit(&mut owner, &conversation, 6).is_none());
+    assert_eq!(owner.list_held_texts(&conversation.outgoing, 6), [3]);
+}
+
+#[test]
+fn text_between_two_queued_additions_gets_an_epoch_with_only_the_first() {
+    let mut owner = Group::create_group(ClientId(0), "desk".into(), &mut Rng::seed_from_u64(12));
+    let mut conversation = Conversation::default();
+    owner.request_changes(&[Change::Add { id: MEMBER, is_writer: true }], 0).unwrap();
+    assert!(send_text(&mut owner, &mut conversation, 0, 0).is_none());
+    apply_change(&mut owner, Change::Add { id: OTHER, is_writer: true }, 1);
+    apply_reading(&mut owner, 2);
+    assert!(poll_permit(&mut owner, &conversation, 3).is_none(), "the owner's own snapshot is not saved");
+    deliver_snapshots(&mut owner);
+    assert_eq!(poll_permit(&mut owner, &conversation, 3).unwrap().key.expose_bytes(), get_key(&owner, 1));
+    assert_eq!([MEMBER, OTHER].map(|id| list_key_numbers(&take_snapshot(&mut owner, id))), [vec![1, 2], vec![2]]);
+}
+
+/// Returns whether the restored owner gives a removed member the key since its removal, and whether that stays a member.
+fn confirm_before_late_snapshot() -> [bool; 2] {
+    let (mut original, _) = create_lagging_member(&mut Rng::seed_from_u64(13));
+    let mut restored = original.clone();
+    apply_change(&mut original, Change::Remove(MEMBER), 3);
+    restored.handle_restore();
+    assert_eq!(restored.confirm_members(), Err(ChangeError::UnreadSnapshots));
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 4);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 5);
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 30);
+    let has_key = list_key_numbers(&take_snapshot(&mut restored, MEMBER)).contains(&3);
+    [has_key, restored.list_members().iter().any(|member| member.id == MEMBER)]
+}
+
+#[test]
+fn restored_owner_that_reads_a_removal_after_its_confirmation_repeats_it_and_withholds_the_key() {
+    for removed_rule in [Some(Rule::SendOnlyListedKeys), None] {
+        REMOVED_RULE.set(removed_rule);
+        assert_eq!(confirm_before_late_snapshot(), [removed_rule.is_some(), false]);
+    }
+}
+
+#[test]
+fn removal_of_a_restored_owner_and_the_departure_of_a_member_are_pending() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(14));
+    deliver_snapshots(&mut owner);
+    owner.handle_restore();
+    owner.request_changes(&[Change::Remove(OTHER)], 0).unwrap();
+    member.leave_group();
+    assert_eq!([&owner, &member].map(|group| group.count_pending_notices()[1]), [3, 1]);
+    member.poll_reply(SUBMISSION);
+    member.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 1 });
+    assert_eq!(member.count_pending_notices(), [0; 2]);
+}
+
+#[test]
+fn removal_is_pending_again_after_a_restart_has_lost_it_and_a_later_addition() {
+    for (first_lost_row, is_pending) in [(30, true), (40, false)] {
+        let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(15));
+        for (round, change) in [(3, Change::Remove(OTHER)), (4, Change::Add { id: ClientId(3), is_writer: true })] {
+            apply_change(&mut owner, change, round);
+            deliver_snapshots(&mut owner);
+        }
+        owner.handle_rollback(first_lost_row);
+        assert_eq!(owner.is_removal_pending(), is_pending);
+    }
+}
+
+#[test]
+fn repeated_addition_invites_a_member_that_has_left_whether_or_not_its_reply_is_on_its_way() {
+    for is_reply_sent in [false, true] {
+        let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(16));
+        member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+        member.leave_group();
+        apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 3);
+        if is_reply_sent {
+            deliver_reply(&mut member, &mut owner);
+            apply_reading(&mut owner, 4);
+        }
+        member.handle_snapshot(deliver_snapshots(&mut owner).expect("W418: no invitation is sent"), 0);
+        assert!(member.membership == Membership::Invited && !member.is_reply_due());
+        assert_eq!(member.list_key_numbers().last(), Some(&owner.newest_epoch));
+        assert_eq!(owner.list_members().len(), 3);
+    }
+}
+
+#[test]
+fn former_writer_applies_its_snapshots_after_any_number_of_epochs() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(17));
+    for round in 3..80 {
+        let (id, is_writer) = if round < 5 { (MEMBER, round == 4) } else { (OTHER, round % 2 == 0) };
+        apply_change(&mut owner, Change::Add { id, is_writer }, round);
+        member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+        assert!(member.has_key(round) && !poll_loss(&mut member, round), "S500: round {round}");
+    }
+}
+
+#[test]
+fn member_is_told_once_that_it_has_missed_a_key_before_its_new_addition() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(18));
+    apply_change(&mut owner, Change::Remove(MEMBER), 3);
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 4);
+    let snapshot = deliver_snapshots(&mut owner).unwrap();
+    let notices = [5, 6].map(|round| {
+        member.handle_snapshot(snapshot.clone(), 0);
+        poll_loss(&mut member, round)
+    });
+    assert_eq!(notices, [true, false]);
+}
+
+#[test]
+fn member_is_told_of_a_lost_owner_but_not_of_a_blocked_one() {
+    let (_, member) = create_lagging_member(&mut Rng::seed_from_u64(19));
+    for is_lost in [false, true] {
+        let mut member = member.clone();
+        let notices = [(); 2].map(|()| {
+            member.handle_owner_state(!is_lost, is_lost);
+            member.poll_loss()
+        });
+        assert_eq!(notices, [is_lost, false]);
+    }
+}
+
+fn create_term(version: u64, announcer: ClientId) -> AnnouncerTerm {
+    let clients = vec![qpost_protocol::revocation::Target { id: announcer, name: String::new() }];
+    let announcers = qpost_protocol::announcers::Announcers { version, clients };
+    let key = IdentitySeed(Secret::from_bytes([0; 32])).get_signing_key();
+    AnnouncerTerm {
+        announcers: key.sign_value(qpost_fixtures::get_network(), announcers),
+        first_row: 10 * version,
+        first_line: version,
+    }
+}
+
+#[test]
+fn dropped_term_is_a_loss_only_with_unread_lines() {
+    let network = (qpost_fixtures::get_network(), 0);
+    for first_unread_line in [4, 5] {
+        let mut group = Group::create_announcements(MEMBER);
+        [1, 5].into_iter().for_each(|version| {
+            group.handle_announcers(network, &[create_term(version, OTHER)], first_unread_line, |_, _| true)
+        });
+        assert_eq!(group.poll_loss(), first_unread_line < 5);
+    }
+}
+
+#[test]
+fn queued_announcement_is_held_only_if_its_announcer_was_dismissed_meanwhile() {
+    for announcer in [MEMBER, OTHER] {
+        let (mut group, mut conversation) = (Group::create_announcements(MEMBER), Conversation::default());
+        let terms = [create_term(1, MEMBER), create_term(2, announcer), create_term(3, MEMBER)];
+        group.handle_announcers((qpost_fixtures::get_network(), 0), &terms[..1], 0, |_, _| true);
+        send_text(&mut group, &mut conversation, 1, 1).unwrap();
+        conversation.outgoing.handle_rollback(0);
+        group.handle_announcers((qpost_fixtures::get_network(), 0), &terms, 0, |_, _| true);
+        assert_eq!(group.list_held_texts(&conversation.outgoing, 2).len(), usize::from(announcer == OTHER));
+    }
+}
+
+#[test]
+fn successor_of_a_held_text_is_delivered_and_shown_once_its_writer_is_removed() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(20));
+    let (mut conversation, mut incoming) = (Conversation::default(), Incoming::default());
+    for round in [2, 3] {
+        let (id, submission) = (conversation.outgoing.allocate_id(0, 0), SubmissionId { round, ..SUBMISSION });
+        writer.record_audience(id);
+        let sealed = seal_text(&writer, id, "text", &mut Rng::seed_from_u64(round));
+        conversation.outgoing.handle_new_message(id, round, 0, &sealed);
+        poll_permit(&mut writer, &conversation, round).unwrap();
+        let payload = conversation.outgoing.poll_group_payload(submission, &[(id, sealed)].into());
+        if round == 3 {
+            incoming.handle_group_payload(payload, None, Arrival { round, row: 1 }, |_| Ok::<_, ()>(None)).unwrap();
+        }
+    }
+    for (round, outcome) in [(2, CellOutcome::Failed), (3, CellOutcome::Delivered { row_count: 2 })] {
+        conversation.handle_outcome(SubmissionId { round, ..SUBMISSION }, outcome);
+    }
+    apply_change(&mut owner, Change::Remove(MEMBER), 4);
+    owner.poll_new_epochs(&create_reading(4));
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 50);
+    assert_eq!(writer.list_held_texts(&conversation.outgoing, 5), [2]);
+    conversation.outgoing.handle_deletion(|id| id == 2);
+    writer.update_audiences(&mut conversation.outgoing);
+    let kind = conversation.outgoing.poll_transitions().pop().map(|transition| transition.kind);
+    let watermark =
+        Watermark { round: 100, retention_rounds: 1000, lowest_pending_row: None, lowest_scheduled_row: None };
+    let shown_count = incoming.poll_group_messages(Some(owner.adjust_watermark(MEMBER, watermark))).0.len();
+    assert_eq!((kind, shown_count), (Some(crate::messages::TransitionKind::Delivered), 1));
+}
