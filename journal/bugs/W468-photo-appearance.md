@@ -9,6 +9,7 @@
 | White drawing on transparency | The background was always white. | A PNG keeps its transparency. A JPEG gets the background that hides the fewest outlines. |
 | Orientation of type LONG, or after `Exif\0\0` | The parser of `image` accepts neither. | Parsed by `kamadak-exif` |
 | Bilevel or palette PNG that fits | The lossless attempt used only RGB, up to 10 megapixels. | The smallest of palette, gray and color, up to 112 MiB of pixels |
+| RGB color profile, such as Display P3 | It was dropped without conversion. | Converted to sRGB. Gray and CMYK profiles and `gAMA` are still dropped. |
 | Animated PNG or WebP | One image stood for it, even a hidden one. | Refused, like a GIF |
 | Bare JPEG XL or JPEG 2000 codestream | No signature | Refused |
 

@@ -13,6 +13,7 @@ use zune_jpeg::zune_core::colorspace::ColorSpace;
 use zune_jpeg::zune_core::options::{DecoderOptions, JpegScale};
 
 use crate::PhotoError;
+use crate::color::convert_to_srgb;
 
 /// The most memory for the decoded pixels and the decoder's buffers. It holds 134 megapixels without transparency.
 const MAX_DECODER_BYTES: u64 = 384 << 20;
@@ -22,7 +23,7 @@ const MAX_PNG_BUFFER_BYTES: u64 = 32 << 20;
 const MAX_UNSCALED_PIXEL_COUNT: usize = 32_000_000;
 const END_OF_IMAGE: &[u8] = &[0xff, 0xd9];
 
-/// Returns the pixels of `bytes`, and the orientation in which a viewer shows them.
+/// Returns the pixels of `bytes` in sRGB, and the orientation in which a viewer shows them.
 pub fn decode_image(bytes: &[u8], format: ImageFormat) -> Result<(DynamicImage, Orientation), PhotoError> {
     match format {
         ImageFormat::Jpeg => decode_jpeg(bytes),
@@ -57,7 +58,9 @@ fn read_pixels(
     let (width, height) = decoder.dimensions();
     check_memory(decoder.total_bytes(), (u64::from(width) * u64::from(height)).saturating_mul(buffer_bytes_per_pixel))?;
     let orientation = find_orientation(decoder.exif_metadata().ok().flatten().as_deref());
-    Ok((DynamicImage::from_decoder(decoder)?, orientation))
+    let (profile, mut image) = (decoder.icc_profile().ok().flatten(), DynamicImage::from_decoder(decoder)?);
+    profile.and_then(|profile| convert_to_srgb(&mut image, &profile));
+    Ok((image, orientation))
 }
 
 /// Damaged metadata does not keep a viewer from showing the pixels either.
@@ -110,7 +113,8 @@ fn decode_jpeg(bytes: &[u8]) -> Result<(DynamicImage, Orientation), PhotoError> 
         true => GrayImage::from_raw(width as u32, height as u32, pixels).map(DynamicImage::from),
         false => RgbImage::from_raw(width as u32, height as u32, pixels).map(DynamicImage::from),
     };
-    let image =
+    let mut image =
         image.filter(|image| image.height() > 0).ok_or_else(|| PhotoError::from_cause("its size is inconsistent"))?;
+    decoder.icc_profile().and_then(|profile| convert_to_srgb(&mut image, &profile));
     Ok((image, find_orientation(decoder.exif().map(Vec::as_slice))))
 }

@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+mod color;
 mod decoding;
 mod detection;
 mod encoding;

@@ -261,3 +261,26 @@ fn memory_beyond_the_decoded_pixels_is_small_or_counts_toward_the_limit() {
     webp[21..25].copy_from_slice(&(9999u32 | 9999 << 14).to_le_bytes());
     assert!([jpeg, webp].iter().all(|bytes| matches!(reduce_photo(bytes), Err(PhotoError::TooLarge))), "H469");
 }
+
+#[test]
+fn colors_are_converted_from_their_profile() {
+    use moxcms::ColorProfile;
+
+    let image = RgbImage::from_pixel(16, 16, Rgb([100, 170, 90]));
+    for (profile, expected, max_png_error) in
+        [(ColorProfile::new_adobe_rgb(), [33, 172, 84], 3), (ColorProfile::new_srgb(), [100, 170, 90], 0)]
+    {
+        let (profile, mut jpeg, mut png) = (profile.encode().unwrap(), Vec::new(), Vec::new());
+        let mut encoder = Encoder::new(&mut jpeg, 100);
+        encoder.add_icc_profile(&profile).unwrap();
+        encoder.encode(&image, 16, 16, ColorType::Rgb).unwrap();
+        let mut encoder = image::codecs::png::PngEncoder::new(&mut png);
+        encoder.set_icc_profile(profile).unwrap();
+        encoder.write_image(&image, 16, 16, image::ExtendedColorType::Rgb8).unwrap();
+        // Near the edge of the gamut, the conversion multiplies the rounding errors of the JPEG.
+        for (bytes, max_error) in [(jpeg, 12), (png, max_png_error)] {
+            let color = decode_result(&reduce_photo(&bytes).unwrap().unwrap()).get_pixel(8, 8).0;
+            assert!(color.iter().zip(expected).all(|(left, right)| left.abs_diff(right) <= max_error), "{color:?}");
+        }
+    }
+}
