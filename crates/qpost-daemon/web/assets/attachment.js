@@ -33,12 +33,21 @@ function clearPreview() {
     setText(id, "");
 }
 
+/** Shows how long the user must stay online. That depends on the status, so each refresh calls it. */
+export function renderAttachmentEstimate() {
+  if (!selection?.preview) return;
+  const { id, preview } = selection;
+  // The caption takes a cell of its own.
+  const partCount = (preview.part_count + 1) * new Set([id, ...getCurrentDraft(id).also_to]).size;
+  const estimate = `${formatCount(partCount, "part")}. After sending, stay online${describeSendDuration(partCount)}.`;
+  setText("attachment-estimate", `${estimate} Texts go first, and it resumes if you go offline.`);
+}
+
 /**
- * @param {number} id
  * @param {File} file
  * @param {import("./api.js").FilePreview} preview
  */
-function renderPreview(id, file, preview) {
+function renderPreview(file, preview) {
   const url = createPhotoUrl(Uint8Array.from(atob(preview.content), (character) => character.charCodeAt(0)));
   if (url) [photo.src, photo.hidden] = [url, false];
   setText("attachment-name", preview.name);
@@ -47,10 +56,7 @@ function renderPreview(id, file, preview) {
     : `${formatSize(preview.bytes)}. It is sent as it is, with any metadata in it, such as an author or a location.`;
   setText("attachment-summary", summary);
   getElement("attachment-options").hidden = !preview.is_reduced && !originalBox.checked;
-  // The caption takes a cell of its own.
-  const partCount = (preview.part_count + 1) * new Set([id, ...getCurrentDraft(id).also_to]).size;
-  const estimate = `${formatCount(partCount, "part")}. After sending, stay online${describeSendDuration(partCount)}.`;
-  setText("attachment-estimate", `${estimate} Texts go first, and it resumes if you go offline.`);
+  renderAttachmentEstimate();
   sendButton.disabled = false;
 }
 
@@ -65,7 +71,7 @@ async function loadPreview() {
     const preview = await previewFile({ name, content: await readBase64(current.file), original: originalBox.checked });
     if (count !== previewCount) return;
     current.preview = preview;
-    renderPreview(current.id, current.file, preview);
+    renderPreview(current.file, preview);
   } catch (error) {
     if (count !== previewCount) return;
     setText("attachment-summary", "");

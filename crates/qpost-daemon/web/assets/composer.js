@@ -3,6 +3,7 @@
 import { listenToAttachments } from "./attachment.js";
 import { formatCount, getTypedElement, setText } from "./dom.js";
 import { changeDraft, describeDraftProblem, getCurrentDraft, listenToDrafts, loadDraft, queueDraft } from "./drafts.js";
+import { confirmPublication } from "./groups.js";
 import { areNamesLoaded, listenToRecipients, loadNames, renderFurtherRecipients } from "./recipients.js";
 import { ApiError } from "./session.js";
 import { describeSendDuration } from "./status.js";
@@ -21,6 +22,7 @@ let isSending = false;
 let pendingSends = Promise.resolve();
 let sendResult = Promise.resolve(true);
 let isRecipientAllowed = true;
+let isRecipientPublic = false;
 
 const listFurtherRecipients = () => (recipientId === undefined ? [] : getCurrentDraft(recipientId).also_to);
 
@@ -57,6 +59,14 @@ function replaceEditor(text) {
 export function setRecipientAllowed(isAllowed) {
   isRecipientAllowed = isAllowed;
   updateEditor();
+}
+
+/** @param {boolean} isPublic Whether the open conversation is that of the announcements. */
+export function setRecipientPublic(isPublic) {
+  isRecipientPublic = isPublic;
+  form.dataset.isPublic = String(isPublic);
+  editor.placeholder = isPublic ? "Public announcement" : "Message";
+  setText("send", isPublic ? "Publish" : "Send");
 }
 
 export function updateEditor() {
@@ -100,7 +110,7 @@ async function sendDraft() {
   editor.focus();
   updateEditor();
   try {
-    return await queueDraft(id);
+    return await queueDraft(id, async () => !isRecipientPublic || confirmPublication());
   } catch (error) {
     const connectionFailure = "The client did not answer. Check the conversation before you send this again.";
     setText("send-error", error instanceof ApiError ? `Not sent: ${error.message}.` : connectionFailure);

@@ -159,7 +159,36 @@ export function showDialog(id) {
   const dialog = getTypedElement(id, HTMLDialogElement);
   dialog.returnValue = "";
   dialog.showModal();
+  // The focus on a button at its end has scrolled a long dialog.
+  dialog.scrollTop = 0;
   return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue), { once: true }));
+}
+
+/**
+ * Asks the question `title`, and returns whether the user has selected the button with `label`. Enter alone declines.
+ * @param {string} title
+ * @param {string} text
+ * @param {string} label
+ */
+export async function confirmAction(title, text, label) {
+  setText("confirmation-title", title);
+  setText("confirmation-text", text);
+  setText("confirm-action", label);
+  return Boolean(await showDialog("confirmation"));
+}
+
+const SEARCH_COLLATOR = new Intl.Collator("en", { usage: "search", sensitivity: "base" });
+
+/**
+ * Returns whether `name` contains each word of `query`, ignoring case and diacritics.
+ * @type {(name: string, query: string) => boolean}
+ */
+export function matchesQuery(...texts) {
+  const [name = "", query = ""] = texts.map((text) => text.normalize("NFKD").replace(/\p{M}/gu, ""));
+  const offsets = [...Array(name.length).keys()];
+  const isContained = (/** @type {string} */ word) =>
+    offsets.some((offset) => SEARCH_COLLATOR.compare(name.slice(offset, offset + word.length), word) === 0);
+  return query.split(/\s+/).filter(Boolean).every(isContained);
 }
 
 /**

@@ -204,12 +204,15 @@ function forgetDraft(id) {
 export const consumeDraft = (id, request) => queueOperation(() => request().then(() => forgetDraft(id)));
 
 /**
- * Queues the draft for contact `id` as this tab shows it now. Returns false if another tab has changed or sent it instead.
+ * Queues the draft for contact `id` as this tab shows it now. Returns false if another tab has changed or sent it instead,
+ * or `confirmDraft` gives false.
  * @param {number} id
+ * @param {(draft: Draft) => Promise<boolean>} confirmDraft
  */
-export function queueDraft(id) {
+export async function queueDraft(id, confirmDraft) {
   const state = getState(id);
   const { current: draft, conflictCount } = state;
+  if (!(await confirmDraft(draft))) return false;
   return queueOperation(async () => {
     await saveDraft(id);
     if (state.conflictCount > conflictCount) return false;

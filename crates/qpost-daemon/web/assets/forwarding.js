@@ -2,53 +2,77 @@
 
 import { searchContacts } from "./api.js";
 import { findNotice } from "./contact.js";
-import { bindSearchResults, createElement, getElement, getTypedElement, setText, showDialog } from "./dom.js";
+import {
+  bindSearchResults,
+  createElement,
+  findButton,
+  getElement,
+  getTypedElement,
+  matchesQuery,
+  setText,
+  showDialog,
+} from "./dom.js";
 import { describeGroup, listGroups } from "./groups.js";
 import { sendRequest } from "./session.js";
 
 const SEARCH_LIMIT = 5;
+const EXCERPT_LENGTH = 200;
 
 const search = getTypedElement("forward-search", HTMLInputElement);
-const enableMatches = bindSearchResults(search, getElement("forward-matches"));
+const matches = getElement("forward-matches");
+const confirmButton = getTypedElement("confirm-forwarding", HTMLButtonElement);
+const enableMatches = bindSearchResults(search, matches);
 
-/** It offers no announcement, which would publish another person's text with one click. */
+/** @param {HTMLButtonElement | null} match The entry of the recipient. Without one, nothing can be forwarded. */
+function selectRecipient(match) {
+  for (const button of matches.children) button.ariaPressed = String(button === match);
+  [confirmButton.disabled, confirmButton.value] = [!match, match?.value ?? ""];
+  setText("confirm-forwarding", match ? `Forward to ${match.name}` : "Choose a recipient");
+}
+
+/** It offers no announcement, which would publish another person's text. */
 async function renderMatches() {
+  selectRecipient(null);
   const query = search.value.trim();
   const [groups, contacts] = await Promise.all([listGroups(), query ? searchContacts(query, SEARCH_LIMIT) : []]);
   if (query !== search.value.trim()) return;
   const targets = [
-    ...groups
-      .filter((group) => group.can_write && group.owner !== null)
-      .filter((group) => group.name.toLowerCase().includes(query.toLowerCase()))
-      .map((group) => ({ ...group, details: describeGroup(group) })),
     ...contacts.filter((contact) => !findNotice(contact)).map((contact) => ({ ...contact, details: "" })),
+    ...groups
+      .filter((group) => group.can_write && group.owner !== null && matchesQuery(group.name, query))
+      .map((group) => ({ ...group, details: describeGroup(group) })),
   ];
   const buttons = targets.map(({ id, name, details }) =>
     createElement(
       "button",
-      { type: "submit", value: String(id) },
+      { type: "button", name, value: String(id) },
       createElement("bdi", {}, name),
       createElement("small", {}, details),
     ),
   );
-  getElement("forward-matches").replaceChildren(...buttons);
+  matches.replaceChildren(...buttons);
+  selectRecipient(null);
   enableMatches();
   setText("forward-hint", query && targets.length === 0 ? "No group or contact has this name." : "");
 }
 
 /**
- * Lets the user forward the inbox message with `index`, and returns the identifier of the recipient, if there is one.
- * @param {number} index
+ * Lets the user forward `message`, and returns the identifier of the recipient, if there is one.
+ * @param {import("./api.js").Message & import("./api.js").Incoming} message
  */
-export async function forwardMessage(index) {
+export async function forwardMessage({ index, text, file }) {
   const namesSender = getTypedElement("forward-origin", HTMLInputElement);
   [search.value, namesSender.checked] = ["", true];
   await renderMatches();
+  setText("forward-excerpt", text.slice(0, EXCERPT_LENGTH));
+  getElement("forward-file").hidden = !file;
   const choice = await showDialog("forwarding");
-  getElement("forward-matches").replaceChildren();
+  matches.replaceChildren();
+  setText("forward-excerpt", "");
   if (!choice) return undefined;
   await sendRequest("POST", `inbox/${index}/forward`, { to_id: Number(choice), is_anonymous: !namesSender.checked });
   return Number(choice);
 }
 
 search.addEventListener("input", () => renderMatches().catch((error) => setText("forward-hint", error.message)));
+matches.addEventListener("click", ({ target }) => selectRecipient(findButton(target)));

@@ -2,6 +2,7 @@
 
 import { searchContacts } from "./api.js";
 import {
+  confirmAction,
   createElement,
   findButton,
   formatCount,
@@ -58,6 +59,13 @@ export const listGroups = () => sendRequest("GET", "groups");
 
 /** @type {(id: number, action: "accept" | "leave" | "confirm" | "dismiss") => Promise<GroupCard>} */
 export const applyGroupAction = (id, action) => sendRequest("POST", `groups/${id}/${action}`);
+
+export const confirmPublication = () =>
+  confirmAction(
+    "Publish this to everybody?",
+    "Everybody in the network gets it, and servers can read its text, writer and time. It cannot be recalled.",
+    "Publish to everybody",
+  );
 
 /** @param {Group} group */
 export function describeGroup({ owner, is_owner, membership, member_count }) {

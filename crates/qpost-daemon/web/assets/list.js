@@ -11,6 +11,7 @@ import {
   getElement,
   getTypedElement,
   markRange,
+  matchesQuery,
   setText,
   updateChildren,
 } from "./dom.js";
@@ -39,9 +40,12 @@ export async function renderList(conversations, unreadableSenders, groups, openI
     ? await Promise.all([searchContacts(query, SEARCH_LIMIT), searchMessages(query, SEARCH_LIMIT)])
     : [selectContacts(conversations, unreadableSenders), []];
   if (query !== search.value.trim()) return;
-  const matches = groups.filter(({ name }) => name.toLowerCase().includes(query.toLowerCase()));
-  // A group without a message is first, since it is new or waits for the user's decision.
-  const contacts = [...matches.filter(({ id }) => found.every((contact) => contact.id !== id)), ...found];
+  const matches = groups.filter(
+    ({ id, name }) => matchesQuery(name, query) && found.every((contact) => contact.id !== id),
+  );
+  // A group without a message is first, since it is new or waits for the user's decision. In a search, Enter selects
+  // the first entry, so a person precedes every larger audience.
+  const contacts = query ? [...found, ...matches] : [...matches, ...found];
   const conversationsById = new Map(conversations.map((conversation) => [conversation.contact.id, conversation]));
   const entries = contacts.map((contact) => createEntry(contact, conversationsById.get(contact.id), openId));
   const heading = results.length > 0 ? [createElement("li", { id: "results-heading" }, "Messages")] : [];

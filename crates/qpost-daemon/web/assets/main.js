@@ -1,6 +1,7 @@
 // The session, the refresh loop and the user's actions.
 
 import * as api from "./api.js";
+import { renderAttachmentEstimate } from "./attachment.js";
 import { listenToBackups, renderBackups } from "./backups.js";
 import { cancelMessage, renderDeletedCopies, unblockContact } from "./cancellation.js";
 import {
@@ -145,6 +146,7 @@ async function refreshPage() {
   renderMailboxes(status);
   renderFlooders(status.flooders);
   renderEstimate();
+  renderAttachmentEstimate();
   await saveDrafts();
 
   // The list can be long, so it is loaded only after a change and once in each round.
@@ -381,7 +383,8 @@ getElement("messages").addEventListener("click", ({ target }) => {
     runThreadAction(() => cancelMessage(Number(target.value)));
   if (target instanceof HTMLButtonElement && target.id.startsWith("forward-"))
     runThreadAction(async () => {
-      const id = await forwardMessage(Number(target.value));
+      const message = thread?.findIncomingMessage(Number(target.value));
+      const id = message && (await forwardMessage(message));
       if (id !== undefined) await selectThread(id);
     });
 });

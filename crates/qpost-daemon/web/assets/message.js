@@ -98,7 +98,7 @@ export function createMessage(message, peer, marker, matchRange) {
     details.append(createTime(message.sent_unix_millis, "full"));
     if (message.is_sender_revoked) details.append(" · ", createElement("span", { class: "error" }, "Sender revoked"));
     const forwarding = { id: `forward-${message.index}`, type: "button", class: "link", value: String(message.index) };
-    details.append(" · ", createElement("button", forwarding, "Forward"));
+    if (message.text) details.append(" · ", createElement("button", forwarding, "Forward"));
     if (message.author) item.append(createElement("bdi", { class: "author" }, message.author.name));
   }
   details.append(...createErasureDetails(message));

@@ -2,7 +2,7 @@
 
 import { listHeldMessages, listMessages, recordShownMessages } from "./api.js";
 import { renderUndecryptableMail } from "./backups.js";
-import { setRecipientAllowed } from "./composer.js";
+import { setRecipientAllowed, setRecipientPublic } from "./composer.js";
 import { describeTrust, findNotice } from "./contact.js";
 import { formatCount, getElement, setText, updateChildren } from "./dom.js";
 import { renderGroup } from "./groups.js";
@@ -122,6 +122,13 @@ export class Thread {
     }
   }
 
+  /** @param {number} index */
+  findIncomingMessage(index) {
+    return this.#messages
+      .filter((message) => message.direction === "incoming")
+      .find((message) => message.index === index);
+  }
+
   #findTargetMessage() {
     const target = this.#target;
     if (!target || !this.#isLoadedFrom(target.position)) return undefined;
@@ -219,6 +226,7 @@ function renderContact(contact, messages) {
   getElement("contact-trust").dataset.trust = notice ? "" : contact.trust;
   getElement("ask-block").hidden = contact.is_blocked || Boolean(contact.group);
   renderGroup(contact.group);
+  setRecipientPublic(contact.group?.owner === null);
   setRecipientAllowed(!notice);
   getElement("notice").hidden = !notice;
   getElement("notice").dataset.isNormal = String(Boolean(notice?.isNormal));

@@ -64,6 +64,34 @@ export async function retryUntilSuccess(action) {
   return action();
 }
 
+/** @param {Page} page The page of which one whole refresh is awaited. */
+export async function waitForRefresh(page) {
+  for (let count = 0; count < 2; count++) await page.waitForResponse(/status$/);
+}
+
+/**
+ * Applies `modify` to the JSON body of each response to a GET of `url`. Returns the function that ends this.
+ * @param {Page} page
+ * @param {RegExp} url
+ * @param {(body: any) => unknown} modify
+ */
+export async function modifyResponses(page, url, modify) {
+  let isActive = true;
+  await page.route(url, async (route) => {
+    if (!isActive || route.request().method() !== "GET") return route.fallback();
+    try {
+      const response = await route.fetch();
+      await route.fulfill(response.ok() ? { json: modify(await response.json()) } : { response });
+    } catch {
+      // The client has stopped, or the page was closed during the request.
+      await route.abort().catch(() => {});
+    }
+  });
+  return () => {
+    isActive = false;
+  };
+}
+
 /**
  * @param {Page} page
  * @param {string} text

@@ -10,6 +10,7 @@ import {
   network,
   openClientPage,
   retryUntilSuccess,
+  waitForRefresh,
 } from "./browser.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -36,11 +37,6 @@ const getButton = (page, name) => page.getByRole("button", { name, exact: true }
 /** @type {(page: Page, method: string) => Promise<unknown>} */
 const waitForDraftRequest = (page, method) =>
   page.waitForResponse((response) => response.request().method() === method && response.url().endsWith("/draft"));
-
-/** @param {Page} page The page of which one whole refresh is awaited. */
-async function waitForRefresh(page) {
-  for (let count = 0; count < 2; count++) await page.waitForResponse(/status$/);
-}
 
 /** @type {(page: Page, name: string) => Promise<void>} */
 async function selectContact(page, name) {

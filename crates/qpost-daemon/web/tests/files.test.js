@@ -5,7 +5,16 @@ import { randomBytes } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { before, test } from "node:test";
-import { checkErrorsAndRequests, checkView, network, openClientPage, PHONE, retryUntilSuccess } from "./browser.js";
+import {
+  checkErrorsAndRequests,
+  checkView,
+  modifyResponses,
+  network,
+  openClientPage,
+  PHONE,
+  retryUntilSuccess,
+  waitForRefresh,
+} from "./browser.js";
 
 const LOCATION = "50.4501N 30.5234E";
 
@@ -58,8 +67,12 @@ async function saveFile(file) {
 
 test("a photo is previewed, and arrives upright, with its caption and without its location", async () => {
   await sender.getByRole("textbox", { name: "Message" }).fill("The bridge");
+  // A client learns the length of a round only at its first submission.
+  const restoreStatus = await modifyResponses(sender, /status$/, (status) => ({ ...status, round_millis: null }));
+  await waitForRefresh(sender);
   await chooseFile("IMG_1.JPG", await createPhoto());
   await sender.getByText(/Reduced from \d+ kB to \d+ kB/).waitFor();
+  restoreStatus();
   await sender.getByText(/parts\. After sending, stay online for about \d+ seconds/).waitFor();
   await checkView(sender, "attachment");
   await sender.getByLabel("Send the original").check();

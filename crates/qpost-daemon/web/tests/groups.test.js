@@ -11,6 +11,7 @@ import {
   PHONE,
   retryUntilSuccess,
   sendFromPage,
+  waitForRefresh,
 } from "./browser.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -63,14 +64,20 @@ test("an owner creates a group, and a member joins it and writes", async () => {
   await checkView(owner, "group-conversation");
 });
 
-test("an editor forwards a received message to the group", async () => {
+test("an editor forwards a received message to the group, and Enter alone forwards nothing", async () => {
   await network.runQpost("send --dir net/clients/client0 Ana", "The bridge is closed");
   await openConversation(owner, "client0");
   await owner.locator("#messages").getByText("The bridge is closed").waitFor();
   await clickButton(owner, "Forward");
-  await owner.locator("#forward-matches button", { hasText: GROUP_NAME }).waitFor();
+  const match = owner.locator("#forward-matches button", { hasText: GROUP_NAME });
+  await match.waitFor();
+  for (let count = 0; count < 4; count++) await owner.keyboard.press("Enter");
+  await waitForRefresh(owner);
+  assert.doesNotMatch(await network.runQpost("search --dir ana bridge"), /Forwarded/);
+  await owner.getByRole("dialog").getByText("The bridge is closed").waitFor();
+  await match.click();
   await checkView(owner, "forwarding");
-  await owner.locator("#forward-matches button", { hasText: GROUP_NAME }).click();
+  await clickButton(owner, `Forward to ${GROUP_NAME}`);
   await member.locator("#messages li", { hasText: /Forwarded from client0.*The bridge is closed/s }).waitFor();
 });
 
@@ -112,11 +119,27 @@ test("an announcer is warned that it writes in public, and everybody else only r
   await network.runQpost("network submit order");
   await openConversation(owner, "Announcements");
   await owner.getByText("An announcement is public").waitFor();
-  await sendFromPage(owner, "The office is closed on Monday");
+  await owner.getByRole("textbox", { name: "Message" }).fill("The office is closed on Monday");
+  for (const key of ["Control+Enter", "Enter"]) await owner.keyboard.press(key);
+  await waitForRefresh(owner);
+  assert.equal(await network.runQpost("search --dir ana Monday --json"), "[]");
   await checkView(owner, "announcer");
+  await clickButton(owner, "Publish");
+  await checkView(owner, "publication");
+  await clickButton(owner, "Publish to everybody");
   await openConversation(member, "Announcements");
   await member.locator("#messages li", { hasText: /Ana.*The office is closed on Monday/ }).waitFor();
   assert.equal(await member.getByRole("textbox", { name: "Message" }).isVisible(), false);
   await checkView(member, "announcements");
-  checkErrorsAndRequests();
 });
+
+test("a search lists people before groups and the announcements, and ignores the diacritics of both", async () => {
+  await network.runQpost("group create --dir ana", "Łódź and São Tomé", "client0");
+  await owner.getByRole("searchbox").fill("an");
+  await owner.getByText(/^3 contacts and/).waitFor();
+  assert.equal(await owner.locator(".entry .name").first().textContent(), "Ana");
+  await owner.getByRole("searchbox").fill("tome lodz");
+  await owner.getByText("1 contact and 0 messages found").waitFor();
+});
+
+test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);
