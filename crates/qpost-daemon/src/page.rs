@@ -41,6 +41,7 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("setup.js", JAVASCRIPT),
     include_asset!("status.js", JAVASCRIPT),
     include_asset!("thread.js", JAVASCRIPT),
+    include_asset!("timers.js", JAVASCRIPT),
 ];
 
 pub fn create_router() -> Router {

@@ -31,12 +31,16 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @typedef {{text: string, also_to: number[]}} Draft
  *
  * @typedef {"queued" | "resending" | "saved" | "delivered" | "read" | "expired"} MessageState
- * @typedef {{direction: "incoming", index: number, author?: {name: string}, missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
- * @typedef {{is_held: boolean, is_receipt_overdue: boolean, resend_count: number, cancel_scope: string}} Delivery
+ * @typedef {{direction: "incoming", index: number, author?: {name: string, is_key_changed: boolean}, missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
+ * @typedef {{is_held: boolean, needs_release: boolean, is_caption_saved: boolean, is_receipt_overdue: boolean, resend_count: number, cancel_scope: string}} Delivery
  * @typedef {{id: number, to: string, state: MessageState} & Delivery} Copy
  * @typedef {{part_count: number, saved_part_count: number, is_awaiting_receipts: boolean, copies?: Copy[]} & Delivery} Progress
  * @typedef {{direction: "outgoing", id: number, state: MessageState} & Progress} Outgoing
  * @typedef {{position: number, unix_millis: number, text: string, file?: FileStatus, timer?: Timer} & (Incoming | Outgoing)} Message
+ * @typedef {{allow_longer_lifetime?: boolean}} SendOptions
+ * @typedef {{to: string, may_arrive: boolean, is_caption_saved?: boolean, error?: string}} Cancellation
+ * @typedef {{to: string, outcome: "cancelled" | "may_arrive" | "file_stopped" | "sent"}} DeletedMessage
+ * @typedef {{keeps_backup_secret: boolean, messages: DeletedMessage[]}} Deletion
  * @typedef {{start: number, end: number}} Range
  * @typedef {{position: number, match_range: Range | null}} Match
  * @typedef {{peer_id: number, name: string} & Match & Message} SearchResult
@@ -62,6 +66,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @property {{id: number, created_unix_millis: number, is_confirmed: boolean}[]} keys
  * @property {number} pending_withdrawal_count
  * @property {boolean} has_restored_secret
+ * @property {boolean} is_secret_erasure_due
  * @property {number | null} copy_unix_millis
  *
  * @typedef {{recovered_cell_count: number, remaining_cell_count: number, message_count: number}} Recovery
@@ -73,6 +78,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @property {number} outbox_count
  * @property {number} undelivered_message_count
  * @property {number} held_message_count
+ * @property {number} releasable_message_count
  * @property {number} withheld_message_count
  * @property {number} queued_cell_count
  * @property {number} stalled_file_count
@@ -109,33 +115,46 @@ export const listMessages = (id, endPosition, limit) =>
 export const searchMessages = (query, limit) =>
   sendRequest("GET", `messages?${new URLSearchParams({ query })}&limit=${limit}`);
 
-/** @type {(id: number, draft: Draft) => Promise<unknown>} */
-export const queueMessage = (id, draft) =>
-  sendRequest("POST", `conversations/${id}/messages`, { ...draft, is_draft: true });
+/** @type {(id: number, draft: Draft, options: SendOptions) => Promise<unknown>} */
+export const queueMessage = (id, draft, options) =>
+  sendRequest("POST", `conversations/${id}/messages`, { ...draft, ...options, is_draft: true });
 
 /** @type {(file: FileUpload) => Promise<FilePreview>} */
 export const previewFile = (file) => sendRequest("POST", "files/preview", file);
 
-/** @type {(id: number, draft: Draft, file: FileUpload) => Promise<unknown>} */
-export const queueFile = (id, draft, file) => sendRequest("POST", `conversations/${id}/files`, { ...draft, file });
+/** @type {(id: number, draft: Draft, file: FileUpload, options: SendOptions) => Promise<unknown>} */
+export const queueFile = (id, draft, file, options) =>
+  sendRequest("POST", `conversations/${id}/files`, { ...draft, ...options, file, is_draft: true });
 
-/** @param {string} messageRoute */
-export const loadFileContent = (messageRoute) => fetchBytes(`${messageRoute}/file/content`);
+/** @param {string} messageRoute The message's timer does not start. */
+export const loadFileContent = (messageRoute) => fetchBytes(`${messageRoute}/file/content?peek=true`);
 
 /** @type {(id: number) => Promise<(Message & Outgoing)[]>} */
 export const listUnsentMessages = (id) => sendRequest("GET", `conversations/${id}/unsent`);
 
-/** @param {number} id */
-export const listHeldMessages = async (id) => (await listUnsentMessages(id)).filter((message) => message.is_held);
+/** @param {{state: MessageState}} copy */
+export const isUnsent = ({ state }) => state === "queued" || state === "resending";
+
+/** @param {number} id A blocked contact. */
+export const listHeldMessages = async (id) => (await listUnsentMessages(id)).filter(isUnsent);
+
+/** @type {() => Promise<(Copy & {to_id: number})[]>} */
+export const listOutboxMessages = () => sendRequest("GET", "outbox");
+
+/** @type {(messageId: number) => Promise<void>} */
+export const releaseMessage = (messageId) => sendRequest("POST", `outbox/${messageId}/release`);
+
+/** @type {(id: number) => Promise<Cancellation[]>} */
+export const cancelUnsentMessages = (id) => sendRequest("POST", `conversations/${id}/cancel`);
 
 /** @type {(messageId: number) => Promise<Copy & {copies: Copy[]}>} */
 export const getOutboxMessage = (messageId) => sendRequest("GET", `outbox/${messageId}`);
 
-/** @type {(messageId: number, withSuccessors: boolean) => Promise<{may_arrive: boolean}>} */
+/** @type {(messageId: number, withSuccessors: boolean) => Promise<Omit<Cancellation, "to">>} */
 export const cancelMessage = (messageId, withSuccessors) =>
   sendRequest("POST", `outbox/${messageId}/cancel?with_successors=${withSuccessors}`);
 
-/** @type {(messageId: number, withSuccessors: boolean) => Promise<{to: string, may_arrive: boolean, error?: string}[]>} */
+/** @type {(messageId: number, withSuccessors: boolean) => Promise<Cancellation[]>} */
 export const cancelCopies = (messageId, withSuccessors) =>
   sendRequest("POST", `outbox/${messageId}/cancel-copies?with_successors=${withSuccessors}`);
 
@@ -156,12 +175,15 @@ export const markRead = (id, endPosition) =>
 /** @type {(indices: number[]) => Promise<unknown>} */
 export const recordShownMessages = (indices) => sendRequest("POST", "inbox/shown", { indices });
 
-/** @type {(id: number, endPosition: number) => Promise<void>} */
-export const deleteConversation = (id, endPosition) =>
-  sendRequest("DELETE", `conversations/${id}?end_position=${endPosition}`);
+/** @type {(index: number) => Promise<unknown>} */
+export const recordShownFile = (index) => sendRequest("POST", "inbox/shown", { indices: [], file_indices: [index] });
 
-/** @type {(messageRoute: string) => Promise<void>} */
-export const deleteMessage = (messageRoute) => sendRequest("DELETE", messageRoute);
+/** @type {(id: number, endPosition: number) => Promise<Deletion>} */
+export const deleteConversation = (id, endPosition) =>
+  sendRequest("DELETE", `conversations/${id}?end_position=${endPosition}&report=true`);
+
+/** @type {(messageRoute: string) => Promise<Deletion>} */
+export const deleteMessage = (messageRoute) => sendRequest("DELETE", `${messageRoute}?report=true`);
 
 /** @type {(id: number) => Promise<number | null>} */
 export const getLifetime = async (id) => (await sendRequest("GET", `conversations/${id}/lifetime`)).lifetime_seconds;
@@ -210,6 +232,9 @@ export const approveKey = ({ id, fingerprint }, isVerified) =>
 
 /** @type {() => Promise<void>} */
 export const forgetBackups = () => sendRequest("POST", "backups/forget");
+
+/** @type {() => Promise<void>} */
+export const eraseRestoredSecret = () => sendRequest("POST", "backups/erase-secret");
 
 /** @type {(backup: string, passphrase: string | null) => Promise<Recovery>} */
 export const recoverMail = (backup, passphrase) => sendRequest("POST", "recover", { backup, passphrase });

@@ -1,7 +1,8 @@
 // The backups that can read new mail, and the recovery of mail that the client could not decrypt.
 
-import { forgetBackups, recoverMail } from "./api.js";
+import { eraseRestoredSecret, forgetBackups, recoverMail } from "./api.js";
 import {
+  confirmAction,
   createElement,
   formatCount,
   formatFullTime,
@@ -35,6 +36,7 @@ export function renderBackups(backups) {
   const pendingText = `Stay online: ${formatCount(pendingCount, "contact")} not told yet to forget earlier backups.`;
   setText("backup-withdrawals", pendingCount > 0 ? pendingText : "");
   getElement("deletion-backup-secret").hidden = !hasSecret;
+  getElement("due-secret").hidden = !backups.is_secret_erasure_due;
   const copyText = backups.copy_unix_millis
     ? `This client was copied or moved before ${formatFullTime(backups.copy_unix_millis)}. What you then write before a contact's device answers stays readable on that device, even after a deletion. If you forgot backups after the copy was made, forget them again.`
     : "";
@@ -66,6 +68,11 @@ async function forgetAllBackups() {
   return "Each accepted contact is told, and a blocked one once you unblock it. A backup that is newer than your last exchange with a contact still reads that contact's mail until the next one.";
 }
 
+async function eraseSecret() {
+  const text = "Mail that is still waiting may then be unreadable without the backup file.";
+  if (await confirmAction("Erase the restored backup's key?", text, "Erase the key")) await eraseRestoredSecret();
+}
+
 async function showBackups() {
   setText("backup-result", "");
   await showDialog("backups");
@@ -75,6 +82,9 @@ async function showBackups() {
 /** @param {() => unknown} refreshPage */
 export function listenToBackups(refreshPage) {
   for (const id of ["show-backups", "show-recovery"]) getElement(id).addEventListener("click", showBackups);
+  getElement("erase-secret").addEventListener("click", () =>
+    eraseSecret().then(refreshPage, (error) => setText("status-problem", `Failed: ${error.message}.`)),
+  );
   for (const [id, runAction] of Object.entries({
     "recover-mail": recoverFromFile,
     "forget-backups": forgetAllBackups,

@@ -3,6 +3,7 @@
 import { listenToAttachments } from "./attachment.js";
 import { formatCount, getTypedElement, setText } from "./dom.js";
 import { changeDraft, describeDraftProblem, getCurrentDraft, listenToDrafts, loadDraft, queueDraft } from "./drafts.js";
+import { confirmLifetimes } from "./erasure.js";
 import { confirmPublication } from "./groups.js";
 import { areNamesLoaded, listenToRecipients, loadNames, renderFurtherRecipients } from "./recipients.js";
 import { ApiError } from "./session.js";
@@ -18,6 +19,11 @@ let editor = getTypedElement("text", HTMLTextAreaElement);
 /** @type {number | undefined} */
 let recipientId;
 let isSending = false;
+/**
+ * The editor's text, if the user has typed since the start of the send in progress.
+ * @type {string | undefined}
+ */
+let editedText;
 /** @type {Promise<unknown>} */
 let pendingSends = Promise.resolve();
 let sendResult = Promise.resolve(true);
@@ -29,7 +35,7 @@ const listFurtherRecipients = () => (recipientId === undefined ? [] : getCurrent
 /** @param {number} id The contact whose draft another tab may have changed. */
 export async function refreshDraft(id) {
   await loadDraft(id);
-  await loadNames(getCurrentDraft(id).also_to);
+  await loadNames([id, ...getCurrentDraft(id).also_to]);
   updateEditor();
 }
 
@@ -74,7 +80,7 @@ export function updateEditor() {
   const { text, also_to: furtherIds } = getCurrentDraft(recipientId);
   form.hidden = !isRecipientAllowed && !text;
   // A textarea normalizes line ends, which a draft from the API may have.
-  if (editor.value !== text.replace(/\r\n?/g, "\n")) {
+  if (editedText === undefined && editor.value !== text.replace(/\r\n?/g, "\n")) {
     replaceEditor(text);
     resizeEditor();
   }
@@ -82,7 +88,6 @@ export function updateEditor() {
   setText("draft-error", describeDraftProblem(recipientId));
   sendButton.disabled = isSending || !isRecipientAllowed || !text.trim() || !areNamesLoaded(furtherIds);
   getTypedElement("attach", HTMLButtonElement).disabled = isSending || !isRecipientAllowed;
-  editor.readOnly = isSending;
   renderEstimate();
 }
 
@@ -101,22 +106,40 @@ export function renderEstimate() {
   setText("send-estimate", byteCount > MAX_TEXT_BYTES ? excess : estimate);
 }
 
+/**
+ * Adds what the user has typed during the sending of `sentText` to the draft that this has left.
+ * @param {number} id
+ * @param {string} sentText
+ */
+function applyEditedText(id, sentText) {
+  if (editedText === undefined) return;
+  const { text } = getCurrentDraft(id);
+  const addition = editedText.startsWith(sentText) ? editedText.slice(sentText.length) : editedText;
+  changeDraft(id, { text: text === sentText ? editedText : text + addition });
+  editedText = undefined;
+}
+
 /** Returns whether the draft was queued. A refused draft stays in the editor. */
 async function sendDraft() {
   const id = recipientId;
   if (id === undefined || sendButton.disabled) return false;
   setText("send-error", "");
   isSending = true;
+  const sentText = editor.value;
   editor.focus();
+  editor.setSelectionRange(sentText.length, sentText.length);
   updateEditor();
   try {
-    return await queueDraft(id, async () => !isRecipientPublic || confirmPublication());
+    return await queueDraft(id, async ({ also_to: furtherIds }) =>
+      isRecipientPublic && !(await confirmPublication()) ? undefined : confirmLifetimes([id, ...furtherIds]),
+    );
   } catch (error) {
     const connectionFailure = "The client did not answer. Check the conversation before you send this again.";
     setText("send-error", error instanceof ApiError ? `Not sent: ${error.message}.` : connectionFailure);
     return false;
   } finally {
     isSending = false;
+    applyEditedText(id, sentText);
     updateEditor();
   }
 }
@@ -137,7 +160,8 @@ export function listenToComposer(onQueued) {
         : undefined,
     (isQueued) => (isQueued ? onQueued() : updateEditor()),
   );
-  listenToRecipients((id, isRecipient) => {
+  const listRecipientIds = () => (recipientId === undefined ? [] : [recipientId, ...listFurtherRecipients()]);
+  listenToRecipients(listRecipientIds, (id, isRecipient) => {
     if (recipientId === undefined || isSending) return;
     const otherIds = listFurtherRecipients().filter((otherId) => otherId !== id);
     changeDraft(recipientId, { also_to: isRecipient ? [...otherIds, id] : otherIds });
@@ -145,7 +169,8 @@ export function listenToComposer(onQueued) {
   });
   form.addEventListener("input", (event) => {
     if (event.target !== editor) return;
-    if (recipientId !== undefined) changeDraft(recipientId, { text: editor.value });
+    if (isSending) editedText = editor.value;
+    else if (recipientId !== undefined) changeDraft(recipientId, { text: editor.value });
     setText("send-error", "");
     updateEditor();
     resizeEditor();

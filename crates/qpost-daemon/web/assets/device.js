@@ -2,11 +2,24 @@
 
 import * as api from "./api.js";
 import { getElement, getTypedElement, selectSeconds, setText, showDialog } from "./dom.js";
-import { discardDrafts, saveDrafts } from "./drafts.js";
+import { discardDrafts, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { endSession, recordActivity } from "./session.js";
 
 /** The longest wait for the saving of drafts before a lock. */
 const SAVE_TIMEOUT_MILLIS = 500;
+/** The keys of the session storage, which outlasts the document. */
+const EXIT_KEY = "exit";
+const DRAFT_LOSS_KEY = "draft-loss";
+
+/**
+ * @typedef {object} Exit The progress of a stop or a wipe. The client answers like a locked one until it has exited.
+ * @property {string} notice
+ * @property {boolean} isWipe
+ * @property {"requested" | "confirmed" | "failed"} state
+ */
+
+/** Reaches the other tabs of this client in this browser. */
+const channel = new BroadcastChannel("device");
 
 const passphraseInput = getTypedElement("unlock-passphrase", HTMLInputElement);
 const idleSelect = getTypedElement("idle-time", HTMLSelectElement);
@@ -18,13 +31,18 @@ let hasShownMail = false;
 function replaceDocument() {
   document.body.hidden = true;
   document.title = "qpost";
+  if (listUnsavedDrafts().length > 0) sessionStorage.setItem(DRAFT_LOSS_KEY, "true");
   discardDrafts();
   location.reload();
 }
 
 export function hideLockScreen() {
   hasShownMail = true;
+  if (!getElement("locked").hidden) getElement("own-contact").focus();
   getElement("locked").hidden = true;
+  if (!sessionStorage.getItem(DRAFT_LOSS_KEY)) return;
+  sessionStorage.removeItem(DRAFT_LOSS_KEY);
+  setText("report-text", "The client locked or stopped before it had saved what you typed last. Check your drafts.");
 }
 
 export function showLockScreen() {
@@ -37,16 +55,17 @@ export function showLockScreen() {
 /** @param {unknown} error */
 const describeError = (error) => `Failed: ${error instanceof Error ? error.message : error}.`;
 
-async function showDevice() {
+async function showDevice(errorText = "") {
   const { has_passphrase: hasPassphrase, idle_seconds: idleSeconds } = await api.getLockStatus();
   getElement("no-passphrase").hidden = hasPassphrase;
   idleSelect.disabled = !hasPassphrase;
   selectSeconds(idleSelect, idleSeconds);
-  setText("device-error", "");
+  setText("device-error", errorText);
   await showDialog("device");
 }
 
-async function lockClient() {
+/** Every tab of this browser runs it, and so saves its own drafts. */
+async function lockTab() {
   // The mail is hidden at once, also if the client is slow.
   document.body.hidden = true;
   try {
@@ -55,22 +74,61 @@ async function lockClient() {
     replaceDocument();
   } catch (error) {
     document.body.hidden = false;
-    await showDevice();
-    setText("device-error", `Not locked: ${error instanceof Error ? error.message : error}.`);
+    throw error;
   }
 }
 
+async function lockClient() {
+  channel.postMessage("lock");
+  await lockTab().catch((error) => showDevice(`Not locked: ${error.message}.`));
+}
+
+/**
+ * Returns what the page says in place of the lock screen during and after a stop or a wipe.
+ * @param {boolean} isListening Whether the client still answers.
+ */
+export function findExitNotice(isListening) {
+  /** @type {Exit | null} */
+  const exit = JSON.parse(sessionStorage.getItem(EXIT_KEY) ?? "null");
+  return exit && (exit.isWipe || isListening) ? exit.notice : undefined;
+}
+
+export const forgetExitNotice = () => sessionStorage.removeItem(EXIT_KEY);
+
+/** @param {Exit} exit */
+function applyExit(exit) {
+  if (exit.isWipe && exit.state === "confirmed") endSession();
+  sessionStorage.setItem(EXIT_KEY, JSON.stringify(exit));
+  if (exit.state === "requested") saveDrafts();
+  else replaceDocument();
+}
+
+/** @param {Exit} exit */
+function announceExit(exit) {
+  channel.postMessage(exit);
+  applyExit(exit);
+}
+
 async function stopClient() {
+  const exit = { notice: "The client is stopping.", isWipe: false };
+  announceExit({ ...exit, state: "requested" });
   await saveDrafts();
   await api.stopClient();
-  replaceDocument();
+  announceExit({ ...exit, state: "confirmed" });
 }
 
 async function wipeClient() {
   if (!(await showDialog("wiping"))) return;
-  await api.wipeClient();
-  endSession();
-  replaceDocument();
+  announceExit({ notice: "The client has not confirmed the wipe yet.", isWipe: true, state: "requested" });
+  try {
+    await api.wipeClient();
+    const notice = "This client is wiped: its keys are erased. Its terminal names any file that it cannot remove.";
+    announceExit({ notice, isWipe: true, state: "confirmed" });
+  } catch (error) {
+    const cause = error instanceof Error ? error.message : error;
+    const notice = `The wipe may be incomplete: ${cause}. Run qpost client wipe --dir DIRECTORY.`;
+    announceExit({ notice, isWipe: true, state: "failed" });
+  }
 }
 
 /** @param {() => Promise<void>} refreshPage */
@@ -80,10 +138,18 @@ export function listenToDevice(refreshPage) {
   for (const type of ["keydown", "pointerdown", "wheel"]) {
     window.addEventListener(type, recordActivity, { capture: true, passive: true });
   }
+  channel.addEventListener("message", ({ data }) => {
+    // The tab that sent it reports a failure.
+    if (data === "lock") lockTab().catch(() => {});
+    else applyExit(data);
+  });
   // A hidden tab refreshes rarely.
   document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
   getElement("lock").addEventListener("click", createListener("status-problem", lockClient));
-  getElement("show-device").addEventListener("click", createListener("status-problem", showDevice));
+  getElement("show-device").addEventListener(
+    "click",
+    createListener("status-problem", () => showDevice()),
+  );
   for (const view of ["device", "locked"]) {
     getElement(`${view}-stop`).addEventListener("click", createListener(`${view}-error`, stopClient));
     getElement(`${view}-wipe`).addEventListener("click", createListener(`${view}-error`, wipeClient));

@@ -164,6 +164,10 @@ export function showDialog(id) {
   return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue), { once: true }));
 }
 
+export function closeDialogs() {
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+}
+
 /**
  * Asks the question `title`, and returns whether the user has selected the button with `label`. Enter alone declines.
  * @param {string} title
@@ -199,8 +203,14 @@ export function formatCount(count, noun) {
   return `${count} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** @param {string[]} names */
+export function formatNames(names) {
+  // The isolates keep a right-to-left name from reordering its neighbors.
+  return new Intl.ListFormat("en").format(names.map((name) => `\u2068${name}\u2069`));
+}
+
 /**
- * @param {File} file
+ * @param {Blob} file
  * @returns {Promise<string>}
  */
 export function readBase64(file) {

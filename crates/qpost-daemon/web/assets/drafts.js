@@ -78,6 +78,7 @@ export function loadDraft(id) {
     // The daemon stores no recipients without a text.
     if (isUnsaved(state) || (!stored.text && !state.stored.text)) return;
     [state.current, state.stored] = [stored, stored];
+    if (!stored.text) state.conflict = "";
     onReplacement();
   });
 }
@@ -88,8 +89,9 @@ export function loadDraft(id) {
  */
 export function changeDraft(id, change) {
   const state = getState(id);
+  // A conflict concerns neither an emptied draft nor the next one.
+  if (!state.current.text || change.text === "") state.conflict = "";
   state.current = { ...state.current, ...change };
-  if (!state.current.text) state.conflict = "";
   // Another tab could send to a removed recipient during the delay.
   if (change.also_to) saveDrafts();
   if (isSaveScheduled) return;
@@ -120,9 +122,16 @@ function mergeTexts(...texts) {
     const changed = [...new Set([other[index], own[index]])].filter((paragraph) => paragraph !== base[index]);
     return changed.length > 0 ? changed : [base[index]];
   });
-  return versions
-    .flat()
-    .filter((paragraph) => paragraph !== undefined)
+  const merged = versions.flat().filter((paragraph) => paragraph !== undefined);
+  /** @type {(paragraphs: string[], paragraph: string) => number} */
+  const countCopies = (paragraphs, paragraph) => paragraphs.filter((candidate) => candidate === paragraph).length;
+  // A paragraph that an insertion has moved has two indices.
+  return merged
+    .filter(
+      (paragraph, index) =>
+        countCopies(merged.slice(0, index), paragraph) <
+        Math.max(countCopies(own, paragraph), countCopies(other, paragraph)),
+    )
     .join(PARAGRAPH_SEPARATOR);
 }
 
@@ -198,21 +207,29 @@ function forgetDraft(id) {
 
 /**
  * Runs `request`, in which the daemon removes the draft for contact `id`, and then forgets that draft.
+ * @template T
  * @param {number} id
- * @param {() => Promise<unknown>} request
+ * @param {() => Promise<T>} request
  */
-export const consumeDraft = (id, request) => queueOperation(() => request().then(() => forgetDraft(id)));
+export function consumeDraft(id, request) {
+  return queueOperation(async () => {
+    const result = await request();
+    forgetDraft(id);
+    return result;
+  });
+}
 
 /**
  * Queues the draft for contact `id` as this tab shows it now. Returns false if another tab has changed or sent it instead,
- * or `confirmDraft` gives false.
+ * or `confirmDraft` gives no options.
  * @param {number} id
- * @param {(draft: Draft) => Promise<boolean>} confirmDraft
+ * @param {(draft: Draft) => Promise<import("./api.js").SendOptions | undefined>} confirmDraft
  */
 export async function queueDraft(id, confirmDraft) {
   const state = getState(id);
   const { current: draft, conflictCount } = state;
-  if (!(await confirmDraft(draft))) return false;
+  const options = await confirmDraft(draft);
+  if (!options) return false;
   return queueOperation(async () => {
     await saveDraft(id);
     if (state.conflictCount > conflictCount) return false;
@@ -220,7 +237,7 @@ export async function queueDraft(id, confirmDraft) {
     [state.current, state.stored] = [draft, draft];
     try {
       // The daemon queues only the draft that it has stored, and removes it in the same transaction.
-      await queueMessage(id, draft);
+      await queueMessage(id, draft, options);
     } catch (error) {
       await resolveConflict(id, error);
       return false;

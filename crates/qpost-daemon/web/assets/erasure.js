@@ -1,10 +1,13 @@
 // The deletion of one message, and the time after which a conversation's messages disappear.
 
 import * as api from "./api.js";
+import { describeDeletion } from "./cancellation.js";
 import {
+  confirmAction,
   createElement,
   findButton,
   formatDuration,
+  formatNames,
   formatSeconds,
   getElement,
   getTypedElement,
@@ -12,6 +15,9 @@ import {
   setText,
   showDialog,
 } from "./dom.js";
+import { ApiError } from "./session.js";
+
+const NOT_FOUND_STATUS = 404;
 
 const lifetimeSelect = getTypedElement("lifetime", HTMLSelectElement);
 
@@ -39,7 +45,7 @@ export function createErasureDetails(message) {
   const nodes = [" · ", createElement("button", { ...attributes, "aria-label": "Delete message" }, "Delete")];
   const { lifetime_seconds: seconds, expiry_unix_millis: expiry } = message.timer ?? {};
   if (!seconds) return nodes;
-  const start = message.direction === "outgoing" ? "delivery" : "reading";
+  const start = message.direction === "outgoing" ? "delivery" : message.file ? "opening" : "reading";
   const time = expiry
     ? `in ${formatDuration(Math.max(expiry - Date.now(), 0))}`
     : `${formatSeconds(seconds)} after ${start}`;
@@ -63,10 +69,35 @@ export async function chooseLifetime({ id, group }) {
   if (newSeconds !== seconds) await api.setLifetime(id, newSeconds);
 }
 
+/**
+ * Asks the user if a copy for one of `ids` would outlast another, or a source that disappears after `sourceSeconds`.
+ * Returns undefined if the user declines.
+ * @param {number[]} ids
+ * @param {number | null} [sourceSeconds]
+ * @returns {Promise<api.SendOptions | undefined>}
+ */
+export async function confirmLifetimes(ids, sourceSeconds) {
+  if (ids.length === 1 && !sourceSeconds) return {};
+  const lifetimes = (await Promise.all(ids.map(api.getLifetime))).map((seconds) => seconds ?? Infinity);
+  const minSeconds = Math.min(...lifetimes, sourceSeconds ?? Infinity);
+  const contacts = await api.listContacts(ids.filter((_, index) => lifetimes[index] !== minSeconds));
+  if (contacts.length === 0) return {};
+  const names = formatNames(contacts.map(({ name }) => name));
+  const text = `This message disappears after ${formatSeconds(minSeconds)}, but its copy for ${names} stays longer or for good, at both ends.`;
+  const isConfirmed = await confirmAction("Send a copy that stays longer?", text, "Send anyway");
+  return isConfirmed ? { allow_longer_lifetime: true } : undefined;
+}
+
 /** @param {string} route */
 async function deleteMessage(route) {
   getElement("message-deletion-sent").hidden = !route.startsWith("outbox");
-  if (await showDialog("message-deletion")) await api.deleteMessage(route);
+  if (!(await showDialog("message-deletion"))) return;
+  try {
+    setText("action-error", describeDeletion(await api.deleteMessage(route)));
+  } catch (error) {
+    // It has disappeared, or another tab has deleted it, while the dialog was open.
+    if (!(error instanceof ApiError && error.status === NOT_FOUND_STATUS)) throw error;
+  }
 }
 
 /** @param {(action: () => unknown) => unknown} runAction */

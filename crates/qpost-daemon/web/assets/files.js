@@ -1,8 +1,9 @@
 // The file of a message. Its content is untrusted: the browser saves it as bytes, and shows it only as a raster image.
 
-import { loadFileContent } from "./api.js";
+import { loadFileContent, recordShownFile } from "./api.js";
 import { createElement, findButton, formatCount, formatSize, getElement } from "./dom.js";
 import { describeReceiveDuration } from "./status.js";
+import { createTimerAttribute } from "./timers.js";
 
 /** The formats that can run no script, each with the offset and the bytes of its signature. */
 const IMAGE_SIGNATURES = /** @type {const} */ ([
@@ -58,7 +59,8 @@ export function createFile(message, isPeerRevoked) {
   const id = `file-${route.replace("/", "-")}`;
   const element = createElement("span", { id, class: "file", "data-route": route, "data-name": file.name });
   const url = photoUrls.get(id);
-  if (url) element.append(createElement("img", { src: url, alt: file.name }));
+  if (url)
+    element.append(createElement("img", { src: url, alt: file.name, ...createTimerAttribute(message, "photo") }));
   element.append(
     createElement("span", {}, createElement("bdi", { class: "file-name" }, file.name), ` · ${formatSize(file.bytes)}`),
   );
@@ -98,6 +100,8 @@ async function saveFile({ dataset }) {
   const url = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
   createElement("a", { href: url, download: dataset.name ?? "" }).click();
   setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_MILLIS);
+  const [box, index] = dataset.route?.split("/") ?? [];
+  if (box === "inbox") await recordShownFile(Number(index));
 }
 
 /** @param {(action: () => unknown) => unknown} runAction */

@@ -12,6 +12,7 @@ import {
   setText,
   showDialog,
 } from "./dom.js";
+import { confirmLifetimes } from "./erasure.js";
 import { describeGroup, listGroups } from "./groups.js";
 import { sendRequest } from "./session.js";
 
@@ -60,7 +61,7 @@ async function renderMatches() {
  * Lets the user forward `message`, and returns the identifier of the recipient, if there is one.
  * @param {import("./api.js").Message & import("./api.js").Incoming} message
  */
-export async function forwardMessage({ index, text, file }) {
+export async function forwardMessage({ index, text, file, timer }) {
   const namesSender = getTypedElement("forward-origin", HTMLInputElement);
   [search.value, namesSender.checked] = ["", true];
   await renderMatches();
@@ -69,8 +70,13 @@ export async function forwardMessage({ index, text, file }) {
   const choice = await showDialog("forwarding");
   matches.replaceChildren();
   setText("forward-excerpt", "");
-  if (!choice) return undefined;
-  await sendRequest("POST", `inbox/${index}/forward`, { to_id: Number(choice), is_anonymous: !namesSender.checked });
+  const options = choice && (await confirmLifetimes([Number(choice)], timer?.lifetime_seconds));
+  if (!options) return undefined;
+  await sendRequest("POST", `inbox/${index}/forward`, {
+    ...options,
+    to_id: Number(choice),
+    is_anonymous: !namesSender.checked,
+  });
   return Number(choice);
 }
 

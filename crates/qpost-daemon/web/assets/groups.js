@@ -14,6 +14,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { sendRequest } from "./session.js";
+import { getOwnId } from "./status.js";
 
 /**
  * @typedef {object} Group
@@ -25,6 +26,7 @@ import { sendRequest } from "./session.js";
  * @property {"invited" | "joined" | "removed" | "left"} membership
  * @property {number} member_count
  * @property {boolean} can_write
+ * @property {boolean} is_owner_unreachable
  * @property {string | null} obstacle
  * @property {string | null} obstacle_description
  * @property {number} pending_client_count
@@ -90,8 +92,8 @@ export function findGroupNotice(group) {
   }
   if (group.membership === "removed")
     return {
-      title: "Removed",
-      text: "The owner has removed you or closed the group. Your held messages reached nobody.",
+      title: "Removed or closed",
+      text: "The owner has removed you or closed the group. Some members may have read your held messages.",
     };
   if (group.membership === "left")
     return {
@@ -99,7 +101,7 @@ export function findGroupNotice(group) {
       text: "Its messages stay on this device.",
       isNormal: true,
     };
-  if (group.obstacle === "not_writer")
+  if (group.obstacle === "not_writer" && !group.is_owner_unreachable)
     return { title: "Read-only", text: "The owner has not made you a writer.", isNormal: true };
   if (group.obstacle === "unconfirmed_members") {
     const text =
@@ -127,7 +129,10 @@ export function renderGroup(group) {
       "An announcement is public: servers can read its text, writer and time.",
     isWaiting && `Not sending: ${group.obstacle_description}.`,
     group?.is_removal_pending && "Removal pending: until it is delivered, a removed member can read what others write.",
-    group?.pending_client_count && `Stay online: ${formatCount(group.pending_client_count, "key")} still to deliver.`,
+    group?.pending_client_count &&
+      (group.is_owner
+        ? `Stay online: ${formatCount(group.pending_client_count, "key")} still to deliver.`
+        : "Stay online until the owner is told."),
     group?.is_catching_up && "Still searching for earlier messages.",
   ];
   setText("group-remarks", remarks.filter(Boolean).join(" "));
@@ -143,11 +148,12 @@ const canEdit = () => !editedGroup || (editedGroup.is_owner && editedGroup.membe
 function createMemberRow(name, index, member) {
   const role = chosenRoles.get(name) ?? (member?.is_writer ? "writer" : "reader");
   const isOwner = member !== undefined && index === 0 && editedGroup?.owner !== null;
+  const isAdded = chosenRoles.has(name) && role !== "removed";
   const remarks = [
     isOwner && "owner",
     { writer: "", reader: "read-only", removed: "will be removed" }[role],
     member?.is_revoked && "revoked",
-    member ? member.has_joined === false && "not confirmed yet" : "new",
+    member ? member.has_joined === false && (isAdded ? "will be invited again" : "not confirmed yet") : "new",
   ];
   const label = createElement(
     "p",
@@ -186,13 +192,21 @@ function renderMembers() {
 
 async function renderMatches() {
   const query = search.value.trim();
-  const contacts = query ? await searchContacts(query, SEARCH_LIMIT) : [];
+  const members = editedGroup?.members ?? [];
+  const found = query ? await searchContacts(query, SEARCH_LIMIT + 1 + members.length + chosenRoles.size) : [];
   if (query !== search.value.trim()) return;
-  const buttons = contacts.map(({ name }) =>
-    createElement("button", { type: "button", name, value: "writer" }, "Add ", createElement("bdi", {}, name)),
+  const findMember = (/** @type {number} */ id) => members.find((member) => member.id === id);
+  // A member that has not confirmed may have declined.
+  const contacts = found.filter(
+    ({ id, name }) => id !== getOwnId() && !chosenRoles.has(name) && !findMember(id)?.has_joined,
   );
+  const buttons = contacts.slice(0, SEARCH_LIMIT).map(({ id, name }) => {
+    const member = findMember(id);
+    const attributes = { type: "button", name, value: member?.is_writer === false ? "reader" : "writer" };
+    return createElement("button", attributes, member ? "Invite again: " : "Add ", createElement("bdi", {}, name));
+  });
   getElement("member-matches").replaceChildren(...buttons);
-  setText("members-error", query && contacts.length === 0 ? "No contact has this name." : "");
+  setText("members-error", query && contacts.length === 0 ? "No further contact has this name." : "");
 }
 
 /** Returns the group after the chosen changes. */
@@ -231,6 +245,10 @@ export async function editMembers(id) {
   renderMembers();
   if (result === "leave" && group) {
     setText("leaving-title", group.is_owner ? "Close this group for everybody?" : "Leave this group?");
+    const ownerText = "Your queued texts are sent first. Stay online until it is closed, which erases its keys.";
+    const memberText =
+      "Its keys are erased, and your texts that are not delivered yet are held instead of sent. Stay online until the owner is told.";
+    setText("leaving-effect", group.is_owner ? ownerText : memberText);
     if (await showDialog("leaving")) await applyGroupAction(group.id, "leave");
   }
   return result === "applied" ? group : undefined;

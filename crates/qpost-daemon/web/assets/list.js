@@ -32,22 +32,25 @@ const enableEntries = bindSearchResults(search, getElement("entries"));
  * @param {Conversation[]} conversations
  * @param {import("./api.js").Contact[]} unreadableSenders
  * @param {import("./api.js").Contact[]} groups
+ * @param {Set<number>} heldIds The conversations with a message that waits for its release.
  * @param {number | undefined} openId
  */
-export async function renderList(conversations, unreadableSenders, groups, openId) {
+export async function renderList(conversations, unreadableSenders, groups, heldIds, openId) {
   const query = search.value.trim();
   const [found, results] = query
     ? await Promise.all([searchContacts(query, SEARCH_LIMIT), searchMessages(query, SEARCH_LIMIT)])
-    : [selectContacts(conversations, unreadableSenders), []];
+    : [selectContacts(conversations, unreadableSenders, heldIds), []];
   if (query !== search.value.trim()) return;
   const matches = groups.filter(
     ({ id, name }) => matchesQuery(name, query) && found.every((contact) => contact.id !== id),
   );
   // A group without a message is first, since it is new or waits for the user's decision. In a search, Enter selects
   // the first entry, so a person precedes every larger audience.
-  const contacts = query ? [...found, ...matches] : [...matches, ...found];
+  const contacts = query ? [...found, ...matches] : [...matches.filter(isListedWithoutMessage), ...found];
   const conversationsById = new Map(conversations.map((conversation) => [conversation.contact.id, conversation]));
-  const entries = contacts.map((contact) => createEntry(contact, conversationsById.get(contact.id), openId));
+  const entries = contacts.map((contact) =>
+    createEntry(contact, conversationsById.get(contact.id), heldIds.has(contact.id), openId),
+  );
   const heading = results.length > 0 ? [createElement("li", { id: "results-heading" }, "Messages")] : [];
   updateChildren(getElement("entries"), [...entries, ...heading, ...results.map(createResult)]);
   const hint = query
@@ -57,15 +60,22 @@ export async function renderList(conversations, unreadableSenders, groups, openI
   enableEntries();
 }
 
+/** @param {import("./api.js").Contact} contact A former group leaves the list together with its conversation. */
+const isListedWithoutMessage = ({ group }) => group?.membership === "joined" || group?.membership === "invited";
+
 /**
- * Returns the contacts of the unread and the latest conversations. Blocked ones are last.
+ * Returns the contacts of the unread, the held and the latest conversations. Blocked ones are last.
  * @param {Conversation[]} conversations
  * @param {import("./api.js").Contact[]} unreadableSenders
+ * @param {Set<number>} heldIds
  */
-function selectContacts(conversations, unreadableSenders) {
+function selectContacts(conversations, unreadableSenders, heldIds) {
   const contacts = conversations
     .toSorted((left, right) => Number(left.contact.is_blocked) - Number(right.contact.is_blocked))
-    .filter((conversation, index) => index < LIST_LIMIT || conversation.unread_count > 0)
+    .filter(
+      (conversation, index) =>
+        index < LIST_LIMIT || conversation.unread_count > 0 || heldIds.has(conversation.contact.id),
+    )
     .map(({ contact }) => contact);
   return [...new Map([...unreadableSenders, ...contacts].map((contact) => [contact.id, contact])).values()];
 }
@@ -115,6 +125,7 @@ function createResult(result) {
       "span",
       { class: "preview", dir: "auto" },
       start > 0 ? "…" : "",
+      !text && result.file ? result.file.name : "",
       ...markRange(text, range, start, start + EXCERPT_LENGTH),
     ),
     createTime(isSent ? result.unix_millis : result.sent_unix_millis, "short"),
@@ -125,14 +136,16 @@ function createResult(result) {
 /**
  * @param {import("./api.js").Contact} contact
  * @param {Conversation | undefined} conversation
+ * @param {boolean} hasHeldMessage
  * @param {number | undefined} openId
  */
-function createEntry(contact, conversation, openId) {
+function createEntry(contact, conversation, hasHeldMessage, openId) {
   const notice = findNotice(contact);
   const failureText = contact.undecryptable_mail ? "Some mail could not be read" : undefined;
   const waitingText = contact.withheld_message_count > 0 ? "New mail waits for an earlier message" : failureText;
   const warning =
     (notice?.isNormal ? undefined : notice?.title) ??
+    (hasHeldMessage ? "A held message waits for you" : undefined) ??
     (contact.has_unreadable_mail ? "Accept to read new mail" : waitingText);
   const draftPrefix = conversation?.has_draft ? "Draft: " : "";
   const preview = warning ?? draftPrefix + (conversation?.preview ?? describeTrust(contact));

@@ -3,7 +3,13 @@
 import * as api from "./api.js";
 import { renderAttachmentEstimate } from "./attachment.js";
 import { listenToBackups, renderBackups } from "./backups.js";
-import { cancelMessage, renderDeletedCopies, unblockContact } from "./cancellation.js";
+import {
+  cancelMessage,
+  describeDeletion,
+  releaseMessage,
+  renderDeletedCopies,
+  unblockContact,
+} from "./cancellation.js";
 import {
   canLeaveConversation,
   listenToComposer,
@@ -14,9 +20,10 @@ import {
   waitForSends,
 } from "./composer.js";
 import { compareFingerprints } from "./contact.js";
-import { hideLockScreen, listenToDevice, showLockScreen } from "./device.js";
+import { findExitNotice, forgetExitNotice, hideLockScreen, listenToDevice, showLockScreen } from "./device.js";
 import {
   clearRenderedContent,
+  closeDialogs,
   formatCount,
   getElement,
   getTypedElement,
@@ -34,7 +41,8 @@ import { focusEntry, listenToList, renderList } from "./list.js";
 import { renderMailboxes } from "./mailboxes.js";
 import * as session from "./session.js";
 import { renderFailure, renderStatus } from "./status.js";
-import { startTimers, Thread } from "./thread.js";
+import { Thread } from "./thread.js";
+import { sampleVisibleContent, startTimers } from "./timers.js";
 
 const REFRESH_MILLIS = 1000;
 /** The duration of a task from which the status counts as unknown, as when the daemon is suspended. */
@@ -53,6 +61,8 @@ let thread;
 let unreadableSenders = [];
 /** @type {api.Contact[]} */
 let groups = [];
+/** The conversations that had a message to release when the status counted `count` of those. */
+let releasable = { count: 0, ids: new Set(/** @type {number[]} */ ([])) };
 let isSearchQueued = false;
 let pendingSelectionCount = 0;
 let lastTask = Promise.resolve();
@@ -72,7 +82,7 @@ function queueTask(task) {
     const problem = "The client does not answer. If you suspended it with Ctrl+Z, type fg in its terminal.";
     const timer = setTimeout(() => renderFailure(problem), RESPONSE_TIMEOUT_MILLIS);
     try {
-      if (!session.hasToken()) await session.resumeSession();
+      if (!session.hasToken()) await session.resumeSession().then(forgetExitNotice);
       await task();
     } finally {
       clearTimeout(timer);
@@ -96,7 +106,9 @@ function queueAction(action) {
 
 /** @param {unknown} error */
 function reportError(error) {
-  if (session.isLockedError(error)) showLockScreen();
+  const exitNotice = findExitNotice(session.hasToken());
+  if (exitNotice && (session.isLockedError(error) || !session.hasToken())) showSignedOut(exitNotice, "");
+  else if (session.isLockedError(error)) showLockScreen();
   else if (session.hasToken()) renderFailure(error instanceof Error ? error.message : String(error));
   else if (error instanceof session.ApiError) showSignedOut("This tab's session has ended.");
   else if (error instanceof session.ProofError)
@@ -105,23 +117,23 @@ function reportError(error) {
     );
   else
     showSignedOut(
-      "The client has stopped. Once it runs again, it sends queued messages, and this page reconnects.",
-      true,
+      "The client has stopped or was wiped. If it runs again, it sends queued messages, and this page reconnects.",
+      "run-help",
     );
 }
 
 /**
  * Removes every message, name and stored draft from the page, because a stopped client is locked.
  * @param {string} reason
+ * @param {"link-help" | "run-help" | ""} helpId The advice that follows `reason`.
  */
-function showSignedOut(reason, isStopped = false) {
+function showSignedOut(reason, helpId = "link-help") {
   if (!app.hidden) focusedId = document.activeElement?.id;
   getElement("locked").hidden = true;
-  getElement("link-help").hidden = isStopped;
-  getElement("run-help").hidden = !isStopped;
+  for (const id of ["link-help", "run-help"]) getElement(id).hidden = id !== helpId;
   listVersion = "";
   document.title = "qpost";
-  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  closeDialogs();
   // `send-error` warns of an unanswered send, which the user must see after the reconnection.
   clearRenderedContent(["send-error", "signed-out-reason", "unsent-text"]);
   renderFlooders([]);
@@ -141,7 +153,10 @@ async function refreshPage() {
   hideLockScreen();
   getElement("signed-out").hidden = true;
   setText("own-contact", status.name);
-  renderStatus(status);
+  renderStatus(
+    status,
+    groups.some(({ group }) => group?.pending_client_count),
+  );
   renderBackups(status.backups);
   renderMailboxes(status);
   renderFlooders(status.flooders);
@@ -154,6 +169,7 @@ async function refreshPage() {
     status.inbox_count,
     status.outbox_count,
     status.withheld_message_count,
+    status.held_message_count,
     status.directory_length,
     status.network?.next_send_unix_millis,
   ].join();
@@ -167,6 +183,10 @@ async function refreshPage() {
           )
         : [];
     groups = await api.listContacts((await listGroups()).map(({ id }) => id));
+    if (status.releasable_message_count !== releasable.count) {
+      const messages = (await api.listOutboxMessages()).filter((message) => message.needs_release);
+      releasable = { count: messages.length, ids: new Set(messages.map((message) => message.to_id)) };
+    }
     listVersion = version;
   }
   let wasMarked = false;
@@ -214,7 +234,7 @@ async function refreshList() {
   const unreadCount = unblocked.reduce((sum, conversation) => sum + conversation.unread_count, 0);
   setText("announcement", unreadCount > 0 ? formatCount(unreadCount, "unread message") : "");
   document.title = unreadCount > 0 ? `(${unreadCount}) qpost` : "qpost";
-  await renderList(conversations, unreadableSenders, groups, thread?.contact.id);
+  await renderList(conversations, unreadableSenders, groups, releasable.ids, thread?.contact.id);
 }
 
 /** Queues at most one search, which uses the query of the time at which it runs. */
@@ -296,8 +316,13 @@ async function deleteThread(contact) {
   if (thread?.contact.id !== contact.id || document.querySelector("dialog[open]")) return;
   setText("deletion-name", contact.name);
   setText("deletion-count", formatCount(count, "message") + (unreadCount > 0 ? ` (${unreadCount} unread)` : ""));
+  const isInvitation = contact.group?.membership === "invited";
+  getElement("deletion-invitation").hidden = !isInvitation;
+  getElement("deletion-devices").hidden = Boolean(contact.group);
   if (!(await showDialog("deletion"))) return;
-  await consumeDraft(contact.id, () => api.deleteConversation(contact.id, endPosition));
+  const deletion = await consumeDraft(contact.id, () => api.deleteConversation(contact.id, endPosition));
+  setText("report-text", describeDeletion(deletion));
+  if (isInvitation) await applyGroupAction(contact.id, "leave");
   await closeThread(contact);
 }
 
@@ -331,9 +356,11 @@ function listenToButton(id, action) {
 async function startSession() {
   const code = location.hash.slice(1);
   history.replaceState(null, "", "/");
-  let reason = "This page needs a link from the client on this device.";
+  let reason = findExitNotice(false) ?? "This page needs a link from the client on this device.";
+  // A reload then leaves no sign of a wipe.
+  if (!session.hasSession()) forgetExitNotice();
   if (code) {
-    await session.logIn(code).catch(() => {
+    await session.logIn(code).then(forgetExitNotice, () => {
       reason = "This link has been used or has expired. A link works once, within five minutes.";
     });
   }
@@ -347,6 +374,7 @@ async function runRefreshLoop() {
 }
 
 ignoreRepeatedClicks();
+sampleVisibleContent();
 listenToList(queueSearch, selectThread);
 listenToComposer(() => queueAction(() => thread?.showLatestMessage()));
 listenToBackups(() => queueAction(() => {}));
@@ -381,6 +409,8 @@ listenToButton("reveal-messages", (contact) => api.revealMessages(contact.id));
 getElement("messages").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement && target.id.startsWith("cancel-"))
     runThreadAction(() => cancelMessage(Number(target.value)));
+  if (target instanceof HTMLButtonElement && target.id.startsWith("release-"))
+    runThreadAction((contact) => releaseMessage(Number(target.value), contact));
   if (target instanceof HTMLButtonElement && target.id.startsWith("forward-"))
     runThreadAction(async () => {
       const message = thread?.findIncomingMessage(Number(target.value));
@@ -392,7 +422,15 @@ listenToFiles(runThreadAction);
 listenToDeletions(runThreadAction);
 listenToButton("ask-lifetime", chooseLifetime);
 listenToDevice(() => queueAction(() => {}));
-window.addEventListener("popstate", () => history.state || location.hash || runThreadAction(closeThread));
+getElement("dismiss-report").addEventListener("click", () => {
+  setText("report-text", "");
+  getElement("search").focus();
+});
+window.addEventListener("popstate", () => {
+  if (history.state || location.hash) return;
+  closeDialogs();
+  runThreadAction(closeThread);
+});
 getElement("history").addEventListener("scroll", () => thread?.recordSeenMessages());
 getElement("own-contact").addEventListener("click", () => compareFingerprints(ownId).catch(reportError));
 window.addEventListener("hashchange", startSession);

@@ -1,8 +1,11 @@
 // One message of a conversation.
 
+import { isUnsent } from "./api.js";
+import { findNotice } from "./contact.js";
 import { createElement, createTime, formatCount, markRange } from "./dom.js";
 import { createErasureDetails, createTimerChange } from "./erasure.js";
 import { createFile } from "./files.js";
+import { createTimerAttribute } from "./timers.js";
 
 /** @typedef {import("./api.js").Copy} Copy */
 
@@ -11,12 +14,21 @@ const MAX_LISTED_NAMES = 12;
 
 /**
  * A text to several people has the first of these states that one of its copies has.
- * @type {Record<import("./api.js").MessageState | "held" | "unconfirmed", [label: string, explanation: string]>}
+ * @type {Record<import("./api.js").MessageState | "partial" | "interrupted" | "held" | "unreleased" | "unconfirmed", [label: string, explanation: string]>}
  */
 const STATES = {
   queued: ["Queued", "Only on this device. Stay online until it is delivered."],
   resending: ["Resending", "It must be sent again. Stay online until it is delivered."],
-  held: ["Held, not sent", "The recipient is revoked or blocked, or you may not write to this group."],
+  partial: ["Partly sent", "Its caption and its file's name have left. Stay online until the file is delivered."],
+  unreleased: [
+    "Held, may have arrived before",
+    "It leaves only if you send it. An earlier attempt may have been read.",
+  ],
+  interrupted: [
+    "Held, partly sent",
+    "Its caption and its file's name left before the recipient was revoked or blocked.",
+  ],
+  held: ["Held, not sent", "The recipient is revoked or blocked."],
   saved: ["Saved", "Some servers have it. Stay online until it is delivered."],
   expired: ["Expired, never confirmed", "It is not sent again. Send it anew if it still matters."],
   unconfirmed: ["Delivered, never confirmed", "It may have expired unread. It is resent until it is confirmed."],
@@ -25,11 +37,12 @@ const STATES = {
 };
 
 /** @param {Copy} copy */
-export const isUnsent = ({ state }) => state === "queued" || state === "resending";
-
-/** @param {Copy} copy */
-const getShownState = ({ state, is_held, is_receipt_overdue }) =>
-  (is_held && "held") || (is_receipt_overdue && state === "delivered" && "unconfirmed") || state;
+function getShownState(copy) {
+  if (copy.needs_release) return "unreleased";
+  if (isUnsent(copy) && copy.is_caption_saved) return copy.is_held ? "interrupted" : "partial";
+  if (copy.is_held) return "held";
+  return copy.is_receipt_overdue && copy.state === "delivered" ? "unconfirmed" : copy.state;
+}
 
 /**
  * Returns the distinct names of the recipients of `copies`, or the first `limit` and the number of the others.
@@ -89,6 +102,8 @@ export function createMessage(message, peer, marker, matchRange) {
   const copies = isSent ? [{ ...message, to: peer.name }, ...(message.copies ?? [])] : [];
   if (isSent) {
     details.append(createTime(message.unix_millis, "full"), " · ", ...createProgress(message, copies));
+    const release = { id: `release-${message.id}`, type: "button", class: "link", value: String(message.id) };
+    if (message.needs_release && !findNotice(peer)) details.append(" · ", createElement("button", release, "Send now"));
   } else {
     if (message.missing_count > 0) {
       item.append(
@@ -97,6 +112,7 @@ export function createMessage(message, peer, marker, matchRange) {
     }
     details.append(createTime(message.sent_unix_millis, "full"));
     if (message.is_sender_revoked) details.append(" · ", createElement("span", { class: "error" }, "Sender revoked"));
+    if (message.author?.is_key_changed) details.append(" · ", createElement("span", { class: "error" }, "Key changed"));
     const forwarding = { id: `forward-${message.index}`, type: "button", class: "link", value: String(message.index) };
     if (message.text) details.append(" · ", createElement("button", forwarding, "Forward"));
     if (message.author) item.append(createElement("bdi", { class: "author" }, message.author.name));
@@ -107,7 +123,7 @@ export function createMessage(message, peer, marker, matchRange) {
     createElement("span", { class: "visually-hidden" }, isSent ? "Sent:" : "Received:"),
     createElement(
       "p",
-      { class: "text", dir: "auto" },
+      { class: "text", dir: "auto", ...createTimerAttribute(message, "text") },
       ...createFile(message, peer.is_revoked),
       ...(matchRange ? markRange(message.text, matchRange) : [message.text]),
     ),

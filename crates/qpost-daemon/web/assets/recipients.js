@@ -6,12 +6,14 @@ import {
   bindSearchResults,
   createElement,
   findButton,
+  formatNames,
   getElement,
   getTypedElement,
   setText,
   showDialog,
   updateChildren,
 } from "./dom.js";
+import { getOwnId } from "./status.js";
 
 const SEARCH_LIMIT = 6;
 
@@ -30,11 +32,7 @@ export async function loadNames(ids) {
 }
 
 /** @param {number[]} ids */
-export function describeFurtherRecipients(ids) {
-  // The isolates keep a right-to-left name from reordering its neighbors.
-  const names = ids.map((id) => `\u2068${namesById.get(id) ?? "…"}\u2069`);
-  return ids.length > 0 ? `Also to ${new Intl.ListFormat("en").format(names)}.` : "";
-}
+export const describeRecipients = (ids) => `To ${formatNames(ids.map((id) => namesById.get(id) ?? "…"))}.`;
 
 /** @param {number[]} ids */
 export function renderFurtherRecipients(ids) {
@@ -47,10 +45,14 @@ export function renderFurtherRecipients(ids) {
 
 /** @typedef {(id: number, isRecipient: boolean) => void} RecipientListener */
 
-/** @param {RecipientListener} onChange */
-async function renderMatches(onChange) {
+/**
+ * @param {number[]} excludedIds
+ * @param {RecipientListener} onChange
+ */
+async function renderMatches(excludedIds, onChange) {
   const query = search.value.trim();
-  const contacts = query ? await searchContacts(query, SEARCH_LIMIT) : [];
+  const found = query ? await searchContacts(query, SEARCH_LIMIT + excludedIds.length) : [];
+  const contacts = found.filter(({ id }) => !excludedIds.includes(id)).slice(0, SEARCH_LIMIT);
   if (query !== search.value.trim()) return;
   const buttons = contacts.map((contact) => {
     const notice = findNotice(contact);
@@ -62,12 +64,18 @@ async function renderMatches(onChange) {
   });
   getElement("recipient-matches").replaceChildren(...buttons);
   enableMatches();
-  setText("recipient-hint", query && contacts.length === 0 ? "No contact has this name." : "");
+  setText("recipient-hint", query && contacts.length === 0 ? "No further contact has this name." : "");
 }
 
-/** @param {RecipientListener} onChange */
-export function listenToRecipients(onChange) {
-  const showMatches = () => renderMatches(onChange).catch((error) => setText("recipient-hint", error.message));
+/**
+ * @param {() => number[]} listRecipientIds
+ * @param {RecipientListener} onChange
+ */
+export function listenToRecipients(listRecipientIds, onChange) {
+  const showMatches = () =>
+    renderMatches([getOwnId(), ...listRecipientIds()], onChange).catch((error) =>
+      setText("recipient-hint", error.message),
+    );
   getElement("further-recipients").addEventListener("click", ({ target }) => {
     const button = findButton(target);
     if (!button) return;

@@ -1,6 +1,6 @@
 // The connection: whether it is safe to go offline, the countdown, the catch-up progress and the data used.
 
-import { formatCount, formatDuration, getElement, getTypedElement, setText } from "./dom.js";
+import { formatCount, formatDuration, formatNames, getElement, getTypedElement, setText } from "./dom.js";
 
 /** The cells that a client fetches in one round. */
 const FETCH_CELLS = 6;
@@ -20,16 +20,20 @@ let peakPendingCount = 0;
 /** @type {import("./api.js").Status | undefined} */
 let latestStatus;
 
-/** @param {import("./api.js").Status} status */
-export function renderStatus(status) {
+export const getOwnId = () => latestStatus?.id ?? 0;
+
+/**
+ * @param {import("./api.js").Status} status
+ * @param {boolean} hasGroupChange Whether a change of a group is undelivered. `status` counts it as a message.
+ */
+export function renderStatus(status, hasGroupChange) {
   latestStatus = status;
   const { pending_poll_count: pendingCount, held_message_count: heldCount, mailbox, network } = status;
   peakPendingCount = pendingCount === 0 ? 0 : Math.max(peakPendingCount, pendingCount);
   const isAllDelivered = status.undelivered_message_count + heldCount === 0;
   getElement("status").dataset.isSafe = String(isAllDelivered && !status.is_revoked && !hasBacklog(status));
-  setText("offline-advice", describeQueue(status));
-  const heldText = `${formatCount(heldCount, "message")} held for a revoked or blocked contact`;
-  setText("held-messages", heldCount > 0 ? heldText : "");
+  setText("offline-advice", describeQueue(status, hasGroupChange));
+  setText("held-messages", describeHeldMessages(status));
   const seconds = status.forecast?.retention_seconds;
   setText("retention", seconds ? `Unread mail is kept for about ${formatDuration(1000 * seconds)}` : "");
   setText("data-usage", `${(status.data_usage.last_day_bytes / 1e6).toFixed(1)} MB used in the last 24 hours`);
@@ -64,14 +68,30 @@ function describeForecast(status) {
 }
 
 /** @param {import("./api.js").Status} status */
-function describeQueue(status) {
+function describeHeldMessages({ held_message_count: heldCount, releasable_message_count: releasableCount }) {
+  const otherCount = heldCount - releasableCount;
+  const texts = [
+    releasableCount > 0 &&
+      `${formatCount(releasableCount, "message")} held until you send or delete ${releasableCount === 1 ? "it" : "them"}`,
+    otherCount > 0 && `${formatCount(otherCount, "message")} held for a revoked or blocked contact`,
+  ];
+  return texts.filter(Boolean).join(". ");
+}
+
+/**
+ * @param {import("./api.js").Status} status
+ * @param {boolean} hasGroupChange
+ */
+function describeQueue(status, hasGroupChange) {
   const { is_revoked: isRevoked, undelivered_message_count: count, held_message_count: heldCount, network } = status;
   if (isRevoked) return "The organizer has revoked this device";
   if (count === 0 && hasBacklog(status)) return "Stay online to receive the waiting mail";
+  if (count === 0 && status.releasable_message_count > 0) return "Held messages wait for your decision";
   if (count === 0) return heldCount > 0 ? "Nothing more can be sent" : "Safe to go offline";
   const files = formatCount(status.stalled_file_count, "file");
   if (status.stalled_file_count > 0) return `Stay online: ${files} waiting until earlier ones are confirmed`;
-  return `Stay online${network?.problem ? "" : describeSendDuration(0)}: ${formatCount(count, "message")} not delivered yet`;
+  const subject = hasGroupChange ? `a change of a group${count > 1 ? " and more" : ""}` : formatCount(count, "message");
+  return `Stay online${network?.problem ? "" : describeSendDuration(0)}: ${subject} not delivered yet`;
 }
 
 /**
@@ -105,10 +125,9 @@ function describeMissedCells({ expired_senders: senders, forecast, ...status }) 
   if (count === 0 && senders.length === 0 && !forecast?.possibly_expired_cell_count) return "";
   const summary =
     count > 0 ? `${formatCount(count, "part")} of mail expired or could not be read.` : "Mail may have expired.";
-  // The isolates keep a right-to-left name from reordering its neighbors.
-  const names = senders.slice(0, MAX_SENDER_NAMES).map(({ name }) => `\u2068${name}\u2069`);
+  const names = senders.slice(0, MAX_SENDER_NAMES).map(({ name }) => name);
   if (senders.length > names.length) names.push("others");
-  const origin = names.length > 0 ? ` It includes mail from ${new Intl.ListFormat("en").format(names)}.` : "";
+  const origin = names.length > 0 ? ` It includes mail from ${formatNames(names)}.` : "";
   return `${summary}${origin} Senders usually resend; ask them if you miss something.`;
 }
 

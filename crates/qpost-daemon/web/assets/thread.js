@@ -1,6 +1,6 @@
 // The open conversation: the messages that are loaded, and those that the user has seen.
 
-import { listHeldMessages, listMessages, recordShownMessages } from "./api.js";
+import { listHeldMessages, listMessages } from "./api.js";
 import { renderUndecryptableMail } from "./backups.js";
 import { setRecipientAllowed, setRecipientPublic } from "./composer.js";
 import { describeTrust, findNotice } from "./contact.js";
@@ -25,25 +25,6 @@ new ResizeObserver(() => {
   if (wasAtEnd && getElement("unread").hidden) history.scrollTop = history.scrollHeight;
   historyHeight = history.clientHeight;
 }).observe(history);
-
-/**
- * The inbox indices of the messages that have been on the screen, and whose timers have not started.
- * @type {Set<number>}
- */
-const shownIndices = new Set();
-
-/** Starts the timers of the messages that have been on the screen, also if their conversation has been closed since. */
-export async function startTimers() {
-  const indices = [...shownIndices];
-  if (indices.length > 0) await recordShownMessages(indices);
-  for (const index of indices) shownIndices.delete(index);
-}
-
-/** @param {Message} message */
-function hasStartableTimer({ timer, file }) {
-  const isArriving = file && !(file.is_complete || file.is_cancelled || file.is_damaged);
-  return Boolean(timer?.lifetime_seconds) && !timer?.expiry_unix_millis && !isArriving;
-}
 
 export class Thread {
   /** @type {Message[]} */
@@ -187,12 +168,9 @@ export class Thread {
     if (getElement("messages").hasChildNodes()) this.#scrollTop = history.scrollTop;
     if (document.hidden || document.querySelector("dialog[open]")) return;
     const view = history.getBoundingClientRect();
-    for (const message of this.#messages) {
-      const { position } = message;
+    for (const { position } of this.#messages) {
       const bottom = document.querySelector(`#message-${position} .text`)?.getBoundingClientRect().bottom ?? 0;
-      if (bottom <= view.top || bottom > view.bottom) continue;
-      this.#seenPositions.add(position);
-      if (message.direction === "incoming" && hasStartableTimer(message)) shownIndices.add(message.index);
+      if (bottom > view.top && bottom <= view.bottom) this.#seenPositions.add(position);
     }
   }
 

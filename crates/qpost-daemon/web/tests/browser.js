@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -32,7 +33,15 @@ const requestedUrls = [];
  * @param {{width: number, height: number}} viewport
  */
 export async function openPage(url, viewport) {
-  const page = await (await browser.newContext({ viewport, locale: "en-GB" })).newPage();
+  return openTab(await browser.newContext({ viewport, locale: "en-GB" }), url);
+}
+
+/**
+ * @param {import("playwright-core").BrowserContext} context
+ * @param {string} url
+ */
+export async function openTab(context, url) {
+  const page = await context.newPage();
   page.setDefaultTimeout(TIMEOUT_MILLIS);
   page.on("pageerror", (error) => pageErrors.push(error.message));
   page.on("request", (request) => requestedUrls.push(new URL(request.url())));
@@ -91,6 +100,31 @@ export async function modifyResponses(page, url, modify) {
     isActive = false;
   };
 }
+
+/**
+ * Returns whether the timer has started, for each inbox message of the client in `directory` that contains `text`.
+ * @param {string} directory
+ * @param {string} text
+ */
+export async function listTimerStates(directory, text) {
+  const { address, token } = JSON.parse(await readFile(join(network.directory, directory, "api.json"), "utf8"));
+  const response = await fetch(`http://${address}/v1/inbox?peek=true`, {
+    headers: { Authorization: `Bearer ${token}` },
+  });
+  /** @type {{text: string, timer?: {expiry_unix_millis?: number}}[]} */
+  const messages = await response.json();
+  return messages
+    .filter((message) => message.text.includes(text))
+    .map(({ timer }) => Boolean(timer?.expiry_unix_millis));
+}
+
+/**
+ * Asserts that `checkBehavior` still fails, on the assertion whose message has the `id` of an open bug.
+ * @param {string} id
+ * @param {() => Promise<unknown>} checkBehavior
+ */
+export const expectFailure = (id, checkBehavior) =>
+  assert.rejects(checkBehavior, { name: "AssertionError", message: new RegExp(id) });
 
 /**
  * @param {Page} page

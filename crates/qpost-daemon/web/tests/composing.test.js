@@ -7,6 +7,7 @@ import {
   checkView,
   createRandomText,
   DESKTOP,
+  expectFailure,
   network,
   openClientPage,
   retryUntilSuccess,
@@ -56,19 +57,22 @@ async function openConversation(name) {
 const writeDraft = (page, text) => Promise.all([waitForDraftRequest(page, "PUT"), getEditor(page).fill(text)]);
 
 /**
- * Writes `text`, and returns the request that saves it, which has not left the browser.
- * @type {(page: Page, text: string) => Promise<import("playwright-core").Route>}
+ * Runs `action`, and returns its first request with `method` and `url`, which has not left the browser.
+ * @type {(page: Page, method: string, url: RegExp, action: () => Promise<void>) => Promise<import("playwright-core").Route>}
  */
-async function delayNextSave(page, text) {
+async function delayRequest(page, method, url, action) {
   /** @type {import("playwright-core").Route | undefined} */
-  let delayedSave;
-  await page.route(/draft$/, async (route) => {
-    if (route.request().method() === "PUT" && !delayedSave) delayedSave = route;
+  let delayedRoute;
+  await page.route(url, async (route) => {
+    if (route.request().method() === method && !delayedRoute) delayedRoute = route;
     else await route.continue();
   });
-  await getEditor(page).fill(text);
-  return retryUntilSuccess(async () => delayedSave ?? assert.fail("the page did not save the draft"));
+  await action();
+  return retryUntilSuccess(async () => delayedRoute ?? assert.fail(`the page sent no ${method} to ${url}`));
 }
+
+/** @type {(page: Page, text: string) => Promise<import("playwright-core").Route>} */
+const delayNextSave = (page, text) => delayRequest(page, "PUT", /draft$/, () => getEditor(page).fill(text));
 
 /** @type {(page: Page, name: string) => Promise<void>} */
 async function addRecipient(page, name) {
@@ -99,6 +103,10 @@ before(async () => {
   daemon = (await network.startWithClients(clients))[0] ?? assert.fail("no daemon started");
   for (const name of NAMES) await retryUntilSuccess(() => network.runQpost(`send --dir kiona ${name} Hello`));
   await network.runQpost("send --dir kiona Dee Again --wait delivered --timeout 90");
+  // A text whose first submission has failed can still be unsent, and a block would then hold it.
+  await retryUntilSuccess(async () => {
+    assert.equal(JSON.parse(await network.runQpost("client status --dir kiona --json")).undelivered_message_count, 0);
+  });
 });
 
 afterEach(async () => {
@@ -242,10 +250,7 @@ test("a draft that two tabs send is queued once, and neither says that it was no
   const first = await openConversation("Ana");
   await writeDraft(first, "From both tabs");
   const second = await openConversation("Ana");
-  /** @type {Promise<import("playwright-core").Route>} */
-  const delayedSend = new Promise((resolve) => second.route(/messages$/, resolve));
-  await getButton(second, "Send").click();
-  const route = await delayedSend;
+  const route = await delayRequest(second, "POST", /messages$/, () => getButton(second, "Send").click());
   await sendDraft(first, "From both tabs");
   await route.continue();
   await waitForRefresh(second);
@@ -309,6 +314,8 @@ test("the warning about an unanswered send survives a reconnection", async () =>
 test("a conversation keeps its position through a reconnection", async () => {
   await network.runQpost("send --dir kiona Ben", "Line\n".repeat(100));
   const page = await openConversation("Ben");
+  // A change of state can add or remove a line above the position.
+  await page.getByText("Safe to go offline").waitFor();
   await page.locator("#history").evaluate((history) => history.scrollTo(0, 500));
   await waitForRefresh(page);
   await page.route(/status$/, (route) => route.abort());
@@ -372,10 +379,7 @@ test("a deletion includes the text whose sending a suspended client has delayed"
 test("a refusal stays visible although the user has selected another conversation meanwhile", async () => {
   const page = await openConversation("Ben");
   await writeDraft(page, "Refused");
-  /** @type {Promise<import("playwright-core").Route>} */
-  const delayedSend = new Promise((resolve) => page.route(/messages$/, resolve));
-  await getButton(page, "Send").click();
-  const route = await delayedSend;
+  const route = await delayRequest(page, "POST", /messages$/, () => getButton(page, "Send").click());
   await getButton(page, /^Cem/).click();
   await route.fulfill({ status: 400, json: { error: "the contact is revoked" } });
   await waitForRefresh(page);
@@ -387,11 +391,17 @@ test("a refusal stays visible although the user has selected another conversatio
 
 test("a draft with carriage returns keeps the editor's selection", async () => {
   const page = await openConversation("Ben");
-  await page.route(/draft$/, (route) => route.fulfill({ json: { text: "One\r\nTwo", also_to: [] } }));
+  let draft = { text: "One\r\nTwo", also_to: [] };
+  await page.route(/draft$/, (route) => {
+    // A refresh after the save would otherwise bring the earlier text back.
+    if (route.request().method() === "PUT") draft = { ...draft, text: route.request().postDataJSON().text };
+    return route.fulfill({ json: draft });
+  });
   await retryUntilSuccess(async () => assert.equal(await getEditor(page).inputValue(), "One\nTwo"));
   await getEditor(page).selectText();
   await waitForRefresh(page);
   await page.keyboard.type("X");
+  await waitForRefresh(page);
   assert.equal(await getEditor(page).inputValue(), "X");
 });
 
@@ -423,6 +433,69 @@ test("the list of conversations is current although marking messages as read fai
   await page.waitForResponse(/read$/);
   await network.runQpost("send --dir kiona", "Kiona", "Later note");
   await getButton(page, /^Kiona 2 unread.*Later note/).waitFor();
+});
+
+test("what is typed during a send becomes the next draft", async () => {
+  const page = await openConversation("Cem");
+  const delayedSave = await delayNextSave(page, "First text");
+  await page.keyboard.press("Control+Enter");
+  await page.keyboard.type("Next");
+  await delayedSave.continue();
+  await page.locator(".sent .text", { hasText: /^First text$/ }).waitFor();
+  await waitForRefresh(page);
+  assert.equal(await getEditor(page).inputValue(), "Next");
+});
+
+test("a merge repeats no paragraph that an insertion has moved, and its notice ends with the draft", async () => {
+  const first = await openConversation("Cem");
+  await writeDraft(first, "Body\n\nEnd");
+  const second = await openConversation("Cem");
+  const delayedSave = await delayNextSave(first, "Title\n\nLead\n\nBody\n\nEnd");
+  await writeDraft(second, "Note\n\nBody\n\nEnd");
+  await delayedSave.continue();
+  await first.getByText("Another tab has changed this draft").waitFor();
+  const paragraphs = (await getEditor(first).inputValue()).split("\n\n");
+  assert.deepEqual(paragraphs.sort(), ["Body", "End", "Lead", "Note", "Title"]);
+  await retryUntilSuccess(async () => assert.match(await getEditor(second).inputValue(), /Title/));
+  await sendDraft(second, "Title");
+  await first.getByText("Another tab has changed this draft").waitFor({ state: "hidden" });
+});
+
+test("a file goes to no recipient that its dialog does not show", async () => {
+  const first = await openConversation("Cem");
+  await writeDraft(first, "Caption");
+  await first
+    .locator("#attachment-picker")
+    .setInputFiles({ name: "a.txt", mimeType: "text/plain", buffer: Buffer.from("a") });
+  const second = await openConversation("Cem");
+  await Promise.all([waitForDraftRequest(second, "PUT"), addRecipient(second, "Ben")]);
+  await waitForRefresh(first);
+  await getButton(first, "Send file").click();
+  await waitForRefresh(first);
+  assert.deepEqual(await listRecipients("Caption"), []);
+  await first.locator("#attachment-recipients", { hasText: /Cem.*Ben/ }).waitFor();
+  await getButton(first, "Send file").click();
+  await first.locator(".sent .text", { hasText: "Caption" }).waitFor();
+  assert.deepEqual(await listRecipients("Caption"), ["Ben", "Cem"]);
+});
+
+test("neither the user nor a present recipient is offered as a further one", async () => {
+  const page = await openConversation("Cem");
+  await getButton(page, "Add a recipient").click();
+  for (const name of ["Kiona", "Cem"]) {
+    await page.getByRole("searchbox", { name: "Name" }).fill(name);
+    await page.locator("#recipient-matches:not([inert])").waitFor({ state: "attached" });
+    assert.equal(await page.locator("#recipient-matches button").count(), 0);
+  }
+});
+
+test("W470, expected to fail: a draft without a text keeps its recipients through a reload", async () => {
+  const page = await openConversation("Cem");
+  await addRecipient(page, "Ben");
+  await waitForRefresh(page);
+  await page.reload();
+  await selectContact(page, "Cem");
+  await expectFailure("W470", async () => assert.equal(await page.getByText("Also to").count(), 1, "W470"));
 });
 
 test("a page reconnects after a passphrase change, whether or not its client was running", async () => {

@@ -2,17 +2,21 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
+import { existsSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
+import { fileURLToPath } from "node:url";
 import {
   checkErrorsAndRequests,
   checkView,
+  listTimerStates,
   network,
   openClientPage,
+  openTab,
   PHONE,
   retryUntilSuccess,
   sendFromPage,
+  waitForRefresh,
 } from "./browser.js";
 
 /** @type {import("playwright-core").Page} */
@@ -21,8 +25,25 @@ let page;
 let daemon;
 
 const sendToAna = (/** @type {string} */ text) => network.runQpost("send --dir net/clients/client0 Ana", text);
-const openConversation = () => page.getByRole("button", { name: /^client0/ }).click();
 const getFocusedId = () => page.evaluate(() => document.activeElement?.id);
+
+const openSecondTab = async () => openTab(page.context(), await network.runQpost("web --dir ana"));
+
+/** An exiting client serves the reloaded page for only 1.5 s, which a busy machine can miss. */
+function serveAssetsFromDisk() {
+  return page.context().route(
+    (url) => !url.pathname.startsWith("/v1/"),
+    (route) => {
+      const name = new URL(route.request().url()).pathname.slice(1) || "index.html";
+      return route.fulfill({ path: fileURLToPath(new URL(`../assets/${name}`, import.meta.url)) });
+    },
+  );
+}
+
+async function openConversation() {
+  await page.getByRole("button", { name: /^client0/ }).click();
+  await page.locator("#thread:not([inert])").waitFor();
+}
 
 async function unlockPage() {
   await page.getByRole("heading", { name: "qpost is locked" }).waitFor();
@@ -55,7 +76,15 @@ test("Accept keeps the focus, Back closes the conversation, and small screens ke
   }
   await checkView(page, "small");
   await page.setViewportSize(PHONE);
+  await page.getByRole("button", { name: "Delete conversation" }).click();
+  await page.getByRole("dialog").waitFor();
   await page.goBack();
+  await page.getByRole("dialog").waitFor({ state: "hidden" });
+  await page.setViewportSize({ width: 320, height: 568 });
+  await page.getByRole("button", { name: "Protect this device" }).click();
+  assert.equal(await page.getByRole("dialog").evaluate((dialog) => dialog.scrollTop), 0);
+  await page.keyboard.press("Escape");
+  await page.setViewportSize(PHONE);
   await openConversation();
 });
 
@@ -80,9 +109,52 @@ test("a lock empties the page, keeps the draft, and mail arrives meanwhile", asy
   await checkView(page, "locked");
   await network.runQpost("send --dir net/clients/client0 Ana second --wait read --timeout 90");
   await unlockPage();
+  await page.locator("#app :focus").waitFor();
   await openConversation();
   await page.locator(".received .text", { hasText: "second" }).waitFor();
   assert.equal(await page.getByRole("textbox", { name: "Message" }).inputValue(), "secret draft");
+});
+
+test("a lock hides every tab before a suspended client answers, and reports an unsaved text", async () => {
+  const tab = await openSecondTab();
+  await tab.getByRole("button", { name: /^client0/ }).waitFor();
+  // The save must not win its race with the lock.
+  await page.route(/draft$/, (route) => route.request().method() === "PUT" || route.fallback());
+  daemon?.kill("SIGSTOP");
+  try {
+    await page.getByRole("textbox", { name: "Message" }).fill("secret draft, continued");
+    await page.getByRole("button", { name: "Lock now" }).click();
+    await tab.locator("#app").waitFor({ state: "hidden" });
+  } finally {
+    daemon?.kill("SIGCONT");
+  }
+  await tab.getByRole("heading", { name: "qpost is locked" }).waitFor();
+  await tab.close();
+  await unlockPage();
+  await page.getByText("before it had saved what you typed last").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await checkView(page, "draft-loss");
+  await openConversation();
+});
+
+test("a stopping client is not shown as one that still sends", async () => {
+  let hasShownLockScreen = false;
+  await serveAssetsFromDisk();
+  await page.goBack();
+  await page.context().exposeFunction("reportLockScreen", () => {
+    hasShownLockScreen = true;
+  });
+  await page.addInitScript(
+    "setInterval(() => document.querySelector('#locked:not([hidden])') && reportLockScreen(), 20)",
+  );
+  const exit = once(daemon ?? assert.fail("no daemon started"), "exit");
+  await page.getByRole("button", { name: "Protect this device" }).click();
+  await page.getByRole("dialog").getByRole("button", { name: "Stop the client" }).click();
+  await exit;
+  await page.getByText("this page reconnects").waitFor();
+  assert.equal(hasShownLockScreen, false);
+  daemon = network.startProcess("client run --dir ana");
+  await openConversation();
 });
 
 test("one message is deleted, and later ones disappear at both ends", async () => {
@@ -109,28 +181,36 @@ test("one message is deleted, and later ones disappear at both ends", async () =
   );
 });
 
-test("only a message that was on the screen starts its timer, also after a skipped one", async () => {
+test("only a message that was wholly on the screen starts its timer, also after a skipped one", async () => {
   await page.goBack();
   await network.runQpost("disappear --dir net/clients/client0 Ana 1h");
   for (const label of ["first", "skipped", "last"]) await sendToAna(`${"line\n".repeat(80)}${label}`);
-  const { address, token } = JSON.parse(readFileSync(join(network.directory, "ana/api.json"), "utf8"));
-  const listTimerStates = async () => {
-    const headers = { Authorization: `Bearer ${token}` };
-    const response = await fetch(`http://${address}/v1/inbox?peek=true`, { headers });
-    /** @type {{text: string, timer?: {expiry_unix_millis?: number}}[]} */
-    const messages = await response.json();
-    return messages
-      .filter(({ text }) => text.startsWith("line"))
-      .map(({ timer }) => Boolean(timer?.expiry_unix_millis));
-  };
-  await retryUntilSuccess(async () => assert.deepEqual(await listTimerStates(), [false, false, false]));
+  const listStates = () => listTimerStates("ana", "line");
+  await retryUntilSuccess(async () => assert.deepEqual(await listStates(), [false, false, false]));
   await page.getByRole("button", { name: /^client0 4 unread/ }).click();
   await page.locator(".received .text", { hasText: "last" }).waitFor();
-  await page.locator("#history").evaluate((history) => history.scrollTo(0, history.scrollHeight));
-  await retryUntilSuccess(async () => assert.deepEqual(await listTimerStates(), [false, false, true]));
-  await page.locator("#mark-read").click();
+  await page.locator("#history").evaluate((history) => {
+    for (let top = 0; top < history.scrollHeight; top += 200) {
+      history.scrollTo(0, top);
+      // A dispatched event needs no frame, during which the view would rest on a busy machine.
+      history.dispatchEvent(new Event("scroll"));
+    }
+  });
+  for (let count = 0; count < 2; count++) await waitForRefresh(page);
+  assert.deepEqual(await listStates(), [false, false, false], "a passed or partly shown message started its timer");
+  await retryUntilSuccess(async () => {
+    // Each step keeps a part of the last message on the screen for a whole refresh.
+    await page.locator("#history").evaluate((history) => {
+      const message = [...history.querySelectorAll(".received")].at(-1);
+      const offset = (message?.getBoundingClientRect().top ?? 0) - history.getBoundingClientRect().top;
+      history.scrollBy(0, offset > -1 ? history.scrollHeight : Math.max(offset, 20 - history.clientHeight));
+    });
+    await waitForRefresh(page);
+    assert.ok((await listStates())[2]);
+  });
+  await page.locator("#mark-read").dispatchEvent("click");
   await page.locator("#unread").waitFor({ state: "hidden" });
-  assert.deepEqual(await listTimerStates(), [false, false, true]);
+  assert.deepEqual(await listStates(), [false, false, true]);
 });
 
 test("a tab that gets no notice of the client's stop keeps no name or draft in its DOM", async () => {
@@ -167,11 +247,15 @@ test("input delays the idle lock, and polling and arriving mail do not", async (
     .finally(() => clearInterval(timer));
 });
 
-test("a locked client is wiped without its passphrase", async () => {
+test("a locked client is wiped without its passphrase, and each tab says so once", async () => {
+  const tab = await openSecondTab();
+  await tab.getByRole("heading", { name: "qpost is locked" }).waitFor();
   const exit = once(/** @type {import("node:child_process").ChildProcess} */ (daemon), "exit");
   await page.getByRole("button", { name: "Wipe", exact: true }).click();
   await page.getByRole("button", { name: "Erase everything" }).click();
   assert.deepEqual(await exit, [0, null]);
+  for (const view of [page, tab]) await view.getByText("This client is wiped").waitFor();
+  await page.reload();
   await page.getByText("This page needs a link").waitFor();
   assert.ok(!existsSync(join(network.directory, "ana")));
   checkErrorsAndRequests();

@@ -8,6 +8,7 @@ import { before, test } from "node:test";
 import {
   checkErrorsAndRequests,
   checkView,
+  listTimerStates,
   modifyResponses,
   network,
   openClientPage,
@@ -105,8 +106,11 @@ test("an unsupported photo is explained, and a cancelled file shows its progress
   await sender.getByText(/Stay online for about \d minutes: 1 message/).waitFor();
   await checkView(sender, "file-sending");
   await checkView(recipient, "file-receiving");
+  await sender.locator(".state", { hasText: "Partly sent" }).waitFor();
   await sender.getByRole("button", { name: "Cancel sending" }).click();
+  await sender.getByText("Only the file stops").waitFor();
   await sender.getByRole("button", { name: "Cancel and delete" }).click();
+  await sender.getByText("The file has stopped, but its name and caption reach client0").waitFor();
   await recipient.getByText("This file is no longer being sent.").waitFor();
 });
 
@@ -121,5 +125,57 @@ test("neither the name nor the content of a file runs in the page", async () => 
   await file.getByRole("button", { name: "Show photo" }).click();
   await recipient.getByText("despite its name, this file is not a photo").waitFor();
   assert.equal((await saveFile(file)).bytes.toString(), content);
-  checkErrorsAndRequests();
+  assert.equal(await recipient.locator(".message", { has: file }).getByText("Forward").count(), 0);
 });
+
+test("a search result shows the name of a file without a caption", async () => {
+  await recipient.goBack();
+  await recipient.getByRole("searchbox").fill("absent");
+  await recipient.locator(".result", { hasText: "absent_.png" }).click();
+});
+
+test("several dropped files are refused, also on the search field, and so is a large one without its upload", async () => {
+  const wasPrevented = await sender.locator("#search").evaluate((search) => {
+    const dataTransfer = new DataTransfer();
+    for (const name of ["a", "b", "c"]) dataTransfer.items.add(new File([name], name));
+    return !search.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
+  });
+  assert.ok(wasPrevented);
+  await sender.getByText("None of the 3 files was attached").waitFor();
+  let uploadedBytes = 0;
+  sender.on("request", (request) => {
+    uploadedBytes += request.postDataBuffer()?.length ?? 0;
+  });
+  await chooseFile("large.pdf", Buffer.alloc(2_000_000));
+  await sender.getByText("the file has 2000000 bytes, and the limit is 524288").waitFor();
+  assert.ok(uploadedBytes < 200_000);
+  await sender.context().setOffline(true);
+  await sender.getByText("this page reconnects").waitFor();
+  await sender.context().setOffline(false);
+  await sender.getByText("which closed the file").waitFor();
+});
+
+test("the timer of a photo or a file starts only once it is shown or saved", async () => {
+  await network.runQpost("disappear --dir ana client0 1h");
+  const base64 = await sender.evaluate(() => document.createElement("canvas").toDataURL().split(",")[1] ?? "");
+  const contents = { "shown.png": Buffer.from(base64, "base64"), "saved.txt": "text", "false.png": "no photo" };
+  for (const [name, content] of Object.entries(contents)) {
+    await writeFile(join(network.directory, name), content);
+    await network.runQpost(`send --dir ana client0 --file ${name}`, "Timed");
+  }
+  const getFile = (/** @type {string} */ name) => recipient.locator(".file", { hasText: name });
+  const listStates = async () => (await listTimerStates("net/clients/client0", "Timed")).join();
+  for (const name of Object.keys(contents)) await getFile(name).getByText("Save", { exact: true }).waitFor();
+  await getFile("false.png").getByRole("button", { name: "Show photo" }).click();
+  for (let count = 0; count < 2; count++) await waitForRefresh(recipient);
+  assert.equal(await listStates(), "false,false,false");
+  await getFile("shown.png").getByRole("button", { name: "Show photo" }).click();
+  await retryUntilSuccess(async () => {
+    await recipient.getByRole("img", { name: "shown.png" }).scrollIntoViewIfNeeded();
+    assert.equal(await listStates(), "true,false,false");
+  });
+  await saveFile(getFile("saved.txt"));
+  await retryUntilSuccess(async () => assert.equal(await listStates(), "true,true,false"));
+});
+
+test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);

@@ -1,0 +1,92 @@
+// Starts the timer of a disappearing message once its content has really been on the screen.
+
+import { recordShownFile, recordShownMessages } from "./api.js";
+import { getElement } from "./dom.js";
+
+/** @typedef {[start: number, end: number]} Interval A vertical part of an element, in fractions of its height. */
+
+/** A part of an element counts as shown if it is visible in two consecutive samples, so scrolling past it does not. */
+const SAMPLE_MILLIS = 400;
+/** The pixels of a text that need not be shown at each gap. They are fewer than its padding. */
+const GAP_TOLERANCE = 8;
+
+/**
+ * The parts that the previous sample found visible.
+ * @type {Map<Element, Interval>}
+ */
+let visibleIntervals = new Map();
+/** @type {WeakMap<Element, Interval[]>} */
+const shownIntervals = new WeakMap();
+/**
+ * The inbox indices of the texts, and of the photos, that were shown, and whose timers have not started.
+ * @type {Record<"text" | "photo", Set<number>>}
+ */
+const shownIndices = { text: new Set(), photo: new Set() };
+
+/**
+ * Returns the attribute that marks the element of `content`, if showing that starts the timer of `message`.
+ * @param {import("./api.js").Message} message
+ * @param {"text" | "photo"} content
+ * @returns {Record<string, string>}
+ */
+export function createTimerAttribute(message, content) {
+  const { timer, file } = message;
+  if (message.direction !== "incoming" || !timer?.lifetime_seconds || timer.expiry_unix_millis) return {};
+  const isFileUsable = file && !(file.is_cancelled || file.is_damaged || (file.is_stalled && !file.is_complete));
+  return content === "text" && isFileUsable ? {} : { "data-timer-index": String(message.index) };
+}
+
+/** Starts the timers of the messages that have been on the screen, also if their conversation has been closed since. */
+export async function startTimers() {
+  const indices = [...shownIndices.text];
+  if (indices.length > 0) await recordShownMessages(indices);
+  for (const index of indices) shownIndices.text.delete(index);
+  for (const index of [...shownIndices.photo])
+    await recordShownFile(index).then(() => shownIndices.photo.delete(index));
+}
+
+/**
+ * Adds `interval` to the shown parts of `element`, and returns whether they now cover it.
+ * @param {Element} element
+ * @param {Interval} interval
+ */
+function addShownInterval(element, interval) {
+  const tolerance = GAP_TOLERANCE / element.getBoundingClientRect().height;
+  /** @type {Interval[]} */
+  const merged = [];
+  for (const [start, end] of [...(shownIntervals.get(element) ?? []), interval].sort(
+    ([left], [right]) => left - right,
+  )) {
+    const last = merged.at(-1);
+    if (last && start <= last[1] + tolerance) last[1] = Math.max(last[1], end);
+    else merged.push([start, end]);
+  }
+  shownIntervals.set(element, merged);
+  return merged.some(([start, end]) => start <= tolerance && end >= 1 - tolerance);
+}
+
+export function sampleVisibleContent() {
+  setTimeout(sampleVisibleContent, SAMPLE_MILLIS);
+  const previousIntervals = visibleIntervals;
+  visibleIntervals = new Map();
+  if (document.hidden || document.querySelector("dialog[open]")) return;
+  const view = getElement("history").getBoundingClientRect();
+  for (const element of document.querySelectorAll("[data-timer-index]")) {
+    const { top, bottom, height } = element.getBoundingClientRect();
+    const [viewTop, viewBottom] = [Math.max(top, view.top), Math.min(bottom, view.bottom)];
+    if (viewTop >= viewBottom) continue;
+    const [start, end] = [(viewTop - top) / height, (viewBottom - top) / height];
+    visibleIntervals.set(element, [start, end]);
+    const [previousStart, previousEnd] = previousIntervals.get(element) ?? [0, 0];
+    /** @type {Interval} */
+    const interval = [Math.max(start, previousStart), Math.min(end, previousEnd)];
+    if (interval[0] >= interval[1]) continue;
+    const index = Number(element.getAttribute("data-timer-index"));
+    if (element instanceof HTMLImageElement) {
+      // The user has asked for the photo, so any part of it counts, unless the browser cannot decode it.
+      if (element.naturalWidth > 0) shownIndices.photo.add(index);
+    } else if (addShownInterval(element, interval)) {
+      shownIndices.text.add(index);
+    }
+  }
+}
