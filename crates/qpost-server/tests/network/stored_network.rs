@@ -67,6 +67,19 @@ impl StoredNetwork {
         self.simulation.run_task(self.host, self.round, queue_message).unwrap().unwrap();
     }
 
+    /// Releases the unsaved messages that `client` holds if it can tell that its directory is a copy, as from release 0.4.0 on.
+    pub fn release_messages(&mut self, client: &Client) {
+        let client = client.clone();
+        let release_messages = |_| async move {
+            // The first update detects the copy.
+            client.set_idle_seconds(None).await.unwrap();
+            for message in client.list_outbox().await.unwrap().iter().filter(|message| message.delivery.needs_release) {
+                client.release_message(message.id).await.unwrap();
+            }
+        };
+        self.simulation.run_task(self.host, self.round, release_messages).unwrap();
+    }
+
     /// Runs for `round_count` rounds, and returns the texts in the inbox of `client`.
     pub fn list_texts_after(&mut self, round_count: u32, client: &Client) -> Vec<String> {
         self.simulation.run_for(round_count * self.round).unwrap();

@@ -113,6 +113,7 @@ impl Upgrade {
     fn deliver_remaining_and_new_mail(&mut self) {
         for name in ["client0", "client3"] {
             let client = self.network.start_client(self.network.load_directory(&format!("clients/{name}")));
+            self.network.release_messages(&client);
             self.clients.insert(name, client);
         }
         self.wait_until_read(StoredState::Queued);

@@ -384,7 +384,8 @@ impl<'a> Simulation<'a> {
             log.confirmed_row_counts.insert(index, row_count as usize);
             for &(text, part) in &cell.parts {
                 let is_last = usize::from(part) + 1 == self.texts[text].part_count;
-                let sent = log.sent.get_mut(&text).filter(|sent| is_last && sent.cell_indices[&part] == index);
+                let sent =
+                    log.sent.get_mut(&text).filter(|sent| is_last && sent.cell_indices.get(&part) == Some(&index));
                 sent.into_iter()
                     .for_each(|sent| sent.unanswered_count += usize::from(index >= sent.first_counted_cell));
             }
