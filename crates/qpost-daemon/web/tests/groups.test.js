@@ -1,11 +1,13 @@
 // Groups, announcements and forwarding, in a real browser and on real processes.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { before, test } from "node:test";
 import {
   checkErrorsAndRequests,
   checkView,
   DESKTOP,
+  modifyResponses,
   network,
   openClientPage,
   PHONE,
@@ -22,6 +24,8 @@ const GROUP_NAME = "Foreign desk <b>north</b>";
 let owner;
 /** @type {Page} */
 let member;
+/** @type {import("node:child_process").ChildProcess | undefined} */
+let memberDaemon;
 
 /** @type {(page: Page, name: string | RegExp) => Promise<void>} */
 const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
@@ -33,7 +37,7 @@ async function openConversation(page, name) {
 }
 
 before(async () => {
-  await network.startWithClients({ ana: "Ana", ben: "Ben" });
+  [, memberDaemon] = await network.startWithClients({ ana: "Ana", ben: "Ben" });
   for (const [directory, name] of Object.entries({ ana: "Ben", ben: "Ana", "net/clients/client0": "Ana" }))
     await retryUntilSuccess(() => network.runQpost(`contacts --dir ${directory} --accept ${name}`));
   [owner, member] = [await openClientPage("ana", PHONE), await openClientPage("ben", PHONE)];
@@ -81,6 +85,53 @@ test("an editor forwards a received message to the group, and Enter alone forwar
   await member.locator("#messages li", { hasText: /Forwarded from client0.*The bridge is closed/s }).waitFor();
 });
 
+test("a text whose writer has a changed key has a warning", async () => {
+  /** @param {{author?: object}[]} messages */
+  const changeKeys = (messages) =>
+    messages.map((message) => ({ ...message, author: { ...message.author, is_key_changed: true } }));
+  const restoreMessages = await modifyResponses(member, /messages\?/, changeKeys);
+  await member.locator("#messages li", { hasText: /Welcome to the desk.*Key changed/ }).waitFor();
+  restoreMessages();
+});
+
+test("a declined invitation leaves the list, and its repetition keeps the member read-only", async () => {
+  const reader = await openClientPage("net/clients/client0", DESKTOP);
+  await openConversation(reader, GROUP_NAME);
+  await clickButton(reader, "Delete conversation");
+  await clickButton(reader, "Delete");
+  await reader.locator("#entries button", { hasText: GROUP_NAME }).waitFor({ state: "detached" });
+  await clickButton(owner, "Members");
+  await owner.getByLabel("Add a member by name").fill("Ana");
+  await owner.getByText("No further contact has this name").waitFor();
+  await owner.getByLabel("Add a member by name").fill("client0");
+  await clickButton(owner, "Invite again: client0");
+  await owner.getByText("read-only, will be invited again").waitFor();
+  await clickButton(owner, "Apply");
+  await reader.locator("#entries button", { hasText: "Invitation" }).waitFor();
+  await reader.close();
+});
+
+test("a text that a departure holds stays held after a new invitation, until its writer sends it", async () => {
+  await once(memberDaemon?.kill() ? memberDaemon : assert.fail("the daemon does not run"), "exit");
+  await network.runQpost("send --dir ben --group", GROUP_NAME, "Farewell");
+  await network.runQpost("group leave --dir ben", GROUP_NAME);
+  network.startProcess("client run --dir ben");
+  await member.getByText("1 message held until you send or delete it").waitFor();
+  // The departure reaches the owner with a receipt, whose cycle has 40 rounds.
+  await member.getByText("Held messages wait for your decision").waitFor({ timeout: 180_000 });
+  assert.equal(await member.getByText(/revoked or blocked|Send now/).count(), 0);
+  await network.runQpost("group add --dir ana", GROUP_NAME, "Ben");
+  await clickButton(member, "Join");
+  await sendFromPage(member, "I am back");
+  await owner.locator("#messages").getByText("I am back").waitFor();
+  assert.equal(await owner.getByText("Farewell").count(), 0);
+  await checkView(member, "group-held");
+  await clickButton(member, "Send now");
+  await member.getByText("It goes to the present members").waitFor();
+  await clickButton(member, "Send it");
+  await owner.locator("#messages").getByText("Farewell").waitFor();
+});
+
 test("only the owner makes the group's messages disappear, and a member deletes one", async () => {
   await openConversation(owner, GROUP_NAME);
   await clickButton(owner, "Make texts and files disappear");
@@ -107,7 +158,7 @@ test("a removed member is told, and cannot write", async () => {
   await clickButton(owner, "Remove: Ben");
   await checkView(owner, "group-members");
   await clickButton(owner, "Apply");
-  await member.getByText("The owner has removed you").waitFor();
+  await member.getByText(/The owner has removed you.*may have read your held messages/).waitFor();
   assert.equal(await member.getByRole("textbox", { name: "Message" }).isVisible(), false);
   await checkView(member, "group-removed");
   await owner.setViewportSize(DESKTOP);
