@@ -16,4 +16,4 @@ senders are exempt. One pass in three prefers old lines. The polls are secret, s
 `altered_page_of_an_awaited_writer_is_read_again_although_its_newest_page_grows`.
 `pages_of_a_group_delay_no_single_message_during_a_flood` guards the other direction.
 
-**Cost.** A member with many writers, or with old lines, gives up to a quarter of its polls of a burst to pages. No bytes are added.
+**Cost.** A member with many writers, or with old lines, gives up to a quarter of its polls of a burst to pages, and half for lines that near their expiry. No bytes are added.

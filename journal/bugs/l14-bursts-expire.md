@@ -122,3 +122,51 @@ Two causes remain. Neither has a proof that no fix exists, so neither is a limit
 | A search of everybody costs 46 polls per line with 50,000 clients, and a line expires every 6. | [Copies of the mailbox](../sweeps.md#what-remains). Shorter tags do not suffice: by calculation, 15 bits are best, and leave about 27 polls. |
 
 A group's members are told of expired texts, but send no receipts, so no writer resends them.
+
+## Routine sweeps
+
+A model built the option that [was rejected for its bytes](../sweeps.md#what-remains): sweeps by all clients. It removes the first cause up to
+about two thirds of the fixed rate. L14 remains open.
+
+Each mailbox requests the rows of the last two levels at stride 211 in every pass, and servers admit a rotating part of the requests. The table has
+the expired cells of one burst in the reading model: 500 servers, 5,000 online clients, 200 cells per round from strangers, 1% of the fetches lost,
+and rows kept for 10,862 rounds. The fixed rate reads 65,172 in that time. Each number is one seed.
+
+| passes with a sweep | 40,000 | 45,000 | 50,000 | 55,000 | 58,000 |
+|---|---|---|---|---|---|
+| None, as before | 155 | | | | |
+| Every fifth | 4 | | 895 | 4,228 | |
+| Those that a quarter of the long budget admits | 0, 2, 6 | 2 | | | |
+| Every second | 0 | | 79 | | |
+| **Those that half of it admits** | 0, 0, 0 | | 6 | | |
+| All | | | 0 | | 910 |
+
+No share reaches the fixed rate. Half of the budget is the least that was tried with several seeds and read the known burst. Sweeps in all passes
+would leave no short fetch, and a poll leader may defer any long one.
+
+**Test.** `cells_of_one_column_that_share_their_last_scan_are_read_by_routine_sweeps`, whose control has no budget for them.
+
+**Cost.** About 1,700 sweeps per round cost each server of the reference network a calculated 2 MB, on top of 19.7.
+A server also reads a 211th of its old rows and its whole table in each round, as it did whenever a client had returned. A fetch with a sweep scans
+2.6 times the entries. A mailbox requests none after a failed fetch, so an outage adds no work. The figures are calculated, and no run on real
+servers had enough rows. The large network's budget admits a calculated 1% of the requests, so it gains little.
+
+## The bound of the search
+
+The second cause cannot be removed while the mailbox and the pages keep their format. A model wrote this proof, and nobody has checked it yet.
+
+Let N cells come from uniformly random entries among the S × A of S senders in an absence of A rounds, and let rows be kept for R rounds.
+
+1. All that the mailbox says about them is its 1,254 sums of 31 bits, so B = 38,874 bits. Later replies repeat those.
+2. Otherwise a client learns whether an entry is its own only from that entry's tag, which is pseudorandom, or from its cell. A poll returns 1,122
+   elements, so it tests at most that many entries.
+3. All of those rows have expired R rounds after the return. By then 6R polls have tested at most the fraction f = 6,732 R / (S A) of the entries.
+4. Fix a value of the sums, and so the client's strategy. Its untested entries stay uniform whatever it has seen, so it tests all N with a
+   probability of at most f^N. Summing over the 2^B values, any client reads all N cells with a probability of at most 2^B f^N.
+
+With S = 50,000, A = 4,320 and R = 10,862, f is 0.34. Every client then loses cells from N = 25,000 on, which is 38% of the fixed rate. The
+real one does from about 620, since it decodes only 512 cells from the sums, and the first lines expire earlier. With S = 5,000, f exceeds 1, and the
+bound says nothing.
+
+The bound is one of this format. Copies of the mailbox would raise B with the absence, and so escape it. They change the shared state that servers store
+and reshare, and were not built.

@@ -123,7 +123,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
 
     // A newcomer repairs a full dropbox in about an hour.
     let reads = (scheme, Repliers::new(scheme, usage.hourly_churn * (1.0 - usage.returning_fraction)));
-    let fetches = list_fetches(reads, presence, rows_per_round, retained_rounds * rows_per_round, capacity as u32);
+    let fetches = list_fetches(reads, presence, rows_per_round, retained_rounds * rows_per_round, parameters);
     let mut traffic = Traffic::from_healthy_network(server_count, threshold);
     traffic.add_preparation(cell_count, choose_batch_size(cell_count) as usize);
     traffic.add_round(cell_count, capacity, input_lanes, code);

@@ -8,10 +8,14 @@ use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::parameters::{
     BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_degree, get_expansion_lanes,
 };
-use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, get_long_budget};
-use qpost_protocol::window::{PageWindow, Window};
+use qpost_protocol::poll::{
+    FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, ROUTINE_BUDGET_DIVISOR, get_long_budget,
+};
+use qpost_protocol::window::{Depth, PageWindow, Window};
 use qpost_rounds::CANARY_PERIOD;
-use qpost_rounds::schedule::{ALL_SUMS_PERIOD, MailboxSummary, PublicInputs, ReplySummary, Schedule};
+use qpost_rounds::schedule::{
+    ALL_SUMS_PERIOD, MailboxSummary, PublicInputs, ReplySummary, Schedule, add_routine_sweep,
+};
 
 use super::steps::{Presence, StepBytes, count_dense_bytes, predict_upload_bytes};
 
@@ -48,8 +52,9 @@ pub(super) fn list_fetches(
     presence: Presence,
     rows_per_round: u64,
     row_count: u64,
-    sender_count: u32,
+    parameters: &Parameters,
 ) -> Vec<(FetchHeader, usize)> {
+    let sender_count = parameters.client_capacity as u32;
     let summarize_mailbox = |round| {
         let rows = round * rows_per_round..round * rows_per_round + row_count;
         MailboxSummary::from_uniform_commits(round, rows, rows_per_round, sender_count)
@@ -88,7 +93,37 @@ pub(super) fn list_fetches(
         (FetchHeader { has_all_sums: true, ..mailbox_only }, full_count),
         (mailbox_only, permanent_count - poll_count - full_count),
     ];
-    fetches.chain(common_fetches).filter(|&(_, count)| count > 0).collect()
+    let mut fetches = Vec::from_iter(fetches.chain(common_fetches));
+    add_routine_sweeps(
+        &mut fetches,
+        (scheme, repliers),
+        row_count,
+        get_long_budget(parameters) / ROUTINE_BUDGET_DIVISOR,
+    );
+    fetches.retain(|&(_, count)| count > 0);
+    fetches
+}
+
+/// Gives as many of the short `fetches` a routine sweep of `row_count` rows as fit what the long ones leave of `budget`.
+fn add_routine_sweeps(
+    fetches: &mut Vec<(FetchHeader, usize)>,
+    (scheme, repliers): (FetchScheme, Repliers),
+    row_count: u64,
+    budget: u64,
+) {
+    let get_cost = |window: Window| scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), repliers.width);
+    let used_budget = fetches.iter().map(|&(header, count)| get_cost(header.window) * count as u64).sum();
+    let (mut free_budget, mut swept_fetches) = (budget.saturating_sub(used_budget), Vec::new());
+    for (header, count) in
+        fetches.iter_mut().filter(|(header, _)| header.window.depth == Depth::Full && !header.window.is_long())
+    {
+        let first_row = header.window.end.saturating_sub(row_count);
+        let window = add_routine_sweep(&scheme.levels, header.window, first_row);
+        let swept_count = (free_budget.checked_div(get_cost(window)).unwrap_or(0) as usize).min(*count);
+        (*count, free_budget) = (*count - swept_count, free_budget - swept_count as u64 * get_cost(window));
+        swept_fetches.push((FetchHeader { window, ..*header }, swept_count));
+    }
+    fetches.append(&mut swept_fetches);
 }
 
 /// Adds the layers of `fetches`, without the long ones that exceed the budget.

@@ -63,19 +63,23 @@ impl<'a> GroupPageChoice<'a> {
         polls: &[Option<Poll>; COLUMN_COUNT],
     ) -> [Option<Precedence>; COLUMN_COUNT] {
         let has_due_page = self.best[Precedence::Flood as usize].iter().any(Option::is_some);
-        let is_displacing = has_due_page && self.is_pass_multiple_of(DISPLACEMENT_PASSES);
-        let classes = is_displacing.then(|| backlog.cells.list_classes(self.scans.inputs.round));
+        let is_displacing = self.is_pass_multiple_of(DISPLACEMENT_PASSES);
+        // A small backlog leaves enough dummies, and a cell's next scan can be far away.
+        let is_small = backlog.cells.len() <= COLUMN_COUNT && !backlog.has_gaps();
+        let classes = (has_due_page && self.is_pass_multiple_of(DISPLACEMENT_PASSES / 2))
+            .then(|| backlog.cells.list_classes(self.scans.inputs.round));
         polls.each_ref().map(|poll| match (poll, &classes) {
             (None, _) => Some(Precedence::Dummy),
             (Some(_), None) => None,
             (Some(Poll::Cell(key)), Some(classes)) => match classes[&key.sender] {
+                class if !is_displacing => (class > MAX_PROMOTED_CLASS).then_some(Precedence::RepeatedFlood),
                 class if class > MAX_PROMOTED_CLASS => Some(Precedence::Flood),
                 // No later window may offer such a row again soon.
                 _ if key.position.row < self.scans.find_sparse_end() => None,
-                1 => Some(Precedence::SingleCell),
+                class if class == 1 || is_small => Some(Precedence::SingleCell),
                 _ => Some(Precedence::Burst),
             },
-            (Some(_), Some(_)) => Some(Precedence::Burst),
+            (Some(_), Some(_)) => is_displacing.then_some(Precedence::Burst),
         })
     }
 

@@ -27,12 +27,12 @@ const ALERT_LINES: u64 = 1024;
 const MAX_RECENT_AGE: u64 = 54;
 /// That of an older short page. New messages thus wait for 18 lines at most while a member catches up.
 const CATCH_UP_URGENCY: u64 = 18;
-/// That of a long page, which only the windows after an absence have.
+/// That of a long page, which only long windows have.
 const LONG_URGENCY: u64 = 60;
 /// The lines from which a long page is better than short ones.
 const MIN_LONG_LINES: u64 = 37;
 /// The urgency of a second reading rises by 1 in this many lines, up to the maximum. Up to three pages in one column are then
-/// confirmed completely.
+/// confirmed completely. Further ones need long pages.
 const CONFIRMATION_AGE_DIVISOR: u64 = 4;
 const MAX_CONFIRMATION_URGENCY: u64 = 7;
 /// The factor of the urgencies of the announcers' recent lines.
@@ -50,7 +50,9 @@ pub(super) enum Precedence {
     Flood,
     /// A cell of a sender that has several, or a page of a search.
     Burst,
-    /// A sender's only recent cell.
+    /// The same, and a cell of a flood in twice as many passes.
+    RepeatedFlood,
+    /// A sender's only recent cell, or any cell of a small backlog.
     SingleCell,
 }
 
@@ -189,7 +191,7 @@ impl GroupScan {
     }
 
     /// Adds the new ones of the retained `lines` for `writers`, and drops what has left the retained `rows`. Returns whether a
-    /// line or a cell has expired unread.
+    /// cell has expired unread, or a line without two equal readings.
     pub fn record_extent(
         &mut self,
         (rows, lines): (Range<u64>, Range<u64>),
@@ -204,8 +206,7 @@ impl GroupScan {
         }
         let mut has_loss = false;
         self.segments.retain(|_, segments| {
-            let expired = extract_lines(segments, &(0..lines.start), |_| true);
-            has_loss |= expired.iter().any(|segment| segment.state == SegmentState::Unread);
+            has_loss |= !extract_lines(segments, &(0..lines.start), |_| true).is_empty();
             !segments.is_empty()
         });
         self.found_cells.retain(|key, cell| {
@@ -371,7 +372,8 @@ impl GroupScan {
         let is_awaited = self.awaited_writers.contains(&writer);
         let is_suspect = is_awaited || end_line < self.alert_end_line;
         let is_long = |line_count| shape == PageShape::Long && line_count >= MIN_LONG_LINES;
-        let overdue_age = MAX_RECENT_AGE.min((window.end_line - window.first_line) / 2).max(MIN_DUE_AGE);
+        let is_expiring =
+            |age| window.first_line > 0 && age > ((window.end_line - window.first_line) / 2).max(MIN_DUE_AGE);
         let create_demand = |age, (urgency, order), min_due_age| PageDemand {
             urgency: match age {
                 ..=MAX_RECENT_AGE if self.is_announcements => urgency * ANNOUNCER_WEIGHT,
@@ -383,7 +385,8 @@ impl GroupScan {
             order,
             precedence: match age {
                 _ if self.is_announcements && urgency >= MIN_DUE_AGE => Precedence::SingleCell,
-                _ if age > overdue_age => Precedence::Burst,
+                _ if is_expiring(age) => Precedence::RepeatedFlood,
+                _ if age > MAX_RECENT_AGE => Precedence::Burst,
                 _ if age >= min_due_age => Precedence::Flood,
                 _ => Precedence::Dummy,
             },
@@ -406,6 +409,8 @@ impl GroupScan {
                 _ if is_awaited => {
                     (CATCH_UP_URGENCY, if prefers_old_lines && unread.is_some() { 0 } else { first_line })
                 }
+                // Its expiry would cause a notice of loss.
+                _ if is_expiring(age) => (CATCH_UP_URGENCY, !first_line / 2),
                 urgency => {
                     (urgency.min(if is_suspect { CATCH_UP_URGENCY } else { MAX_CONFIRMATION_URGENCY }), first_line)
                 }

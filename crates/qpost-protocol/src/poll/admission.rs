@@ -23,10 +23,14 @@ pub const SELECTOR_ELEMENT_COST: u64 = 90_000;
 const GOLDEN_FRACTION: u16 = 40_503;
 /// The entries in one unit of [`LongRequest::size`].
 const REQUEST_UNIT_ENTRIES: u64 = 128;
-/// The niceness of a fetch that follows all others, and is admitted only within a part of the budget.
-pub const IDLE_NICENESS: u8 = u8::MAX;
+/// The niceness of the sweep after an absence. It follows all lower ones, and is admitted only within a part of the budget.
+pub const IDLE_NICENESS: u8 = u8::MAX - 1;
 /// The budget divided by that part.
 const IDLE_BUDGET_DIVISOR: u64 = 4;
+/// The niceness of a routine sweep, which is last, and has a part of its own.
+pub const ROUTINE_NICENESS: u8 = u8::MAX;
+/// The budget divided by that part, which includes all other fetches.
+pub const ROUTINE_BUDGET_DIVISOR: u64 = 2;
 
 /// The batch budget exceeds one batch per mailbox by this fraction, and by [`MIN_SPARE_BATCHES`], for unscheduled polls.
 const SPARE_BATCH_DIVISOR: usize = 8;
@@ -77,14 +81,19 @@ impl From<PriorityLimit> for [u8; 8] {
 
 impl PriorityLimit {
     /// Returns the limit under which `requests` fit `budget`, less a sixteenth for the fetches that differ from their request.
-    /// It admits at least one. Those of [`IDLE_NICENESS`] only fill what the others leave of a quarter of `budget`.
+    /// It admits at least one. Those of [`IDLE_NICENESS`] only fill what the others leave of a quarter of `budget`. If all of
+    /// them fit, those of [`ROUTINE_NICENESS`] fill it to half.
     pub fn from_requests(requests: impl IntoIterator<Item = Demand>, budget: u64) -> Self {
         let mut used_budget = 0_u64;
         let first_refused = sort_demands(requests).into_iter().find(|(_, demand)| {
             let is_first = used_budget == 0;
             used_budget = used_budget.saturating_add(demand.cost);
-            let is_idle = demand.niceness == IDLE_NICENESS;
-            !is_first && used_budget > if is_idle { budget / IDLE_BUDGET_DIVISOR } else { budget - budget / 16 }
+            let max_budget = match demand.niceness {
+                ROUTINE_NICENESS => budget / ROUTINE_BUDGET_DIVISOR,
+                IDLE_NICENESS => budget / IDLE_BUDGET_DIVISOR,
+                _ => budget - budget / 16,
+            };
+            !is_first && used_budget > max_budget
         });
         Self::Below(first_refused.map_or(NonZeroU64::MAX, |(priority, _)| priority))
     }
@@ -129,7 +138,7 @@ impl Demand {
         let offset = ((self.id.round / PASS_ROUNDS) as u16).wrapping_mul(GOLDEN_FRACTION);
         let fraction = u16::from_le_bytes([low_byte, high_byte]).wrapping_add(offset);
         let factor = (1 + u64::from(fraction)) * (1 + u64::from(self.niceness));
-        let idle_offset = u64::from(self.niceness == IDLE_NICENESS) << 63;
+        let idle_offset = u64::from(self.niceness.saturating_sub(IDLE_NICENESS - 1)) << 62;
         NonZeroU64::MIN.saturating_add(self.priority_cost.saturating_mul(factor)).saturating_add(idle_offset)
     }
 }
@@ -265,6 +274,17 @@ mod tests {
             assert!(rounds.chunks(2).all(|pass| pass[0] % 2 == 0 && pass[1] == pass[0] + 1), "{rounds:?}");
             assert!(rounds[0] < 70 && rounds.windows(2).all(|pair| pair[1] - pair[0] < 70), "{rounds:?}");
         }
+    }
+
+    #[test]
+    fn routine_sweeps_get_only_what_the_other_sweeps_leave_of_half_of_the_budget() {
+        let mut demands = create_demands(0, &[100; 30]);
+        for (index, demand) in demands.iter_mut().enumerate() {
+            demand.niceness = if index < 7 { IDLE_NICENESS } else { ROUTINE_NICENESS };
+        }
+        let limit = PriorityLimit::from_requests(demands.clone(), 4000);
+        let count_admitted = |demands: &[Demand]| demands.iter().filter(|&&demand| limit.admits_demand(demand)).count();
+        assert_eq!([count_admitted(&demands[..7]), count_admitted(&demands[7..])], [7, 13]);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::poll::{FetchHeader, ROUTINE_NICENESS};
 use qpost_protocol::window::{
     Level, PASS_ROUNDS, REPEATED_LEVEL_COUNT, StridedRange, get_phase_offset, get_residue_step,
 };
@@ -124,7 +124,9 @@ impl ScanForecast {
         let first_sparse = self.cycles.iter().find(|cycle| cycle.level.stride >= MIN_SPARSE_STRIDE);
         let window = &self.header.window;
         let end_row = first_sparse.map_or(0, |cycle| window.end.saturating_sub(cycle.level.distances.start));
-        window.iter_lagging_rows().map(|rows| rows.start).fold(end_row, u64::min)
+        // Servers need not admit the next routine sweep.
+        let is_routine = self.header.request.niceness == ROUTINE_NICENESS;
+        window.iter_lagging_rows().filter(|_| !is_routine).map(|rows| rows.start).fold(end_row, u64::min)
     }
 
     /// Returns the first slot after `slot` that covers `row`, if there is one before it expires.
@@ -193,9 +195,13 @@ impl ScanForecast {
         self.find_range_slot(&self.cycles[level], [first_pass, pass_count], row, first_slot)
     }
 
+    fn has_catch_up_request(&self) -> bool {
+        self.header.request.size > 0 && self.header.request.niceness != ROUTINE_NICENESS
+    }
+
     fn find_lagging_slot(&self, row: u64, first_slot: u64) -> Option<u64> {
         let (levels, mailbox_count) = (&self.inputs.scheme.levels, self.inputs.mailbox_count as u64);
-        let distance = self.header.window.end.checked_sub(row + 1).filter(|_| self.header.request.size > 0)?;
+        let distance = self.header.window.end.checked_sub(row + 1).filter(|_| self.has_catch_up_request())?;
         let own_age = u64::from(self.own_ages.find_age(row)?);
         let slot = self.cycles.iter().find_map(|cycle @ Cycle { level: Level { distances, .. }, .. }| {
             let count_passes = |distance: u64| {

@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_protocol::poll::{
-    FetchHeader, FetchScheme, FetchWidth, IDLE_NICENESS, LongRequest, PriorityLimit, is_poll_scheduled,
+    FetchHeader, FetchScheme, FetchWidth, IDLE_NICENESS, LongRequest, PriorityLimit, ROUTINE_NICENESS,
+    is_poll_scheduled,
 };
 use qpost_protocol::table::{MAX_SENDER_SUBMISSIONS, TableExtent};
 use qpost_protocol::window::{
@@ -30,6 +31,7 @@ use self::extension::{EXTENDED_FETCHES, Extension};
 pub use self::forecast::ScanForecast;
 use self::own_ages::{LaggingRows, OwnAges};
 use self::sweep::Sweep;
+pub use self::sweep::add_routine_sweep;
 use self::table::KnownTable;
 
 /// The rounds after a fetch in which its reply counts.
@@ -146,6 +148,8 @@ struct RecentFetches {
     first_round: Option<Round>,
     /// That of the latest fetch with polls.
     latest_poll_round: Option<Round>,
+    /// That of the latest fetch whose reply had cells, and showed neither a failure nor few repliers.
+    success_round: Option<Round>,
     /// That of the latest fetch with a second part, unless its first part has shown a failure.
     second_part_round: Option<Round>,
     /// Whether the latest mailbox reply arrived after the next fetch was built, or preceded its round's commit. Polls follow that commit.
@@ -163,6 +167,8 @@ struct RecentFetches {
     refusal_round: Option<Round>,
     /// The latest round whose fetch got a reply without cells.
     deferral_round: Option<Round>,
+    /// Whether the latest request was for a routine sweep. Otherwise `priority_limit` does not account for it.
+    has_routine_request: bool,
     /// Whether the latest request was only for the rows of the lowest own age.
     is_request_reduced: bool,
 }
@@ -216,11 +222,13 @@ impl Schedule {
         window.substitution = self.choose_substitution(&scheme.levels, round, window.get_pass(round));
         let mut header = FetchHeader { window, max_width: inputs.max_width, has_all_sums, ..FetchHeader::default() };
         self.add_lagging_rows(inputs, &mut header);
+        self.request_routine_sweep(inputs, &mut header);
         header.window.pages = self.table.choose_pages(&header.window, self.first_row);
         // A session's first mailbox reply names cells that the next round should poll, and the session may not last longer.
         let has_second_part = is_poll_scheduled(inputs.get_id()) && !was_offline && !inputs.has_routine_canary;
         let recent = &mut self.recent;
         recent.unanswered.retain(|other, _| other.abs_diff(round) <= REPLY_ROUNDS);
+        recent.has_routine_request = header.request.niceness == ROUTINE_NICENESS;
         recent.unanswered.insert(round, (header.window, has_second_part));
         (recent.latest_poll_round, recent.second_part_round) = (Some(round), has_second_part.then_some(round));
         header
@@ -295,6 +303,25 @@ impl Schedule {
         let next_lagging = next_ages.list_lagging_rows(&scheme.levels, &next_window);
         let next_window = extend_window(&next_lagging, next_window, recent.is_request_reduced);
         header.request = LongRequest::new(next_window.count_lagging_entries(&scheme.levels), header.request.niceness);
+    }
+
+    /// Adds the request for a routine sweep to `header`, and the sweep if it is admitted, unless it has other lagging rows or
+    /// requests any. It does neither after a failure, so that no failure causes further work.
+    fn request_routine_sweep(&self, inputs: &PublicInputs, header: &mut FetchHeader) {
+        let (id, scheme, recent) = (inputs.get_id(), &inputs.scheme, &self.recent);
+        let is_idle = header.window.depth == Depth::Full && !header.window.is_long() && header.request.size == 0;
+        let follows_success = recent.success_round.is_some() && recent.success_round == recent.latest_poll_round;
+        if !is_idle || !follows_success || recent.priority_limit == PriorityLimit::Unknown {
+            return;
+        }
+        let window = add_routine_sweep(&scheme.levels, header.window, self.first_row);
+        if window.is_long() {
+            header.request = LongRequest::new(window.count_lagging_entries(&scheme.levels), ROUTINE_NICENESS);
+            let demand = scheme.get_demand(id, &FetchHeader { window, ..*header });
+            if recent.has_routine_request && is_poll_scheduled(id) && recent.priority_limit.admits_demand(demand) {
+                header.window = window;
+            }
+        }
     }
 
     /// Returns what the fetch with `header` covers, and what the later fetches of all the client's mailboxes probably will.
@@ -383,6 +410,9 @@ impl Schedule {
             recent.second_part_round.take_if(|round| *round == inputs.round);
         }
         recent.extension.record_reply(inputs.round, window.is_extended(), is_lost);
+        if !reply.is_failure && !reply.has_few_repliers {
+            recent.success_round = Some(inputs.round);
+        }
         let is_complete = window.depth == Depth::Full && !reply.is_failure;
         if is_complete {
             recent.backoff.record_success(reply.has_few_repliers);

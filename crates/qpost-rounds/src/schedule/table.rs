@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 const RECENT_LINES: u64 = 72;
 /// The lines between two mailbox replies above which the first one becomes a checkpoint.
 const MIN_ABSENCE_LINES: u64 = 8;
+/// The lines before an absence that have long pages too. A member of a large group confirms its readings with those.
+const EARLIER_LONG_LINES: u64 = 500;
 const MAX_CHECKPOINTS: usize = 16;
 
 /// What the verified mailbox replies have stated about the sender table.
@@ -38,7 +40,9 @@ impl KnownTable {
         let pages = PageWindow::from_extent(&self.extent, first_row);
         let find_earlier_line =
             |row| self.checkpoints.iter().rfind(|checkpoint| checkpoint.0 <= row).map_or(0, |checkpoint| checkpoint.1);
-        let lagging_lines = window.iter_lagging_rows().map(|rows| find_earlier_line(rows.start).max(pages.first_line));
+        let lagging_lines = window
+            .iter_lagging_rows()
+            .map(|rows| find_earlier_line(rows.start).saturating_sub(EARLIER_LONG_LINES).max(pages.first_line));
         match window.depth {
             Depth::Dense => PageWindow::default(),
             Depth::Recent => PageWindow {

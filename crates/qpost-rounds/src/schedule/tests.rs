@@ -255,11 +255,11 @@ fn refused_client_sends_short_fetches_whose_lagging_rows_do_not_age() {
         (0..4).all(|round| header.window.find_row_entry(&levels, round, first_row + 5000).is_some())
     };
     assert_eq!(list_indices(&headers, is_dense), Vec::from_iter((2..29).step_by(2)));
-    // The sweep ends when the last row of the absence expires.
+    // The sweep ends when the last row of the absence expires. Only routine ones follow.
     let (swept, later) = headers[1999..].split_at(RETENTION_ROUNDS as usize - 1999 - 299);
     assert!(
         swept.iter().all(|header| header.is_mailbox_only || is_sweep(header))
-            && later.iter().all(|header| !header.window.is_long())
+            && later.iter().all(|header| !header.window.is_long() || header.request.niceness == ROUTINE_NICENESS)
     );
 }
 
@@ -339,4 +339,16 @@ fn rows_that_a_restart_uses_again_lag_anew() {
     mailbox.inputs.round += 10;
     let window = mailbox.run_rounds(2, |_, _| Some(SUCCESS))[1].window;
     assert!((row_count..window.end).all(|row| window.find_row_entry(&mailbox.inputs.scheme.levels, 0, row).is_some()));
+}
+
+#[test]
+fn routine_sweep_needs_an_admitted_request_and_a_successful_previous_fetch() {
+    let get_reply = |limit: u64| Some(ReplySummary { priority_limit: limit.to_le_bytes().into(), ..SUCCESS });
+    let headers = Mailbox::new(0, 1).run_rounds(16, |index, _| match index {
+        4 => None,
+        8 => get_reply(1 << 63),
+        _ => get_reply(u64::MAX),
+    });
+    assert_eq!(list_indices(&headers, |header| header.window.is_long()), [4, 8, 12, 14]);
+    assert_eq!(list_indices(&headers, |header| header.request.niceness == ROUTINE_NICENESS), [2, 4, 6, 8, 10, 12, 14]);
 }

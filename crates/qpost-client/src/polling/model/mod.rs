@@ -273,8 +273,13 @@ impl Model {
         let others = self.mass_return.as_ref().map(|others| others.compute_admission(self.inputs.round));
         let others = others.unwrap_or_default();
         let demands = fetches.clone().map(|(id, header)| scheme.get_demand(id, header));
+        let routine_limit = fetches.clone().find_map(|(id, header)| self.network.find_routine_limit(id.round, header));
         let requests = fetches.map(|(id, header)| scheme.get_next_demand(id, header));
-        let limits = [PriorityLimit::from_requests(requests, long_budget), others.priority_limit];
+        let limits = [
+            PriorityLimit::from_requests(requests, long_budget),
+            others.priority_limit,
+            routine_limit.unwrap_or_default(),
+        ];
         (
             select_deferred_fetches(demands.chain(others.demands.iter().copied()), long_budget),
             limits.into_iter().filter(|&limit| limit != PriorityLimit::Unknown).min().unwrap_or_default(),

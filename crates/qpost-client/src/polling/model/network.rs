@@ -5,9 +5,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::parameters::Parameters;
-use qpost_protocol::poll::{Demand, FetchScheme, FetchWidth, PriorityLimit, get_long_budget, select_deferred_fetches};
+use qpost_protocol::parameters::{COLUMN_COUNT, Parameters};
+use qpost_protocol::poll::{
+    Demand, FetchHeader, FetchScheme, FetchWidth, PriorityLimit, ROUTINE_NICENESS, get_long_budget,
+    select_deferred_fetches,
+};
 use qpost_protocol::table::TableExtent;
+use qpost_protocol::window::PASS_ROUNDS;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::CANARY_PERIOD;
 use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedule};
@@ -16,6 +20,9 @@ use qpost_rounds::schedule::{MailboxSummary, PublicInputs, ReplySummary, Schedul
 pub const WARM_UP_ROUNDS: u64 = 140;
 /// The first identifier of a returning client. Those of measured clients are lower.
 const FIRST_RETURNING_ID: u32 = 1 << 30;
+
+/// The requests that stand for those of all online clients.
+const SAMPLED_REQUESTS: u64 = 100;
 
 /// A network with a full dropbox, which commits the same number of rows in every round.
 #[derive(Clone, Copy)]
@@ -88,6 +95,18 @@ impl ModelNetwork {
         let draw_canary =
             |round: Round| u32::from(hash_value("canary", &(round, id.client))[0]) < 256 / (CANARY_PERIOD - 1);
         self.has_canaries && draw_canary(id.round) && !draw_canary(id.round.saturating_sub(1))
+    }
+
+    /// Returns the limit for the routine sweep that `header` requests in `round`, since every online client requests the same.
+    pub fn find_routine_limit(&self, round: Round, header: &FetchHeader) -> Option<PriorityLimit> {
+        let polling_count =
+            (self.rows_per_round * COLUMN_COUNT as u64).min(self.sender_count.into()).div_ceil(PASS_ROUNDS);
+        // Their polls are scheduled in the same rounds.
+        let ids = (0..SAMPLED_REQUESTS as u32)
+            .map(|index| SubmissionId { round, client: ClientId(2 * index + round as u32 % 2) });
+        let requests = ids.map(|id| self.scheme.get_next_demand(id, header));
+        (header.request.niceness == ROUTINE_NICENESS)
+            .then(|| PriorityLimit::from_requests(requests, self.long_budget * SAMPLED_REQUESTS / polling_count))
     }
 
     /// Returns the schedule of a mailbox that has always been online before `end_round`.
@@ -164,9 +183,10 @@ impl MassReturn {
                 schedule.record_reply(&network.create_inputs(round, id.client), reply);
             }
         }
-        let mut is_finished = fetches
-            .iter()
-            .map(|(_, header)| !header.is_mailbox_only && header.request.size == 0 && !header.window.is_long());
+        let mut is_finished = fetches.iter().map(|(_, header)| {
+            let is_short = !header.is_mailbox_only && header.request.size == 0 && !header.window.is_long();
+            is_short || header.request.niceness == ROUTINE_NICENESS
+        });
         schedules.retain(|_| is_finished.next() == Some(false));
         RoundAdmission { demands, priority_limit }
     }

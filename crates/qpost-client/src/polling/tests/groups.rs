@@ -168,3 +168,61 @@ fn altered_page_of_an_awaited_writer_is_read_again_although_its_newest_page_grow
         assert!(!model.has_unread_group_cells(), "seed is {seed}");
     }
 }
+
+/// Returns a member of groups with 84 writers in all. Their first readings need 7 of the 9 polls of each column.
+fn start_crowded_member(rows_per_round: u64, retention_rounds: u64) -> Model {
+    let network = ModelNetwork { retention_rounds, ..create_network(rows_per_round) };
+    let mut model = Model::join_network(network, 1, 2 * RETENTION_ROUNDS, 1);
+    model.skip_stored_rows();
+    model.join_group((0..84).map(|index| ClientId(336 * (index / 12) + index % 12)).collect(), false);
+    model
+}
+
+/// Sends five texts while gateways alter every page.
+fn hide_texts(model: &mut Model) {
+    model.run_rounds(60);
+    model.alteration_probability = 1.0;
+    model.run_rounds(4);
+    model.add_group_cells(0, 5, 4);
+    model.run_rounds(40);
+    model.alteration_probability = 0.0;
+}
+
+#[test]
+fn text_whose_only_reading_was_altered_is_found_through_the_long_pages_of_routine_sweeps() {
+    let mut model = start_crowded_member(ROWS_PER_ROUND, 2500);
+    hide_texts(&mut model);
+    model.run_rounds(3000);
+    assert!(model.groups[0].unread.is_empty() && !model.groups[0].has_loss);
+}
+
+#[test]
+fn line_that_expires_without_a_second_reading_is_reported_as_a_loss() {
+    let mut model = start_crowded_member(6, 400);
+    hide_texts(&mut model);
+    model.run_rounds(500);
+    assert!(model.groups[0].unread.is_empty() || model.groups[0].has_loss);
+}
+
+#[test]
+fn scan_of_900_missed_lines_takes_few_rounds_although_all_of_their_rows_are_dense() {
+    for is_announcements in [false, true] {
+        let mut model = Model::start_online(1, 2, 1);
+        model.join_group(vec![ClientId(5)], is_announcements);
+        model.run_rounds(20);
+        let first_row = model.publish_rounds(900, 0, 0).start;
+        model.run_rounds(12);
+        let pending_row = model.groups[0].scan.find_lowest_pending_row(ClientId(5), &model.backlog);
+        assert!(!model.groups[0].scan.has_unread_lines(18) && pending_row.is_none_or(|row| row > first_row));
+    }
+}
+
+#[test]
+fn flood_causes_no_notice_of_loss_with_a_retention_of_40_rounds() {
+    let mut model = Model::join_network(ModelNetwork { retention_rounds: 40, ..create_network(6) }, 1, 1000, 1);
+    model.skip_stored_rows();
+    model.join_group(vec![ClientId(1), ClientId(2)], false);
+    model.flooders = list_flooders(12);
+    model.run_rounds(400);
+    assert!(!model.groups[0].has_loss);
+}

@@ -291,3 +291,24 @@ fn one_mailbox_reads_a_burst_of_10000() {
 fn one_mailbox_reads_a_burst_of_5000_although_a_fifth_of_the_replies_are_dropped() {
     assert_eq!([0, 1].map(|seed| read_burst(5000, 100, 0.2, seed).1), [0; 2]);
 }
+
+#[test]
+fn cells_of_one_column_that_share_their_last_scan_are_read_by_routine_sweeps() {
+    let [expired_count, control_count] = [1, 0].map(|budget_factor| {
+        let mut model = Model::start_online(1, ROWS_PER_ROUND, 0);
+        model.network.long_budget *= budget_factor;
+        // They are in the last level, whose stride is 3,037.
+        for row in (0..8).map(|index| model.row_count - 2_500_000 + 3037 * index).collect::<Vec<_>>() {
+            let (position, client) = (Position { row, column: 0 }, ClientId(1));
+            model.deliveries.submissions.insert((client, row / ROWS_PER_ROUND), (model.inputs.mailbox, position));
+            model.unread.insert(position);
+            model.backlog.add_cells([CellKey { position, sender: Some(client) }]);
+        }
+        model.finish_reading();
+        model.unread.len()
+    });
+    assert!(
+        expired_count == 0 && control_count > 0,
+        "{expired_count} cells expired, and {control_count} without a budget"
+    );
+}

@@ -45,7 +45,7 @@ fn assert_no_expiry(network: ModelNetwork, absent_rounds: u64, cell_count: usize
     model.publish_rounds(absent_rounds, cell_count, 0);
     model.drain_backlog(0);
     assert!(model.backlog.count_expired_cells()[1] >= model.unread.len() as u64, "the notice omits cells");
-    assert!(model.unread.is_empty(), "{} cells expired", model.unread.len());
+    assert!(model.unread.is_empty(), "L14: {} cells expired", model.unread.len());
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn none_of_1000_cells_expires_after_3_days_although_a_fifth_of_the_pages_are_alt
 }
 
 #[test]
-#[should_panic(expected = "cells expired")]
+#[should_panic(expected = "L14")]
 fn none_of_700_cells_of_strangers_expires_after_3_days_among_50000_clients() {
     let parameters = Parameters::derive_defaults(1000, 50_000, Duration::from_secs(60), 0);
     assert_no_expiry(ModelNetwork::new(&parameters, 1000, 4222, RETENTION_ROUNDS), 3 * DAY_ROUNDS, 700, 0.0);
