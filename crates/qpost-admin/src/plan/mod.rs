@@ -247,7 +247,7 @@ mod tests {
     #[test]
     fn reference_network_has_the_documented_parameters() {
         let plan = compute_plan(500, 5000, ROUND_DURATION, Usage::default()).unwrap();
-        assert_eq!((plan.privacy_threshold, plan.lanes, plan.degree, plan.input_lanes), (100, 75, 174, 108));
+        assert_eq!((plan.privacy_threshold, plan.lanes, plan.degree, plan.input_lanes), (100, 75, 174, 101));
         assert_eq!((plan.code_lanes, plan.column_count, plan.quorums.holders, plan.quorums.poll), (72, 12, 385, 342));
         assert_eq!((plan.quorums.round, plan.failures_tolerated.servers), (334, 166));
     }

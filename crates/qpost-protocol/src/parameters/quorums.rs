@@ -285,9 +285,17 @@ fn limit_upload_growth(holder_count: usize, threshold: usize, get_lanes: impl Fn
 
 /// Returns l_in, the lanes of a submission among `holder_count` key holders. An epoch stores them.
 ///
-/// A submission survives the crash of 30% after as many departures as an epoch outlasts. It also survives `threshold` that
-/// withhold it together with the departure of 13%, or of fewer where that would enlarge uploads.
+/// A submission survives any crash of 30% that leaves a round quorum, after as many departures and joins as an epoch outlasts.
+/// It also survives `threshold` that withhold it together with the departure of 13%, or of fewer where that would enlarge uploads.
 pub fn get_input_lanes(holder_count: usize, threshold: usize) -> usize {
+    let live_count = (holder_count - get_crash_tolerance(holder_count)).max(get_round_quorum(5 * threshold, threshold));
+    let live_holder_count = live_count.saturating_sub(holder_count.saturating_sub(1) / 10);
+    get_v4_input_lanes(holder_count, threshold).min(fit_dealer_lanes(live_holder_count, threshold))
+}
+
+/// Returns the lanes of a submission under the ledger rules of protocol version 4, by which stored blocks replay. They suffice
+/// only for a random crash, which also hits the servers that have joined during the epoch.
+pub fn get_v4_input_lanes(holder_count: usize, threshold: usize) -> usize {
     let count_survivors = |count: usize| count - get_crash_tolerance(count);
     let count_last_holders = |count: usize| count_survivors(count - count.saturating_sub(1) / 10);
     let lanes = limit_upload_growth(holder_count, threshold, |count| {

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_protocol::epoch::{Epoch, KeyHolder};
-use qpost_protocol::parameters::{EffectiveParameters, get_input_lanes, get_product_quorum};
+use qpost_protocol::parameters::{EffectiveParameters, get_input_lanes, get_product_quorum, get_v4_input_lanes};
 use qpost_protocol::{Digest, Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::closing::OpenEpoch;
 use super::members::Member;
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 
 /// The rounds after the start of an epoch in which the previous epoch still accepts submissions.
 /// It is also the shortest lifetime of an epoch whose active key holders are an input quorum.
@@ -22,7 +22,17 @@ const EPOCH_INTERVAL_MILLIS: u64 = 48 * 60 * 1000;
 /// The key holders per input lane up to which an upload fits a request.
 const MAX_HOLDERS_PER_LANE: usize = 40;
 
+impl Rules {
+    fn get_input_lanes(self, holder_count: usize, threshold: usize) -> usize {
+        match self {
+            Self::V4 => get_v4_input_lanes(holder_count, threshold),
+            Self::V5 => get_input_lanes(holder_count, threshold),
+        }
+    }
+}
+
 pub fn build_epoch<'a>(
+    rules: Rules,
     number: u64,
     first_round: Round,
     parameters: &EffectiveParameters,
@@ -37,7 +47,7 @@ pub fn build_epoch<'a>(
             epoch_key: member.epoch_key,
         })
         .collect();
-    let input_lanes = get_input_lanes(holders.len(), threshold);
+    let input_lanes = rules.get_input_lanes(holders.len(), threshold);
     Epoch {
         number,
         first_round,
@@ -100,7 +110,10 @@ impl LedgerState {
             .count();
         let gone_count = epoch.holders.len() - usable_count;
         let unused_count = (self.get_active_members().len() - usable_count).saturating_sub(self.count_early_joins());
-        10 * gone_count.max(unused_count) >= epoch.holders.len()
+        // The lanes of earlier rules survive any crash of 30% only after half of that difference.
+        let has_earlier_lanes = epoch.input_lanes > self.rules.get_input_lanes(epoch.holders.len(), epoch.threshold);
+        let factor = if self.rules >= Rules::V5 && has_earlier_lanes { 20 } else { 10 };
+        factor * gone_count.max(unused_count) >= epoch.holders.len()
             || epoch.code_lanes != self.codes.polled_lanes
             || self.has_failing_committee()
     }
@@ -150,7 +163,7 @@ impl LedgerState {
     /// a client's upload exceeds the size of a request.
     fn has_enough_key_holders(&self) -> bool {
         let count = self.get_active_members().len();
-        let is_upload_small = count <= MAX_HOLDERS_PER_LANE * get_input_lanes(count, self.threshold);
+        let is_upload_small = count <= MAX_HOLDERS_PER_LANE * self.rules.get_input_lanes(count, self.threshold);
         count >= get_product_quorum(self.threshold, 1) && (is_upload_small || count >= self.get_round_quorum())
     }
 
@@ -189,7 +202,7 @@ impl LedgerState {
         let min_number = if std::mem::take(&mut self.epochs.is_current_stale) { self.round } else { 0 };
         let holders = holders.into_iter().filter_map(|id| self.members.get(&id));
         let (number, sharing) = (number.max(min_number), (self.threshold, self.codes.polled_lanes));
-        let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.commits.coin);
+        let epoch = build_epoch(self.rules, number, self.round, &self.parameters, sharing, holders, self.commits.coin);
         let (rendezvous, announcers) = (self.rendezvous.clone(), self.announcers.clone());
         let epoch = Epoch { ancestry: self.restarts.ancestry.clone(), rendezvous, announcers, ..epoch };
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));

@@ -118,7 +118,7 @@ impl LedgerState {
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
         let (coin, code_lanes) = (hash_value("genesis", genesis), genesis.parameters.value.founding_code_lanes);
         let parameters = EffectiveParameters::from(genesis.parameters.clone());
-        let epoch = build_epoch(0, 0, &parameters, (threshold, code_lanes), members.values(), coin);
+        let epoch = build_epoch(Rules::V4, 0, 0, &parameters, (threshold, code_lanes), members.values(), coin);
         Self {
             rules: Rules::V4,
             network,

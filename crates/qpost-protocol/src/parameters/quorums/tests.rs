@@ -44,7 +44,7 @@ fn reference_network_has_the_documented_lanes_and_quorums() {
             [lanes.get_product_quorum(100), commit_quorum, scheme.get_reply_quorum(crate::poll::FetchWidth::Half)],
         )
     };
-    assert_eq!(describe_round(500), ([75, 25, 75, 57, 108, 150], [349, 385, 342]));
+    assert_eq!(describe_round(500), ([75, 25, 75, 57, 101, 150], [349, 385, 342]));
     assert_eq!(describe_round(400), ([75, 25, 75, 57, 71, 97], [349, 385, 306]));
     assert_eq!(describe_round(350), ([63, 13, 34, 33, 59, 74], [325, 335, 306]));
     assert_eq!(describe_round(334), ([55, 5, 33, 33, 55, 74], [309, 333, 294]));
@@ -209,6 +209,26 @@ fn submission_survives_the_departures_of_an_epoch_with_a_crash_or_with_withholde
                     <= count_survivors(holder_count - (holder_count - 1) / 10),
                 "{holder_count} of {server_count}"
             );
+        }
+    }
+}
+
+/// Under a tenth of the key holders have left, under a tenth have joined, and the crash hits only key holders.
+#[test]
+fn submission_survives_any_crash_of_30_percent_that_leaves_a_round_quorum() {
+    for (server_count, threshold) in iter_sizes() {
+        let round_quorum = get_round_quorum(server_count, threshold);
+        for holder_count in round_quorum..=server_count {
+            let quorum = get_sharing_quorum(threshold, get_input_lanes(holder_count, threshold));
+            let max_change_count = (holder_count - 1) / 10;
+            for (gone_count, joined_count) in (0..=max_change_count).flat_map(|n| [(n, max_change_count), (n, n)]) {
+                let active_count = holder_count - gone_count + joined_count;
+                let live_count = active_count - get_crash_tolerance(active_count);
+                assert!(
+                    live_count < round_quorum || quorum + joined_count <= live_count,
+                    "{holder_count} of {server_count}: gone_count is {gone_count}, and joined_count is {joined_count}"
+                );
+            }
         }
     }
 }

@@ -80,3 +80,27 @@ fn two_thirds_of_the_servers_can_activate_the_rules_after_their_notices_of_depar
     let (member_count, voter_count) = (state.members.len(), state.get_member_set().intersection(&upgraded).len());
     assert!(3 * voter_count > 2 * member_count, "H481: {voter_count} of {member_count} members have upgraded");
 }
+
+/// The first epoch of a network precedes the activation. Its lanes are 22, and 21 survive any crash.
+#[test]
+fn epoch_with_the_input_lanes_of_earlier_rules_is_replaced_after_five_percent_have_left() {
+    let genesis = create_genesis(100, create_parameters(100));
+    let lanes = get_input_lanes(95, 20);
+    for (rules, expected) in [(Rules::V4, [(0, 22), (0, 22)]), (Rules::V5, [(0, 22), (1, lanes)])] {
+        let mut state = LedgerState { rules, ..LedgerState::from_genesis(get_network(), &genesis) };
+        let epochs = [96, 95].map(|active_count| {
+            state.run_rounds(3, &create_set(0..active_count));
+            (state.epoch.number, state.epoch.input_lanes)
+        });
+        assert_eq!(epochs, expected);
+    }
+}
+
+#[test]
+fn epochs_after_the_activation_have_the_input_lanes_that_survive_any_crash() {
+    for (rules, expected) in [(Rules::V4, 22), (Rules::V5, 21)] {
+        let mut state = LedgerState { rules, ..create_genesis_state(100) };
+        state.run_rounds(state.get_parameters().epoch_rounds as usize + 5, &create_set(0..100));
+        assert_eq!((state.epoch.number, state.epoch.input_lanes), (1, expected));
+    }
+}

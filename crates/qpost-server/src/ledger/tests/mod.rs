@@ -35,7 +35,7 @@ use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::confirmation::Outcome;
 use qpost_protocol::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey};
 use qpost_protocol::lineage::{RestartPermit, Start, StartCertificate, compute_keys_digest};
-use qpost_protocol::parameters::{CellLayout, Parameters};
+use qpost_protocol::parameters::{CellLayout, Parameters, get_input_lanes};
 use qpost_protocol::restart::RestartOrder;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
@@ -93,10 +93,10 @@ pub fn create_genesis_state(server_count: u16) -> LedgerState {
 }
 
 fn create_state_with_parameters(server_count: u16, parameters: Parameters) -> LedgerState {
-    LedgerState {
-        rules: Rules::V5,
-        ..LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters))
-    }
+    let mut state = LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters));
+    // With the lanes of the earlier rules, the first epoch would tolerate fewer departures.
+    Arc::make_mut(&mut state.epoch).input_lanes = get_input_lanes(server_count.into(), state.threshold);
+    LedgerState { rules: Rules::V5, ..state }
 }
 
 fn create_genesis(server_count: u16, parameters: Parameters) -> Genesis {
