@@ -61,7 +61,8 @@ pub async fn restrict_epoch_keys(entry: &Entry, view: &LedgerView, round: Round)
     };
     let mut epochs_by_key: BTreeMap<ExchangeKey, Vec<_>> = BTreeMap::new();
     let mut old_count = 0;
-    for open in iter_releasable_epochs(state, round.min(state.round).saturating_sub(RESTRICTION_DELAY_ROUNDS)) {
+    // The delay counts in `round`, because `state.round` does not advance during a stall.
+    for open in iter_releasable_epochs(state, round.saturating_sub(RESTRICTION_DELAY_ROUNDS).min(state.round)) {
         old_count += 1;
         if let Some((holder_index, public_key)) = find_own_key(&open.epoch) {
             epochs_by_key.entry(public_key).or_default().push((open, holder_index));

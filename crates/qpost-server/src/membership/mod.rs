@@ -19,6 +19,7 @@ use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::incarnation::{Incarnation, IncarnationChange, MAX_LISTED_EPOCH_KEYS};
 use qpost_protocol::keys::{ExchangeKey, Signed};
+use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -105,6 +106,8 @@ struct MembershipTask<'a> {
     failed_test_count: u32,
     /// Whether this server stays out of the mesh because it is unreachable.
     is_withdrawn: bool,
+    /// The transport keys of the members that have refused this server as revoked since its latest download of a state.
+    revocation_reporters: BTreeSet<ExchangeKey>,
 }
 
 impl MembershipTask<'_> {
@@ -184,6 +187,7 @@ impl MembershipTask<'_> {
         Ok(())
     }
 
+    /// Erases the keys that no open or later epoch of `state` uses. `state` must be at least as recent as this server's view.
     async fn erase_unused_keys(&self, state: &LedgerState) -> Result<(), ServerError> {
         if state.round < self.first_erasure_round {
             return Ok(());
@@ -192,11 +196,24 @@ impl MembershipTask<'_> {
         let open_keys = state
             .iter_open_epochs()
             .filter_map(|epoch| Some(epoch.holders[epoch.find_holder_index(own_id)?].epoch_key));
-        let next_key = state.members.get(&own_id).map(|member| member.epoch_key);
+        // The membership floor can keep a withdrawn server a member indefinitely. It announces a new key when it returns.
+        let member = state.members.get(&own_id).filter(|member| !(self.is_withdrawn && member.is_silent()));
+        let next_key = member.map(|member| member.epoch_key);
         self.membership
             .epoch_keys
             .erase_other_keys(&open_keys.chain(next_key).chain(self.pending_key).collect::<Vec<_>>())
             .await
+    }
+
+    /// Erases the keys of all epochs if more than t members of `state`, and thus an honest one, refuse this server as revoked.
+    /// It gets no later state, and no submission waits for it.
+    async fn erase_keys_if_revoked(&mut self, state: &LedgerState) -> Result<(), ServerError> {
+        let member_keys = BTreeSet::from_iter(state.members.values().map(|member| member.get_endpoint().transport_key));
+        self.revocation_reporters.retain(|key| member_keys.contains(key));
+        if self.revocation_reporters.len() <= state.threshold {
+            return Ok(());
+        }
+        self.membership.epoch_keys.erase_other_keys(self.pending_key.as_slice()).await
     }
 
     /// Leaves the mesh if no member can dial this server, and the rounds can do without it.
@@ -281,6 +298,8 @@ impl MembershipTask<'_> {
             () = downloads.wait_until_idle(min_duration) => Err(Vec::new()),
         };
         result.map_err(|failures| {
+            let reporters = failures.iter().filter(|(_, error)| matches!(error, JoinError::Refused(Refusal::Revoked)));
+            self.revocation_reporters.extend(reporters.map(|(endpoint, _)| endpoint.transport_key));
             if let Some(reason) = unreachable_reason {
                 return reason;
             }
@@ -306,9 +325,14 @@ impl MembershipTask<'_> {
             Ok(view) if view.state.get_lineage() > context.lineage => match install_lineage(context, view).await? {},
             Ok(view) => {
                 // The mesh serves only members, and a server may leave the membership before a slow download ends.
-                if view.state.height > context.get_view().state.height {
+                let own_height = context.get_view().state.height;
+                if view.state.height > own_height {
                     context.ledger.consensus.offer_snapshot(view.encode_snapshot().into());
                 }
+                if view.state.height >= own_height {
+                    self.erase_unused_keys(&view.state).await?;
+                }
+                self.revocation_reporters.clear();
                 self.update_peers(&view.state);
                 self.next_join_time = Instant::now() + 2 * context.timeouts.step;
             }
@@ -316,6 +340,7 @@ impl MembershipTask<'_> {
                 self.next_join_time = Instant::now() + context.timeouts.step;
                 tracing::info!("{reason}");
                 context.progress.lock().waiting_reason = Some(reason);
+                self.erase_keys_if_revoked(&view.state).await?;
             }
         }
         Ok(())
@@ -369,6 +394,7 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         next_test_time: Instant::now() + REACHABILITY_TEST_ROUNDS * membership.context.parameters.get_round_duration(),
         failed_test_count: 0,
         is_withdrawn: false,
+        revocation_reporters: BTreeSet::new(),
     };
     let mut last_connected_time = Instant::now();
     loop {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
-use qpost_protocol::ClientId;
+use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Disk;
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
@@ -23,6 +23,17 @@ fn count_epoch_keys(cluster: &Cluster, server: usize) -> usize {
 fn count_link_keys(cluster: &Cluster, server: usize) -> Vec<usize> {
     let names = list_files(cluster, server, "link-keys/");
     names.iter().map(|name| name.rsplit('-').next().unwrap().parse().unwrap()).collect()
+}
+
+/// Returns the number of files in `directory` that derive from the founder `server`'s key of the first epoch.
+fn count_first_key_files(cluster: &Cluster, server: usize, directory: &str) -> usize {
+    let first_key = cluster.network.genesis.value.servers[server].keys.value.first_epoch_key;
+    list_files(cluster, server, &format!("{directory}{}", blake3::Hash::from_bytes(first_key.0))).len()
+}
+
+/// Returns whether the founder `server` has its key of the first epoch, or link keys of it.
+pub fn has_first_key(cluster: &Cluster, server: usize) -> bool {
+    ["epoch-keys/", "link-keys/"].iter().any(|directory| count_first_key_files(cluster, server, directory) > 0)
 }
 
 /// Client 0 saves a message and leaves. Returns 9 members of its committee, which crash before they forward it.
@@ -65,9 +76,8 @@ fn keys_of_a_superseded_epoch_are_erased_within_seven_rounds() {
     assert_eq!(count_epoch_keys(&cluster, 4), 2);
 }
 
-/// Runs a client with `malformation` through the first epoch, which ends in round 30, and then crashes `crashed_count`
-/// of the 10 servers. Returns in round 41, after asserting that only that client's link key remains of the epoch.
-fn run_bad_epoch(malformation: Malformation, crashed_count: usize) -> Cluster {
+/// Runs 10 servers and a client with `malformation` through the first epoch, which ends in round 30. Returns in round 31.
+fn start_bad_epoch(malformation: Malformation) -> Cluster {
     let changes = ParameterChanges { epoch_rounds: Some(30), ..Default::default() };
     let mut cluster =
         Cluster::start_with_options(3, 10, changes, ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 });
@@ -77,11 +87,17 @@ fn run_bad_epoch(malformation: Malformation, crashed_count: usize) -> Cluster {
         move |environment| run_crafted_client(environment, ClientId(2), bootstrap.clone(), malformation.clone());
     cluster.simulation.start_program(host, run_client);
     cluster.simulation.run_for(31 * ROUND - cluster.simulation.get_elapsed()).unwrap();
+    cluster
+}
+
+/// Crashes `crashed_count` servers after [`start_bad_epoch`]. Returns in round 41, after asserting that only the bad
+/// client's link key remains of the first epoch.
+fn run_bad_epoch(malformation: Malformation, crashed_count: usize) -> Cluster {
+    let mut cluster = start_bad_epoch(malformation);
     cluster.crash_servers(10 - crashed_count..10);
     cluster.run_rounds(10);
     assert_eq!(count_link_keys(&cluster, 0), [1]);
-    let first_key = blake3::Hash::from_bytes(cluster.network.genesis.value.servers[0].keys.value.first_epoch_key.0);
-    assert!(list_files(&cluster, 0, &format!("epoch-keys/{first_key}")).is_empty());
+    assert_eq!(count_first_key_files(&cluster, 0, "epoch-keys/"), 0);
     cluster
 }
 
@@ -92,4 +108,58 @@ fn epoch_closes_although_submissions_open_at_too_few_holders() {
         cluster.run_rounds(5);
         assert!(count_link_keys(&cluster, 0).is_empty(), "{wrong_count} wrong MACs, {crashed_count} crashed servers");
     }
+}
+
+/// Returns the number of whole keys of the first epoch at server 0, 8 rounds after the ledger has stalled in `stall_round`.
+fn count_whole_keys_after_stall(stall_round: u32) -> usize {
+    let mut cluster = start_bad_epoch(Malformation::WrongMacs(5));
+    cluster.simulation.run_for((stall_round - 31) * ROUND + 7 * ROUND / 10).unwrap();
+    cluster.crash_servers(6..10);
+    cluster.run_rounds(8);
+    assert!(has_first_key(&cluster, 0), "the link key of a pending submission is erased");
+    count_first_key_files(&cluster, 0, "epoch-keys/")
+}
+
+#[test]
+fn superseded_key_is_restricted_during_a_stall_after_the_releases() {
+    assert_eq!(count_whole_keys_after_stall(36), 0);
+}
+
+#[test]
+#[should_panic(expected = "S438")]
+fn superseded_key_is_restricted_during_a_stall_before_the_releases() {
+    assert_eq!(count_whole_keys_after_stall(32), 0, "S438: the superseded key is whole");
+}
+
+#[test]
+fn revoked_server_erases_its_epoch_keys_whether_or_not_it_ran_during_the_revocation() {
+    for is_running in [true, false] {
+        let mut cluster = Cluster::start_network(4, 12, ParameterChanges::default());
+        if !is_running {
+            cluster.crash_servers(1..2);
+        }
+        let order = cluster.network.organizer.revoke_server(ServerId(1)).unwrap();
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(1);
+        if !is_running {
+            cluster.restart_server(1);
+        }
+        cluster.run_rounds(6);
+        assert!(!has_first_key(&cluster, 1), "is_running is {is_running}");
+    }
+}
+
+#[test]
+fn server_that_cannot_return_erases_its_key_only_once_the_epoch_has_closed() {
+    let mut cluster = Cluster::start_network(9, 11, ParameterChanges { epoch_rounds: Some(40), ..Default::default() });
+    cluster.servers[9].log.lock().listen_address = Some("0.0.0.0:7401".into());
+    cluster.restart_server(9);
+    cluster.wait_for_status(0, 28, |status| status.member_count == 10);
+    let is_first_epoch_open = has_first_key(&cluster, 0);
+    assert!(is_first_epoch_open && has_first_key(&cluster, 9));
+    cluster.run_rounds(60);
+    assert!(!has_first_key(&cluster, 0) && !has_first_key(&cluster, 9));
+    cluster.servers[9].log.lock().listen_address = None;
+    cluster.restart_server(9);
+    cluster.wait_until_serving(9, 4);
 }

@@ -1,9 +1,11 @@
 //! A volunteer's monthly traffic limit.
 
+use qpost_admin::ParameterChanges;
 use qpost_admin::volunteer::{TrafficLimit, run_metered_server};
 use qpost_net::Traffic;
 use qpost_server::ServerOptions;
 
+use crate::closing::has_first_key;
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
 fn count_bytes(traffic: &Traffic) -> u64 {
@@ -66,4 +68,14 @@ fn server_leaves_before_its_limit_despite_crashes_and_returns_in_the_next_month(
     cluster.wait_for_status(0, 10, |status| status.connected_count == 10);
     cluster.send_text(1, 0);
     cluster.assert_all_read(10);
+}
+
+#[test]
+#[should_panic(expected = "S438")]
+fn paused_server_erases_its_key_of_a_closed_epoch() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    restart_with_limit(&mut cluster, 3, Some(TrafficLimit { limit_bytes: 1_000_000, reset_day: 16 }));
+    cluster.run_rounds(40);
+    assert!(!has_first_key(&cluster, 0), "the first epoch is open");
+    assert!(!has_first_key(&cluster, 3), "S438: the paused server has its key of a closed epoch");
 }
