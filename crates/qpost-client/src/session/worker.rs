@@ -9,8 +9,9 @@ use qpost_field::Fp;
 use qpost_keystore::Identity;
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::receipt_schedule::ReceiptSchedule;
-use qpost_messaging::{CellOutcome, MessageEvent};
+use qpost_messaging::{CellOutcome, MessageEvent, SubmittedPayload};
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Outcome};
+use qpost_protocol::epoch::KeyHolder;
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::reply::{MailboxFormat, PollReply};
 use qpost_protocol::wire::PublicStatus;
@@ -102,6 +103,8 @@ struct Submissions {
     was_saved: Option<bool>,
     /// The line count of the latest confirmation of this session, or 0.
     line_count: u64,
+    /// The view of the latest submission of this session, and the first round that has used its epoch.
+    latest_view: Option<(Arc<View>, Round)>,
 }
 
 pub struct Worker {
@@ -138,6 +141,7 @@ impl Worker {
                 }
             }
             Job::TakeCell { offer: CellOffer { view, id, cell_id, min_directory_counts }, request } => {
+                self.resend_stranded_cells(records, &view, id)?;
                 let mail = self.take_cell(records, &view, id, min_directory_counts.filter(|_| !request.is_closed()))?;
                 let mailbox = self.get_mailbox(id);
                 mailbox.taken_round = mail.is_some().then_some(id.round);
@@ -411,6 +415,29 @@ impl Worker {
         }
         ids.into_iter().try_for_each(|id| self.resolve_submission(records, id, CellOutcome::Failed))?;
         self.store_submissions(records)
+    }
+
+    /// Resends the unresolved cells of the previous epoch if that of `view` has under an input quorum of its key holders. The
+    /// confirmation that reports them as lost needs a fetch in the new epoch, and so comes a round later.
+    ///
+    /// A cell that is itself a resend waits for it, since the returning key holders may have delivered the original.
+    fn resend_stranded_cells(&mut self, records: &mut Transaction, view: &Arc<View>, id: SubmissionId) -> Result<()> {
+        let Submissions { pending, latest_view, .. } = self.get_mailbox(id);
+        let previous = latest_view.take_if(|(latest, _)| latest.epoch.number != view.epoch.number);
+        latest_view.get_or_insert_with(|| (view.clone(), id.round));
+        let Some((previous, first_round)) = previous else { return Ok(()) };
+        let is_remaining = |holder: &&KeyHolder| view.epoch.find_holder_index(holder.id).is_some();
+        if previous.epoch.holders.iter().filter(is_remaining).count() >= previous.epoch.get_input_quorum() {
+            return Ok(());
+        }
+        let is_original = |payload: &SubmittedPayload| {
+            let mut lost = pending.lost.values().filter(|(lost, _)| lost.peer == payload.peer);
+            !lost.any(|(lost, _)| lost.part_keys.iter().any(|key| payload.part_keys.contains(key)))
+        };
+        let unresolved = pending.unresolved.iter().filter(|(round, _)| (first_round..id.round).contains(round));
+        let stranded = unresolved.filter(|(_, payload)| payload.as_ref().is_some_and(is_original));
+        let ids = Vec::from_iter(stranded.map(|(&round, _)| SubmissionId { round, ..id }));
+        ids.into_iter().try_for_each(|id| self.record_lost_submission(records, id))
     }
 
     /// Resends the cell of `id`, and keeps it for [`Self::apply_late_deliveries`] if it has parts for one contact. A message to

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qpost_admin::ParameterChanges;
 use qpost_admin::monitor::NetworkHealth;
+use qpost_client::MessageState;
 use qpost_protocol::ServerId;
 use qpost_protocol::parameters::RESEND_COMMITS;
 use qpost_runtime::Disk;
@@ -117,7 +118,6 @@ fn message_is_not_resent_after_the_late_delivery_of_its_first_submission() {
 
 /// The change strands both texts. Recipients of different parities poll in different rounds.
 #[test]
-#[should_panic(expected = "H232")]
 fn texts_that_a_late_change_of_turn_strands_are_read_within_six_rounds() {
     let mut cluster = Cluster::start_network(9, 10, ParameterChanges::default());
     change_turn(&mut cluster, 0..0, 0..3);
@@ -133,7 +133,41 @@ fn texts_that_a_late_change_of_turn_strands_are_read_within_six_rounds() {
     cluster.simulation.run_for(ROUND / 10 + RESUMPTION_ROUNDS * ROUND).unwrap();
     let read_counts = [0, 1].map(|client| cluster.clients[client].1.lock().read_texts.len());
     cluster.assert_all_read(2);
-    assert_eq!(read_counts, [1, 1], "H232: a text was unread 6 rounds after the change");
+    assert_eq!(read_counts, [1, 1], "a text was unread 6 rounds after the change");
+}
+
+/// Strands a saved text of client 0 by stopping servers 3 to 5. Returns as soon as the client queues it again.
+fn strand_text_until_resend() -> Cluster {
+    let mut cluster = Cluster::start_network(9, 10, ParameterChanges::default());
+    change_turn(&mut cluster, 0..0, 0..3);
+    cluster.run_rounds(6);
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.crash_servers(3..6);
+    (0..3).for_each(|server| cluster.restart_server(server));
+    let log = cluster.clients[0].1.clone();
+    cluster.simulation.run_until(RESUMPTION_ROUNDS * ROUND, || log.lock().resend_count > 0).unwrap();
+    cluster
+}
+
+#[test]
+fn stranded_text_arrives_without_its_sender_once_the_key_holders_return() {
+    let mut cluster = strand_text_until_resend();
+    cluster.stop_client(0);
+    cluster.run_rounds(8);
+    assert!(cluster.clients[1].1.lock().read_texts.is_empty(), "the resend has left the client");
+    (3..6).for_each(|server| cluster.restart_server(server));
+    cluster.assert_all_read(10);
+}
+
+#[test]
+#[should_panic(expected = "W442")]
+fn stranded_text_keeps_the_state_saved() {
+    let mut cluster = strand_text_until_resend();
+    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+    let list_outbox = |_| async move { client.list_outbox().await };
+    let outbox = cluster.simulation.run_task(host, ROUND, list_outbox).unwrap().unwrap();
+    assert_eq!(outbox[0].state, MessageState::Saved, "W442: a saved text has gone back to an earlier state");
 }
 
 struct RowSuppressor;
