@@ -13,6 +13,7 @@ use qpost_runtime::Disk;
 
 use crate::cluster::{Cluster, ROUND};
 use crate::committees::save_single_submission;
+use crate::organizer::add_large_operator;
 use crate::restart::{read_organizer_key, sign_restart};
 
 const FOUNDER: usize = 9;
@@ -293,10 +294,8 @@ fn survey_selects_the_requested_lineage_and_counts_the_rows_of_the_other() {
 #[test]
 fn refusal_names_all_missing_options() {
     let cluster = &mut Cluster::start_network(5, 10, ParameterChanges::default());
-    let mut registry = cluster.network.organizer.get_registry().clone();
-    registry.servers[8].name = registry.servers[9].name.clone();
-    cluster.network.organizer.restore_registry(registry).unwrap();
-    cluster.crash_servers(0..5);
+    add_large_operator(cluster);
+    cluster.crash_servers(0..7);
     let error = sign_restart(cluster, None).unwrap_err().to_string();
     assert!(error.contains("--min-threshold with 1 to 1") && error.contains("--trust-large-operators"), "{error}");
 }

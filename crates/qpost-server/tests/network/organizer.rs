@@ -190,15 +190,20 @@ fn copy_of_the_directory_from_before_the_founding_catches_up() {
     cluster.submit_order(order).unwrap();
 }
 
-#[test]
-fn restart_refuses_a_large_operator_that_the_directory_does_not_know() {
-    let mut cluster = Cluster::start_network(14, 10, ParameterChanges::default());
-    let old_registry = cluster.network.organizer.get_registry().clone();
+/// Adds servers 10 and 11 of the operator "college".
+pub fn add_large_operator(cluster: &mut Cluster) {
     let grant = cluster.network.organizer.invite_operators(&[("college".into(), 2)]).unwrap().remove(0);
     for slot in 10..12 {
         let server = cluster.add_slot_server(&grant.select_slot(Some(ServerId(slot))).unwrap());
         cluster.wait_until_serving(server, 15);
     }
+}
+
+#[test]
+fn restart_refuses_a_large_operator_that_the_directory_does_not_know() {
+    let mut cluster = Cluster::start_network(14, 10, ParameterChanges::default());
+    let old_registry = cluster.network.organizer.get_registry().clone();
+    add_large_operator(&mut cluster);
     cluster.network.organizer.restore_registry(old_registry).unwrap();
     cluster.crash_servers(0..7);
     cluster.run_rounds(2);
