@@ -146,7 +146,8 @@ would leave no short fetch, and a poll leader may defer any long one.
 
 **Test.** `cells_of_one_column_that_share_their_last_scan_are_read_by_routine_sweeps`, whose control has no budget for them.
 
-**Cost.** About 1,700 sweeps per round cost each server of the reference network a calculated 2 MB, on top of 19.7.
+**Cost.** With a full dropbox, `qpost plan` gives a server of the reference network 22.6 MB per round instead of 19.7, and the busiest 25.4 instead of 22.0.
+The large network has 151 instead of 149. A client has the same bytes.
 A server also reads a 211th of its old rows and its whole table in each round, as it did whenever a client had returned. A fetch with a sweep scans
 2.6 times the entries. A mailbox requests none after a failed fetch, so an outage adds no work. The figures are calculated, and no run on real
 servers had enough rows. The large network's budget admits a calculated 1% of the requests, so it gains little.
