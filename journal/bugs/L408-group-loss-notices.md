@@ -5,6 +5,7 @@
 | symptom | cause | fix |
 |---|---|---|
 | No notice after a restart, eight lists of announcers, or the loss of the owner | Each caller decided on the notice. | The group records each key and row that it gives up, and `update_group` gives the notice. A snapshot states the newest key that it omits. |
+| From reading: the rest of a long text was `delivered` after its first parts had expired. | Only complete texts expired. | The writer starts it again. |
 | A notice although everything was read | A snapshot brought an erased key back, whose lines had expired. | An erased key is not taken again. |
 | A member that was added again showed texts out of order. | It dropped the predecessor like a newcomer. | It is a newcomer only before its earliest key, and waits while a key can still arrive. |
 

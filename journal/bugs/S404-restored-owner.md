@@ -17,7 +17,8 @@ The extended model found three more:
 - A writer could use a key that the confirming owner lacked. All members now get the notice of loss.
 
 **What remains.** If the own snapshots have expired, `group confirm` continues with the list that the user has checked, which can have a removed member. That
-member reads only the texts from the confirmation on. A restore also loses a repeated invitation whose reply has not arrived.
+member reads only the texts from the confirmation on. A restore also loses a repeated invitation whose reply has not arrived, and a further restore after a
+confirmation can apply an old reply "left" to the confirmed list (seeds 2562 and 2812). Both remove a member, which is told.
 
 **Tests.** `restored_owner_with_two_mailboxes_applies_a_removal_and_reports_it_as_pending`,
 `restored_owner_that_reads_a_removal_after_its_confirmation_repeats_it_and_withholds_the_key`, and the model without

@@ -172,7 +172,9 @@ impl Client {
         let Some(is_revoked) = self.rounds.status.get_stated_revocation() else { return Ok(()) };
         if is_revoked != self.stored_revocation.load(Ordering::Relaxed) {
             self.store.update(|records| {
-                records.handle_group_event(|group| group.handle_own_revocation())?;
+                if is_revoked {
+                    records.handle_group_event(|group| group.handle_own_revocation())?;
+                }
                 records.insert(IS_REVOKED, SINGLE_KEY, &is_revoked)
             })?;
             self.stored_revocation.store(is_revoked, Ordering::Relaxed);

@@ -135,7 +135,9 @@ impl Client {
                 for (id, group) in records.list_groups()? {
                     let is_listed = match (group.membership, group.owner) {
                         (Membership::Invited, Some(owner)) => !records.is_contact_held(&directory, owner)?,
-                        (Membership::Left, _) => records.has_texts(id)? || group.count_pending_notices()[1] > 0,
+                        (Membership::Left, _) => {
+                            records.has_texts(id)? || (group.is_owned() && group.count_pending_notices()[1] > 0)
+                        }
                         _ => true,
                     };
                     if is_listed {

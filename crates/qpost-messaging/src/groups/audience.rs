@@ -225,9 +225,8 @@ impl Group {
 
     /// Reports a loss if one of a writer's `omissions` has a text that was queued after this client's addition.
     pub fn handle_omissions(&mut self, omissions: &[Omission]) {
-        let first_epoch = self.find_own_member().map_or(0, |member| member.first_epoch);
-        for &Omission { epoch, unix_millis } in omissions.iter().filter(|_| is_rule_enabled!(ReportOmittedText)) {
-            if epoch < first_epoch && unix_millis >= self.addition_unix_millis {
+        for &Omission { unix_millis, .. } in omissions.iter().filter(|_| is_rule_enabled!(ReportOmittedText)) {
+            if unix_millis >= self.addition_unix_millis {
                 // Later cells repeat the omission.
                 (self.has_loss, self.addition_unix_millis) = (true, unix_millis.saturating_add(1));
             }

@@ -153,8 +153,6 @@ pub struct Group {
     is_epoch_ended: bool,
     /// That of the latest reading as a member.
     reading_round: Round,
-    /// The same.
-    reading_row_count: u64,
     row_writers: RowWriters,
     /// The highest [`notice::RecipientState::invitation_round`].
     invitation_round: Round,
@@ -163,7 +161,7 @@ pub struct Group {
     /// See [`Self::poll_loss`].
     #[serde(skip)]
     has_loss: bool,
-    /// The row of the owner's latest undecryptable cell, or the first one after this client's revocation, until a snapshot from a later one.
+    /// The row of the owner's latest undecryptable cell, or the first one after this client's reinstatement, until a snapshot from a later one.
     undecrypted_row: Option<u64>,
     /// The latest reply to the owner.
     reply: Option<Transmission>,
@@ -189,7 +187,6 @@ impl Group {
             has_returned: false,
             is_epoch_ended: owner.is_some(),
             reading_round: 0,
-            reading_row_count: 0,
             row_writers: RowWriters::default(),
             invitation_round: 0,
             addition_unix_millis: 0,
@@ -402,9 +399,13 @@ impl Group {
             (Membership::Removed, Some(_)) => Membership::Joined,
             (membership, Some(_)) => membership,
         };
-        if self.ownership.is_none() && self.membership != Membership::Left {
-            self.reply = (self.membership == Membership::Joined).then_some(Transmission::Queued);
-        }
+        self.reply = match self.membership {
+            Membership::Joined if self.ownership.is_none() => Some(Transmission::Queued),
+            // The reply that this client has left can have expired unread.
+            Membership::Left if first_epoch.is_some() => self.reply.and(Some(Transmission::Queued)),
+            Membership::Left => self.reply,
+            _ => None,
+        };
     }
 
     /// Makes `number` the newest epoch. A member that a restored owner lists again counts as new, so no audience includes it.
@@ -538,7 +539,7 @@ impl Group {
     /// Records that this client is revoked. If it is reinstated, it writes nothing until the owner has said whether it was removed.
     pub fn handle_own_revocation(&mut self) {
         if let Some(owner) = self.owner.filter(|_| self.ownership.is_none() && is_rule_enabled!(WaitAfterRevocation)) {
-            self.handle_undecrypted_cell(owner, self.reading_row_count);
+            self.handle_undecrypted_cell(owner, u64::MAX);
         }
     }
 
@@ -550,9 +551,11 @@ impl Group {
     /// Ends, erases and starts the epochs that are due at `reading`.
     pub fn handle_reading(&mut self, reading: &Reading, rng: &mut Rng) {
         self.row_writers.clone_from(reading.row_writers);
+        // Only a snapshot that follows this client's reinstatement counts.
+        self.undecrypted_row =
+            self.undecrypted_row.map(|row| if row == u64::MAX { reading.size.row_count } else { row });
         if self.owner.is_some() && self.membership == Membership::Joined {
             self.reading_round = self.reading_round.max(reading.round);
-            self.reading_row_count = reading.size.row_count;
         }
         let is_final = self.missing_epoch.is_some()
             && self.is_reading()
@@ -592,7 +595,7 @@ impl Group {
 
     /// Erases the epochs whose cells precede `first_line`. One without a key, or with fewer writers, restricts the earlier keys.
     fn erase_expired_epochs(&mut self, first_line: u64) {
-        let (mut follows_key, old_erased_epoch) = (false, self.erased_epoch);
+        let mut follows_key = false;
         self.epochs.retain(|&number, known| {
             let is_kept = follows_key || known.end_line.is_none_or(|end_line| first_line < end_line);
             if known.epoch.key.is_some() {
@@ -601,9 +604,15 @@ impl Group {
             }
             is_kept
         });
-        // The owner can have given its last key to a writer only.
-        let is_last_erased = (old_erased_epoch.saturating_add(1)..=self.erased_epoch).contains(&self.newest_epoch);
-        self.has_loss |= is_last_erased && self.membership == Membership::Joined && self.ownership.is_none();
+    }
+
+    /// Returns whether this member's newest key has expired. The owner can have given a later one to a writer only, whose texts are
+    /// then lost. The owner's next snapshot shows whether it has.
+    pub fn has_expired_last_key(&self) -> bool {
+        self.membership == Membership::Joined
+            && self.ownership.is_none()
+            && self.owner.is_some()
+            && !self.has_key(self.newest_epoch)
     }
 
     /// Returns the ledger identifiers of those that may write in the newest epoch.
@@ -673,7 +682,7 @@ impl Group {
     /// Decrypts and authenticates the `body` in `row` that the entry of submission `id` has named. Its writer has `link_key`.
     pub fn open_cell(&self, id: SubmissionId, link_key: &ExchangeKey, row: u64, body: &[Fp]) -> Option<OpenedCell> {
         let writer = id.client;
-        let (known, CellContent { start, payload, omissions }) =
+        let (known, CellContent { start, payload, mut omissions }) =
             self.iter_keys(writer).find_map(|(known, key)| Some((known, open_cell(key, id, link_key, body)?)))?;
         let mut later_epochs = self.epochs.range(known.epoch.number..).map(|(_, later)| &later.epoch);
         if later_epochs.any(|later| !later.writers.contains(&writer) && self.get_start_row(later.start) <= row)
@@ -687,6 +696,7 @@ impl Group {
         let first_epoch = first_epochs.fold(known.first_member_epoch, u64::min);
         let is_first = start.previous_epoch.is_none_or(|number| number < first_epoch);
         let first_sequence = (is_first && is_rule_enabled!(OmitGapOfNewcomer)).then_some(start.sequence);
+        omissions.retain(|omission| omission.epoch < known.first_member_epoch);
         Some(OpenedCell::Accepted { payload, first_sequence, omissions })
     }
 }

@@ -85,6 +85,8 @@ pub(super) struct Delivery {
     pub transmission: Transmission,
     /// The round of its latest submission.
     pub round: Option<Round>,
+    /// The epoch since which it has been queued.
+    pub queued_epoch: u64,
     pub has_joined: bool,
     /// The dropbox at the client's removal.
     pub removal: Option<DropboxSize>,
@@ -100,6 +102,7 @@ impl Delivery {
     pub const NEW: Self = Self {
         transmission: Transmission::Queued,
         round: None,
+        queued_epoch: 0,
         has_joined: false,
         removal: None,
         last_epoch: 0,
@@ -171,6 +174,10 @@ impl Ownership {
         }));
         (self.restored_change_count, self.has_unread_snapshot) = (Some(departures.len()), true);
         self.changes.splice(..0, departures);
+        // The original can have added a member before the user's latest request.
+        for member in members {
+            self.invitations.entry(member.id).and_modify(|invitation| invitation.unix_millis = 0);
+        }
         self.deliveries.extend(members.iter().map(|member| (member.id, Delivery::REPEATED)));
     }
 
@@ -206,10 +213,13 @@ impl Ownership {
         for member in members.iter().filter(|member| member.first_epoch == number) {
             // The client can have a key from an earlier membership.
             let round = self.deliveries.get(&member.id).and_then(|delivery| delivery.round);
-            self.deliveries.insert(member.id, Delivery { round, ..Delivery::NEW });
+            self.deliveries.insert(member.id, Delivery { round, queued_epoch: number, ..Delivery::NEW });
         }
         for (&id, delivery) in self.deliveries.iter_mut().filter(|(_, delivery)| delivery.removal.is_none()) {
-            (delivery.transmission, delivery.is_suspended) = (Transmission::Queued, false);
+            if !delivery.is_queued() {
+                (delivery.transmission, delivery.is_suspended, delivery.queued_epoch) =
+                    (Transmission::Queued, false, number);
+            }
             delivery.informed_row_count.take_if(|_| self.removal_epoch == number);
             delivery.removal = members.iter().all(|member| member.id != id).then_some(reading.size);
             delivery.last_epoch = delivery.removal.map_or(0, |_| old_number);
@@ -526,7 +536,7 @@ impl Group {
     /// Returns the client that gets the next snapshot, and whether that precedes other mail.
     ///
     /// The owner is first. Newcomers follow the writers, whose
-    /// messages they can then read from their acceptance on.
+    /// messages they can then read from their acceptance on. A further epoch overtakes no queued snapshot.
     pub fn find_snapshot_recipient(&self) -> Option<(ClientId, bool)> {
         let ownership = self.ownership.as_ref().filter(|ownership| ownership.restored_change_count.is_none())?;
         // After a long absence, the next epoch comes first.
@@ -541,7 +551,7 @@ impl Group {
         let get_rank = |&(&id, delivery): &(&ClientId, &Delivery)| {
             let is_writer = self.members.iter().find(|member| member.id == id).map(|member| member.is_writer);
             let is_late = (is_writer.is_none(), delivery.round.is_none(), is_writer == Some(false));
-            (id != self.own_id, !self.is_urgent(id, delivery), is_late, delivery.round)
+            (id != self.own_id, !self.is_urgent(id, delivery), delivery.queued_epoch, is_late, delivery.round)
         };
         queued.min_by_key(get_rank).map(|(&id, delivery)| (id, self.is_urgent(id, delivery)))
     }

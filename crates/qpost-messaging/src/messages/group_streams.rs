@@ -31,6 +31,11 @@ impl UnconfirmedMessage {
         self.reported_stage == Stage::Delivered && !self.parts.iter().any(|part| part.may_be_lost(first_row))
     }
 
+    fn has_expired_part(&self, first_row: u64) -> bool {
+        let is_expired = |part: &Transmission| part.find_row_count().is_some_and(|row_count| row_count <= first_row);
+        self.get_stage() < Stage::Delivered && self.parts.iter().any(is_expired)
+    }
+
     fn is_deleted_and_queued(&self) -> bool {
         self.outbox_id.is_none() && self.is_queued()
     }
@@ -138,6 +143,17 @@ impl Outgoing {
         let parts = if is_floor_cell { Vec::new() } else { self.poll_parts(submission, sealed_messages) };
         let floor = if is_floor_cell && !is_rule_enabled!(SendFloorCell) { MessageId::default() } else { floor };
         Payload { round: submission.round, floor, parts, ..Payload::default() }
+    }
+
+    /// Queues each incomplete message again that has a part before `first_row`, since members may have discarded or missed that.
+    pub fn requeue_expired_parts(&mut self, first_row: u64) -> Vec<Transition> {
+        let messages = self.messages.values_mut().filter(|message| message.has_expired_part(first_row));
+        messages.filter_map(UnconfirmedMessage::requeue_parts).collect()
+    }
+
+    /// Returns whether [`Self::requeue_expired_parts`] has an effect.
+    pub fn has_expired_part(&self, first_row: u64) -> bool {
+        self.messages.values().any(|message| message.has_expired_part(first_row))
     }
 
     /// Returns whether the cells of the oldest message precede `first_row`, so that no restart can lose them.

@@ -143,6 +143,7 @@ impl Reader {
             };
             let had_recent_removal = group.has_recent_removal();
             group.handle_reading(&reading, rng);
+            records.requeue_expired_group_parts(id, rows.start)?;
             records.hold_group_texts(id, group, reading.round)?;
             if !matches!(group.membership, Membership::Joined | Membership::Removed) {
                 let is_expired = (group.membership == Membership::Invited && group.list_key_numbers().is_empty())

@@ -168,11 +168,10 @@ fn partial_directory_removes_no_member() {
 
 #[test]
 fn replacement_of_a_writer_at_the_limit_applies_both_roles() {
-    let network = Network::new(1);
-    let admissions = create_clients(crate::MAX_GROUP_WRITERS + 2).1;
-    let environment = network.simulation.get_environment(network.clients[0].host);
-    let directory = [&network.servers.lock().directory[..], &admissions[1..]].concat();
-    qpost_rounds::Directory::replace(&environment, &directory, Default::default()).unwrap();
+    let round_duration = create_parameters().get_round_duration();
+    let mut network = Network::with_parameters(1, Parameters::derive_defaults(10, 100, round_duration, 0));
+    network.servers.lock().directory.extend_from_slice(&create_clients(52).1[1..]);
+    network.run_rounds(4.0);
     let changes = MemberChanges { add: format_names(&Vec::from_iter(1..=50)), ..Default::default() };
     let id = network.call_client(0, async |client| client.create_group("desk", changes).await).unwrap().summary.id;
     let changes = MemberChanges { add: format_names(&[51]), add_read_only: format_names(&[1]), remove: Vec::new() };

@@ -32,6 +32,8 @@ const HELD_GROUPS: Table<()> = Table::with_version(191, 1);
 const SCANS: Table<(ClientId, GroupScan)> = Table::with_version(192, 1);
 /// By group: the time at which some of its lines or cells were last found to be lost unread.
 const LOSS_TIMES: Table<u64> = Table::with_version(193, 1);
+/// By group: the time since which [`Group::has_expired_last_key`] has held, until the user dismisses that notice.
+const KEY_EXPIRY_TIMES: Table<u64> = Table::with_version(201, 1);
 /// The number of identifiers that groups have had.
 const GROUP_COUNT: Table<u32> = Table::with_version(194, 1);
 /// Its text key encrypts [`GROUPS`]. It is replaced whenever an epoch's key is dropped.
@@ -84,7 +86,7 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     pub fn find_group_loss_time(&self, id: ClientId) -> Result<Option<u64>> {
-        self.get(LOSS_TIMES, get_group_key(id))
+        Ok(self.get(LOSS_TIMES, get_group_key(id))?.max(self.get(KEY_EXPIRY_TIMES, get_group_key(id))?))
     }
 }
 
@@ -133,7 +135,13 @@ impl Transaction<'_> {
     ) -> Result<T> {
         let mut group = self.get_group(id)?;
         let (old_bytes, old_numbers) = (Zeroizing::new(encode(&group)), group.list_key_numbers());
+        let had_expired_key = group.has_expired_last_key();
         let output = function(self, &mut group)?;
+        match (had_expired_key, group.has_expired_last_key()) {
+            (false, true) => self.insert(KEY_EXPIRY_TIMES, get_group_key(id), &{ self.unix_millis })?,
+            (true, false) => self.remove(KEY_EXPIRY_TIMES, get_group_key(id))?,
+            _ => {}
+        }
         let numbers = group.list_key_numbers();
         let has_dropped_key = !old_numbers.iter().all(|number| numbers.contains(number));
         let is_displaced = has_dropped_key && group.is_at_epoch_limit();
@@ -178,12 +186,9 @@ impl Transaction<'_> {
 
     /// Removes an invitation that the user has not accepted.
     pub fn remove_invitation(&mut self, id: ClientId) -> Result<()> {
-        // The user may have been a member earlier, and have its messages.
+        // A former member has its messages, and the owner's next snapshot renews the invitation.
         if self.find_contact(id)?.is_some() {
-            return self.update_group(id, |_, group| {
-                group.leave_group();
-                Ok(())
-            });
+            return Ok(());
         }
         self.remove(GROUPS, get_group_key(id))?;
         self.remove(V1_GROUPS, get_group_key(id))?;
@@ -203,6 +208,7 @@ impl Transaction<'_> {
     /// Records that messages of group `id` may have been lost unread, or that the user has seen that notice.
     pub fn set_group_loss(&mut self, id: ClientId, has_loss: bool) -> Result<()> {
         if !has_loss {
+            self.remove(KEY_EXPIRY_TIMES, get_group_key(id))?;
             return self.remove(LOSS_TIMES, get_group_key(id));
         }
         self.events.extend(self.find_contact(id)?.map(|group| crate::Event::GroupCellsMissed { group: group.name }));

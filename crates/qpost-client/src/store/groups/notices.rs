@@ -39,7 +39,7 @@ impl<Raw: Readable> Records<Raw> {
         let mut invitations = BTreeMap::<_, Vec<_>>::new();
         for (id, group) in groups {
             let is_open = group.membership == Membership::Invited;
-            if is_open || (group.has_recent_removal() && self.find_contact(*id)?.is_none()) {
+            if (is_open || group.has_recent_removal()) && self.find_contact(*id)?.is_none() {
                 group.owner.inspect(|&owner| invitations.entry((owner, is_open)).or_default().push(*id));
             }
         }

@@ -108,6 +108,14 @@ impl Transaction<'_> {
         })
     }
 
+    /// Sends each incomplete text to group `id` again from its start if a part of it precedes `first_row`.
+    pub fn requeue_expired_group_parts(&mut self, id: ClientId, first_row: u64) -> Result<()> {
+        if !self.find_peer(id)?.is_some_and(|peer| peer.conversation.outgoing.has_expired_part(first_row)) {
+            return Ok(());
+        }
+        self.update_conversation(id, |conversation| conversation.outgoing.requeue_expired_parts(first_row))
+    }
+
     /// Forgets the sealed texts to group `id` whose cells precede `first_row`.
     pub fn expire_group_texts(&mut self, id: ClientId, first_row: u64) -> Result<()> {
         if !self.find_peer(id)?.is_some_and(|peer| peer.conversation.outgoing.has_expired_message(first_row)) {

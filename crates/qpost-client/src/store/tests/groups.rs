@@ -191,3 +191,37 @@ fn member_that_leaves_erases_the_ratchet_states_that_decrypt_its_snapshots() {
     run_call(member.client.leave_group(run_call(member.client.list_groups())[0].id));
     assert_eq!((count_states(), member.list_texts()), (0, vec!["text".to_owned()]), "S513");
 }
+
+#[test]
+fn expired_invitation_of_a_former_member_stays_open() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    member.accept_contact(&owner);
+    member.update(|records| {
+        records.record_notice(owner.contact.id, &create_invitation(&owner, &member, 0).into_bytes(), 1)?;
+        let (id, group) = records.list_groups()?.remove(0);
+        records.open_group_conversation(id, &group, member.client.identity.network)?;
+        records.remove_invitation(id)
+    });
+    let memberships = Vec::from_iter(run_call(member.client.list_groups()).iter().map(|group| group.membership));
+    assert_eq!(memberships, [crate::Membership::Invited], "L520");
+}
+
+#[test]
+fn notice_of_an_expired_last_key_ends_with_the_next_snapshot() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    member.accept_contact(&owner);
+    let (rng, submission) = (&mut Rng::seed_from_u64(0), SubmissionId { round: 0, client: owner.contact.id });
+    let mut group = Group::create_group(owner.contact.id, "desk".into(), rng);
+    group.request_changes(&[Change::Add { id: member.contact.id, is_writer: true }], 0).unwrap();
+    let has_notice = || run_call(member.client.list_groups())[0].loss_unix_millis.is_some();
+    let notices = [1, 301].map(|round| {
+        group.handle_reading(&create_reading(round), rng);
+        let bytes = group.poll_snapshot(member.contact.id, submission).into_bytes();
+        member.update(|records| records.record_notice(owner.contact.id, &bytes, round));
+        member.update(|records| records.handle_group_event(|group| _ = group.accept_invitation()));
+        let has_early_notice = has_notice();
+        [101, 299].into_iter().for_each(|delay| apply_reading(&member, round + delay));
+        [has_early_notice, has_notice()]
+    });
+    assert_eq!(notices, [[false, true]; 2]);
+}

@@ -58,6 +58,8 @@ pub struct Client {
     pub inbox: Vec<ShownText>,
     /// The texts with a cell that follows the start of an epoch in which their writer is excluded.
     pub rejected_indices: BTreeSet<usize>,
+    /// The texts of a present writer that it has rejected, as after its own removal.
+    pub excluded_indices: BTreeSet<usize>,
     /// The round of each notice of loss.
     pub loss_rounds: Vec<Round>,
     /// The latest round in which a line or a cell has expired unread.
@@ -87,6 +89,7 @@ impl Client {
             held_indices: BTreeSet::new(),
             inbox: Vec::new(),
             rejected_indices: BTreeSet::new(),
+            excluded_indices: BTreeSet::new(),
             loss_rounds: Vec::new(),
             expiry_round: None,
             keys: BTreeSet::new(),
@@ -276,7 +279,9 @@ impl Client {
                 self.rejected_indices.extend(texts);
             }
         }
+        let transitions = self.conversation.outgoing.requeue_expired_parts(reading.first_row);
         let settled_row = group.get_settled_row(network.get_first_row());
+        self.apply_transitions(transitions);
         self.hold_texts(network.round);
         self.conversation.outgoing.remove_expired_messages(settled_row);
     }
@@ -327,12 +332,16 @@ impl Client {
                 + stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true).count();
             self.expiry_round = self.expiry_round.max((expired_count > 0).then_some(round));
             for (row, cell_round) in Vec::from_iter(stream.unread_cells.extract_if(.., |_, _| rng.random_bool(0.6))) {
-                let Cell::Group { body, .. } = &network.rows[row as usize].1 else { panic!("row {row} has a notice") };
+                let Cell::Group { body, texts, .. } = &network.rows[row as usize].1 else {
+                    panic!("row {row} has a notice")
+                };
                 let (id, link_key) =
                     (SubmissionId { round: cell_round, client: writer }, network.link_keys[writer.0 as usize]);
-                if let Some(OpenedCell::Accepted { payload, first_sequence, omissions }) =
-                    group.open_cell(id, &link_key, row, body)
-                {
+                let cell = group.open_cell(id, &link_key, row, body);
+                if matches!(cell, Some(OpenedCell::Rejected)) && group.list_writers().contains(&writer) {
+                    self.excluded_indices.extend(texts);
+                }
+                if let Some(OpenedCell::Accepted { payload, first_sequence, omissions }) = cell {
                     group.handle_omissions(&omissions);
                     let find_entry = |id| Ok::<_, ()>(stream.history.get(&id).copied());
                     let actions = stream.incoming.handle_group_payload(

@@ -68,6 +68,17 @@ fn cell_opens_only_unchanged_under_its_key_and_for_its_signer_and_round() {
 }
 
 #[test]
+fn notices_of_release_0_4_0_have_the_default_extension() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(0));
+    let bytes = [owner.poll_snapshot(ClientId(1), SUBMISSION), member.poll_reply(SUBMISSION)]
+        .map(|notice| qpost_protocol::codec::encode(&notice));
+    let notices = bytes.map(|bytes| Notice::from_bytes(&bytes));
+    assert!(
+        matches!(&notices, [Some(Notice::Snapshot(snapshot)), Some(Notice::Reply { epoch: 1, .. })] if snapshot.epochs.len() == 2)
+    );
+}
+
+#[test]
 fn every_bit_of_a_cell_is_as_balanced_as_that_of_a_dummy() {
     const BODY_COUNT: u64 = 1024;
     let (rng, key, secret) = (&mut Rng::seed_from_u64(1), Secret::from_bytes([1; 32]), get_link_secret(ClientId(1)));

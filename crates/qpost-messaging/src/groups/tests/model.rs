@@ -140,6 +140,9 @@ struct Model {
     removed_ids: BTreeSet<ClientId>,
     /// The clients that have ever had one, or were added after the start.
     changed_ids: BTreeSet<ClientId>,
+    /// The clients that have left. A list that the user has confirmed since can have that membership, which their replies end.
+    departed_ids: BTreeSet<ClientId>,
+    has_confirmed: bool,
     /// The clients that have been revoked.
     revoked_ids: BTreeSet<ClientId>,
     /// Those that cannot know it, because they were absent throughout, or have been restored since.
@@ -180,6 +183,8 @@ impl Model {
             member_ids: [OWNER].into(),
             removed_ids: BTreeSet::new(),
             changed_ids: BTreeSet::new(),
+            departed_ids: BTreeSet::new(),
+            has_confirmed: false,
             revoked_ids: BTreeSet::new(),
             unaware_ids: BTreeSet::new(),
             restore_rounds: BTreeMap::new(),
@@ -310,6 +315,7 @@ impl Model {
                 .group
                 .as_ref()
                 .is_some_and(|group| group.has_returned || group.membership == Membership::Left)
+                || (self.has_confirmed && self.departed_ids.contains(&other))
             {
                 self.record_removal(other, "the restore loses the invitation of");
             }
@@ -362,6 +368,7 @@ impl Model {
             23 => self.clients[0].blocked_ids.clear(),
             24 | 25 if self.clients[index].group.is_some() && id != OWNER => {
                 self.clients[index].leave_group(round);
+                self.departed_ids.insert(id);
                 self.record_removal(id, "leave");
             }
             26 if round < 110 && self.network.retention_rounds == RETENTION_ROUNDS => {
@@ -404,7 +411,7 @@ impl Model {
             Cell::Group { key, texts, .. } => {
                 for &index in texts {
                     let text = &mut self.texts[index];
-                    // No cell can tell a revoked writer of a removal.
+                    // S530: a writer that has not noticed its revocation has had no notice of a removal.
                     let excluded_ids =
                         if self.unaware_ids.contains(&id) { &text.stranger_ids } else { &text.excluded_ids };
                     let excluded_ids = excluded_ids.iter().filter(|&&other| other != id);
@@ -470,6 +477,7 @@ impl Model {
         if is_restored && self.rng.random_bool(rate) && self.get_owner_group().confirm_members().is_ok() {
             self.log_event(format!("confirm {listed_ids:?} at {obstacle:?}"));
             if obstacle == Some(Obstacle::UnconfirmedMembers) {
+                self.has_confirmed = true;
                 self.excluded_ids.retain(|id| !listed_ids.contains(id));
                 self.changed_ids.extend(iter_ids());
             }
@@ -561,7 +569,9 @@ impl Model {
             _ => None,
         };
         let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
-        keys.is_empty() || keys.contains(&false) || client.expiry_round > Some(self.texts[index].round)
+        // A restart can cause a resend that follows the reader's own removal.
+        let is_excluded = client.excluded_indices.contains(&index) && !self.network.rollbacks.is_empty();
+        keys.is_empty() || keys.contains(&false) || is_excluded || client.expiry_round > Some(self.texts[index].round)
     }
 
     fn check_inbox(&mut self, id: ClientId, writer: ClientId) {
@@ -677,7 +687,7 @@ fn seeds_with_deletions_violate_no_invariant() {
 fn formerly_failing_seeds_violate_no_invariant() {
     let seeds = [
         59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
-        1859,
+        1859, 5570, 5949, 6110, 9188,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);
@@ -699,29 +709,29 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, deletion_rate: f64) {
 fn removing_any_rule_violates_an_invariant() {
     let mutations = [
         (Rule::WithholdEarlierKeys, Invariant::Secrecy, 12),
-        (Rule::WaitForOwnerCells, Invariant::Secrecy, 6),
+        (Rule::WaitForOwnerCells, Invariant::Secrecy, 12),
         (Rule::WaitAfterUndecryptedCell, Invariant::Secrecy, 8),
         (Rule::WaitForRevokedMember, Invariant::Secrecy, 2),
-        (Rule::StopAtEpochEnd, Invariant::Secrecy, 1),
+        (Rule::StopAtEpochEnd, Invariant::Secrecy, 25),
         (Rule::AwaitOwnSnapshots, Invariant::Secrecy, 76),
         (Rule::ResendSnapshotAfterRollback, Invariant::Secrecy, 4),
-        (Rule::ScanFromEpochStart, Invariant::NoLoss, 1),
+        (Rule::ScanFromEpochStart, Invariant::NoLoss, 3),
         (Rule::RejectRemovedWriter, Invariant::RemovedWriterIsSilent, 7),
-        (Rule::LowerExclusionRow, Invariant::RemovedWriterIsSilent, 22),
+        (Rule::LowerExclusionRow, Invariant::RemovedWriterIsSilent, 649),
         (Rule::LimitAudience, Invariant::Secrecy, 0),
-        (Rule::HoldAfterExclusion, Invariant::NoLoss, 15),
-        (Rule::ReportOmittedText, Invariant::NoLoss, 179),
+        (Rule::HoldAfterExclusion, Invariant::NoLoss, 17),
+        (Rule::ReportOmittedText, Invariant::NoLoss, 183),
         (Rule::BindDepartureToEpoch, Invariant::NoFalseRemoval, 16),
-        (Rule::ReopenRemovalAfterRollback, Invariant::Secrecy, 6),
+        (Rule::ReopenRemovalAfterRollback, Invariant::Secrecy, 91),
         (Rule::StopAtExpiredStart, Invariant::Secrecy, 42),
-        (Rule::WaitAfterRevocation, Invariant::Secrecy, 22),
-        (Rule::HoldAfterConfirmation, Invariant::Secrecy, 12),
-        (Rule::SaveOwnSnapshotFirst, Invariant::NoLoss, 918),
-        (Rule::ReportLoss, Invariant::NoLoss, 57),
-        (Rule::IgnoreErasedKey, Invariant::NoFalseGap, 97),
+        (Rule::WaitAfterRevocation, Invariant::Secrecy, 29),
+        (Rule::HoldAfterConfirmation, Invariant::Secrecy, 123),
+        (Rule::SaveOwnSnapshotFirst, Invariant::NoLoss, 427),
+        (Rule::ReportLoss, Invariant::NoLoss, 183),
+        (Rule::IgnoreErasedKey, Invariant::NoFalseGap, 29),
         (Rule::AwaitEarlierMembership, Invariant::Order, 30),
-        (Rule::OmitGapOfNewcomer, Invariant::NoFalseGap, 1),
-        (Rule::LowerFloorAfterRollback, Invariant::Order, 528),
+        (Rule::OmitGapOfNewcomer, Invariant::NoFalseGap, 2),
+        (Rule::LowerFloorAfterRollback, Invariant::Order, 1274),
     ];
     let is_undetected = |&(rule, invariant, known_seed): &(Rule, Invariant, u64)| {
         let is_detected = |&seed: &u64| list_violations(seed, Some(rule)).contains(&invariant);

@@ -105,6 +105,8 @@ fn removal_of_a_restored_owner_and_the_departure_of_a_member_are_pending() {
     member.poll_reply(SUBMISSION);
     member.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 1 });
     assert_eq!(member.count_pending_notices(), [0; 2]);
+    member.handle_snapshot(take_snapshot(&mut owner, MEMBER), 0);
+    assert!(member.is_reply_due(), "a member that is still listed does not repeat that it has left");
 }
 
 #[test]
@@ -240,4 +242,51 @@ fn successor_of_a_held_text_is_delivered_and_shown_once_its_writer_is_removed() 
         Watermark { round: 100, retention_rounds: 1000, lowest_pending_row: None, lowest_scheduled_row: None };
     let shown_count = incoming.poll_group_messages(Some(owner.adjust_watermark(MEMBER, watermark))).0.len();
     assert_eq!((kind, shown_count), (Some(crate::messages::TransitionKind::Delivered), 1));
+}
+
+#[test]
+fn frequent_epochs_do_not_starve_the_invitation_of_a_newcomer() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(21));
+    let recipients = Vec::from_iter((3..6).flat_map(|round| {
+        owner.confirm_members().unwrap();
+        apply_reading(&mut owner, round);
+        [(); 2].map(|()| {
+            let (id, _) = owner.find_snapshot_recipient().unwrap();
+            owner.poll_snapshot(id, SUBMISSION);
+            owner.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 1 });
+            id
+        })
+    }));
+    assert!(recipients.contains(&OTHER), "{recipients:?}");
+}
+
+#[test]
+fn incomplete_text_is_sent_again_from_its_start_once_a_part_has_expired() {
+    let (rng, mut conversation) = (&mut Rng::seed_from_u64(22), Conversation::default());
+    let id = conversation.outgoing.allocate_id(0, 0);
+    let sealed = seal_text(&Group::create_announcements(MEMBER), id, &qpost_fixtures::create_random_text(0, 5000), rng);
+    conversation.outgoing.handle_new_message(id, 0, 0, &sealed);
+    conversation.outgoing.poll_group_payload(SUBMISSION, &[(id, sealed)].into());
+    conversation.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 5 });
+    let cell_counts = [4, 5].map(|first_row| {
+        conversation.outgoing.requeue_expired_parts(first_row);
+        conversation.outgoing.count_queued_cells()
+    });
+    assert_eq!(cell_counts, [1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "S530")]
+fn writer_that_was_absent_from_its_revocation_to_its_reinstatement_uses_no_key_of_a_removed_member() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(23));
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    owner.handle_unreachable_client(MEMBER);
+    apply_change(&mut owner, Change::Remove(OTHER), 3);
+    owner.set_delivery_suspended(MEMBER, true);
+    deliver_snapshots(&mut owner);
+    assert!(!owner.is_removal_pending());
+    assert!(
+        send_text(&mut writer, &mut Conversation::default(), 4, 40).is_none(),
+        "S530: the removed member has the key"
+    );
 }
