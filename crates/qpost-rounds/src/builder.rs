@@ -185,7 +185,7 @@ impl Builder {
         mailbox.reserve_round(id.round).then_some(())?;
         let needs_other_committee = mailbox.take_committee_change(id.round);
         let canary = mailbox.schedule.has_polls(id).then(|| {
-            inputs.max_width = mailbox.width.choose_width();
+            inputs.max_width = mailbox.width.choose_width().min(mailbox.schedule.get_max_width());
             mailbox.width.choose_canary(inputs.max_width, &mut rounds.environment.entropy.create_rng())
         });
         inputs.has_routine_canary = canary.flatten().is_some_and(|canary| canary.is_routine);
@@ -306,6 +306,7 @@ impl Builder {
                 is_failure: reply.outcome.classify_fetch(&inputs.scheme, width).is_failure(),
                 has_few_repliers: reply.outcome.has_few_repliers(&inputs.scheme, width),
                 priority_limit: reply.priority_limit,
+                availability: reply.availability,
             };
             mailbox.schedule.record_reply(inputs, summary);
         }

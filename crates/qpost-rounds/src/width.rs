@@ -120,7 +120,7 @@ impl WidthSelector {
                 self.backoff_level = self.backoff_level.saturating_add(2).min(MAX_BACKOFF_LEVEL);
                 self.suspended_count = 1 << (self.backoff_level - 1);
             }
-            FetchWidth::Half => {
+            FetchWidth::Half | FetchWidth::Outage => {
                 let score = self.score.saturating_add(EVIDENCE_SCORE);
                 self.score = if score <= MAX_WIDE_SCORE { score } else { MAX_SCORE };
             }
@@ -177,7 +177,7 @@ mod tests {
                     canary.map(|canary| altered_pairs.contains(&canary.pair_index)),
                 );
             }
-            counts.0[width as usize] += 1;
+            counts.0[usize::from(width >= FetchWidth::Half) + usize::from(width == FetchWidth::Whole)] += 1;
             counts.1 += u64::from(canary.is_some());
         }
         counts

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
+use qpost_protocol::window::RECENT_CHUNKS;
 use twox_hash::XxHash3_64;
 
 use super::RepairView;
@@ -15,8 +16,6 @@ use crate::store::split_rows;
 const ROTATION_CHUNKS: u64 = 4096;
 
 /// The newest chunks do not wait for the rate limit: a server that missed a round needs them for the next polls.
-const RECENT_CHUNKS: u64 = 64;
-
 pub(super) fn get_first_recent_row(view: &RepairView, code: Code) -> u64 {
     (view.rows.end / get_chunk_rows(code)).saturating_sub(RECENT_CHUNKS) * get_chunk_rows(code)
 }

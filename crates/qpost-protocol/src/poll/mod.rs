@@ -38,7 +38,7 @@ use crate::{Round, SubmissionId};
 /// wrong share, which any client can do to its own fetch, and whose effect does not depend on the polled row.
 pub const FETCH_MAC_ELEMENTS: usize = 1;
 /// The most bytes of an encoded [`FetchHeader`], valid or not.
-pub const MAX_HEADER_BYTES: usize = 150;
+pub const MAX_HEADER_BYTES: usize = 157;
 
 /// What one poll reads from its column. It is secret.
 #[derive(Clone, Copy, PartialEq, Eq, Zeroize)]

@@ -8,7 +8,9 @@ use super::LongRequest;
 use crate::code::Code;
 use crate::epoch::Epoch;
 use crate::input::Packing;
-use crate::parameters::{COLUMN_COUNT, FETCH_CELLS, Parameters, get_degree, get_fetch_lanes, get_max_reply_quorum};
+use crate::parameters::{
+    COLUMN_COUNT, FETCH_CELLS, Parameters, get_crash_tolerance, get_degree, get_fetch_lanes, get_max_reply_quorum,
+};
 use crate::selector::{DIGIT_LENGTH, get_selector_length};
 use crate::window::{
     Levels, MIN_STRIDED_LEVELS, PASS_ROUNDS, PLANNED_STRIDED_LEVELS, Window, count_required_entries,
@@ -30,6 +32,8 @@ const ENTRIES_PER_PAGE: u64 = 20;
 pub enum FetchWidth {
     /// So few that the gateway corrects t wrong shares. It costs up to six times as much as `Half`.
     Narrow,
+    /// Those of `Half` after the crash of 30% of the servers, for rows that only the survivors hold.
+    Outage,
     /// Up to half of a row, which 70% of the servers can answer.
     #[default]
     Half,
@@ -224,10 +228,17 @@ impl FetchScheme {
         header.max_width.min(if is_whole { self.get_max_width() } else { FetchWidth::Half })
     }
 
+    /// Returns the key holders that remain after the crash of 30% of the nominal size.
+    fn count_outage_holders(&self) -> usize {
+        let nominal_count = self.holder_count.max(5 * self.threshold);
+        self.holder_count.min(nominal_count - get_crash_tolerance(nominal_count))
+    }
+
     /// Returns the columns of a batch. In an outage, that of [`FetchWidth::Half`] has fewer, which lowers its quorum.
     fn get_batch_columns(&self, width: FetchWidth) -> usize {
         let max_quorum = match width.min(self.get_max_width()) {
             FetchWidth::Narrow => self.holder_count.saturating_sub(2 * self.threshold),
+            FetchWidth::Outage => get_max_reply_quorum(self.count_outage_holders(), self.threshold),
             FetchWidth::Half => get_max_reply_quorum(self.holder_count, self.threshold),
             FetchWidth::Whole => return COLUMN_COUNT,
         };

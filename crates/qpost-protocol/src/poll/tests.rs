@@ -141,7 +141,7 @@ fn largest_header_fits_its_padding() {
     let window = Window {
         pages,
         end: u64::MAX,
-        depth: Depth::Full,
+        depth: Depth::Available(1 << 47),
         phase: u8::MAX,
         substitution: Substitution::Repeat(u8::MAX),
         has_previous_pass: true,

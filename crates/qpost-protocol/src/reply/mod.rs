@@ -3,6 +3,7 @@
 //! Each server adds a pad from its link key to its share. The gateway locates the wrong shares of the polled cells, and
 //! interpolates the others. It passes the shares of a mailbox on, and the client decodes them.
 
+mod availability;
 mod mailbox;
 mod outcome;
 mod polls;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 
 use qpost_field::{Fp, Prf, get_party_point};
 
+pub use self::availability::RowAvailability;
 pub use self::mailbox::{MailboxFormat, MailboxReply, pad_mailbox_share};
 pub use self::outcome::{FetchClass, PollOutcome};
 pub use self::polls::{PadSet, PollFormat, PollReply, Polled, get_partner_column, pad_poll_share};

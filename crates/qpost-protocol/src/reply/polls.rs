@@ -7,7 +7,9 @@ use qpost_field::{Elements, Fp, Matrix, add_assign, add_scaled, compute_interpol
 use serde::{Deserialize, Serialize};
 
 use super::syndromes::{ChecksumKind, ChecksumSeed, Checksums};
-use super::{PaddedShares, PollOutcome, decode_holders, encode_holders, find_keys, generate_pad, list_points};
+use super::{
+    PaddedShares, PollOutcome, RowAvailability, decode_holders, encode_holders, find_keys, generate_pad, list_points,
+};
 use crate::ServerSet;
 use crate::code::Code;
 use crate::codec::encode;
@@ -59,6 +61,8 @@ pub struct PollReply {
     pub outcome: PollOutcome,
     /// The gateway's answer to the fetch's request for the next round.
     pub priority_limit: PriorityLimit,
+    /// The gateway's report on the rows that the next fetch may cover.
+    pub availability: RowAvailability,
     /// The format of the attempt that has answered.
     pub format: PollFormat,
     /// One bit for each key holder, which is set if its share was interpolated.
@@ -141,6 +145,7 @@ impl PollReply {
         Self {
             outcome,
             priority_limit: PriorityLimit::Unknown,
+            availability: RowAvailability::default(),
             format: PollFormat::default(),
             holder_bits: encode_holders(epoch, &ServerSet::default()),
             pair_factor: Fp::ONE,
@@ -202,6 +207,7 @@ impl PollReply {
                 wrong_count: checksums.len() - correct.len(),
             },
             priority_limit: PriorityLimit::Unknown,
+            availability: RowAvailability::default(),
             format,
             holder_bits: encode_holders(epoch, &servers),
             pair_factor,

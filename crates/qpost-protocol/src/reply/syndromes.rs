@@ -95,7 +95,7 @@ impl FetchScheme {
     /// Returns the most syndromes of one checksum and set of pads that an upload has.
     pub(crate) fn get_syndrome_capacity(&self) -> usize {
         let wide_count = count_syndromes(self, FetchWidth::Half) + self.count_whole_syndromes();
-        count_syndromes(self, FetchWidth::Narrow).max(wide_count)
+        wide_count.max(count_syndromes(self, FetchWidth::Narrow)).max(count_syndromes(self, FetchWidth::Outage))
     }
 
     /// Iterates over all syndromes of a fetch with polls, and yields whether each is deferred.

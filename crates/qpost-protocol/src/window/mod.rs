@@ -36,6 +36,8 @@ pub const PHASE_COUNT: u8 = 12;
 pub const MAX_REPEAT_LAG: u8 = 31;
 /// The largest stride of [`Depth::Recent`].
 pub const MAX_RECENT_STRIDE: u64 = 50;
+/// The newest chunks of k rows, which a server repairs without a rate limit.
+pub const RECENT_CHUNKS: u64 = 64;
 /// The largest stride to which a phase applies. Servers have the rows of those levels in their page cache.
 const MAX_PHASED_STRIDE: u64 = 128;
 /// The last levels, which no [`Substitution`] replaces.
@@ -55,6 +57,8 @@ pub enum Depth {
     Recent,
     /// All levels.
     Full,
+    /// Those of [`Self::Recent`] from this row on, since [too few servers](crate::reply::RowAvailability) hold earlier ones.
+    Available(u64),
 }
 
 /// The rows that a window has in place of some strided levels, with as many entries.
@@ -205,6 +209,7 @@ impl Window {
                 && range.get_distances().end <= self.end.min((1 << DISTANCE_BITS) - 1)
         };
         self.end < 1 << ROW_BITS
+            && self.get_first_row() <= self.end
             && self.pages.is_valid()
             && self.phase < PHASE_COUNT
             && self.get_repeat_lag() <= MAX_REPEAT_LAG
@@ -234,8 +239,14 @@ impl Window {
         self.substitution == Substitution::Extension && self.depth != Depth::Dense
     }
 
+    /// Returns the row before which it has none, whatever its levels span.
+    pub fn get_first_row(&self) -> u64 {
+        if let Depth::Available(first_row) = self.depth { first_row } else { 0 }
+    }
+
     fn get_rows(&self, distances: Range<u64>) -> Range<u64> {
-        self.end.saturating_sub(distances.end)..self.end.saturating_sub(distances.start)
+        let get_row = |distance| self.end.saturating_sub(distance).max(self.get_first_row());
+        get_row(distances.end)..get_row(distances.start)
     }
 
     /// Returns the rows of level 0.
@@ -266,7 +277,7 @@ impl Window {
             !replaced_levels.contains(&index)
                 && match self.depth {
                     Depth::Dense => false,
-                    Depth::Recent => stride <= MAX_RECENT_STRIDE,
+                    Depth::Recent | Depth::Available(_) => stride <= MAX_RECENT_STRIDE,
                     Depth::Full => true,
                 }
         };

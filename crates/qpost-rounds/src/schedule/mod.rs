@@ -19,6 +19,7 @@ use qpost_protocol::poll::{
     FetchHeader, FetchScheme, FetchWidth, IDLE_NICENESS, LongRequest, PriorityLimit, ROUTINE_NICENESS,
     is_poll_scheduled,
 };
+use qpost_protocol::reply::RowAvailability;
 use qpost_protocol::table::{MAX_SENDER_SUBMISSIONS, TableExtent};
 use qpost_protocol::window::{
     Depth, Levels, MAX_REPEAT_LAG, PASS_ROUNDS, PHASE_COUNT, REPEATED_LEVEL_COUNT, Substitution, Window,
@@ -93,6 +94,8 @@ pub struct ReplySummary {
     pub has_few_repliers: bool,
     /// The answer to the fetch's request.
     pub priority_limit: PriorityLimit,
+    /// The limits within which the next fetch is answered.
+    pub availability: RowAvailability,
 }
 
 /// What a mailbox reply shows without its sums.
@@ -194,6 +197,11 @@ impl Schedule {
         !follows_first_part || self.recent.is_latest_fetch_lost()
     }
 
+    /// Returns the widest batches that the holders of the rows answer.
+    pub fn get_max_width(&self) -> FetchWidth {
+        self.recent.backoff.get_max_width()
+    }
+
     /// Returns the header of the fetch of `inputs.round`.
     pub fn choose_header(&mut self, inputs: &PublicInputs) -> FetchHeader {
         let (&PublicInputs { round, ref scheme, .. }, is_mailbox_only) = (inputs, !self.has_polls(inputs.get_id()));
@@ -212,6 +220,8 @@ impl Schedule {
         }
         let depth = if self.version == 0 || self.version_round.abs_diff(round) > MAX_VERSION_AGE_ROUNDS {
             Depth::Dense
+        } else if let Some(first_row) = self.recent.backoff.find_first_row(scheme.code, self.version) {
+            Depth::Available(first_row)
         } else {
             self.recent.backoff.choose_depth(round / PASS_ROUNDS, self.recent.is_latest_fetch_lost())
         };
@@ -224,6 +234,7 @@ impl Schedule {
         self.add_lagging_rows(inputs, &mut header);
         self.request_routine_sweep(inputs, &mut header);
         header.window.pages = self.table.choose_pages(&header.window, self.first_row);
+        self.recent.backoff.limit_pages(&mut header.window.pages);
         // A session's first mailbox reply names cells that the next round should poll, and the session may not last longer.
         let has_second_part = is_poll_scheduled(inputs.get_id()) && !was_offline && !inputs.has_routine_canary;
         let recent = &mut self.recent;
@@ -398,6 +409,7 @@ impl Schedule {
         if reply.priority_limit != PriorityLimit::Unknown {
             recent.priority_limit = reply.priority_limit;
         }
+        recent.backoff.record_availability(reply.availability, reply.has_cells);
         if !reply.has_cells {
             recent.deferral_round = Some(inputs.round);
         }

@@ -95,7 +95,7 @@ impl OwnAges {
         scanned.sort_by_key(|rows| rows.start);
         for segment in std::mem::replace(&mut self.0, Vec::with_capacity(2 * MAX_SEGMENTS)) {
             let (lagging_rows, mut next_row) = (segment.find_lagging_rows(levels, window).0, segment.rows.start);
-            let common_rows = lagging_rows.end..window.end;
+            let common_rows = lagging_rows.end.max(window.get_first_row())..window.end;
             for rows in scanned.iter().map(|rows| intersect_rows(rows, &lagging_rows)).chain([common_rows]) {
                 let rows = intersect_rows(&rows, &(next_row..segment.rows.end));
                 if !rows.is_empty() {

@@ -45,7 +45,7 @@ impl KnownTable {
             .map(|rows| find_earlier_line(rows.start).saturating_sub(EARLIER_LONG_LINES).max(pages.first_line));
         match window.depth {
             Depth::Dense => PageWindow::default(),
-            Depth::Recent => PageWindow {
+            Depth::Recent | Depth::Available(_) => PageWindow {
                 first_line: pages.end_line.saturating_sub(RECENT_LINES).max(pages.first_line),
                 legacy_rows: (0, 0),
                 ..pages

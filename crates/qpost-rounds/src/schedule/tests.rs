@@ -12,6 +12,7 @@ const SUCCESS: ReplySummary = ReplySummary {
     has_cells: true,
     is_failure: false,
     has_few_repliers: false,
+    availability: RowAvailability { first_row: 0, first_line: 0, needs_outage_batches: false },
     priority_limit: PriorityLimit::Unknown,
 };
 

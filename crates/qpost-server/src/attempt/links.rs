@@ -26,6 +26,8 @@ pub struct LinkStatus {
     /// What it has recently sent per round.
     #[serde(with = "postcard::fixint::le")]
     pub upload_kilobytes: u32,
+    /// The row from which it holds all settled ones in the polled code, or 0 if it lacks none.
+    pub first_held_row: u64,
 }
 
 /// The status of each server. They are unverified, so only timing and the division of work depend on them. Rates count
@@ -110,10 +112,7 @@ mod tests {
     #[test]
     fn slowest_servers_are_light_and_their_rate_delays_no_timeout() {
         let mut links = build_links(&[20, 5, 20, 20, 12]);
-        links.0.insert(
-            ServerId(0),
-            LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 },
-        );
+        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 20, is_lagging: true, ..Default::default() });
         assert_eq!(links.find_slow_servers(), ServerSet::from_iter([ServerId(0), ServerId(1)]));
         assert_eq!(links.select_light_servers(1), ServerSet::from_iter([ServerId(1)]));
         assert_eq!([0, 1].map(|count| links.get_min_awaited_rate(&links.select_light_servers(count))), [5, 12]);
@@ -122,14 +121,10 @@ mod tests {
     #[test]
     fn request_for_light_work_displaces_no_slow_server() {
         let mut links = build_links(&[20, 20, 20, 20, 5]);
-        links.0.insert(
-            ServerId(0),
-            LinkStatus { bytes_per_second: 15, is_lagging: false, prefers_light_work: true, upload_kilobytes: 0 },
-        );
-        links.0.insert(
-            ServerId(1),
-            LinkStatus { bytes_per_second: 20, is_lagging: true, prefers_light_work: false, upload_kilobytes: 0 },
-        );
+        links
+            .0
+            .insert(ServerId(0), LinkStatus { bytes_per_second: 15, prefers_light_work: true, ..Default::default() });
+        links.0.insert(ServerId(1), LinkStatus { bytes_per_second: 20, is_lagging: true, ..Default::default() });
         assert_eq!(links.select_light_servers(2), ServerSet::from_iter([1, 4].map(ServerId)));
         assert_eq!(links.select_light_servers(4), ServerSet::from_iter([0, 1, 4].map(ServerId)));
     }

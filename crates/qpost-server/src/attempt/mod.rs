@@ -77,6 +77,8 @@ pub struct AttemptDriver {
     /// How often failures under overload have doubled the timeouts.
     doubling_count: Mutex<u32>,
     pause: Mutex<Option<overload::Pause>>,
+    /// What this server announces as its [first held row](links::LinkStatus::first_held_row).
+    pub first_held_row: AtomicU64,
 }
 
 impl AttemptDriver {
@@ -97,6 +99,7 @@ impl AttemptDriver {
             wide_failure_round: Mutex::default(),
             doubling_count: Mutex::default(),
             pause: Mutex::default(),
+            first_held_row: AtomicU64::default(),
         }
     }
 
@@ -104,6 +107,11 @@ impl AttemptDriver {
     pub fn deliver_message(&self, from: ServerId, message: &Bytes) {
         self.history.silent_servers.lock().remove(from);
         self.inbox.deliver_message(from, message, self.context.mesh.get_frame_limit(self.topic as u8));
+    }
+
+    /// Returns the first held row that each of `servers` has announced last.
+    pub fn list_first_held_rows(&self, servers: &ServerSet) -> Vec<u64> {
+        self.inbox.state.lock().collect_links(servers).0.values().map(|status| status.first_held_row).collect()
     }
 
     fn get_pipeline(&self) -> Pipeline {

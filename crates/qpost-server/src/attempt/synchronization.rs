@@ -99,6 +99,7 @@ impl Attempt<'_> {
             is_lagging,
             prefers_light_work,
             upload_kilobytes: self.driver.history.measure_upload(total_bytes, round_duration),
+            first_held_row: self.driver.first_held_row.load(Ordering::Relaxed),
         });
         loop {
             let current = connected.borrow_and_update().clone();

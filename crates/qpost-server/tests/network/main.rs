@@ -39,6 +39,7 @@ mod rendezvous;
 mod replies;
 mod resize;
 mod restart;
+mod row_availability;
 mod second_attempt;
 mod silent_servers;
 mod sleep;

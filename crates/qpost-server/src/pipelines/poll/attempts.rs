@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use qpost_dropbox::RepairView;
 use qpost_mpc::poll::{
@@ -334,6 +335,9 @@ impl AttemptPipeline for PollPipeline<'_> {
         let view = context.get_view();
         // Mailboxes need fewer servers than an attempt does.
         self.update_fetches(&view.state, id.round);
+        let store = self.polls.dropbox.open_code(Code::from_lanes(view.state.codes.polled_lanes));
+        let first_held_row = store.find_missing_rows(view.state.get_settled_rows()).last().map_or(0, |gap| gap.end);
+        self.polls.driver.first_held_row.store(first_held_row, Ordering::Relaxed);
         Some((view.clone(), Quorums::from_state(&view.state).participant_count))
     }
 

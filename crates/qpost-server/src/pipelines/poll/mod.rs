@@ -26,8 +26,9 @@ use qpost_dropbox::Dropbox;
 use qpost_field::Fp;
 use qpost_mpc::poll::PollPlan;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::poll::{FetchUpload, list_gateways};
-use qpost_protocol::reply::{PadSet, PollFormat};
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::poll::{FetchScheme, FetchUpload, list_gateways};
+use qpost_protocol::reply::{PadSet, PollFormat, RowAvailability};
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::{Notify, mpsc, watch};
@@ -119,9 +120,10 @@ impl Polls {
             }
             return Err(Refusal::OverQuota);
         }
-        relayed
-            .fetches
-            .insert(id.client, Arc::new(RelayedFetch::new(id, Arc::clone(accepting_epoch), upload, responses)));
+        let fetch = RelayedFetch::new(id, Arc::clone(accepting_epoch), upload, responses);
+        // This server may be left out of the attempt, and then has no plan.
+        fetch.plan.lock().availability = self.assess_availability(accepting_epoch);
+        relayed.fetches.insert(id.client, Arc::new(fetch));
         Ok(())
     }
 
@@ -144,12 +146,26 @@ impl Polls {
         self.context.get_responsive_servers().difference(&self.context.get_view().state.exclusions.get_excluded())
     }
 
+    /// Returns the windows and batches that the live key holders of `epoch` answer, by their latest announcements.
+    fn assess_availability(&self, epoch: &Epoch) -> RowAvailability {
+        let holders = ServerSet::from_iter(epoch.holders.iter().map(|holder| holder.id));
+        let first_rows = self.driver.list_first_held_rows(&holders.intersection(&self.list_live_servers()));
+        RowAvailability::from_first_rows(
+            &FetchScheme::from_epoch(epoch),
+            &self.context.get_view().state.lines,
+            first_rows,
+        )
+    }
+
     /// Records what this gateway's replies to the fetches of `round` state of `plan`, and requests the syndromes of `format`.
     fn record_plan(&self, round: Round, plan: &PollPlan, format: PollFormat) {
         let planned = BTreeSet::from_iter(plan.get_fetches().iter().map(|fetch| fetch.id));
         for fetch in self.rounds.lock().get(&round).iter().flat_map(|relayed| relayed.fetches.values()) {
-            *fetch.plan.lock() =
-                PlanSummary { priority_limit: plan.get_priority_limit(), is_planned: planned.contains(&fetch.id) };
+            *fetch.plan.lock() = PlanSummary {
+                priority_limit: plan.get_priority_limit(),
+                is_planned: planned.contains(&fetch.id),
+                availability: self.assess_availability(&fetch.epoch),
+            };
             fetch.request_syndromes(ReplyKind::Polls(format));
         }
     }

@@ -13,7 +13,9 @@ use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload, FetchWidth, PriorityLimit};
-use qpost_protocol::reply::{ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollFormat, PollOutcome, PollReply};
+use qpost_protocol::reply::{
+    ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollFormat, PollOutcome, PollReply, RowAvailability,
+};
 use qpost_protocol::wire::Response;
 use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::mpsc;
@@ -57,6 +59,7 @@ pub struct PlanSummary {
     pub priority_limit: PriorityLimit,
     /// Whether the plan has the fetch.
     pub is_planned: bool,
+    pub availability: RowAvailability,
 }
 
 /// The best reply to its polls that a client has been sent, in ascending order.
@@ -131,7 +134,8 @@ impl RelayedFetch {
     /// Sends `response`, unless it is a reply to the polls that is no better than an earlier one.
     fn send_response(&self, mut response: Response) {
         if let Response::Polls { reply, .. } = &mut response {
-            reply.priority_limit = self.plan.lock().priority_limit;
+            let plan = *self.plan.lock();
+            (reply.priority_limit, reply.availability) = (plan.priority_limit, plan.availability);
             let has_cells = matches!(reply.outcome, PollOutcome::Decoded { .. });
             let (mut best, sent) =
                 (self.sent_polls.lock(), if has_cells { SentPolls::Cells } else { SentPolls::Failure });

@@ -148,7 +148,9 @@ pub fn send_reply_shares(
         let can_withhold = match context.scheme.get_width(&context.header, is_whole) {
             // Its gateway needs almost all shares.
             FetchWidth::Whole => false,
-            FetchWidth::Half => is_light || element_counts[&fetch.gateway] > MAX_UNCONDITIONAL_ELEMENTS,
+            FetchWidth::Half | FetchWidth::Outage => {
+                is_light || element_counts[&fetch.gateway] > MAX_UNCONDITIONAL_ELEMENTS
+            }
             // It follows wrong shares, so its gateway would request all.
             FetchWidth::Narrow => is_light,
         };

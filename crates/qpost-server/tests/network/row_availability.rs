@@ -1,0 +1,98 @@
+//! Reading while servers that have returned still lack the rows of their absence.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_admin::ParameterChanges;
+use qpost_field::Fp;
+use qpost_protocol::keys::LinkKey;
+use qpost_protocol::poll::{FetchContext, FetchWidth};
+use qpost_protocol::reply::PollFormat;
+use qpost_runtime::Disk;
+use qpost_server::Observer;
+
+use crate::cluster::{Cluster, ClusterOptions};
+
+/// The promised rounds after a fault within which new mail is read.
+const RESUMPTION_ROUNDS: u32 = 6;
+
+/// Records whether the windows that a server answers omit rows, and their widths.
+struct HeaderRecorder(Arc<Mutex<BTreeSet<(bool, FetchWidth)>>>);
+
+impl Observer for HeaderRecorder {
+    fn intercept_poll_share(&self, _: &LinkKey, context: &FetchContext, _: PollFormat, _: &mut [Fp]) {
+        self.0.lock().insert((context.header.window.get_first_row() > 0, context.header.max_width));
+    }
+}
+
+fn start_cluster(server_count: usize, row_count: u64) -> Cluster {
+    let options = ClusterOptions { client_count: 2, has_jitter: true, row_count };
+    Cluster::start_with_options(1, server_count, ParameterChanges::default(), options)
+}
+
+/// Starts the stopped `servers` without rows, as if their absence had begun before the prefilled ones.
+fn restart_without_rows(cluster: &mut Cluster, servers: Range<usize>) {
+    for server in servers {
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
+        cluster.list_files(server, "dropbox/").iter().for_each(|name| disk.remove_file(name).unwrap());
+        cluster.restart_server(server);
+    }
+}
+
+fn exchange_texts(cluster: &mut Cluster, round_count: u32) {
+    cluster.send_text(0, 1);
+    cluster.send_text(1, 0);
+    cluster.assert_all_read(round_count);
+}
+
+fn lacks_rows(cluster: &Cluster, mut servers: Range<usize>) -> bool {
+    servers.all(|server| cluster.get_status(server).missing_row_count > 0)
+}
+
+/// Waits for the repair of `servers`, and fails unless all fetches then have every row and the widest batches.
+fn assert_limits_end(cluster: &mut Cluster, servers: Range<usize>) {
+    servers.for_each(|server| cluster.wait_until_serving(server, 60));
+    cluster.run_rounds(4);
+    let headers = Arc::<Mutex<BTreeSet<_>>>::default();
+    *cluster.servers[0].interceptor.lock() = Some(Box::new(HeaderRecorder(headers.clone())));
+    cluster.run_rounds(2);
+    assert_eq!(*headers.lock(), [(false, FetchWidth::Whole)].into());
+}
+
+/// 4 of the 7 live servers hold the old rows, and a reply needs 5.
+#[test]
+fn new_mail_is_read_after_a_long_turn_before_the_missed_rows_are_repaired() {
+    let mut cluster = start_cluster(10, 1500);
+    cluster.crash_servers(0..3);
+    exchange_texts(&mut cluster, RESUMPTION_ROUNDS);
+    cluster.crash_servers(3..6);
+    restart_without_rows(&mut cluster, 0..3);
+    cluster.run_rounds(1);
+    exchange_texts(&mut cluster, RESUMPTION_ROUNDS - 1);
+    assert!(lacks_rows(&cluster, 0..3));
+    assert_limits_end(&mut cluster, 0..3);
+}
+
+/// The twentieth server raises the reply quorum of half rows to 15, and 14 servers hold the old rows.
+#[test]
+fn old_and_new_mail_is_read_after_30_percent_of_a_grown_network_return() {
+    let mut cluster = start_cluster(19, 3600);
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    let newcomer = cluster.add_server();
+    cluster.wait_until_serving(newcomer, 40);
+    cluster.wait_for_status(newcomer, 8, |status| (status.threshold, status.code_lanes) == (4, 3));
+    cluster.crash_servers(0..6);
+    cluster.run_rounds(4);
+    restart_without_rows(&mut cluster, 0..6);
+    cluster.run_rounds(3);
+    let headers = Arc::<Mutex<BTreeSet<_>>>::default();
+    *cluster.servers[newcomer].interceptor.lock() = Some(Box::new(HeaderRecorder(headers.clone())));
+    cluster.start_client(1);
+    exchange_texts(&mut cluster, 4);
+    assert!(lacks_rows(&cluster, 0..6));
+    assert!(headers.lock().iter().all(|&(omits_rows, _)| !omits_rows), "headers is {headers:?}");
+    assert_limits_end(&mut cluster, 0..6);
+}
