@@ -23,6 +23,7 @@ use crate::schedule::{MailboxSummary, PublicInputs, REPLY_ROUNDS, ReplySummary, 
 use crate::view::View;
 
 /// The encoded requests to one gateway.
+#[derive(Clone)]
 pub struct FetchFrames {
     pub upload: Vec<u8>,
     /// The deferred syndromes, which the gateway may request.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use qpost_net::{Connection, FrameReceiver, FrameSender};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::poll::list_gateways;
 use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply};
+use qpost_protocol::schedule::ClientTimeline;
 use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Request, Response};
 use qpost_protocol::{ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot};
@@ -23,6 +24,8 @@ use crate::view::View;
 const CANDIDATE_DELAY: f64 = 0.125;
 /// The fraction of a round after a mailbox reply at which its remainder is requested. It hides how long the verification took.
 const REMAINDER_DELAY: f64 = 0.02;
+/// The further gateways that get a fetch after refusals. All refuse one of an outdated epoch.
+const MAX_REPLACEMENTS: usize = 3;
 /// One notice of a conflict, a request for syndromes, up to two replies each for the polls and the mailbox, the remainders of
 /// the latter, and a second part.
 const MAX_REPLIES: usize = 9;
@@ -51,7 +54,7 @@ impl GatewayConnection {
         Self { epoch, frame_sender: Some(frame_sender), has_response, task: tokio::spawn(exchange.send_fetch(frame)) }
     }
 
-    /// Returns whether the fetch was queued, and no gateway has sent any response.
+    /// Returns whether the fetch was queued, and no gateway has sent any response but a refusal.
     pub fn is_lost(&self) -> bool {
         self.frame_sender.is_none() && !self.has_response.load(Ordering::Relaxed)
     }
@@ -114,12 +117,24 @@ impl Exchange {
                 frame = &mut frame => break (sender, receiver, frame.ok()?),
             }
         };
-        let use_first_gateway = self.exchange_frames((sender, receiver), first_frames);
-        let use_second_gateway = async {
-            is_duplicated.then_some(())?;
-            self.exchange_frames(connect_candidate(session, view, &mut candidates).await?.split(), second_frames).await
+        let candidates = tokio::sync::Mutex::new(candidates);
+        let use_next_gateway = || async {
+            let connection = connect_candidate(session, view, &mut *candidates.lock().await).await?;
+            self.exchange_frames(connection.split(), second_frames.clone()).await
         };
-        futures::future::join(use_first_gateway, use_second_gateway).await.0
+        let mut exchanges = FuturesUnordered::new();
+        exchanges.push(self.exchange_frames((sender, receiver), first_frames).left_future());
+        exchanges.extend(is_duplicated.then(|| use_next_gateway().right_future()));
+        let (mut replacement_count, last_send_millis) =
+            (0, view.get_parameters().get_round_time(self.id.round, ClientTimeline::LAST_SEND_TIME));
+        while let Some(refusal) = exchanges.next().await {
+            let has_time = session.get_network_clock().get_unix_millis() < last_send_millis;
+            if refusal.is_some() && has_time && replacement_count < MAX_REPLACEMENTS {
+                replacement_count += 1;
+                exchanges.push(use_next_gateway().right_future());
+            }
+        }
+        None
     }
 
     /// Has the builder verify `reply`. The result returns it after [`REMAINDER_DELAY`], if it does not open.
@@ -135,12 +150,12 @@ impl Exchange {
         }
     }
 
-    /// Sends the fetch, and handles the gateway's responses.
+    /// Sends the fetch, and handles the gateway's responses. Returns only if the upload fails, or with the gateway's refusal.
     async fn exchange_frames(
         &self,
         (mut sender, mut receiver): (FrameSender, FrameReceiver),
         FetchFrames { upload, mut syndromes }: FetchFrames,
-    ) -> Option<()> {
+    ) -> Option<Refusal> {
         let &Self { ref session, id, ref jobs, .. } = self;
         sender.send_frame(&upload).await.ok()?;
         drop(upload);
@@ -162,6 +177,12 @@ impl Exchange {
                 }
             };
             let Ok(Ok(response)) = frame.map(|frame| decode(&frame)) else { break };
+            if let Response::Refused(refusal) = response
+                && refusal != Refusal::OverQuota
+            {
+                tracing::debug!(%refusal, "fetch refused");
+                return Some(refusal);
+            }
             self.has_response.store(true, Ordering::Relaxed);
             match response {
                 Response::Polls { round, reply } if round == id.round && !has_cells => {
@@ -197,7 +218,6 @@ impl Exchange {
                     session.health.lock().record_conflict(id.round, ConflictSource::Gateway);
                     jobs.send(BuilderJob::RecordConflict(id)).ok()?;
                 }
-                Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
                 _ => {}
             }
         }

@@ -11,7 +11,7 @@ use super::backlog::MessageBacklog;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
 use crate::epochs::Chain;
-use crate::pipelines::poll::Polls;
+use crate::pipelines::poll::{Polls, deliver_fetch_batch};
 use crate::pipelines::publish::deliver_row_message;
 use crate::pipelines::shuffle::Rounds;
 use crate::statements::Statements;
@@ -47,7 +47,7 @@ impl Router {
             Topic::Rows => deliver_row_message(&self.rounds.publisher, from, &message),
             Topic::Preparation => self.rounds.preparations.driver.deliver_message(from, &message),
             Topic::Round => self.rounds.driver.deliver_message(from, &message),
-            Topic::Fetch => self.polls.forwarded_fetches.deliver_batch(from, message),
+            Topic::Fetch => deliver_fetch_batch(&self.polls, from, message),
             Topic::Poll => self.polls.driver.deliver_message(from, &message),
             Topic::PieceRequest | Topic::Reply => {
                 self.backlog.push_message((from, topic, message), ledger.get_view().state.members.len())

@@ -38,6 +38,21 @@ fn assert_new_text_is_read(cluster: &mut Cluster) {
     cluster.assert_all_read(8);
 }
 
+/// A gateway whose clock is fast refuses fetches, and one whose clock is slow would forward them after the polls have begun.
+#[test]
+fn every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round() {
+    for step_millis in [3, -3].map(|tenths| tenths * ROUND.as_millis() as i64 / 10) {
+        let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+        step_clocks(&mut cluster, 7..10, step_millis);
+        cluster.run_rounds(24);
+        let mut fetches = Vec::from_iter((5..25).flat_map(|round| [0, 1].map(|client| (round, ClientId(client)))));
+        for server in &cluster.servers {
+            fetches.retain(|fetch| !server.log.lock().fetches_with_cells.contains(fetch));
+        }
+        assert!(fetches.is_empty(), "step_millis is {step_millis}, and {fetches:?} got no cells");
+    }
+}
+
 #[test]
 fn mail_is_read_after_one_clock_after_another_was_wrong() {
     for step_millis in [SHORT_STEP_MILLIS, LONG_STEP_MILLIS, -SHORT_STEP_MILLIS] {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
+use bytes::Bytes;
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::poll::{FetchPart, FetchShare, list_gateways};
 use qpost_protocol::schedule::BATCH_PULL_TIME;
@@ -94,6 +95,16 @@ pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
     };
     for (holder, batch) in batches {
         polls.context.send_payload(holder, Topic::Fetch, "poll forward", batch);
+    }
+}
+
+/// Stores a gateway's `batch`. The batches of most members show that the deadline has passed, even if this server's clock is slow.
+pub fn deliver_fetch_batch(polls: &Polls, gateway: ServerId, batch: Bytes) {
+    polls.forwarded_fetches.deliver_batch(gateway, batch);
+    let (state, round) = (&polls.context.get_view().state, polls.context.get_round());
+    if 2 * polls.forwarded_fetches.get_senders(round).intersection(&state.get_member_set()).len() > state.members.len()
+    {
+        forward_fetches(polls, state, round);
     }
 }
 

@@ -37,6 +37,7 @@ use tokio::time::sleep_until;
 pub use self::attempts::PollPipeline;
 use self::collector::RelayedRound;
 use self::confirmations::RecentConfirmations;
+pub use self::fetches::deliver_fetch_batch;
 pub use self::mailbox::run_gateway;
 use self::pending_reply::{PlanSummary, RelayedFetch};
 use self::replies::{ReplyKind, ReplyMessage, WithheldShares, answer_requests};
