@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
+use tokio::time::Instant;
 
 use crate::record::MAX_PLAINTEXT_BYTES;
 use crate::recovery::TRAILER_BYTES;
@@ -29,10 +30,13 @@ const MAX_HEADER_BYTES: usize = 6;
 /// The memory that a queued frame is charged in addition to its payload.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
-/// Frames of one priority keep their order, and overtake those of the priorities after it.
+/// Frames of one priority keep their order, and overtake those of the priorities after it. The values are part of the
+/// wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// The highest priority.
+    /// Small transfers whose delay causes further ones.
+    Urgent = 3,
+    /// The default.
     Normal = 0,
     /// Work that may be delayed.
     Background = 1,
@@ -40,12 +44,13 @@ pub enum Priority {
     Bulk = 2,
 }
 
-pub(crate) const PRIORITIES: [Priority; 3] = [Priority::Normal, Priority::Background, Priority::Bulk];
+pub(crate) const PRIORITIES: [Priority; 4] = [Priority::Urgent, Priority::Normal, Priority::Background, Priority::Bulk];
 
 struct QueuedFrame {
     /// `None` once the header is encoded.
     header: Option<(u32, Topic)>,
     remaining: Bytes,
+    push_time: Instant,
 }
 
 /// Packs queued frames into plaintexts.
@@ -61,7 +66,8 @@ impl FrameEncoder {
             return Err(NetError::Misuse("a payload exceeds MAX_FRAME_BYTES"));
         }
         self.queued_bytes[priority as usize] += payload.len() + FRAME_OVERHEAD_BYTES;
-        let frame = QueuedFrame { header: Some((payload.len() as u32, topic)), remaining: payload };
+        let frame =
+            QueuedFrame { header: Some((payload.len() as u32, topic)), remaining: payload, push_time: Instant::now() };
         self.queues[priority as usize].push_back(frame);
         Ok(())
     }
@@ -72,6 +78,11 @@ impl FrameEncoder {
 
     pub(crate) fn get_priority_bytes(&self, priority: Priority) -> usize {
         self.queued_bytes[priority as usize]
+    }
+
+    /// Returns the time at which the first frame of `priority` was queued.
+    pub(crate) fn get_first_push_time(&self, priority: Priority) -> Option<Instant> {
+        self.queues[priority as usize].front().map(|frame| frame.push_time)
     }
 
     /// Returns the plaintext of the next record, or `None` if no frame is queued.

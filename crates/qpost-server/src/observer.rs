@@ -235,6 +235,12 @@ pub trait Observer: Send + Sync {
         None
     }
 
+    /// Returns the time that fault injection adds to a scan for each of its fetches.
+    #[cfg(feature = "lab")]
+    fn get_fetch_scan_delay(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Returns the hooks of the joint computation.
     #[cfg(feature = "lab")]
     fn get_session_interceptor(&self) -> &dyn qpost_mpc::lab::Interceptor {

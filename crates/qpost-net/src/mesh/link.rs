@@ -110,6 +110,7 @@ async fn write_frames(
     tokio::select! {
         biased;
         result = write_probes => result,
+        result = write_records(Priority::Urgent) => result,
         result = write_records(Priority::Normal) => result,
         result = write_records(Priority::Background) => result,
         result = write_records(Priority::Bulk) => result,

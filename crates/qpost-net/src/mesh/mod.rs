@@ -314,12 +314,12 @@ impl Mesh {
         self.0.shared.send_frame(to, Priority::Normal, topic, payload);
     }
 
-    /// Like [`Self::send`], but the frame is written only while no other frame to that peer waits.
+    /// Like [`Self::send`], with the lowest priority.
     pub fn send_bulk(&self, to: ServerId, topic: Topic, payload: Bytes) {
         self.0.shared.send_frame(to, Priority::Bulk, topic, payload);
     }
 
-    /// Like [`Self::send`], but the frame is written only while none of a higher priority waits.
+    /// Like [`Self::send`], but the frame gets only a small part of the rate while one of a higher priority waits.
     pub fn send_with_priority(&self, to: ServerId, priority: Priority, topic: Topic, payload: Bytes) {
         self.0.shared.send_frame(to, priority, topic, payload);
     }
@@ -344,9 +344,9 @@ impl Mesh {
         }
     }
 
-    /// Pings `peers`, unless the mesh is overloaded. If over a twentieth of all peers are late to answer, it pings the others too.
+    /// Pings `peers`, or under overload awaits their next records. If over a twentieth of all peers are late to answer, it pings the others too.
     pub fn probe_peers(&self, peers: &ServerSet) {
-        if !peers.is_empty() && !self.is_overloaded() {
+        if !peers.is_empty() {
             self.0.shared.probes.request_probes(peers);
         }
     }
@@ -381,6 +381,15 @@ impl Mesh {
     /// Returns a number that identifies the current connection to `peer`. If it changes, frames may have been lost.
     pub fn get_connection_id(&self, peer: ServerId) -> Option<u64> {
         self.0.shared.peers.read().get(&peer)?.queue.get_connection_id()
+    }
+
+    /// Returns how long the frames of `priority` to the median peer have waited.
+    pub fn get_queue_delay(&self, priority: Priority) -> Duration {
+        let peers = self.0.shared.peers.read();
+        let connected = peers.values().filter(|peer| peer.queue.get_path().is_some());
+        let mut delays = Vec::from_iter(connected.map(|peer| peer.queue.get_delay(priority)));
+        delays.sort_unstable();
+        delays.get(delays.len() / 2).copied().unwrap_or_default()
     }
 
     /// Returns the bytes that wait to be written to `peer`, so that a producer can pace itself.

@@ -2,8 +2,8 @@
 //!
 //! An all-to-all step writes to hundreds of connections at once. Each is within its congestion window, so TCP sends them
 //! all, the uplink's queue overflows, and the step waits for retransmission timeouts. The pacer releases the records at
-//! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too. A
-//! record leaves only while none of a higher priority waits.
+//! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too.
+//! Higher priorities go first, but leave each lower one a part of the rate, so that late shuffles cannot starve the polls.
 //!
 //! That inflow has the senders' rate, which would overflow the queue of a slower downlink. A record that waited behind b
 //! bytes has about b bytes from other senders ahead of it at its receiver, so it also waits for b bytes at that rate. The
@@ -27,6 +27,8 @@ const RECORD_OVERHEAD_BYTES: usize = 130;
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// How far the writes to a peer may run ahead of that peer's rate.
 const PEER_BURST_DURATION: Duration = Duration::from_millis(200);
+/// The bytes of the highest waiting priority for each byte of a lower one. See journal/bugs/h281-work-after-a-failure.md.
+const PRIORITY_RATIO: i64 = 7;
 
 /// The rate at which a mesh writes.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +59,8 @@ struct Waiter {
 struct Class {
     released: Released,
     waiters: BTreeMap<ServerId, Waiter>,
+    /// The bytes of higher priorities that have overtaken its waiters, less [`PRIORITY_RATIO`] times its own meanwhile.
+    credit_bytes: i64,
 }
 
 #[derive(Default)]
@@ -72,11 +76,14 @@ struct PacerState {
 }
 
 impl PacerState {
-    /// Releases the first waiter of the highest priority after that priority's cursor, in cyclic order, and moves the
-    /// cursor to it. Returns its record's bytes.
+    /// Releases the first waiter of one priority after that priority's cursor, in cyclic order, and moves the cursor to it.
+    /// That is the highest priority, unless a lower one has credit. Returns its record's bytes.
     fn release_waiter(&mut self, cursors: &mut [ServerId; PRIORITIES.len()]) -> Option<usize> {
-        let (Class { released, waiters }, cursor) =
-            self.classes.iter_mut().zip(cursors).find(|(class, _)| !class.waiters.is_empty())?;
+        let indices = PRIORITIES.into_iter().map(|priority| priority as usize);
+        let mut waiting_indices = indices.filter(|&index| !self.classes[index].waiters.is_empty());
+        let first_index = waiting_indices.next()?;
+        let index = waiting_indices.find(|&index| self.classes[index].credit_bytes > 0).unwrap_or(first_index);
+        let (Class { released, waiters, .. }, cursor) = (&mut self.classes[index], &mut cursors[index]);
         let mut later_peers = waiters.range(*cursor..).filter(|&(peer, _)| peer != cursor);
         *cursor = *later_peers.next().or(waiters.first_key_value())?.0;
         let waiter = waiters.remove(cursor)?;
@@ -84,6 +91,16 @@ impl PacerState {
         _ = waiter.release.send(*released);
         released.record_count += 1;
         released.byte_count += waiter.record_bytes as u64;
+        let record_bytes = waiter.record_bytes as i64;
+        if index == first_index {
+            for (other_index, class) in self.classes.iter_mut().enumerate() {
+                let is_overtaken = other_index != index && !class.waiters.is_empty();
+                class.credit_bytes =
+                    if is_overtaken { class.credit_bytes + record_bytes } else { class.credit_bytes.min(0) };
+            }
+        } else {
+            self.classes[index].credit_bytes -= PRIORITY_RATIO * record_bytes;
+        }
         Some(waiter.record_bytes)
     }
 
@@ -245,6 +262,19 @@ mod tests {
             start.elapsed()
         };
         assert_eq!(tokio::join!(bulk, normal).1, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lower_priority_gets_an_eighth_of_the_rate_while_normal_records_wait() {
+        let (pacer, start) = (Arc::new(Pacer::default()), Instant::now());
+        pacer.set_pacing(Pacing { bytes_per_second: 10_000, max_delay: Duration::from_secs(60) });
+        tokio::spawn(pacer.clone().release_waiters(ServerId(0)));
+        let write_records = async |priority, peer_count| {
+            let write_record = |peer| pacer.wait_for_turn(ServerId(peer), priority, 1000 - RECORD_OVERHEAD_BYTES, 0);
+            futures::future::join_all((1..=peer_count).map(write_record)).await;
+            start.elapsed().as_secs()
+        };
+        assert_eq!(tokio::join!(write_records(Priority::Normal, 200), write_records(Priority::Bulk, 10)), (20, 7));
     }
 
     #[tokio::test(start_paused = true)]

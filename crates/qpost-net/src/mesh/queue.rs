@@ -1,6 +1,7 @@
 //! The frames that wait for one peer's connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -34,6 +35,8 @@ struct QueueState {
     encoder: FrameEncoder,
     /// When the queue last rose above its allowance.
     excess_start: Option<Instant>,
+    /// By priority, when the first frame of the record that is being written was queued.
+    record_push_times: [Option<Instant>; PRIORITIES.len()],
     needs_keep_alive: bool,
     failure: Option<NetError>,
 }
@@ -58,6 +61,11 @@ impl SendQueue {
 
     pub(super) fn get_queued_bytes(&self) -> usize {
         self.state.lock().encoder.get_queued_bytes()
+    }
+
+    /// Returns how long the oldest unwritten frame of `priority` has waited.
+    pub(super) fn get_delay(&self, priority: Priority) -> Duration {
+        self.state.lock().record_push_times[priority as usize].map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Returns since when, and by how many bytes, the queue exceeds `allowance_bytes`.
@@ -103,6 +111,7 @@ impl SendQueue {
     /// Returns the plaintext of the next record of `priority`, and the bytes of that priority behind it.
     pub(super) async fn wait_for_plaintext(&self, priority: Priority) -> (Vec<u8>, usize) {
         self.wait_for_state(&self.has_work[priority as usize], |state| {
+            state.record_push_times[priority as usize] = state.encoder.get_first_push_time(priority);
             let keep_alive =
                 (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
             Some((

@@ -134,13 +134,22 @@ impl Demand {
     /// Returns the cost times a fraction that differs among clients and passes. So every client can expect a similar part
     /// of the budget, or all that it asks for, whatever other clients of the same niceness ask for.
     fn compute_priority(&self) -> NonZeroU64 {
-        let [low_byte, high_byte, ..] = hash_value("long fetch order", &self.id.client);
-        let offset = ((self.id.round / PASS_ROUNDS) as u16).wrapping_mul(GOLDEN_FRACTION);
-        let fraction = u16::from_le_bytes([low_byte, high_byte]).wrapping_add(offset);
-        let factor = (1 + u64::from(fraction)) * (1 + u64::from(self.niceness));
+        let factor = (1 + u64::from(get_rotating_fraction(self.id))) * (1 + u64::from(self.niceness));
         let idle_offset = u64::from(self.niceness.saturating_sub(IDLE_NICENESS - 1)) << 62;
         NonZeroU64::MIN.saturating_add(self.priority_cost.saturating_mul(factor)).saturating_add(idle_offset)
     }
+}
+
+/// Returns a fraction of 2^16 that differs among clients and passes, and is low for each client at regular intervals.
+fn get_rotating_fraction(id: SubmissionId) -> u16 {
+    let [low_byte, high_byte, ..] = hash_value("long fetch order", &id.client);
+    let offset = ((id.round / PASS_ROUNDS) as u16).wrapping_mul(GOLDEN_FRACTION);
+    u16::from_le_bytes([low_byte, high_byte]).wrapping_add(offset)
+}
+
+/// Returns the key by which servers order the fetches of a round, if they cannot answer all. Scheduled polls go first.
+pub fn get_answer_rank(id: SubmissionId) -> (bool, u16, SubmissionId) {
+    (!is_poll_scheduled(id), get_rotating_fraction(id), id)
 }
 
 /// Returns those of `demands` that have a cost, with their priorities, in ascending order.

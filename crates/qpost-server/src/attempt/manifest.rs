@@ -113,6 +113,7 @@ impl Attempt<'_> {
             biased;
             received = self.wait_for_manifest(report) => received?,
             Err(error) = self.send_manifest(are_sufficient, select_inputs) => return Err(error),
+            error = self.wait_for_quorum_loss() => return Err(error),
         };
         let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
         let decoded = decode::<Manifest<Inputs>>(&manifest).ok().filter(|manifest| manifest.leader == leader);

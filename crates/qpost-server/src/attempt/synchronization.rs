@@ -114,6 +114,18 @@ impl Attempt<'_> {
         }
     }
 
+    /// Completes once so many servers have left for a later attempt that the others are no quorum. Those can be too few
+    /// for [`wait_for_peer_attempt`](super::driver::wait_for_peer_attempt), and would wait for every leader's timeout.
+    pub(super) async fn wait_for_quorum_loss(&self) -> AttemptError {
+        self.wait_for_value(|state| {
+            let candidates = self.get_candidates();
+            let live_count = candidates.difference(&state.find_peers(|peer| peer.attempt > self.id)).len();
+            (live_count < self.quorum.min(candidates.len()))
+                .then_some(AttemptError::BelowQuorum { live_count, quorum: self.quorum })
+        })
+        .await
+    }
+
     /// Waits until a quorum has entered the attempt.
     pub(super) async fn synchronize_servers(&self) -> Result<(), AttemptError> {
         let (start, count_ready) = (Instant::now(), |state: &InboxState| self.find_ready_servers(state).len());

@@ -60,9 +60,11 @@ impl Topic {
         Self::Attestation,
     ];
 
-    /// Returns the priority of the topic's messages. The round that the ledger waits for has the highest.
+    /// Returns the priority of the topic's messages. The round that the ledger waits for precedes the polls.
     pub fn get_priority(self) -> Priority {
         match self {
+            // Behind a late shuffle, acknowledgements would be late, and clients would add spare gateways.
+            Self::Relay => Priority::Urgent,
             Self::Reply => Priority::Bulk,
             // Polls, mailboxes and the next commit wait for the rows, so those must not wait for the polls.
             Self::Rows | Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,

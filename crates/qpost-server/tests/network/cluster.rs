@@ -138,6 +138,10 @@ impl Observer for LogObserver {
         self.1.lock().as_ref()?.get_scan_delay(tier)
     }
 
+    fn get_fetch_scan_delay(&self) -> Option<Duration> {
+        self.1.lock().as_ref()?.get_fetch_scan_delay()
+    }
+
     fn observe_status(&self, status: &ServerStatus) {
         self.0.lock().status = Some(status.clone());
     }

@@ -35,6 +35,7 @@ mod organizer;
 mod outages;
 mod overload;
 mod publication;
+mod recovery;
 mod rendezvous;
 mod replies;
 mod resize;

@@ -118,7 +118,7 @@ fn silent_server_delays_only_one_synchronization() {
 }
 
 /// Returns the time from the deadline to server 0's latest commit, as a fraction of a round.
-fn get_commit_delay(cluster: &Cluster) -> f64 {
+pub fn get_commit_delay(cluster: &Cluster) -> f64 {
     let log = cluster.servers[0].log.lock();
     let deadline = cluster.start_unix_millis + (log.commits.last().unwrap().0 + 1) * ROUND.as_millis() as u64;
     Duration::from_millis(log.last_commit_unix_millis - deadline).div_duration_f64(ROUND)

@@ -1,6 +1,7 @@
 //! Clients read their mailboxes and poll the dropbox, through a gateway.
 
 mod attempts;
+mod capacity;
 mod collector;
 mod confirmations;
 mod endorsement;
@@ -30,11 +31,12 @@ use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload, list_gateways};
 use qpost_protocol::reply::{PadSet, PollFormat, RowAvailability};
 use qpost_protocol::wire::{Refusal, Response};
-use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep_until;
 
 pub use self::attempts::PollPipeline;
+use self::capacity::ScanCapacity;
 use self::collector::RelayedRound;
 use self::confirmations::RecentConfirmations;
 pub use self::fetches::deliver_fetch_batch;
@@ -67,6 +69,7 @@ pub struct Polls {
     /// The round and the pads of the latest endorsement of this process. Only the durable record prevents their reuse.
     latest_endorsement: Mutex<Option<(Round, PadSet)>>,
     whole_row_backoff: Mutex<WholeRowBackoff>,
+    scan_capacity: Mutex<ScanCapacity>,
 }
 
 impl Polls {
@@ -85,6 +88,7 @@ impl Polls {
             next_long_scan,
             latest_endorsement,
             whole_row_backoff: Mutex::default(),
+            scan_capacity: Mutex::default(),
         }
     }
 
@@ -168,6 +172,15 @@ impl Polls {
                 availability: self.assess_availability(&fetch.epoch),
             };
             fetch.request_syndromes(ReplyKind::Polls(format));
+        }
+    }
+
+    /// Records that the fetches of `clients` in `round` may be deferred for lack of capacity. That is no failure of whole rows,
+    /// after which their clients would ask for twice the work.
+    fn record_overload(&self, round: Round, clients: &[ClientId]) {
+        if let Some(relayed) = self.rounds.lock().get(&round) {
+            let fetches = clients.iter().filter_map(|client| relayed.fetches.get(client));
+            fetches.for_each(|fetch| fetch.plan.lock().is_planned = false);
         }
     }
 

@@ -4,19 +4,25 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use qpost_dropbox::CodeStore;
 use qpost_field::Fp;
 use qpost_mpc::poll::RowSource;
+use tokio::time::Instant;
+
+/// The time that a scan has spent on reads.
+pub type ReadDuration = Mutex<Duration>;
 
 pub struct RowReader {
     store: Arc<CodeStore>,
-    guard: Weak<()>,
+    guard: Weak<ReadDuration>,
 }
 
 /// Returns a reader of `store`, and a guard after whose drop every read fails.
-pub fn open_row_reader(store: Arc<CodeStore>) -> (RowReader, Arc<()>) {
-    let guard = Arc::new(());
+pub fn open_row_reader(store: Arc<CodeStore>) -> (RowReader, Arc<ReadDuration>) {
+    let guard = Arc::default();
     (RowReader { store, guard: Arc::downgrade(&guard) }, guard)
 }
 
@@ -26,8 +32,10 @@ impl RowSource for RowReader {
     }
 
     fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
-        self.guard.upgrade()?;
-        self.store.read_rows(rows).inspect_err(|error| tracing::warn!(%error, "cannot scan the dropbox")).ok()
+        let (read_duration, start) = (self.guard.upgrade()?, Instant::now());
+        let result = self.store.read_rows(rows);
+        *read_duration.lock() += start.elapsed();
+        result.inspect_err(|error| tracing::warn!(%error, "cannot scan the dropbox")).ok()
     }
 }
 

@@ -6,17 +6,21 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
-use qpost_protocol::Round;
+use qpost_protocol::poll::get_answer_rank;
 use qpost_protocol::reply::PollFormat;
 use qpost_protocol::schedule::LONG_SCAN_END_TIME;
+use qpost_protocol::{ClientId, ClientSet, Round};
+use tokio::time::Instant;
 
 use super::fetches::OpenedFetches;
 use super::replies::{ReplyKind, send_reply_shares};
 use super::row_reader::open_row_reader;
 use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
+use crate::transport::Topic;
 
 /// The ratio of the longest windows of consecutive tiers.
 const TIER_RATIO: u64 = 8;
@@ -24,6 +28,12 @@ const TIER_RATIO: u64 = 8;
 const SHORT_SCAN_NICENESS: i32 = 7;
 /// It gives the lowest priority, whatever the process has.
 const LONG_SCAN_NICENESS: i32 = 39;
+/// The fraction of the round after the next by which the scan of short windows should end. The next polls are then due.
+const SHORT_SCAN_END_TIME: f64 = 0.4;
+/// An abandoned scan is assumed to need this multiple of the time for which it ran.
+const ABANDONED_SCAN_FACTOR: u32 = 2;
+/// Replies that have been queued for longer are a backlog, behind which those of a further round would be too late.
+const MAX_REPLY_QUEUE_ROUNDS: f64 = 0.6;
 
 /// The endorsed selectors of one attempt.
 pub struct Scan {
@@ -49,42 +59,100 @@ pub fn record_answered_round(polls: &Polls, round: Round) {
     }
 }
 
-async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
-    let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
-    #[cfg(feature = "lab")]
-    if let Some(delay) = polls.context.observer.get_scan_delay(tier) {
-        tokio::time::sleep(delay).await;
-    }
-    let (shared, environment) = (scan.clone(), &polls.context.environment);
-    let scan_tier = move || scan_windows(&shared.plan, &shared.selectors, |fetch| get_tier(fetch) == tier, &reader);
-    let niceness = if tier == 0 { SHORT_SCAN_NICENESS } else { LONG_SCAN_NICENESS };
-    let replies = environment.run_with_niceness(niceness, scan_tier).await;
-    let has_share = replies.iter().any(Option::is_some);
-    let replies = scan.plan.get_fetches().iter().zip(replies).filter(|(fetch, _)| get_tier(fetch) == tier);
-    let planned = BTreeSet::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client));
-    let deferred =
-        scan.opened.iter_polls().map(|(client, _)| client).filter(|client| tier == 0 && !planned.contains(client));
-    let shares =
-        replies.map(|(fetch, share)| (fetch.id.client, None, share)).chain(deferred.map(|client| (client, None, None)));
+/// Sends the gateways of `clients` that this server has no share for them.
+fn defer_fetches(polls: &Polls, scan: &Scan, clients: impl Iterator<Item = ClientId>) {
+    let shares = clients.map(|client| (client, None, None));
     send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), shares);
-    if has_share {
-        record_answered_round(polls, scan.opened.round);
-    }
-    let millis_after_deadline = polls.context.get_millis_after_deadline(scan.opened.round);
-    tracing::debug!(round = scan.opened.round, tier, millis_after_deadline, "polls answered");
 }
 
-/// Answers the short windows of `scan`, and passes the long ones to [`run_long_scans`].
-pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
-    let scan = Arc::new(scan);
-    tokio::select! {
-        biased;
-        () = answer_tier(polls, &scan, 0) => drop(polls.next_long_scan.send_replace(Some(scan.clone()))),
-        // No client waits any longer, and the scan would delay the polls of a further round.
-        () = polls.context.sleep_until_round_time(scan.opened.round + REPLY_ROUNDS, 1.0) => {
-            tracing::warn!(round = scan.opened.round, "abandoning a scan: the processor or the disk is too slow");
+/// Scans the windows of `clients`, which are all in `tier`, and sends the shares. It ends at `end_time` of the round after the
+/// next, and returns whether it has finished.
+async fn answer_slice(polls: &Polls, scan: &Arc<Scan>, (tier, clients): (u32, &[ClientId]), end_time: f64) -> bool {
+    let (reader, read_duration) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
+    let (round, start, included) = (scan.opened.round, Instant::now(), ClientSet::from_iter(clients.iter().copied()));
+    let (shared, scanned, environment) = (scan.clone(), included.clone(), &polls.context.environment);
+    let scan_slice =
+        move || scan_windows(&shared.plan, &shared.selectors, |fetch| scanned.contains(fetch.id.client), &reader);
+    let run_scan = async {
+        #[cfg(feature = "lab")]
+        {
+            let read_delay = polls.context.observer.get_scan_delay(tier);
+            *read_duration.lock() += read_delay.unwrap_or_default();
+            let fetch_delay = polls.context.observer.get_fetch_scan_delay().map(|delay| clients.len() as u32 * delay);
+            for delay in read_delay.into_iter().chain(fetch_delay) {
+                tokio::time::sleep(delay).await;
+            }
         }
+        environment
+            .run_with_niceness(if tier == 0 { SHORT_SCAN_NICENESS } else { LONG_SCAN_NICENESS }, scan_slice)
+            .await
+    };
+    let replies = tokio::select! {
+        biased;
+        // No client waits any longer, and the scan would delay the polls of a further round.
+        () = polls.context.sleep_until_round_time(round + REPLY_ROUNDS, end_time) => None,
+        replies = run_scan => Some(replies),
+    };
+    if tier == 0 {
+        let factor = if replies.is_some() { 1 } else { ABANDONED_SCAN_FACTOR };
+        let read_duration = start.elapsed().min(*read_duration.lock());
+        polls.scan_capacity.lock().record_slice(clients.len(), factor * start.elapsed(), factor * read_duration);
     }
+    let Some(replies) = replies else {
+        tracing::warn!(round, tier, "abandoning a scan: the processor or the disk is too slow");
+        return false;
+    };
+    let has_share = replies.iter().any(Option::is_some);
+    let replies = scan.plan.get_fetches().iter().map(|fetch| fetch.id.client).zip(replies);
+    let shares = replies.filter(|&(client, _)| included.contains(client)).map(|(client, share)| (client, None, share));
+    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), shares);
+    if has_share {
+        record_answered_round(polls, round);
+    }
+    let millis_after_deadline = polls.context.get_millis_after_deadline(round);
+    tracing::debug!(round, tier, fetch_count = clients.len(), millis_after_deadline, "polls answered");
+    true
+}
+
+/// Returns the clients of the planned fetches of `tier`, in the order in which they are answered.
+fn list_tier_clients(scan: &Scan, tier: u32) -> Vec<ClientId> {
+    let mut ids =
+        Vec::from_iter(scan.plan.get_fetches().iter().filter(|fetch| get_tier(fetch) == tier).map(|fetch| fetch.id));
+    ids.sort_by_cached_key(|&id| get_answer_rank(id));
+    ids.into_iter().map(|id| id.client).collect()
+}
+
+/// Answers as many short windows of `scan` as this server's [capacity](super::capacity) allows, and passes the long ones to
+/// [`run_long_scans`].
+pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
+    let (round, context, scan) = (scan.opened.round, &polls.context, Arc::new(scan));
+    let planned = ClientSet::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client));
+    defer_fetches(polls, &scan, scan.opened.iter_polls().map(|(client, _)| client).filter(|&id| !planned.contains(id)));
+    let (clients, mut answered_count) = (list_tier_clients(&scan, 0), 0);
+    let max_delay = context.parameters.get_round_duration().mul_f64(MAX_REPLY_QUEUE_ROUNDS);
+    let has_backlog = context.mesh.get_queue_delay(Topic::Reply.get_priority()) > max_delay;
+    let max_count = polls.scan_capacity.lock().update_link_limit(clients.len(), has_backlog);
+    let end_millis = context.parameters.get_round_time(round + REPLY_ROUNDS, SHORT_SCAN_END_TIME);
+    loop {
+        let remaining = Duration::from_millis(end_millis.saturating_sub(context.environment.clock.get_unix_millis()));
+        let length =
+            polls.scan_capacity.lock().choose_slice_length(max_count - answered_count, remaining, answered_count == 0);
+        if length == 0 {
+            break;
+        }
+        let (slice, rest) = clients[answered_count..].split_at(length);
+        polls.record_overload(round, rest);
+        if !answer_slice(polls, &scan, (0, slice), 1.0).await {
+            return;
+        }
+        answered_count += length;
+    }
+    if answered_count < clients.len() {
+        let deferred_count = clients.len() - answered_count;
+        tracing::warn!(round, has_backlog, "deferring {deferred_count} fetches: the processor or the link is too slow");
+        defer_fetches(polls, &scan, clients[answered_count..].iter().copied());
+    }
+    polls.next_long_scan.send_replace(Some(scan));
 }
 
 /// Answers the long windows of one round at a time. The scan of a second attempt replaces that of the first.
@@ -96,14 +164,11 @@ pub async fn run_long_scans(polls: &Polls) -> Infallible {
         let is_replacement =
             |next: &Option<Arc<Scan>>| next.as_ref().is_some_and(|next| next.opened.round == scan.opened.round);
         for tier in BTreeSet::from_iter(scan.plan.get_fetches().iter().map(get_tier)).split_off(&1) {
+            let clients = list_tier_clients(&scan, tier);
             tokio::select! {
                 biased;
-                () = polls.context.sleep_until_round_time(scan.opened.round + REPLY_ROUNDS, LONG_SCAN_END_TIME) => {
-                    tracing::warn!(round = scan.opened.round, tier, "abandoning a scan: the processor or the disk is too slow");
-                    break;
-                }
                 _ = next_scan.wait_for(is_replacement) => break,
-                () = answer_tier(polls, &scan, tier) => {}
+                is_finished = answer_slice(polls, &scan, (tier, &clients), LONG_SCAN_END_TIME) => if !is_finished { break },
             }
         }
     }

@@ -45,6 +45,7 @@ impl Preparations {
     /// work of a round that is late already, and be too late for the next shuffle too.
     pub(super) fn start_inline_preparation(&self) -> Arc<()> {
         let guard = Arc::new(());
+        self.pool.record_bypass();
         *self.inline_preparation.lock() = Arc::downgrade(&guard);
         guard
     }
@@ -61,10 +62,12 @@ impl Preparations {
     /// Lets a needed batch precede an overdue shuffle if this server is saturated. Each running pipeline lengthens every
     /// step of the polls, which become too late beside both. See journal/preparations-under-overload.md.
     ///
-    /// After a long shuffle, an exhausted pool has the same effect. Every later shuffle would otherwise be long too.
+    /// So does a pool that a shuffle could not use, or that is exhausted after a long one. Every later shuffle would otherwise
+    /// compute its own preparation, and leave no time for a batch.
     pub(super) async fn refill_pool_if_saturated(&self) {
         let state = &self.context.get_view().state;
-        let is_exhausted = self.driver.has_long_shuffle() && count_suitable_preparations(self, state) == 0;
+        let is_exhausted = self.pool.is_bypassed()
+            || (self.driver.has_long_shuffle() && count_suitable_preparations(self, state) == 0);
         if is_exhausted || (self.driver.is_saturated() && self.is_pool_low(state)) {
             let max_duration = MAX_SHUFFLE_DELAY_ROUNDS * self.context.parameters.get_round_duration();
             _ = tokio::time::timeout(max_duration, self.pool.request_batch()).await;
@@ -72,7 +75,7 @@ impl Preparations {
     }
 
     fn is_pool_low(&self, state: &LedgerState) -> bool {
-        count_suitable_preparations(self, state) < MIN_POOL_SIZE
+        self.pool.is_bypassed() || count_suitable_preparations(self, state) < MIN_POOL_SIZE
     }
 
     /// A batch follows the previous round's commit. If that is late, it runs beside the shuffle, unless the server is saturated.

@@ -14,6 +14,8 @@ struct PoolState {
     is_batch_running: bool,
     /// Whether a shuffle waits for the end of the next batch.
     is_batch_requested: bool,
+    /// Whether a shuffle has computed its own preparation since the latest batch.
+    is_bypassed: bool,
     /// In ascending order of their serial numbers.
     preparations: Vec<Preparation>,
 }
@@ -26,7 +28,10 @@ impl PreparationPool {
     pub async fn add_batch(&self, batch: impl Future<Output = Vec<Preparation>>) {
         self.0.send_modify(|pool| pool.is_batch_running = true);
         let batch = batch.await;
-        self.0.send_modify(|PoolState { is_batch_running, is_batch_requested, preparations }| {
+        self.0.send_modify(|PoolState { is_batch_running, is_batch_requested, is_bypassed, preparations }| {
+            if !batch.is_empty() && std::mem::take(is_bypassed) {
+                preparations.clear();
+            }
             (*is_batch_running, *is_batch_requested) = (false, false);
             preparations.extend(batch);
             preparations.drain(..preparations.len().saturating_sub(MAX_POOL_SIZE));
@@ -38,6 +43,17 @@ impl PreparationPool {
         let is_unused = |preparation: &Preparation| preparation.get_id().serial > state.commits.preparation_serial;
         self.0.send_modify(|pool| pool.preparations.retain(is_unused));
         self.0.borrow().preparations.clone()
+    }
+
+    /// Records that a shuffle could use none of the preparations, for example because too few live servers hold them.
+    /// The next batch replaces them.
+    pub fn record_bypass(&self) {
+        self.0.send_modify(|pool| pool.is_bypassed = true);
+    }
+
+    /// Returns whether a shuffle has computed its own preparation since the latest batch.
+    pub fn is_bypassed(&self) -> bool {
+        self.0.borrow().is_bypassed
     }
 
     /// Requests a batch unless one is running, and waits until it has succeeded or failed.

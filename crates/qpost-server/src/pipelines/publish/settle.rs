@@ -17,7 +17,13 @@ use super::reencoding::settle_codes;
 use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
 use crate::ledger::{Confirmations, LedgerState};
+use crate::transport::TrafficSample;
 use crate::{ServerError, ServerEvent};
+
+/// The most step timeouts for which repair waits for the rows of a commit.
+const MAX_EXCHANGE_TIMEOUTS: usize = 4;
+/// The part of its rate above which a link may have those rows in its queue.
+const BUSY_UTILIZATION: f64 = 0.5;
 
 /// This server's shares of all mailboxes after a commit.
 pub struct CommittedMailboxes {
@@ -78,7 +84,21 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
     }))
 }
 
-/// Tells repair of each new state. It leaves the rows of a new commit to their exchange for one step timeout.
+/// Leaves the rows of the latest commit to their exchange for one step timeout, or for up to a round while the link is busy.
+/// Their shares are then queued, and repair would send them a second time.
+async fn wait_for_row_exchange(publisher: &Publisher, state: &LedgerState) {
+    let (context, mut sample) = (&publisher.context, TrafficSample::new(&publisher.context.traffic));
+    for _ in 0..MAX_EXCHANGE_TIMEOUTS {
+        let has_rows = timeout(context.timeouts.step, wait_for_rows(publisher, state)).await.is_ok();
+        if has_rows
+            || !sample.has_exceeded_rate(&context.traffic, BUSY_UTILIZATION * context.link_bytes_per_second as f64)
+        {
+            return;
+        }
+    }
+}
+
+/// Tells repair of each new state.
 pub async fn run_repair_updates(
     publisher: &Publisher,
     repair_view: watch::Sender<RepairView>,
@@ -86,7 +106,7 @@ pub async fn run_repair_updates(
 ) -> Result<Infallible, ServerError> {
     loop {
         let view = publisher.context.get_view();
-        _ = timeout(publisher.context.timeouts.step, wait_for_rows(publisher, &view.state)).await;
+        wait_for_row_exchange(publisher, &view.state).await;
         if repair_view
             .send_if_modified(|current| std::mem::replace(current, view.state.build_repair_view()) != *current)
         {

@@ -1,0 +1,179 @@
+//! After a fault or an overload, no further work keeps the network from committing and reading.
+
+use std::collections::BTreeSet;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qpost_admin::ParameterChanges;
+use qpost_protocol::codec::encode;
+use qpost_protocol::{ClientId, Round, ServerId};
+use qpost_server::Observer;
+
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::timeline::get_commit_delay;
+
+/// The promised rounds after a fault within which new mail is read.
+const RESUMPTION_ROUNDS: u32 = 6;
+
+fn start_cluster(seed: u64, server_count: usize, client_count: usize) -> Cluster {
+    let options = ClusterOptions { client_count, has_jitter: true, row_count: 0 };
+    Cluster::start_with_options(seed, server_count, ParameterChanges::default(), options)
+}
+
+fn run_until_round_time(cluster: &mut Cluster, round_time: f64) {
+    let elapsed = Duration::from_millis(cluster.simulation.get_unix_millis() - cluster.start_unix_millis);
+    cluster.simulation.run_for(ROUND.mul_f64(round_time) - elapsed).unwrap();
+}
+
+fn set_bandwidth(cluster: &mut Cluster, bits_per_second: Option<NonZeroU64>) {
+    cluster.servers.iter().for_each(|server| cluster.simulation.set_host_bandwidth(server.host, bits_per_second));
+}
+
+/// Restarts all servers in round 3 with declared links of `mbit_per_second`, and limits the links to that in round 6.
+fn limit_links(cluster: &mut Cluster, mbit_per_second: u32) {
+    run_until_round_time(cluster, 3.6);
+    cluster.crash_servers(0..cluster.servers.len());
+    for server in 0..cluster.servers.len() {
+        cluster.servers[server].log.lock().upload_mbit_per_second = NonZeroU32::new(mbit_per_second);
+        cluster.restart_server(server);
+    }
+    run_until_round_time(cluster, 6.6);
+    set_bandwidth(cluster, NonZeroU64::new(u64::from(mbit_per_second) * 1_000_000));
+}
+
+fn send_six_texts(cluster: &mut Cluster) {
+    (0..6).for_each(|client| cluster.send_text(client, (client + 1) % 6));
+}
+
+fn list_answered_clients(cluster: &Cluster, round: Round) -> BTreeSet<ClientId> {
+    let fetches = cluster.servers.iter().flat_map(|server| server.log.lock().answered_polls.clone());
+    fetches.filter(|fetch| fetch.0 == round).map(|(_, client)| client).collect()
+}
+
+fn list_unanswered_rounds(cluster: &Cluster, rounds: Range<Round>) -> Vec<Round> {
+    rounds.filter(|&round| list_answered_clients(cluster, round).is_empty()).collect()
+}
+
+/// `servers` stop without closing their connections at `fault_time`, during a shuffle on links that are under half used.
+fn assert_mail_is_read_after_power_loss(seed: u64, servers: Range<usize>, fault_time: f64) {
+    let mut cluster = start_cluster(seed, 20, 36);
+    limit_links(&mut cluster, 5);
+    run_until_round_time(&mut cluster, fault_time);
+    servers.for_each(|server| cluster.simulation.pause_host(cluster.servers[server].host));
+    send_six_texts(&mut cluster);
+    cluster.assert_all_read(RESUMPTION_ROUNDS);
+    run_until_round_time(&mut cluster, fault_time + 9.0);
+    let first_round = fault_time as Round + 1;
+    assert_eq!(list_unanswered_rounds(&cluster, first_round..first_round + 6), Vec::<Round>::new());
+}
+
+#[test]
+fn power_loss_of_30_percent_is_detected_although_links_have_queues() {
+    assert_mail_is_read_after_power_loss(1, 14..20, 10.35);
+}
+
+#[test]
+fn late_shuffles_after_a_power_loss_leave_the_polls_a_part_of_the_links() {
+    assert_mail_is_read_after_power_loss(2, 0..6, 11.2);
+}
+
+/// The shuffles run without a pause, and each takes over two rounds.
+#[test]
+fn polls_are_answered_in_every_round_on_links_with_half_of_the_needed_rate() {
+    let mut cluster = start_cluster(1, 20, 36);
+    limit_links(&mut cluster, 2);
+    run_until_round_time(&mut cluster, 20.0);
+    assert_eq!(list_unanswered_rounds(&cluster, 8..18), Vec::<Round>::new());
+}
+
+/// Each shuffle has three cells per mailbox, and takes about ten rounds.
+#[test]
+#[should_panic(expected = "H280")]
+fn polls_are_answered_in_every_round_on_links_with_a_fifth_of_the_needed_rate() {
+    let mut cluster = start_cluster(1, 10, 24);
+    limit_links(&mut cluster, 1);
+    run_until_round_time(&mut cluster, 24.0);
+    let unanswered_rounds = list_unanswered_rounds(&cluster, 10..22);
+    assert!(unanswered_rounds.is_empty(), "H280: no fetch was answered in {unanswered_rounds:?}");
+}
+
+/// Makes the scan of each fetch take a quarter of a round.
+struct SlowProcessor;
+
+impl Observer for SlowProcessor {
+    fn get_fetch_scan_delay(&self) -> Option<Duration> {
+        Some(ROUND / 4)
+    }
+}
+
+/// The 12 fetches of a round would take three rounds.
+#[test]
+fn slow_scans_answer_some_fetches_in_every_round_and_every_client_in_turn() {
+    let mut cluster = start_cluster(1, 10, 24);
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(SlowProcessor)));
+    run_until_round_time(&mut cluster, 24.0);
+    // The first scan is abandoned, since its cost is unknown.
+    let answered_counts = Vec::from_iter((5..22).map(|round| list_answered_clients(&cluster, round).len()));
+    assert!(answered_counts.iter().all(|&count| count >= 2), "answered_counts is {answered_counts:?}");
+    let clients = BTreeSet::from_iter((5..22).flat_map(|round| list_answered_clients(&cluster, round)));
+    assert_eq!(clients.len(), 24);
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+    send_six_texts(&mut cluster);
+    cluster.assert_all_read(4);
+}
+
+/// Returns the stage, the round and the index of the shuffle attempt to which `payload` belongs, if there is one.
+fn find_shuffle_attempt(payload: &[u8]) -> Option<(u64, Round, u8)> {
+    postcard::take_from_bytes::<(u64, Round, u8)>(payload).ok().map(|(id, _)| id).filter(|id| id.0 > 0)
+}
+
+/// Records the rounds whose shuffle computes its own preparation.
+struct InlinePreparationRecorder(Arc<Mutex<BTreeSet<Round>>>);
+
+impl Observer for InlinePreparationRecorder {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        self.0.lock().extend(find_shuffle_attempt(payload).filter(|_| step == "powers").map(|id| id.1));
+    }
+}
+
+/// The 10 remaining holders of the preparations are too few to use them, and the 4 other servers too few to start a batch.
+#[test]
+fn preparations_that_too_few_survivors_hold_are_replaced() {
+    let mut cluster = start_cluster(1, 20, 2);
+    run_until_round_time(&mut cluster, 3.4);
+    cluster.crash_servers(10..20);
+    (10..14).for_each(|server| cluster.restart_server(server));
+    let rounds = Arc::<Mutex<BTreeSet<_>>>::default();
+    *cluster.servers[0].interceptor.lock() = Some(Box::new(InlinePreparationRecorder(rounds.clone())));
+    cluster.run_rounds(6);
+    let rounds = rounds.lock();
+    assert_eq!(rounds.len(), 1, "rounds is {rounds:?}");
+}
+
+/// Announces the retry of each first shuffle attempt in place of its report, like a server that has timed out alone.
+struct EarlyLeaver;
+
+impl Observer for EarlyLeaver {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        const READY_KIND: u8 = 0;
+        if let (Some((stage, round, 0)), "manifest") = (find_shuffle_attempt(payload), step) {
+            *payload = encode(&(stage, round, 1u8, READY_KIND));
+        }
+    }
+}
+
+#[test]
+fn attempt_whose_quorum_has_left_is_retried_without_a_timeout() {
+    let mut cluster = start_cluster(1, 10, 2);
+    cluster.crash_servers(7..10);
+    run_until_round_time(&mut cluster, 6.9);
+    *cluster.servers[6].interceptor.lock() = Some(Box::new(EarlyLeaver));
+    for _ in 0..4 {
+        cluster.run_rounds(1);
+        assert!(get_commit_delay(&cluster) < 0.25, "commit delay is {}", get_commit_delay(&cluster));
+    }
+    assert!(cluster.servers[0].log.lock().commits.iter().any(|&(round, attempt_count)| round > 5 && attempt_count > 1));
+}
