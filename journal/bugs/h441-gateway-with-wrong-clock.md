@@ -1,0 +1,20 @@
+# H441: servers with wrong clocks delayed reading, although crashed ones did not
+
+**Found by** a model that tested real processes. With 3 of 10 clocks 0.3 rounds ahead, half of the texts took over 4 rounds, and the slowest 33.
+
+**Cause.** Such a gateway has passed its deadline when the fetch arrives, and refuses it. The client only logged that, and counted it as a response, so its next fetch got no
+second gateway. The simulation showed the same kind with slow clocks: that gateway forwarded only after the polls had begun.
+
+**Fix.** After a refusal the client sends the fetch to the next candidate, up to three times and only before its last send time. A refusal is no response. A gateway forwards
+as soon as most members have.
+
+| 72 texts, simulated, 3 of 10 clocks | slowest before | after |
+|---|---|---|
+| 0.3 rounds ahead | 12.0 rounds | 4.0 |
+| 0.3 rounds behind | 5.3 | 3.3 |
+
+The tail of 33 rounds did not appear in two simulated runs, and no second cause was found in the recipient.
+
+**Test.** `every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round`, which lacked 15 of 40 fetches without the fix.
+
+**Cost.** One further upload per refusal. Replacements share the second gateway's checksum seeds, so a Byzantine one can spoil its successor's reply.
