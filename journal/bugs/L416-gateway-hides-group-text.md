@@ -15,3 +15,7 @@ L409 gave a needless notice (`flood_causes_no_notice_of_loss_with_a_retention_of
 
 **Cost.** A member whose polls suffice for one reading but not for two now gets the notice although no gateway has cheated. Long windows have
 the long pages of 500 more lines.
+
+**A lead.** `altered_and_lost_replies_hide_no_text_online_or_after_an_absence` failed in one seed with an intermediate version, and passed once another
+correction had shifted its random faults. A found cell was still unread after 300 rounds, probably because its few scans were altered. Over 150
+seeds of its second half, that happens in 9 before the changes for L409 and this bug, and in 14 after them. That difference is within the noise, but is not explained.
