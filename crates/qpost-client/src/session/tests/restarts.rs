@@ -505,7 +505,10 @@ fn replacement_of_a_pinned_key_repeats_no_cell_to_another_peer() {
     network.accept_contact(0, 1);
     network.run_rounds(3.0);
     discard_join(&mut network);
-    (0..8).for_each(|index| network.queue_message(0, 0, &qpost_fixtures::create_random_text(index, 8000)));
+    // The saved cell stays unresolved.
+    network.add_faults(&Vec::from_iter((0..30).map(|round| (round, Fault::DropFetches))));
+    network.queue_message(0, 0, "note");
+    network.run_rounds(2.0);
     start_new_device(&mut network, "client1");
     network.run_rounds(4.0);
     assert_eq!(network.call_client(0, Client::list_notices).unwrap()[0].trust, crate::Trust::Changed);
