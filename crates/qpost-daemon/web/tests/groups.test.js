@@ -32,6 +32,7 @@ const clickButton = (page, name) => page.getByRole("button", { name, exact: true
 
 /** @type {(page: Page, name: string) => Promise<void>} */
 async function openConversation(page, name) {
+  await page.locator("#app").waitFor();
   if (!(await page.getByRole("searchbox").first().isVisible())) await page.locator("#back").click();
   await page.locator("#entries button", { hasText: name }).first().click();
 }
