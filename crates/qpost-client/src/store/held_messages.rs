@@ -99,10 +99,15 @@ impl Transaction<'_> {
         self.update_peer(record.to_id, |records, peer| {
             if !held.is_caption_saved {
                 let keeps_id = !is_group_id(record.to_id) && peer.conversation.outgoing.can_append_id(held.id);
-                let id = if keeps_id { held.id } else { records.allocate_message_id(peer)? };
+                // A recipient orders by identifier and time, so both are new or neither is.
+                let (id, unix_millis) = if keeps_id {
+                    (held.id, record.queued_unix_millis)
+                } else {
+                    (records.allocate_message_id(peer)?, records.unix_millis)
+                };
                 records.update_sent_setting(record.to_id, outbox_id)?;
                 let sealed = records.seal_outbox_message(&peer.contact, id, outbox_id)?;
-                peer.conversation.outgoing.handle_new_message(id, outbox_id, record.queued_unix_millis, &sealed);
+                peer.conversation.outgoing.handle_new_message(id, outbox_id, unix_millis, &sealed);
             }
             if let Some((id, transfer)) = records.find_file_id(outbox_id)?.zip(held.transfer) {
                 let caption_state = records.find_file_states(outbox_id)?.map(|states| states.caption);

@@ -183,6 +183,11 @@ fn cell_that_decrypts_in_a_displaced_session_needs_no_request() {
 }
 
 #[test]
+fn released_duplicate_keeps_the_order_of_the_texts_before_it() {
+    assert_eq!(find_violation(&Scenario::generate(1631), None), None);
+}
+
+#[test]
 fn removing_any_rule_violates_an_invariant() {
     assert_eq!(find_violation(&Scenario::create_expired_receipt(), None), None);
     let is_detected = |&(rule, invariant, _): &Mutation| {
