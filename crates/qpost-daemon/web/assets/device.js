@@ -4,8 +4,9 @@ import * as api from "./api.js";
 import { getElement, getTypedElement, selectSeconds, setText, showDialog } from "./dom.js";
 import { discardDrafts, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { endSession, recordActivity } from "./session.js";
+import { startTimers } from "./timers.js";
 
-/** The longest wait for the saving of drafts before a lock. */
+/** The longest wait for the saving of drafts and timers before a lock. */
 const SAVE_TIMEOUT_MILLIS = 500;
 /** The keys of the session storage, which outlasts the document. */
 const EXIT_KEY = "exit";
@@ -69,7 +70,8 @@ async function lockTab() {
   // The mail is hidden at once, also if the client is slow.
   document.body.hidden = true;
   try {
-    await Promise.race([saveDrafts(), new Promise((resolve) => setTimeout(resolve, SAVE_TIMEOUT_MILLIS))]);
+    const saves = Promise.allSettled([saveDrafts(), startTimers()]);
+    await Promise.race([saves, new Promise((resolve) => setTimeout(resolve, SAVE_TIMEOUT_MILLIS))]);
     await api.lockClient();
     replaceDocument();
   } catch (error) {
@@ -99,8 +101,7 @@ export const forgetExitNotice = () => sessionStorage.removeItem(EXIT_KEY);
 function applyExit(exit) {
   if (exit.isWipe && exit.state === "confirmed") endSession();
   sessionStorage.setItem(EXIT_KEY, JSON.stringify(exit));
-  if (exit.state === "requested") saveDrafts();
-  else replaceDocument();
+  if (exit.state !== "requested") replaceDocument();
 }
 
 /** @param {Exit} exit */
@@ -111,8 +112,8 @@ function announceExit(exit) {
 
 async function stopClient() {
   const exit = { notice: "The client is stopping.", isWipe: false };
-  announceExit({ ...exit, state: "requested" });
   await saveDrafts();
+  announceExit({ ...exit, state: "requested" });
   await api.stopClient();
   announceExit({ ...exit, state: "confirmed" });
 }

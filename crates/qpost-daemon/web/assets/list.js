@@ -61,7 +61,8 @@ export async function renderList(conversations, unreadableSenders, groups, heldI
 }
 
 /** @param {import("./api.js").Contact} contact A former group leaves the list together with its conversation. */
-const isListedWithoutMessage = ({ group }) => group?.membership === "joined" || group?.membership === "invited";
+const isListedWithoutMessage = ({ group }) =>
+  group?.membership === "joined" || group?.membership === "invited" || Boolean(group?.loss_unix_millis);
 
 /**
  * Returns the contacts of the unread, the held and the latest conversations. Blocked ones are last.
