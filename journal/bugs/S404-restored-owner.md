@@ -19,6 +19,7 @@ The extended model found three more:
 **What remains.** If the own snapshots have expired, `group confirm` continues with the list that the user has checked, which can have a removed member. That
 member reads only the texts from the confirmation on. A restore also loses a repeated invitation whose reply has not arrived, and a further restore after a
 confirmation can apply an old reply "left" to the confirmed list (seeds 2562 and 2812). Both remove a member, which is told.
+If a restart loses the own snapshot and the owner is restored before it resends that, writers can use a key that it lacks until its next epoch (seed 25408).
 
 **Tests.** `restored_owner_with_two_mailboxes_applies_a_removal_and_reports_it_as_pending`,
 `restored_owner_that_reads_a_removal_after_its_confirmation_repeats_it_and_withholds_the_key`, and the model without

@@ -10,7 +10,11 @@ with the time of the queueing. The newcomer compares that with the time of its a
 Repeating such texts under the new key would let a wrong clock add a reader. A comparison of rounds would give a false notice for each text of the last
 four rounds before an addition.
 
-**Tests.** `new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition`, and the model without `ReportOmittedText`.
+A model that tested this fix found three gaps. A writer could leave between its text and the floor cell, which now goes first. A released text stated the time
+of its writing. One writer's later omission hid another's earlier one.
 
-**Cost.** One cell of each writer that has written within three rounds before an addition. If a stopped writer's clock is behind by more than the time since the
+**Tests.** `omission_precedes_its_text_and_has_the_time_of_the_release`,
+`new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition`, and the model without `ReportOmittedText`.
+
+**Cost.** One cell of each writer that has written within three rounds before an addition, and a text that waits for that cell. If a stopped writer's clock is behind by more than the time since the
 addition, the notice is missing.

@@ -10,7 +10,8 @@
 | A newcomer got no invitation with a retention of 9 rounds. | Newcomers were last, and each renewal queued the others again. | A further epoch overtakes no queued snapshot. |
 | With 50 writers, replacing one made both read-only. | The writers were counted before the changes to read-only. | Those changes come first. |
 
-A new membership for every repeated addition would replace the key, and hold other writers' texts.
+A new membership for every repeated addition would replace the key, and hold other writers' texts. A model that tested this fix found that a member which
+declined the repeated invitation never told the owner that it had left. It now does.
 
 **Tests.** `repeated_addition_invites_a_member_that_has_left_whether_or_not_its_reply_is_on_its_way`, `invitations_of_a_blocked_or_flooding_stranger_suppress_no_other`,
 `expired_invitation_of_a_former_member_stays_open`, `frequent_epochs_do_not_starve_the_invitation_of_a_newcomer`, `replacement_of_a_writer_at_the_limit_applies_both_roles`.

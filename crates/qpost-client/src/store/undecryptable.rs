@@ -46,6 +46,12 @@ impl<Raw: Readable> Records<Raw> {
         let summary = self.get(KEPT_CELL_SUMMARIES, (sender.0.into(), 0, 0))?;
         Ok(summary.filter(|summary| summary.first_run_round.is_some()).map(|summary| summary.mail))
     }
+
+    /// Returns the highest row of a kept cell of `sender`.
+    pub(super) fn find_last_undecrypted_row(&self, sender: ClientId) -> Result<Option<u64>> {
+        let cells = self.list_values(KEPT_CELLS, get_peer_keys(sender), usize::MAX)?;
+        Ok(cells.iter().map(|cell| cell.arrival.row).max())
+    }
 }
 
 impl Transaction<'_> {

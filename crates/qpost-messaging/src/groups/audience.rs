@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_protocol::Round;
 use qpost_protocol::keys::Secret;
+use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::cell::{EpochStart, Omission};
@@ -25,7 +25,7 @@ pub(super) struct TextRange {
     pub first_sequence: u64,
     /// The round in which the last one first left.
     pub last_round: Round,
-    /// The time at which that one was queued.
+    /// The time at which that one was queued or released.
     pub last_unix_millis: u64,
     /// The members that were added up to this epoch get an [`Omission`] for these texts.
     pub notified_epoch: u64,
@@ -34,8 +34,9 @@ pub(super) struct TextRange {
 /// The audience of each text.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Audiences {
-    /// For the texts whose header has not left. An entry applies up to the next one.
-    pub unsent: BTreeMap<MessageId, u64>,
+    /// For the texts whose header has not left. An entry applies up to the next one, and has the time at which the last of its texts
+    /// was queued or released.
+    pub unsent: BTreeMap<MessageId, (u64, u64)>,
     /// For the other texts, oldest first.
     pub ranges: Vec<TextRange>,
 }
@@ -48,7 +49,7 @@ impl Audiences {
     fn get_audience(&self, text: &GroupText) -> u64 {
         let audience = match text.sequence {
             Some(sequence) => self.find_range_index(sequence).map(|index| self.ranges[index].epoch),
-            None => self.unsent.range(..=text.id).next_back().map(|(_, &audience)| audience),
+            None => self.unsent.range(..=text.id).next_back().map(|(_, &(audience, _))| audience),
         };
         audience.unwrap_or(0)
     }
@@ -61,35 +62,38 @@ impl Audiences {
 
     /// Records that the unsent texts up to `last_text` leave under `epoch` from `round` on. The first one gets `sequence`.
     fn record_departure(&mut self, last_text: &GroupText, (epoch, round): (u64, Round), sequence: u64) {
-        self.unsent.retain(|&id, _| id > last_text.id);
-        self.unsent.insert(MessageId::default(), epoch);
+        let times = self.unsent.extract_if(..=last_text.id, |_, _| true).map(|(_, (_, unix_millis))| unix_millis);
+        let unix_millis = times.fold(last_text.sent_unix_millis, u64::max);
+        self.unsent.insert(MessageId::default(), (epoch, 0));
         // A cancellation returns its sequence numbers.
-        self.ranges.retain(|range| range.first_sequence < sequence);
-        let previous = self.ranges.pop_if(|range| range.epoch == epoch);
+        self.ranges.retain(|range| range.first_sequence < sequence || range.epoch == epoch);
+        let new_range = TextRange { epoch, first_sequence: sequence, ..TextRange::default() };
+        let range = self.ranges.pop_if(|range| range.epoch == epoch).unwrap_or(new_range);
         self.ranges.push(TextRange {
             epoch,
-            first_sequence: previous.map_or(sequence, |range| range.first_sequence),
+            first_sequence: range.first_sequence.min(sequence),
             last_round: round,
-            last_unix_millis: last_text.sent_unix_millis,
-            notified_epoch: 0,
+            last_unix_millis: range.last_unix_millis.max(unix_millis),
+            notified_epoch: if unix_millis > range.last_unix_millis { 0 } else { range.notified_epoch },
         });
     }
 }
 
 impl Group {
-    /// Fixes the audience of the text `id`, which is being queued.
+    /// Fixes the audience of the text `id`, which is being queued or released at `unix_millis`.
     ///
     /// An epoch that has started before the latest reading precedes the text, even if its snapshot is still unread.
-    pub fn record_audience(&mut self, id: MessageId) {
+    pub fn record_audience(&mut self, id: MessageId, unix_millis: u64) {
         let audience = match self.owner {
             Some(_) => self.newest_epoch.max(self.reading_round.saturating_sub(1)),
             None => self.epochs.keys().next_back().copied().unwrap_or(0),
         };
         let follows_change = self.ownership.as_mut().is_some_and(|ownership| ownership.record_text(id));
         let unsent = &mut self.writer.audiences.unsent;
-        // The epoch of that change replaces the entry.
-        if follows_change || unsent.values().next_back() != Some(&audience) {
-            unsent.insert(id, audience);
+        match unsent.values_mut().next_back() {
+            Some(last) if last.0 == audience && !follows_change => last.1 = last.1.max(unix_millis),
+            // The epoch of a change replaces the audience.
+            _ => _ = unsent.insert(id, (audience, unix_millis)),
         }
     }
 
@@ -177,6 +181,11 @@ impl Group {
         self.members.iter().filter(is_omitted).map(|member| member.first_epoch).max()
     }
 
+    /// The same, unless a floor cell has been queued for that member.
+    fn find_unnotified_epoch(&self, range: &TextRange) -> Option<u64> {
+        self.find_omitted_epoch(range).filter(|&epoch| epoch > range.notified_epoch)
+    }
+
     /// Queues a floor cell if a newcomer must learn of an omitted text, and forgets the audiences of the texts that have expired.
     pub fn update_audiences(&mut self, outgoing: &mut Outgoing) {
         if !self.may_send_texts() {
@@ -189,9 +198,8 @@ impl Group {
         let expired_count = self.writer.audiences.find_range_index(first_sequence).unwrap_or(0).saturating_sub(1);
         self.writer.audiences.ranges.drain(..expired_count);
         for index in 0..self.writer.audiences.ranges.len() {
-            let range = &self.writer.audiences.ranges[index];
-            let epoch = self.find_omitted_epoch(range).filter(|&epoch| epoch > range.notified_epoch);
-            if let Some(epoch) = epoch.filter(|_| range.first_sequence < next_sequence && self.may_send_texts()) {
+            let epoch = self.find_unnotified_epoch(&self.writer.audiences.ranges[index]);
+            if let Some(epoch) = epoch.filter(|_| self.may_send_texts()) {
                 self.writer.audiences.ranges[index].notified_epoch = epoch;
                 outgoing.queue_floor_cell();
             }
@@ -220,16 +228,19 @@ impl Group {
             audiences.record_departure(&last_text, (number, round), sequence);
             audiences.get_start(sequence)
         });
-        Some(WritePermit { key, start, omissions: Vec::new(), last_id: last_text.id })
+        // The floor cell goes first, because the user can leave once the text is delivered.
+        let is_notified = self.writer.audiences.ranges.iter().all(|range| self.find_unnotified_epoch(range).is_none());
+        is_notified.then_some(WritePermit { key, start, omissions: Vec::new(), last_id: last_text.id })
     }
 
-    /// Reports a loss if one of a writer's `omissions` has a text that was queued after this client's addition.
-    pub fn handle_omissions(&mut self, omissions: &[Omission]) {
-        for &Omission { unix_millis, .. } in omissions.iter().filter(|_| is_rule_enabled!(ReportOmittedText)) {
-            if unix_millis >= self.addition_unix_millis {
-                // Later cells repeat the omission.
-                (self.has_loss, self.addition_unix_millis) = (true, unix_millis.saturating_add(1));
-            }
+    /// Reports a loss if one of the `omissions` of `writer` has a text that was queued after this client's addition.
+    pub fn handle_omissions(&mut self, writer: ClientId, omissions: &[Omission]) {
+        let unix_millis = omissions.iter().map(|omission| omission.unix_millis).max();
+        let is_new =
+            |&millis: &u64| millis >= self.addition_unix_millis && self.omission_times.get(&writer) < Some(&millis);
+        if let Some(unix_millis) = unix_millis.filter(|millis| is_new(millis) && is_rule_enabled!(ReportOmittedText)) {
+            self.omission_times.insert(writer, unix_millis);
+            self.has_loss = true;
         }
     }
 }

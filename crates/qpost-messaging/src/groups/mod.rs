@@ -156,8 +156,10 @@ pub struct Group {
     row_writers: RowWriters,
     /// The highest [`notice::RecipientState::invitation_round`].
     invitation_round: Round,
-    /// An omitted text from this time on is a loss that has not been reported.
+    /// An omitted text from this time on is a loss.
     addition_unix_millis: u64,
+    /// By writer: the time of the latest omitted text that has been reported. Later cells repeat its omission.
+    omission_times: BTreeMap<ClientId, u64>,
     /// See [`Self::poll_loss`].
     #[serde(skip)]
     has_loss: bool,
@@ -190,6 +192,7 @@ impl Group {
             row_writers: RowWriters::default(),
             invitation_round: 0,
             addition_unix_millis: 0,
+            omission_times: BTreeMap::new(),
             has_loss: false,
             undecrypted_row: None,
             reply: None,
@@ -290,7 +293,11 @@ impl Group {
         for number in numbers.iter().rev() {
             let Some(known) = self.epochs.get_mut(number).filter(|known| known.epoch.key.is_some()) else { continue };
             if !known.has_all_member_ids && (is_complete || self.ownership.is_some()) {
-                let listed = members.iter().filter(|member| is_complete || member.first_epoch <= *number);
+                // A confirmed list can have a member that an earlier epoch had removed.
+                let is_listed = |member: &&Member| {
+                    member.first_epoch <= *number && (self.confirmed_epoch <= *number || member.id == self.own_id)
+                };
+                let listed = members.iter().filter(|member| is_complete || is_listed(member));
                 known.member_ids.retain(|_| !is_complete);
                 known.member_ids.extend(listed.map(|member| member.id));
                 known.has_all_member_ids = is_complete;
@@ -341,6 +348,7 @@ impl Group {
     pub fn handle_snapshot(&mut self, Snapshot { members, epochs, recipient_state, .. }: Snapshot, row: u64) {
         let numbers = Vec::from_iter(epochs.iter().map(|epoch| epoch.number));
         let (number, old_members) = (numbers.last().copied().unwrap_or(0), self.members.clone());
+        let old_number = self.newest_epoch;
         let own_member = members.iter().find(|member| get_ledger_id(member.id) == self.own_id);
         let first_epoch = own_member.map(|member| member.first_epoch);
         if self.ownership.is_none() {
@@ -374,7 +382,7 @@ impl Group {
         let missing_epochs = self.missing_epoch.into_iter().chain(unknown_epoch).chain([recipient_state.omitted_epoch]);
         self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
         if is_newest {
-            self.inform_former_members(&old_members);
+            self.inform_former_members(&old_members, old_number);
         } else if is_late {
             self.handle_late_members(&members, number);
         }
@@ -456,7 +464,9 @@ impl Group {
     pub fn leave_group(&mut self) {
         if self.membership != Membership::Left {
             self.close_group();
-            self.reply = self.reply.and(Some(Transmission::Queued)).filter(|_| self.membership == Membership::Joined);
+            // A repeated invitation has replaced the reply that this client has left.
+            let has_answered = (self.reply.is_some() && self.membership == Membership::Joined) || self.has_returned;
+            self.reply = has_answered.then_some(Transmission::Queued);
             self.membership = Membership::Left;
             self.forget_keys();
         }
@@ -513,7 +523,8 @@ impl Group {
         self.has_loss |= self.is_reading() && self.epochs.values().any(is_read);
         self.reply =
             self.reply.map(|reply| if reply.may_be_lost(first_lost_row) { Transmission::Queued } else { reply });
-        self.undecrypted_row = self.undecrypted_row.map(|row| row.min(first_lost_row));
+        self.undecrypted_row =
+            self.undecrypted_row.map(|row| if row == u64::MAX { row } else { row.min(first_lost_row) });
         if let Some(ownership) = self.ownership.as_mut().filter(|_| is_rule_enabled!(ResendSnapshotAfterRollback)) {
             ownership.handle_rollback(first_lost_row);
         }

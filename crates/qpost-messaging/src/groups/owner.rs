@@ -415,14 +415,19 @@ impl Group {
         Ok(())
     }
 
-    /// Sends the notice of its removal to each of `members` that the newest epoch lacks, because the original of this restored owner
+    /// Sends the notice of its removal to each of the `members` of `last_epoch` that the newest one lacks, because the original of this restored owner
     /// may not have done so.
-    pub(super) fn inform_former_members(&mut self, members: &[Member]) {
+    pub(super) fn inform_former_members(&mut self, members: &[Member], last_epoch: u64) {
         let former = members.iter().filter(|former| self.members.iter().all(|member| member.id != former.id));
-        let create_delivery = |id| Delivery { removal: Some(self.get_removal_start(id)), ..Delivery::REPEATED };
+        let create_delivery =
+            |id| Delivery { removal: Some(self.get_removal_start(id)), last_epoch, ..Delivery::REPEATED };
         let deliveries = Vec::from_iter(former.map(|member| (member.id, create_delivery(member.id))));
         if let Some(ownership) = &mut self.ownership {
-            ownership.deliveries.extend(deliveries);
+            for (id, delivery) in deliveries {
+                if ownership.deliveries.get(&id).is_none_or(|known| known.last_epoch < last_epoch) {
+                    ownership.deliveries.insert(id, delivery);
+                }
+            }
             ownership.removal_epoch = ownership.removal_epoch.max(self.newest_epoch);
         }
     }
@@ -435,7 +440,7 @@ impl Group {
                 self.queue_removal(QueuedChange::Departure { id, epoch: number });
             }
         }
-        self.inform_former_members(members);
+        self.inform_former_members(members, number);
         self.requeue_snapshots();
     }
 
@@ -488,7 +493,7 @@ impl Group {
         let (number, changes) = (round.max(self.newest_epoch + 1), ownership.take_changes());
         for change in &changes {
             if let &QueuedChange::Text(id) = change {
-                self.writer.audiences.unsent.insert(id, number);
+                self.writer.audiences.unsent.entry(id).or_default().0 = number;
             }
         }
         let members = if is_closing { Vec::new() } else { apply_changes(&self.members, &changes, number) };
@@ -603,6 +608,8 @@ impl Group {
                 epochs.insert(number, known.epoch.clone());
             } else if is_listed || known.epoch.writers.contains(&get_ledger_id(recipient)) {
                 recipient_state.omitted_epoch = recipient_state.omitted_epoch.max(number);
+                // A change to read-only must not make the recipient reject the other writers.
+                epochs.entry(number).and_modify(|exclusion| exclusion.writers.clone_from(&known.epoch.writers));
             }
         }
         recipient_state.confirmed_epoch =

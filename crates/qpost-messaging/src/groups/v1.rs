@@ -104,7 +104,7 @@ impl From<V1Group> for Group {
         // The audiences were not stored. A queued text follows the latest cell, or at least this client's first epoch.
         let first_epoch = group.find_own_member().map(|member| member.first_epoch).or(numbers.first().copied());
         let audience = old.writing_epoch.map(|(number, _)| number).or(first_epoch).unwrap_or(0);
-        group.writer.audiences.unsent.insert(MessageId::default(), audience);
+        group.writer.audiences.unsent.insert(MessageId::default(), (audience, 0));
         if let Some((epoch, EpochStart { previous_epoch, sequence })) = old.writing_epoch {
             // The earlier texts have no range, and thus an empty audience.
             let starts = previous_epoch.into_iter().chain([epoch]);

@@ -81,21 +81,28 @@ impl Outgoing {
         self.messages.values_mut().filter(is_held).filter_map(UnconfirmedMessage::requeue_parts).collect()
     }
 
-    /// Appends a deleted message without a header, unless the last one is such. A floor cell is sent for it.
+    /// Inserts a deleted message without a header before the texts whose header has not left, unless an earlier one is queued. A floor
+    /// cell is sent for it.
     pub(crate) fn queue_floor_cell(&mut self) {
-        let Some(last) = self.messages.values().next_back().filter(|last| !last.is_deleted_and_queued()) else {
+        let first_unsent = self.iter_group_texts().find(|text| text.sequence.is_none() && text.outbox_id.is_some());
+        // Two texts differ in the high half of their identifiers.
+        let id = MessageId(first_unsent.map_or(self.highest_id.0.saturating_add(1), |text| text.id.0 - 1));
+        let Some(layout) = self.messages.values().next().map(|message| message.layout) else { return };
+        if self.messages.range(..=id).any(|(_, message)| message.is_deleted_and_queued()) {
             return;
-        };
+        }
         let message = UnconfirmedMessage {
             outbox_id: None,
             header: HeaderState::Unsent { sent_unix_millis: 0 },
+            layout,
             parts: vec![Transmission::Queued],
             lost_parts: Vec::new(),
             reported_stage: Stage::Queued,
-            ..last.clone()
+            was_saved: false,
+            timeout_count: 0,
         };
-        self.highest_id.0 = self.highest_id.0.saturating_add(1);
-        self.messages.insert(self.highest_id, message);
+        self.highest_id = self.highest_id.max(id);
+        self.messages.insert(id, message);
     }
 
     /// Returns whether a message is not delivered.

@@ -264,7 +264,7 @@ impl Reader {
                     let writer = Contact { id: resolve_local_id(&listed, |id| records.find_id_holder(id))?, ..listed };
                     records.record_group_payload((id, &writer), payload, first_sequence, arrival)?;
                     records.update_group(id, |_, group| {
-                        group.handle_omissions(&omissions);
+                        group.handle_omissions(client, &omissions);
                         Ok(())
                     })?;
                 }

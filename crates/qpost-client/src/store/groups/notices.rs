@@ -97,9 +97,14 @@ impl Transaction<'_> {
         }
         let (timer, is_reserved) =
             (snapshot.timer, compute_name_key(&snapshot.name) == compute_name_key(ANNOUNCEMENTS_NAME));
-        let Some(group) = Group::from_snapshot(self.mailbox_ids[0], owner, snapshot).filter(|_| !is_reserved) else {
+        let Some(mut group) = Group::from_snapshot(self.mailbox_ids[0], owner, snapshot).filter(|_| !is_reserved)
+        else {
             return Ok(());
         };
+        // A later snapshot can have been undecryptable before this one was read.
+        if let Some(last_row) = self.find_last_undecrypted_row(owner)?.filter(|&last_row| last_row > row) {
+            group.handle_undecrypted_cell(owner, last_row);
+        }
         self.find_displaced_invitation(&groups)?.map_or(Ok(()), |id| self.remove_invitation(id))?;
         let id = self.insert_group(&group)?;
         self.recover_timer_setting(id, timer)

@@ -32,8 +32,8 @@ impl Transaction<'_> {
         if !is_group_id(peer) {
             return Ok(());
         }
-        self.update_group(peer, |_, group| {
-            group.record_audience(message_id);
+        self.update_group(peer, |records, group| {
+            group.record_audience(message_id, records.unix_millis);
             Ok(())
         })
     }

@@ -74,6 +74,8 @@ pub struct Client {
     size: DropboxSize,
     /// The rows of the unread notices.
     unread_notices: BTreeSet<u64>,
+    /// The highest row of an undecryptable notice of the owner.
+    undecrypted_row: Option<u64>,
     unresolved_rounds: BTreeSet<Round>,
 }
 
@@ -98,6 +100,7 @@ impl Client {
             reading: None,
             size: DropboxSize::default(),
             unread_notices: BTreeSet::new(),
+            undecrypted_row: None,
             unresolved_rounds: BTreeSet::new(),
         }
     }
@@ -121,7 +124,7 @@ impl Client {
         let (unix_millis, outgoing) = (network.round * 60_000, &mut self.conversation.outgoing);
         let padding = qpost_fixtures::create_random_text(index, if index % 5 == 4 { 5000 } else { 1 });
         let id = outgoing.allocate_id(unix_millis, self.run_tag);
-        group.record_audience(id);
+        group.record_audience(id, unix_millis);
         let sealed = seal_text(group, id, &format!("{index} {padding}"), rng);
         outgoing.handle_new_message(id, index as u64, unix_millis, &sealed);
         self.sealed_messages.insert(id, sealed);
@@ -215,6 +218,7 @@ impl Client {
             ..size
         };
         self.unread_notices.retain(|&row| row < size.row_count);
+        self.undecrypted_row = self.undecrypted_row.map(|row| row.min(size.row_count));
         for stream in self.streams.values_mut() {
             stream.unread_lines.retain(|&line| line < size.line_count);
             stream.incoming.handle_group_rollback(size.row_count);
@@ -310,10 +314,17 @@ impl Client {
             match (Notice::from_bytes(bytes).unwrap(), &mut self.group) {
                 (_, group) if has_faults && rng.random_bool(0.1) => {
                     group.iter_mut().for_each(|group| group.handle_undecrypted_cell(*sender, row));
+                    self.undecrypted_row = self.undecrypted_row.max((*sender == OWNER).then_some(row));
                     senders.push(*sender);
                 }
                 (Notice::Snapshot(snapshot), Some(group)) => group.handle_snapshot(snapshot, row),
-                (Notice::Snapshot(snapshot), group) => *group = Group::from_snapshot(self.id, OWNER, snapshot),
+                (Notice::Snapshot(snapshot), group) => {
+                    *group = Group::from_snapshot(self.id, OWNER, snapshot);
+                    if let Some((group, last_row)) = group.as_mut().zip(self.undecrypted_row.filter(|&last| last > row))
+                    {
+                        group.handle_undecrypted_cell(OWNER, last_row);
+                    }
+                }
                 (Notice::Reply { epoch, reply, invitation_round, .. }, group) => {
                     group.as_mut().unwrap().handle_reply(*sender, (epoch, invitation_round), reply)
                 }
@@ -342,7 +353,7 @@ impl Client {
                     self.excluded_indices.extend(texts);
                 }
                 if let Some(OpenedCell::Accepted { payload, first_sequence, omissions }) = cell {
-                    group.handle_omissions(&omissions);
+                    group.handle_omissions(writer, &omissions);
                     let find_entry = |id| Ok::<_, ()>(stream.history.get(&id).copied());
                     let actions = stream.incoming.handle_group_payload(
                         payload,

@@ -160,7 +160,7 @@ fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_rem
 /// Queues a text of `writer`, and returns its key if it leaves in `round`. It is delivered before `row_count`.
 fn send_text(writer: &mut Group, conversation: &mut Conversation, round: Round, row_count: u64) -> Option<WritePermit> {
     let id = conversation.outgoing.allocate_id(0, 0);
-    writer.record_audience(id);
+    writer.record_audience(id, round * 60_000);
     let sealed = seal_text(writer, id, "text", &mut Rng::seed_from_u64(round));
     conversation.outgoing.handle_new_message(id, round, round * 60_000, &sealed);
     let (permit, submission) = (poll_permit(writer, conversation, round)?, SubmissionId { round, ..SUBMISSION });
@@ -185,6 +185,10 @@ fn writer_that_is_added_again_before_it_learns_of_its_removal_holds_only_the_rej
     apply_change(&mut owner, Change::Remove(id), 3);
     apply_change(&mut owner, Change::Add { id, is_writer: true }, 4);
     writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 40);
+    // Client 2 is told of the omitted texts.
+    writer.update_audiences(&mut conversation.outgoing);
+    conversation.outgoing.poll_group_payload(SUBMISSION, &BTreeMap::new());
+    conversation.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 45 });
     send_text(&mut writer, &mut conversation, 5, 50).unwrap();
     assert_eq!((writer.list_held_texts(&conversation.outgoing, 6), writer.list_key_numbers()), (vec![3], vec![1, 4]));
 }

@@ -687,7 +687,7 @@ fn seeds_with_deletions_violate_no_invariant() {
 fn formerly_failing_seeds_violate_no_invariant() {
     let seeds = [
         59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
-        1859, 5570, 5949, 6110, 9188,
+        1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);
@@ -720,7 +720,7 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::LowerExclusionRow, Invariant::RemovedWriterIsSilent, 649),
         (Rule::LimitAudience, Invariant::Secrecy, 0),
         (Rule::HoldAfterExclusion, Invariant::NoLoss, 17),
-        (Rule::ReportOmittedText, Invariant::NoLoss, 183),
+        (Rule::ReportOmittedText, Invariant::NoLoss, 331),
         (Rule::BindDepartureToEpoch, Invariant::NoFalseRemoval, 16),
         (Rule::ReopenRemovalAfterRollback, Invariant::Secrecy, 91),
         (Rule::StopAtExpiredStart, Invariant::Secrecy, 42),

@@ -32,7 +32,7 @@ fn new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition
         assert_eq!(permit.key.expose_bytes(), get_key(&owner, 2));
         let mut newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
         let notices = [(); 2].map(|()| {
-            newcomer.handle_omissions(&permit.omissions);
+            newcomer.handle_omissions(MEMBER, &permit.omissions);
             newcomer.poll_loss()
         });
         assert_eq!(notices, [is_told, false]);
@@ -219,7 +219,7 @@ fn successor_of_a_held_text_is_delivered_and_shown_once_its_writer_is_removed() 
     let (mut conversation, mut incoming) = (Conversation::default(), Incoming::default());
     for round in [2, 3] {
         let (id, submission) = (conversation.outgoing.allocate_id(0, 0), SubmissionId { round, ..SUBMISSION });
-        writer.record_audience(id);
+        writer.record_audience(id, round * 60_000);
         let sealed = seal_text(&writer, id, "text", &mut Rng::seed_from_u64(round));
         conversation.outgoing.handle_new_message(id, round, 0, &sealed);
         poll_permit(&mut writer, &conversation, round).unwrap();
@@ -289,4 +289,44 @@ fn writer_that_was_absent_from_its_revocation_to_its_reinstatement_uses_no_key_o
         send_text(&mut writer, &mut Conversation::default(), 4, 40).is_none(),
         "S530: the removed member has the key"
     );
+}
+
+#[test]
+fn omission_precedes_its_text_and_has_the_time_of_the_release() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(24));
+    let (mut conversation, rng) = (Conversation::default(), &mut Rng::seed_from_u64(0));
+    let id = conversation.outgoing.allocate_id(0, 0);
+    writer.record_audience(id, 5 * 60_000);
+    conversation.outgoing.handle_new_message(id, 0, 0, &seal_text(&writer, id, "text", rng));
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
+    assert!(poll_permit(&mut writer, &conversation, 6).is_none(), "the text precedes its omission");
+    let permits = [7, 8].map(|round| {
+        writer.update_audiences(&mut conversation.outgoing);
+        let permit = poll_permit(&mut writer, &conversation, round).unwrap();
+        conversation.outgoing.poll_group_payload(SUBMISSION, &BTreeMap::new());
+        conversation.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 90 });
+        permit
+    });
+    assert_eq!(
+        permits.each_ref().map(|permit| permit.key.expose_bytes()),
+        [2, 1].map(|number| get_key(&owner, number))
+    );
+    let mut newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
+    let notices = [MEMBER, ClientId(0), MEMBER].map(|writer| {
+        newcomer.handle_omissions(writer, &permits[0].omissions);
+        newcomer.poll_loss()
+    });
+    assert_eq!(notices, [true, true, false]);
+}
+
+#[test]
+fn member_that_has_left_answers_the_repeated_invitation_that_it_declines() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(25));
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: false }, 3);
+    member.leave_group();
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    member.leave_group();
+    assert!(member.is_reply_due());
+    deliver_reply(&mut member, &mut owner);
+    assert!(owner.list_members().iter().all(|member| member.id != MEMBER));
 }
