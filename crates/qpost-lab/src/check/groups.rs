@@ -1,5 +1,10 @@
 //! Checks the texts to groups, and the announcements.
 
+mod deadline;
+mod loss;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -13,6 +18,11 @@ use crate::workload::{Action, MAX_GROUP_TEXT_BYTES};
 
 /// The fewest rounds from the queueing of a text until a reply has its cell: for the commit, the page and the cell.
 const MIN_POLL_ROUNDS: u64 = 3;
+
+/// Returns the rounds until `member_count` members have read a change. The owner sends a snapshot in at least every second round.
+fn count_snapshot_rounds(member_count: usize) -> u64 {
+    2 * member_count as u64 + MAX_READ_ROUNDS
+}
 
 /// The rounds from the queueing of texts to their reads, each with its frequency. It counts a read only if all these rounds
 /// were healthy, and both clients were online members in them.
@@ -51,8 +61,16 @@ struct Text<'a> {
     delivery: Option<(u64, usize)>,
     /// Whether its writer holds it after a change that allows that.
     is_held: bool,
+    /// Whether its writer was restored while it was undelivered.
+    is_rolled_back: bool,
     /// The round of each reader's first read.
     reads: BTreeMap<usize, u64>,
+}
+
+impl Text<'_> {
+    fn count_cells(&self) -> u64 {
+        self.byte_count.div_ceil(CELL_TEXT_BYTES).clamp(1, u16::MAX.into()) as u64
+    }
 }
 
 #[derive(Default)]
@@ -62,8 +80,45 @@ struct Group<'a> {
     /// The first list that a writer other than the owner may still use.
     first_current_list: usize,
     join_rounds: BTreeMap<usize, u64>,
-    /// The clients that have reported a loss.
-    missing_clients: BTreeSet<usize>,
+    /// The number of lists at the owner's latest backup.
+    backup_list_count: usize,
+    /// The indices of the lists that a restore of the owner can have undone.
+    uncertain_lists: BTreeSet<usize>,
+    /// The clients that were added after the backup of a restored owner, with the number of lists at the restore. The lab removes
+    /// only the members that the owner shows, so its next change can keep them.
+    unlisted_members: BTreeMap<usize, usize>,
+    /// By client: the round of each of its notices of loss.
+    notice_rounds: BTreeMap<usize, Vec<u64>>,
+}
+
+impl Group<'_> {
+    fn get_owner(&self) -> Option<usize> {
+        self.lists.first()?.first().copied()
+    }
+
+    /// Returns the index of the last of the first `list_count` lists that no restore can have undone, or 0.
+    fn find_certain_list(&self, list_count: usize) -> usize {
+        (0..list_count.min(self.lists.len())).rfind(|index| !self.uncertain_lists.contains(index)).unwrap_or(0)
+    }
+
+    /// A restored owner learns each delivered change from its own snapshot. It can have lost the others since its backup.
+    fn apply_owner_restore(&mut self) {
+        let first_list = self.backup_list_count.max(self.first_current_list + 1);
+        self.uncertain_lists.extend(first_list..self.lists.len());
+        // Without the first list, the lab creates a second group of the same name.
+        self.uncertain_lists.extend((self.backup_list_count == 0).then_some(0));
+        let (old_lists, new_lists) = self.lists.split_at(self.backup_list_count);
+        let is_new = |client: &&usize| old_lists.last().is_none_or(|list| !list.contains(client));
+        for &client in new_lists.iter().copied().flatten().filter(is_new) {
+            self.unlisted_members.entry(client).or_insert(self.lists.len());
+        }
+    }
+
+    /// Returns whether `client` can be a member under the list at `index`.
+    fn may_have_member(&self, index: usize, client: usize) -> bool {
+        let is_unlisted = self.unlisted_members.get(&client).is_some_and(|&list_count| index >= list_count);
+        self.lists[index].contains(&client) || is_unlisted
+    }
 }
 
 /// What a history says of its groups. That with the index `None` is the announcements.
@@ -72,11 +127,14 @@ pub(super) struct Groups<'a> {
     groups: BTreeMap<Option<usize>, Group<'a>>,
     /// In the order of their queueing.
     texts: Vec<Text<'a>>,
-    restored_clients: BTreeSet<usize>,
+    /// By client: the round of each of its restores.
+    restore_rounds: BTreeMap<usize, Vec<u64>>,
+    /// The round of each restart of the network.
+    restart_rounds: Vec<u64>,
     /// By reader, writer and group: the index of the last text that it has read since its latest restore.
     last_reads: BTreeMap<(usize, usize, Option<usize>), usize>,
-    /// Each reported gap, as a key of `last_reads` with its value at that time.
-    gaps: BTreeSet<(usize, usize, Option<usize>, Option<usize>)>,
+    /// The round of each reported gap, by a key of `last_reads` with its value at that time.
+    gap_rounds: BTreeMap<(usize, usize, Option<usize>, Option<usize>), u64>,
     /// The identifier, the writer and the group of each refused text.
     refusals: Vec<(u64, usize, Option<usize>)>,
     /// The round of each change of the members, with the old and the new ones.
@@ -90,16 +148,32 @@ impl<'a> Groups<'a> {
         for entry in &history.entries {
             match entry {
                 Entry::Group { round, event } => state.apply_event(*round, event, verdict),
-                Entry::Applied(event) => {
-                    if let Action::ClientRestore { client } = event.action {
-                        state.restored_clients.insert(client);
-                        state.last_reads.retain(|&(reader, ..), _| reader != client);
-                    }
-                }
+                Entry::Applied(event) => state.apply_action(event.round, &event.action),
                 _ => {}
             }
         }
         state
+    }
+
+    fn iter_owned_groups(&mut self, client: usize) -> impl Iterator<Item = &mut Group<'a>> {
+        self.groups.values_mut().filter(move |group| group.get_owner() == Some(client))
+    }
+
+    fn apply_action(&mut self, round: u64, action: &Action) {
+        match *action {
+            Action::ClientBackup { client } => {
+                self.iter_owned_groups(client).for_each(|group| group.backup_list_count = group.lists.len());
+            }
+            Action::ClientRestore { client } => {
+                self.restore_rounds.entry(client).or_default().push(round);
+                self.last_reads.retain(|&(reader, ..), _| reader != client);
+                self.iter_owned_groups(client).for_each(Group::apply_owner_restore);
+                let own_texts = self.texts.iter_mut().filter(|text| text.from == client);
+                own_texts.for_each(|text| text.is_rolled_back |= text.delivery.is_none());
+            }
+            Action::NetworkRestart { .. } => self.restart_rounds.push(round),
+            _ => {}
+        }
     }
 
     fn apply_event(&mut self, round: u64, event: &'a GroupEvent, verdict: &mut Verdict) {
@@ -115,26 +189,28 @@ impl<'a> Groups<'a> {
                 lists.push(members);
             }
             GroupEvent::RemovalsDelivered { group, change_count } => {
-                self.groups.entry(Some(group)).or_default().first_current_list = change_count.saturating_sub(1);
+                let group = self.groups.entry(Some(group)).or_default();
+                group.first_current_list = group.find_certain_list(change_count);
             }
             GroupEvent::Joined { group, client } => {
                 self.groups.entry(Some(group)).or_default().join_rounds.insert(client, round);
             }
             GroupEvent::Missed { group, client } => {
-                self.groups.entry(group).or_default().missing_clients.insert(client);
+                self.groups.entry(group).or_default().notice_rounds.entry(client).or_default().push(round);
             }
             GroupEvent::Gap { from, to, group } => {
                 let last_index = self.last_reads.get(&(to, from, group)).copied();
-                self.gaps.insert((to, from, group, last_index));
+                self.gap_rounds.insert((to, from, group, last_index), round);
             }
             GroupEvent::Refused { id, from, group } => {
                 self.refusals.push((id, from, group));
                 verdict.group_texts_refused += 1;
             }
             GroupEvent::Queued { id, from, group, bytes: byte_count, ref sha256 } => {
-                let Group { lists, first_current_list, .. } = self.groups.entry(group).or_default();
-                let is_owner = lists.last().is_some_and(|list| list.first() == Some(&from));
-                let first_list = if is_owner { lists.len() - 1 } else { (*first_current_list).min(lists.len()) };
+                let state = self.groups.entry(group).or_default();
+                let is_owner = state.get_owner() == Some(from);
+                let first_list =
+                    if is_owner { state.find_certain_list(state.lists.len()) } else { state.first_current_list };
                 let (delivery, reads) = Default::default();
                 self.texts.push(Text {
                     id,
@@ -146,6 +222,7 @@ impl<'a> Groups<'a> {
                     first_list,
                     delivery,
                     is_held: false,
+                    is_rolled_back: false,
                     reads,
                 });
                 verdict.group_texts_queued += 1;
@@ -167,7 +244,7 @@ impl<'a> Groups<'a> {
     }
 
     fn has_restored_owner(&self, group: &Group) -> bool {
-        group.lists.first().and_then(|list| list.first()).is_some_and(|owner| self.restored_clients.contains(owner))
+        group.get_owner().is_some_and(|owner| self.restore_rounds.contains_key(&owner))
     }
 
     /// Returns whether no key need fit `text`: a change that its writer may not have known has excluded that writer, has both added and
@@ -203,77 +280,15 @@ impl<'a> Groups<'a> {
             let promise = if text.reads.contains_key(&to) { Promise::ExactlyOnce } else { Promise::Order };
             verdict.add_violation(promise, format!("{detail}, text {}, after itself or a later one", text.id));
         }
-        // A restore can remove a change from its owner, and from a writer its knowledge of the change.
-        let is_rolled_back = self.has_restored_owner(group) || self.restored_clients.contains(&from);
-        let first_list = if is_rolled_back { 0 } else { text.first_list };
-        let end_list = text.delivery.filter(|_| !is_rolled_back).map_or(usize::MAX, |(_, list_count)| list_count);
-        let mut lists = group.lists.iter().take(end_list).skip(first_list);
-        if group_index.is_some() && !lists.any(|list| list.contains(&to)) {
+        let mut lists = text.first_list..text.delivery.map_or(group.lists.len(), |(_, list_count)| list_count);
+        lists.start = if group.uncertain_lists.contains(&0) { 0 } else { lists.start };
+        if group_index.is_some() && !lists.any(|index| group.may_have_member(index, to)) {
             verdict
                 .add_violation(Promise::Membership, format!("{detail}, text {}, for which it was no member", text.id));
         }
         self.last_reads.insert(key, index.max(last_index.unwrap_or(0)));
         self.texts[index].reads.entry(to).or_insert(round);
         verdict.group_reads += 1;
-    }
-
-    /// Returns the clients that must read `text`, unless they depart or report a loss.
-    fn list_required_readers(&self, text: &Text, client_count: usize, presence: &Presence) -> Vec<usize> {
-        let group = &self.groups[&text.group];
-        let is_unreliable = |client: &usize| presence.has_departed(*client) || self.restored_clients.contains(client);
-        let has_unreliable_owner = group.lists.first().and_then(|list| list.first()).is_some_and(is_unreliable);
-        let lists = &group.lists[text.first_list..];
-        let is_permanent = |client: &usize| !has_unreliable_owner && lists.iter().all(|list| list.contains(client));
-        // The members reject a cell that has followed the removal of its writer.
-        let is_removed = lists.iter().any(|list| !list.contains(&text.from));
-        if is_removed
-            || text.is_held
-            || (text.delivery.is_none() && (is_unreliable(&text.from) || has_unreliable_owner))
-        {
-            return Vec::new();
-        }
-        let list_count = text.delivery.map_or(lists.len(), |(_, list_count)| list_count - text.first_list);
-        let is_required = |client: &usize| {
-            let has_joined = group.join_rounds.contains_key(client) && !has_unreliable_owner;
-            is_permanent(client) || (has_joined && lists[..list_count].iter().all(|list| list.contains(client)))
-        };
-        match lists.first() {
-            Some(list) => list.iter().copied().filter(is_required).collect(),
-            None => (0..client_count).filter(|_| text.group.is_none()).collect(),
-        }
-    }
-
-    /// Accounts for every text at each of its members.
-    pub fn check_loss(&self, history: &History, presence: &Presence, verdict: &mut Verdict) {
-        for &(id, from, group) in &self.refusals {
-            let is_permanent_writer =
-                |group: &Group| !self.has_restored_owner(group) && group.lists.iter().all(|list| list.contains(&from));
-            let was_absent = self.restored_clients.contains(&from) || presence.has_departed(from);
-            if !was_absent && self.groups.get(&group).is_some_and(is_permanent_writer) {
-                verdict.add_violation(
-                    Promise::NoLoss,
-                    format!("client {from} could not write text {id} to group {group:?}"),
-                );
-            }
-        }
-        for (index, text @ Text { id, from, group, .. }) in self.texts.iter().enumerate() {
-            for client in self.list_required_readers(text, history.header.clients, presence) {
-                let is_earlier_read =
-                    |other: &Text| (other.from, other.group) == (*from, *group) && other.reads.contains_key(&client);
-                let is_excused = presence.has_departed(client)
-                    || self.groups[group].missing_clients.contains(&client)
-                    || self.gaps.contains(&(
-                        client,
-                        *from,
-                        *group,
-                        self.texts[..index].iter().rposition(is_earlier_read),
-                    ));
-                if client != *from && !text.reads.contains_key(&client) && !is_excused {
-                    let detail = format!("client {client} never read text {id} of client {from} to group {group:?}");
-                    verdict.add_violation(Promise::NoLoss, detail);
-                }
-            }
-        }
     }
 
     /// Measures the latencies. An announcement of one cell has a deadline if no other is within that many rounds, and its
@@ -318,12 +333,11 @@ impl<'a> Groups<'a> {
     /// Returns each client that has fetched cells for a group, with the rounds in which it can have done so, and their number.
     pub fn list_fetched_cells(&self) -> Vec<(usize, RangeInclusive<u64>, u64)> {
         let texts = self.texts.iter().flat_map(|text| {
-            let cell_count = text.byte_count.div_ceil(CELL_TEXT_BYTES) as u64;
+            let cell_count = text.count_cells();
             text.reads.iter().map(move |(&client, &read)| (client, text.queued + MIN_POLL_ROUNDS..=read, cell_count))
         });
-        // The owner sends a snapshot in at least every second round.
         let snapshots = self.changes.iter().flat_map(|(round, clients)| {
-            let rounds = *round..=round + 2 * clients.len() as u64 + MAX_READ_ROUNDS;
+            let rounds = *round..=round + count_snapshot_rounds(clients.len());
             clients.iter().map(move |&client| (client, rounds.clone(), 1))
         });
         texts.chain(snapshots).collect()

@@ -1,6 +1,7 @@
 //! Derives the health of each round from the injected faults alone, never from the outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use super::Presence;
 use crate::history::History;
@@ -152,6 +153,11 @@ impl Health {
     /// Returns whether `round` is healthy, and `client` is online and reachable throughout.
     pub fn can_fetch(&self, presence: &Presence, client: usize, round: u64) -> bool {
         self.is_healthy(round) && !self.is_unreachable(client, round) && presence.is_online_throughout(client, round)
+    }
+
+    /// Returns the number of `rounds` in which `client` [can fetch](Self::can_fetch).
+    pub fn count_fetch_rounds(&self, presence: &Presence, client: usize, rounds: Range<u64>) -> u64 {
+        rounds.filter(|&round| self.can_fetch(presence, client, round)).count() as u64
     }
 
     /// Returns the rounds that are not healthy.

@@ -36,6 +36,8 @@ pub const MAX_READ_ROUNDS: u64 = 4;
 pub const MAX_PHOTO_ROUNDS: u64 = 40;
 /// The most rounds from the queueing of an announcement to its read by an online client, in a healthy network.
 pub const MAX_ANNOUNCEMENT_ROUNDS: u64 = 15;
+/// The most rounds from the delivery of a text to a group to its read by an online member without a backlog, in a healthy network.
+pub const MAX_GROUP_TEXT_ROUNDS: u64 = 60;
 /// The most deadlines from a failure of up to 20% of the servers to a commit.
 pub const MAX_RECOVERY_ROUNDS: u64 = 3;
 /// The most rounds from a crash of up to 30% of the servers until every online client sends and reads new mail again.
@@ -187,7 +189,7 @@ pub(crate) fn is_drained(history: &History, message_count: u64) -> bool {
     messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
     let files = files::match_files(history, &mut verdict);
     files::check_file_loss(history, &files, &conversations, &presence, &mut verdict);
-    Groups::from_history(history, &mut verdict).check_loss(history, &presence, &mut verdict);
+    Groups::from_history(history, &mut verdict).check_loss(history, &health, &presence, &mut verdict);
     let queued_count = verdict.messages_queued + verdict.group_texts_queued + verdict.group_texts_refused;
     queued_count as u64 == message_count && !verdict.violations.contains_key(&Promise::NoLoss)
 }
@@ -209,7 +211,8 @@ pub fn check_history(history: &History) -> Verdict {
     files::check_file_loss(history, &files, &conversations, &presence, &mut verdict);
     files::check_photo_latency(&files, &conversations, &health, &presence, &mut verdict);
     let groups = Groups::from_history(history, &mut verdict);
-    groups.check_loss(history, &presence, &mut verdict);
+    groups.check_loss(history, &health, &presence, &mut verdict);
+    groups.check_deadlines(history, &conversations, &health, &presence, &mut verdict);
     groups.check_latency(&conversations, &health, &presence, &mut verdict);
     reading::check_read_latency(history, &conversations, (&files, &groups), &health, &presence, &mut verdict);
     resends::check_resends(history, &conversations, &mut verdict);

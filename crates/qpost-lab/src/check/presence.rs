@@ -34,7 +34,12 @@ impl Presence {
 
     /// Returns whether `client` went offline and never returned.
     pub fn has_departed(&self, client: usize) -> bool {
-        self.0.get(&client).and_then(|absences| absences.last()).is_some_and(|(_, end)| end.is_infinite())
+        self.find_departure_round(client).is_some()
+    }
+
+    /// Returns the round in which `client` went offline, if it never returned.
+    pub fn find_departure_round(&self, client: usize) -> Option<u64> {
+        self.0.get(&client)?.last().filter(|(_, end)| end.is_infinite()).map(|&(start, _)| start as u64)
     }
 
     /// Returns whether no absence of `client` overlaps `round`.

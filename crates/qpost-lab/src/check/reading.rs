@@ -129,7 +129,7 @@ impl<'a> Deadlines<'a> {
     }
 
     fn count_fetch_rounds(&self, client: usize, rounds: std::ops::Range<u64>) -> u64 {
-        rounds.filter(|&round| self.health.can_fetch(self.presence, client, round)).count() as u64
+        self.health.count_fetch_rounds(self.presence, client, rounds)
     }
 
     /// Returns an upper bound of the rows that `rounds` published. The shuffle's grid has empty slots.

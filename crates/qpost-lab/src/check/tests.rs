@@ -8,7 +8,7 @@ use crate::history::{Header, Outcome};
 use crate::workload::{Action, DiskState, Event, Partition};
 
 /// Returns 20 rounds in which client 0 sends `texts` to client 1, which reads `reads`.
-fn build_history(texts: &[&str], reads: &[&str]) -> History {
+pub(super) fn build_history(texts: &[&str], reads: &[&str]) -> History {
     let mut entries = Vec::new();
     for (text, id) in texts.iter().zip(0..) {
         entries.push(Entry::Queued { round: 1, id, from: 0, to: 1, bytes: 1, sha256: text.to_string() });
@@ -30,7 +30,7 @@ fn build_history(texts: &[&str], reads: &[&str]) -> History {
     }
 }
 
-fn build_round(round: u64) -> impl Iterator<Item = Entry> {
+pub(super) fn build_round(round: u64) -> impl Iterator<Item = Entry> {
     let commit = Entry::Round { round, outcome: Outcome::Committed, attempts: 1, live_servers: 20 };
     [commit].into_iter().chain((0..3).map(move |client| build_traffic(round, client, 1, 6)))
 }
@@ -44,7 +44,7 @@ fn replace_entry(history: &mut History, old: Entry, new: Option<Entry>) {
     history.entries.splice(index..=index, new);
 }
 
-fn add_events(history: &mut History, time: f64, actions: impl IntoIterator<Item = Action>) {
+pub(super) fn add_events(history: &mut History, time: f64, actions: impl IntoIterator<Item = Action>) {
     history.entries.extend(actions.into_iter().map(|action| Entry::Applied(Event::from_time(time, action))));
 }
 
@@ -67,7 +67,7 @@ fn move_reads(history: &mut History, new_round: u64) {
     }
 }
 
-fn list_broken_promises(history: &History) -> Vec<Promise> {
+pub(super) fn list_broken_promises(history: &History) -> Vec<Promise> {
     let verdict = check_history(history);
     assert_eq!(verdict.require_success().is_ok(), verdict.violations.is_empty());
     verdict.violations.into_keys().collect()
@@ -648,37 +648,28 @@ fn file_must_be_complete_once_unaltered_and_a_photo_within_40_rounds() {
 }
 
 #[test]
-fn group_text_must_reach_exactly_its_members_once_and_in_order() {
-    use crate::history::GroupEvent::{Changed, Delivered, Gap, Missed, Queued, Read, Refused, RemovalsDelivered};
-    let group = Some(0);
-    let queue_text = |id: u64| Queued { id, from: 1, group, bytes: 1, sha256: id.to_string() };
-    let read_text = |to, id: u64| Read { from: 1, to, group, sha256: id.to_string() };
-    let cases = [
-        (vec![read_text(0, 10), read_text(0, 11), read_text(2, 10)], vec![]),
-        (vec![read_text(0, 10), read_text(0, 11), read_text(2, 11)], vec![Promise::Membership]),
-        (vec![read_text(0, 10), read_text(0, 11), read_text(3, 10)], vec![Promise::Membership]),
-        (vec![read_text(0, 10), read_text(0, 11), read_text(0, 11)], vec![Promise::ExactlyOnce]),
-        (vec![read_text(0, 11), read_text(0, 10)], vec![Promise::Order]),
-        (vec![read_text(0, 10), read_text(0, 11), read_text(0, 12)], vec![Promise::Authenticity]),
-        (vec![read_text(0, 11)], vec![Promise::NoLoss]),
-        (vec![Gap { from: 1, to: 0, group }, read_text(0, 11)], vec![]),
-        (vec![Gap { from: 1, to: 0, group }, read_text(0, 10)], vec![Promise::NoLoss]),
-        (vec![Missed { group, client: 0 }], vec![]),
-        (vec![Missed { group, client: 0 }, Refused { id: 12, from: 2, group }], vec![]),
-        (vec![Missed { group, client: 0 }, Refused { id: 12, from: 1, group }], vec![Promise::NoLoss]),
-    ];
-    for (reads, expected) in cases {
-        let events = [
-            Changed { group: 0, members: vec![0, 1, 2] },
-            queue_text(10),
-            Delivered { id: 10 },
-            Changed { group: 0, members: vec![0, 1, 3] },
-            RemovalsDelivered { group: 0, change_count: 2 },
-            queue_text(11),
-            Missed { group, client: 3 },
-        ];
-        let mut history = build_history(&[], &[]);
-        history.entries.extend(events.into_iter().chain(reads).map(|event| Entry::Group { round: 1, event }));
-        assert_eq!(list_broken_promises(&history), expected);
+fn cells_of_a_group_extend_the_deadline_only_while_they_can_take_polls() {
+    use crate::history::GroupEvent::{Queued, Read};
+    for (read_round, last_timely_round) in [(1, 6), (5, 8)] {
+        let mut history = build_history(&["a"], &["a"]);
+        let event = Queued { id: 10, from: 0, group: None, bytes: 1, sha256: "b".into() };
+        history.entries.push(Entry::Group { round: 0, event });
+        let reads = [1, 2].map(|to| Read { from: 0, to, group: None, sha256: "b".into() });
+        history.entries.extend(reads.map(|event| Entry::Group { round: read_round, event }));
+        assert_read_deadline(history, last_timely_round);
+    }
+}
+
+/// The figures of `docs/promises.md`. They must not follow a change of the strides, from which the checker derives them.
+#[test]
+fn strides_give_six_cells_62_rounds_with_5000_clients() {
+    for (cell_count, max_rounds) in [(1, 4), (6, 62), (30, 138), (100, 296)] {
+        let mut history = build_history(&vec!["a"; cell_count], &vec!["a"; cell_count]);
+        (history.header.servers, history.header.clients) = (500, 5000);
+        for round in 0..max_rounds.max(20) + 5 {
+            let clients = if round < 20 { 3 } else { 0 }..5000;
+            history.entries.extend(clients.map(|client| build_traffic(round, client, 1, 6)));
+        }
+        assert_read_deadline(history, 2 + max_rounds);
     }
 }

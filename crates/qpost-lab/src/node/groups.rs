@@ -69,9 +69,13 @@ impl GroupNode {
             }
             Err(_) => client.create_group(&name, changes).await?,
         };
+        self.report_change(group, members);
+        Ok(())
+    }
+
+    fn report_change(&self, group: usize, members: Vec<usize>) {
         self.state.send_modify(|state| state.change_counts.entry(group).or_default()[0] += 1);
         self.report_event(GroupEvent::Changed { group, members });
-        Ok(())
     }
 
     /// Returns the identifier of `group` or of the announcements once the client may write, or `None` once it is removed,
@@ -109,7 +113,10 @@ impl GroupNode {
                     self.report_event(GroupEvent::Joined { group, client: self.client });
                 }
                 if summary.obstacle == Some(Obstacle::UnconfirmedMembers) {
-                    client.confirm_members(summary.id).await?;
+                    // The user's confirmation is a change, which can add a removed member again.
+                    let card = client.confirm_members(summary.id).await?;
+                    let others = card.members.iter().map(|member| member.id.0 as usize).filter(|&id| id != self.client);
+                    self.report_change(group, Vec::from_iter([self.client].into_iter().chain(others)));
                 }
                 let [change_count, reported_count] = change_counts.get(&group).copied().unwrap_or_default();
                 if reported_count < change_count && summary.obstacle.is_none() && !summary.is_removal_pending {
