@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::Either;
 use qpost_admin::format_client_name;
-use qpost_client::{Client, ClientError, Event, KeyApproval, MessageState, NewFile, Recipients};
+use qpost_client::{Client, ClientError, Event, KeyApproval, MessageState, NewFile, Recipients, is_group_id};
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::Environment;
 use qpost_server::ByteCounts;
@@ -88,6 +88,20 @@ struct State {
     reported_rounds: BTreeMap<ClientId, Round>,
     /// The number of [`Event::CellsMissed`].
     missed_count: usize,
+    /// Whether the directory has been replaced since the user last released its held messages.
+    is_restored: bool,
+}
+
+/// Releases the messages that a restore holds, as a user would before writing more. A group's text would get another audience.
+async fn release_held_messages(client: &Client) -> Result<()> {
+    // The store's first update detects the copy.
+    client.set_idle_seconds(None).await?;
+    for message in client.list_outbox().await? {
+        if message.delivery.needs_release && !is_group_id(message.record.to_id) {
+            client.release_message(message.record.id).await?;
+        }
+    }
+    Ok(())
 }
 
 /// The lab's state of one client. It outlives a simulated crash of the client.
@@ -104,6 +118,11 @@ impl ClientNode {
     pub fn new(index: usize, text_seed: u64, sink: Sink, instrumentation: Arc<Instrumentation>) -> Arc<Self> {
         let groups = GroupNode::new(index, sink.clone());
         Arc::new(Self { index, text_seed, sink, instrumentation, state: watch::Sender::default(), groups })
+    }
+
+    /// Records that the client's directory has been replaced by a copy.
+    pub fn record_restore(&self) {
+        self.state.send_modify(|state| state.is_restored = true);
     }
 
     pub fn apply_command(&self, command: ClientCommand) {
@@ -159,6 +178,10 @@ impl ClientNode {
             let last_id = state.outbox_ids.last().copied();
             state.outbox_ids.extend(outbox.iter().map(|message| message.record.id).filter(|&id| Some(id) > last_id));
         });
+        if self.state.borrow().is_restored {
+            release_held_messages(&client).await?;
+            self.state.send_modify(|state| state.is_restored = false);
+        }
         tokio::select! {
             biased;
             result = self.queue_messages(&client) => result,

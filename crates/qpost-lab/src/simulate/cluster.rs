@@ -377,6 +377,7 @@ impl Cluster for SimulatedCluster {
                 let host = self.clients[*client].0;
                 self.simulation.crash_host(host);
                 disk::copy_disk(backup, &self.simulation.get_disk(host))?;
+                self.clients[*client].1.record_restore();
             }
             Action::NetworkPartition(partition) => {
                 self.partitions.push(partition.clone());
