@@ -10,7 +10,7 @@ fn assert_invariants(name: &str) {
     let outcome = read_file(&path, Plan::parse_bytes).and_then(|plan| simulate_plan(&plan, 1));
     let outcome = outcome.unwrap_or_else(|error| panic!("{error:#}"));
     print!("{}", outcome.trace);
-    assert!(outcome.violations.is_empty(), "{outcome}");
+    assert!(outcome.violations.is_empty(), "{name}: {outcome}");
     assert!(outcome.is_recovery_checked(), "too few servers remain in {name}");
 }
 
@@ -92,4 +92,10 @@ fn five_founders_restart_again_after_one_is_wiped() {
 #[test]
 fn submission_that_is_pending_in_two_restarted_halves_is_not_published_twice() {
     assert_invariants("pending_in_two_halves");
+}
+
+#[test]
+#[should_panic(expected = "T492_forgotten_wiped_server: violates NoStrandedServer")]
+fn wiped_server_that_the_ledger_has_forgotten_joins_by_itself() {
+    assert_invariants("T492_forgotten_wiped_server");
 }

@@ -32,8 +32,8 @@ pub(super) struct Cluster {
     pub simulation: Simulation,
     pub checker: SharedChecker,
     pub destroyed_servers: BTreeSet<usize>,
-    /// Whether a ledger can forget a departed server within the run.
-    pub has_short_retention: bool,
+    /// Whether a ledger can forget a departed server within the run, whose operator then sets `bootstrap`.
+    pub sets_bootstrap: bool,
     /// The latest order that revokes the online key.
     pub key_revocation: Option<OrderFile>,
     organizer: OrganizerMachines,
@@ -77,7 +77,7 @@ impl Cluster {
             simulation,
             checker,
             destroyed_servers: BTreeSet::new(),
-            has_short_retention: header.retention_rounds.is_some(),
+            sets_bootstrap: header.retention_rounds.is_some() && !header.omits_bootstrap,
             key_revocation: None,
             directory_copy: organizer.directory.copy_contents(),
             organizer,

@@ -262,6 +262,7 @@ pub fn generate_plan(seed: u64) -> Plan {
         min_threshold: None,
         epoch_rounds: rng.random_bool(0.3).then_some(5),
         retention_rounds: (is_large && rng.random_bool(0.2)).then_some(SHORT_RETENTION_ROUNDS),
+        omits_bootstrap: false,
     };
     let mut splits = [MIN_RESTART_SERVERS, rng.random_range(0..=MIN_RESTART_SERVERS)].map(|count| {
         let mut group = index::sample(&mut rng, server_count, count).into_vec();

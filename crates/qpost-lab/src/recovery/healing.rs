@@ -168,7 +168,7 @@ impl Healing<'_> {
         let check_merge = |healing: &Self, checker: &Checker| healing.check_network(checker).map(drop);
         // Restarted servers report their ledgers in the first round.
         self.cluster.simulation.run_for(ROUND).map_err(convert_node_failure)?;
-        if self.cluster.has_short_retention {
+        if self.cluster.sets_bootstrap {
             self.configure_forgotten_servers().map_err(convert_node_failure)?;
         }
         self.wait_until(MERGE_TIMEOUT_ROUNDS - 1, check_merge)?;

@@ -31,6 +31,9 @@ pub(super) struct Header {
     pub min_threshold: Option<usize>,
     pub epoch_rounds: Option<u64>,
     pub retention_rounds: Option<u64>,
+    /// Whether the healing gives a forgotten server without a ledger no `bootstrap` setting.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub omits_bootstrap: bool,
 }
 
 /// The choices of the organizer for one restart order.

@@ -45,6 +45,17 @@ fn power_loss_of_a_fifth_delays_one_commit_by_a_probe_more_than_their_crash() {
 }
 
 #[test]
+#[should_panic(expected = "T492")]
+fn power_loss_of_a_fifth_with_the_leader_delays_a_commit_by_at_most_a_second_more_than_their_crash() {
+    let [crash_millis, _] = measure_commit_millis(55, false, Simulation::crash_host);
+    let [silent_millis, _] = measure_commit_millis(55, true, Simulation::power_off_host);
+    assert!(
+        silent_millis <= crash_millis + 1000,
+        "T492: {silent_millis} ms after a power loss, and {crash_millis} after a crash"
+    );
+}
+
+#[test]
 fn servers_that_the_manifest_omits_do_not_end_the_attempt() {
     /// Makes its server miss the manifest of each first attempt of a shuffle, as one does that returns just after it.
     struct FirstEntryEraser;

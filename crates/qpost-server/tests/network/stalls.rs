@@ -51,7 +51,7 @@ fn backlog_of_many_epochs_is_delivered() {
 #[test]
 fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     assert_slow_commit(122, 20);
-    assert_slow_commit(300, 25);
+    assert_slow_commit(300, 20);
 }
 
 fn assert_slow_commit(client_capacity: u16, round_count: u32) {
@@ -72,9 +72,9 @@ fn assert_slow_commit(client_capacity: u16, round_count: u32) {
     assert!(cluster.simulation.get_elapsed() - start_time > 5 * ROUND);
 }
 
-/// Restarts a network of 122 mailboxes with declared uplinks of 1 Mbit/s, and queues a text. Resharing them takes 8 rounds.
-fn start_slow_network(seed: u64, bits_per_second: u64) -> Cluster {
-    let changes = ParameterChanges { client_capacity: Some(122), ..Default::default() };
+/// Restarts a network with declared uplinks of 1 Mbit/s, and queues a text. Resharing 122 mailboxes takes 8 rounds.
+fn start_slow_network(seed: u64, client_capacity: u16, bits_per_second: u64) -> Cluster {
+    let changes = ParameterChanges { client_capacity: Some(client_capacity.into()), ..Default::default() };
     let mut cluster = Cluster::start_network(seed, 10, changes);
     cluster.crash_servers(0..10);
     for server in 0..10 {
@@ -88,12 +88,24 @@ fn start_slow_network(seed: u64, bits_per_second: u64) -> Cluster {
 
 #[test]
 fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
-    (1..=2).for_each(|seed| start_slow_network(seed, 1_000_000).assert_all_read(60));
+    (1..=2).for_each(|seed| start_slow_network(seed, 122, 1_000_000).assert_all_read(60));
+}
+
+#[test]
+#[should_panic(expected = "T492")]
+fn mail_is_read_between_slow_shuffles_of_300_mailboxes() {
+    for seed in 1..=2 {
+        let mut cluster = start_slow_network(seed, 300, 1_000_000);
+        let log = cluster.clients[1].1.clone();
+        let result = cluster.simulation.run_until(60 * ROUND, || !log.lock().read_texts.is_empty());
+        assert!(result.is_ok(), "T492: the text is unread after 60 rounds with seed {seed}");
+        cluster.assert_all_read(1);
+    }
 }
 
 #[test]
 fn servers_that_declare_too_little_exceed_it_and_deliver_sooner() {
-    start_slow_network(3, 1_000_000_000).assert_all_read(25);
+    start_slow_network(3, 300, 1_000_000_000).assert_all_read(25);
 }
 
 /// Queues a text after `limit_server` has overloaded every server, and fails unless it is read within `round_count`.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use qpost_protocol::ClientId;
 use qpost_protocol::mailbox::MAX_DECODED_CELLS;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::position::Position;
 use qpost_protocol::window::Window;
+use qpost_protocol::{ClientId, SubmissionId};
 
 use super::model::*;
 use crate::polling::CellKey;
@@ -81,6 +81,22 @@ fn single_cell_takes_at_most_three_rounds_or_exactly_one_more_if_a_canary_displa
     assert!((1..=20).contains(&displaced_count), "displaced_count is {displaced_count}");
 }
 
+/// Six cells share a column with probability 12^-5, which is above the 10^-7 of the deadline. They are delivered in the first round.
+#[test]
+fn six_cells_of_one_column_are_read_within_14_rounds_with_5000_clients_online() {
+    for seed in 0..20 {
+        let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+        model.network.has_canaries = false;
+        for index in 0..6 {
+            let id = SubmissionId { round: model.inputs.round, client: ClientId(index) };
+            model.deliver_cell(Some(id), Position { row: model.row_count + 50 * u64::from(index), column: 0 }, true);
+        }
+        let round_count = model.drain_backlog(0) - 1;
+        assert!(model.unread.is_empty(), "{} cells expired with seed {seed}", model.unread.len());
+        assert!(round_count <= 14, "round_count is {round_count} with seed {seed}");
+    }
+}
+
 #[test]
 fn mail_of_an_outage_of_four_rounds_is_read_within_16_rounds_of_the_last_cell_also_with_fewer_key_holders() {
     let parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
@@ -129,7 +145,7 @@ fn full_mailbox_is_read_at_the_full_rate_after_an_absence_or_while_few_clients_a
 #[test]
 fn one_mailbox_reads_5000_cells_through_pages_at_the_full_rate_with_400_clients_online() {
     let case = Case { absent_rounds: 35, cell_count: 5000, rows_per_round: 35, ..SINGLE_CELL };
-    assert!(measure_rounds("5000 in 35 rounds, 400 online", &case, 2).2 <= 1500);
+    assert!(measure_rounds("5000 in 35 rounds, 400 online", &case, 2).2 <= 1200);
 }
 
 #[test]
