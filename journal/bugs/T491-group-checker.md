@@ -24,9 +24,8 @@ nothing. The tenth is the earlier test, whose gap and notice without a cause no 
 The workload of `tests/groups.rs` ran with seeds 0 to 23 and all faults. The new rules added no violation, but four seeds failed:
 
 - In seeds 7, 12 and 19, a restored client held its unsaved messages, and the lab's user never released them. It now does.
-- **Open:** in seed 21, a member was never invited. The owner serves newcomers last, and with a retention of a few rounds, each renewal of the key queues the
-  other members again before that. It needs no fault: `every_member_is_invited_although_renewals_are_faster_than_the_snapshots` is expected to fail, and the same
-  group works with a retention of 40 rounds. The cause was read in `find_snapshot_recipient`, and not traced.
+- In seed 21, a member was never invited. The owner served newcomers last, and with a retention of a few rounds, each renewal of the key queued the
+  other members again before that. It needed no fault. `every_member_is_invited_although_renewals_are_faster_than_the_snapshots` failed before the fix in 66d1cb12.
 
 **What remains.** An owner that is restored from before its group's creation still excuses that group, because the lab then creates a second one of the same name.
 A client that was added after the backup of a restored owner may stay a member, because the lab removes only the members that the owner shows. The deadline is ten

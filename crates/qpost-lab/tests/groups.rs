@@ -30,7 +30,6 @@ fn groups_and_announcements_keep_every_promise_under_random_faults() {
 
 /// The key is renewed in every fourth round, which queues the snapshots of the joined members again.
 #[test]
-#[should_panic(expected = "T491")]
 fn every_member_is_invited_although_renewals_are_faster_than_the_snapshots() {
     let lines = br#"{"type":"header","servers":10,"clients":5,"rounds":16,"retention_rounds":8}
         {"type":"group_members","round":0,"group":0,"members":[0,1,2,3,4]}
@@ -40,5 +39,5 @@ fn every_member_is_invited_although_renewals_are_faster_than_the_snapshots() {
     let mut results =
         simulate_seeds(0..1, Some(&workload), &options, |_, _, record| Ok(check_history(&record?.assemble_history())));
     let verdict = results.remove(0).1.unwrap();
-    assert!(verdict.violations.is_empty(), "T491: {:#?}", verdict.violations);
+    assert!(verdict.violations.is_empty(), "{:#?}", verdict.violations);
 }
