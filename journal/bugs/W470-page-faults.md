@@ -11,13 +11,14 @@
 | A merge repeated a paragraph, and its notice outlasted the draft. | It compared paragraphs by index. | It keeps no more copies than either tab has. |
 | A 60 MB file took 9 s to be refused. | All of it was uploaded. | Its first 64 KiB decide whether it is a photo. |
 | A former group or a deleted invitation stayed in the list. | Every group was listed. | A former one needs a conversation, and deleting an invitation declines it. |
+| On the status page, a killed server lost its red row. | Outside the epoch it looked like a joining one. | It stays red if it has ever answered. |
 
 Smaller ones are fixed in place: the offered recipients, the search of groups, blank results, the count during a change of key, the
 hints of commands, the focus after an unlock, and dialogs after Back or on a small screen.
 
 Delaying the lock until the drafts are saved was rejected, because closing the tab meanwhile would leave the client unlocked.
 
-**Tests.** `device.test.js`, `files.test.js`, `composing.test.js`, `groups.test.js` and `outcomes.test.js`.
+**Tests.** `device.test.js`, `files.test.js`, `composing.test.js`, `groups.test.js`, `outcomes.test.js` and `status-page.test.js`.
 
 **Still open.** A draft without a text loses its further recipients at a reload, which `composing.test.js` expects to fail. Only the
 client tells a tab in another browser of a lock.

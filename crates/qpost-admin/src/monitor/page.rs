@@ -176,7 +176,9 @@ fn render_servers(health: &NetworkHealth) -> Markup {
                 }
                 tbody #servers-body data-keyed {
                     @for server in servers {
-                        @let has_failed = server.state.is_unavailable() || server.state == ServerState::Stopped;
+                        // A joining server is inactive too, but has never answered.
+                        @let is_absent = server.state == ServerState::Inactive && server.last_seen_unix_millis.is_some();
+                        @let has_failed = server.state.is_unavailable() || server.state == ServerState::Stopped || is_absent;
                         tr.failed[has_failed] id={ "server-" (server.id) } {
                             td { (server.id) }
                             td { bdi { (server.operator.as_deref().unwrap_or("unknown")) } }

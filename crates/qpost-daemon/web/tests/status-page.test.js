@@ -17,14 +17,29 @@ async function startStatusPage(options) {
   return { server, url: String(output).trim().replace("Open ", "") };
 }
 
+/** @param {number} index */
+async function killServer(index) {
+  process.kill(
+    Number.parseInt(await readFile(join(network.directory, `net/servers/${index}/pid`), "utf8"), 10),
+    "SIGKILL",
+  );
+}
+
 test("failed servers and an outage stay visible, also after a restart of the page's process", async () => {
   await network.runQpost("localnet up --dir net --servers 14 --clients 1 --round-seconds 1");
   await network.runQpost("network authorize-monitor --dir net/organizer --output monitor.txt");
   const { server, url } = await startStatusPage("monitor.txt --members members.txt");
   const page = await openPage(url, VIEWPORT);
+  // A network without a rendezvous name is never healthy.
+  const address = await page.locator("#server-0 td", { hasText: "127.0.0.1" }).innerText();
+  await network.runQpost(
+    "network set-rendezvous --dir net/organizer --output order.txt",
+    address.replace("127.0.0.1", "localhost"),
+  );
+  await network.runQpost("network submit order.txt");
   await page.locator("#verdict.healthy").waitFor();
 
-  process.kill(Number.parseInt(await readFile(join(network.directory, "net/servers/3/pid"), "utf8"), 10), "SIGKILL");
+  await killServer(3);
   await page.locator("#server-3", { hasText: /operator3.*unreachable/ }).waitFor();
   assert.notEqual(await page.locator("#verdict").getAttribute("class"), "healthy");
   await network.runQpost("localnet restart --dir net --server 3");
@@ -32,6 +47,10 @@ test("failed servers and an outage stay visible, also after a restart of the pag
   await page.getByText("13 of 13 members; 1 more stopped").waitFor();
   await page.locator("#server-5", { hasText: /operator5.*stopped.*ago/ }).waitFor();
   await page.getByText("has lost 1 server").waitFor();
+  // The membership is at its minimum, so this server only leaves the epoch.
+  await killServer(7);
+  await page.locator("#server-7", { hasText: "not serving" }).waitFor();
+  assert.equal(await page.locator("#server-7").getAttribute("class"), "failed");
 
   await network.runQpost("localnet down --dir net");
   await page.getByRole("heading", { name: "The state of the network is unknown" }).waitFor();
